@@ -1,0 +1,1 @@
+"""Find, minimize and replay disagreements between clients of one agreement protocol."""

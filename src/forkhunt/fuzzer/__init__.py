@@ -1,0 +1,1 @@
+"""Scenario generation, mutation and feedback."""

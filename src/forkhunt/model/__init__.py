@@ -1,0 +1,1 @@
+"""Typed, versioned data and interfaces. Nothing here performs I/O."""

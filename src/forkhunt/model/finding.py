@@ -1,0 +1,51 @@
+"""What a run, and the triage of it, can establish."""
+
+from typing import Literal
+
+from forkhunt.model.scenario import Record
+
+ReportKind = Literal["stall", "lag", "client_failure", "self_contradiction", "nondeterminism"]
+
+
+class Reproduction(Record):
+    """A scenario, in canonical encoding, and the divergence that it gives on one set of builds.
+
+    `values` are the distinct finalized values at `height`, in hexadecimal and sorted, and `clients`
+    the client names that reported each.
+    """
+
+    scenario: bytes
+    height: int
+    values: tuple[str, ...]
+    clients: tuple[tuple[str, ...], ...]
+    trace_digest: str
+    atom_count: int
+    event_count: int
+    simulator_version: int
+
+
+class Cause(Record):
+    """Why a divergence happens. Findings with equal `signature` are one finding.
+
+    `clients` are the suspected client names (empty: unattributed), `deviation` is how they first
+    behaved differently on equal inputs, and `trigger` lists the scenario features that it needs.
+    """
+
+    signature: str
+    summary: str
+    clients: tuple[str, ...]
+    deviation: str
+    trigger: tuple[str, ...]
+
+
+class Report(Record):
+    """Anything notable that is not a divergence. Reports with equal `kind` and `key` are duplicates.
+
+    A "self_contradiction" or "nondeterminism" report forbids the verdict `clean`.
+    """
+
+    kind: ReportKind
+    key: str
+    client: str | None
+    message: str
+    scenario: bytes

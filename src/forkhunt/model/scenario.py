@@ -1,0 +1,189 @@
+"""The scenario: one joint input that fixes a whole run (docs/scenarios.md)."""
+
+from collections.abc import Iterable
+from typing import Annotated, Any, Final, Literal
+
+from msgspec import Meta, Struct
+
+SCENARIO_VERSION: Final = 1
+MAX_NODES: Final = 64
+# A twin is a second instance of a Byzantine node, so there are more instances than nodes.
+MAX_INSTANCES: Final = 128
+MAX_HEIGHTS: Final = 100_000
+MAX_RULES: Final = 65_536
+MAX_UINT64: Final = (1 << 64) - 1
+# The wall clock at the start of every run.
+EPOCH_MS: Final = 1_800_000_000_000
+# Outputs other than messages that a `Match.type` can name.
+OUTPUT_TYPES: Final = ("finalize", "write", "sync")
+
+Count = Annotated[int, Meta(ge=0, lt=1 << 31)]
+Milliseconds = Annotated[int, Meta(ge=0, le=86_400_000)]
+Nodes = tuple[int, ...]
+DiskFault = Literal["lose", "tear", "keep", "wipe"]
+
+
+class Record(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """Base of all stored data: immutable, hashable, and strict about unknown keys."""
+
+
+class Match(Record):
+    """Selects client outputs from `time_ms` on, ignoring the first `skip`. None matches anything.
+
+    Without a `type` it selects messages only. As a trigger, a match with no height, round, type or
+    senders fires at `time_ms`.
+    """
+
+    height: Count | None = None
+    round: Count | None = None
+    type: str | None = None
+    senders: Nodes | None = None
+    time_ms: Milliseconds = 0
+    skip: Count = 0
+
+
+class BaseRule(Record, tag_field="action", tag=str.lower, kw_only=True):
+    """A rule starts at the first output that `at` selects."""
+
+    at: Match = Match()
+
+
+class NetworkRule(BaseRule, kw_only=True):
+    """Acts on each selected message to `receivers` (None: all), for `duration_ms` from the first."""
+
+    receivers: Nodes | None = None
+    duration_ms: Milliseconds = 3000
+
+
+class Drop(NetworkRule, kw_only=True):
+    """Loses the messages."""
+
+
+class Hold(NetworkRule, kw_only=True):
+    """Delivers the messages when the rule ends."""
+
+
+class Delay(NetworkRule, kw_only=True):
+    """Adds `delay_ms` to the latency."""
+
+    delay_ms: Milliseconds
+
+
+class Reorder(NetworkRule, kw_only=True):
+    """Adds a latency from 0 to `delay_ms`, different for each message and receiver."""
+
+    delay_ms: Milliseconds
+
+
+class Duplicate(NetworkRule, kw_only=True):
+    """Delivers a second copy `delay_ms` after the first."""
+
+    delay_ms: Milliseconds
+
+
+class Partition(BaseRule, kw_only=True):
+    """Drops all traffic between `nodes` and the rest; with `direction`, only one way."""
+
+    nodes: Nodes
+    direction: Literal["both", "inbound", "outbound"] = "both"
+    duration_ms: Milliseconds = 3000
+
+
+class Crash(BaseRule, kw_only=True):
+    """Cuts each node's power right after its own first selected output, and restarts it.
+
+    `disk` says what happens to unsynced writes; "wipe" erases synced ones too, and counts against
+    the fault budget. `client` restarts the node into another build, on the old disk.
+    """
+
+    nodes: Nodes
+    down_ms: Milliseconds = 100
+    disk: DiskFault = "lose"
+    client: str | None = None
+
+
+class Pause(BaseRule, kw_only=True):
+    """Freezes the nodes. Their messages and timers wait."""
+
+    nodes: Nodes
+    duration_ms: Milliseconds = 3000
+
+
+class Skew(BaseRule, kw_only=True):
+    """Moves the nodes' wall clocks by `offset_ms`."""
+
+    nodes: Nodes
+    offset_ms: Annotated[int, Meta(ge=-EPOCH_MS, le=EPOCH_MS)]
+
+
+class Submit(BaseRule, kw_only=True):
+    """Hands `transaction`, of the plug-in's type, to `node`."""
+
+    node: int = 0
+    transaction: Any
+
+
+class InjectionRule(BaseRule, kw_only=True):
+    """Derives messages from the first selected one, and sends them to `receivers` (None: all).
+
+    Network rules do not apply to the derived messages.
+    """
+
+    receivers: Nodes | None = None
+    delay_ms: Milliseconds = 0
+
+
+class Corrupt(InjectionRule, kw_only=True):
+    """Sends a copy in which `delete_count` bytes at `offset` (modulo the length) become `insert`."""
+
+    offset: Count = 0
+    delete_count: Count = 1
+    insert: Annotated[str, Meta(pattern="^([0-9a-fA-F]{2})*$", max_length=4096)] = ""
+
+
+class Forge(InjectionRule, kw_only=True):
+    """Sends the Byzantine messages that `forgery`, of the plug-in's type, describes."""
+
+    forgery: Any
+
+
+Rule = (
+    Drop | Hold | Delay | Reorder | Duplicate | Partition | Crash | Pause | Skew | Submit | Corrupt | Forge
+)  # fmt: skip
+
+
+class Network(Record):
+    """A message takes `latency_ms` plus up to `jitter_ms`, rounded up to a multiple of `batch_ms`."""
+
+    latency_ms: Annotated[int, Meta(ge=1, le=60_000)] = 10
+    jitter_ms: Annotated[int, Meta(ge=0, le=60_000)] = 40
+    batch_ms: Annotated[int, Meta(ge=1, le=1000)] = 20
+
+
+class Scenario(Record, kw_only=True):
+    """`clients` and `stakes` have one entry per node. `genesis` has the plug-in's type.
+
+    The twin of `twins[k]` is instance `len(clients) + k` in rules.
+    """
+
+    version: int
+    protocol: str
+    seed: Annotated[int, Meta(ge=0, le=(1 << 63) - 1)] = 0
+    heights: Annotated[int, Meta(ge=1, le=MAX_HEIGHTS)] = 10
+    clients: Annotated[tuple[str, ...], Meta(min_length=1, max_length=MAX_NODES)]
+    stakes: tuple[Annotated[int, Meta(ge=0)], ...]
+    byzantine: Nodes = ()
+    twins: Nodes = ()
+    network: Network = Network()
+    genesis: Any = None
+    rules: Annotated[tuple[Rule, ...], Meta(max_length=MAX_RULES)] = ()
+
+
+def get_action(rule: Rule) -> str:
+    """Return the `action` key of `rule`."""
+    return str(rule.__struct_config__.tag)
+
+
+def count_atoms(rules: Iterable[Rule]) -> int:
+    """Count atoms: each node's crash is one, and so is every other rule."""
+    return sum(len(rule.nodes) if isinstance(rule, Crash) else 1 for rule in rules)

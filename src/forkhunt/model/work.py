@@ -1,0 +1,158 @@
+"""The work that a cluster hands to an engine. Each result is a pure function of its request."""
+
+import typing
+from collections.abc import Sequence
+from typing import Literal
+
+from forkhunt.model.finding import Cause, Report, Reproduction
+from forkhunt.model.scenario import Record
+
+Strategy = Literal["guided", "unguided", "random", "twins", "byzzfuzz"]
+
+
+class SearchOptions(Record):
+    """`node_counts` and `node_count_weights` give the distribution of cluster sizes.
+
+    `upgrades` lists (old, new) client names: a node that runs the first may restart into the second.
+    """
+
+    strategy: Strategy = "guided"
+    node_counts: tuple[int, ...] = (16, 24, 32, 48, 64)
+    node_count_weights: tuple[int, ...] = (35, 20, 20, 10, 15)
+    heights: int = 10
+    upgrades: tuple[tuple[str, str], ...] = ()
+
+
+class CorpusEntry(Record):
+    """A scenario, and the coverage features (63-bit hashes) that were new when it ran.
+
+    A merged corpus keeps an entry only if one of its `features` is not yet covered.
+    """
+
+    scenario: bytes
+    features: tuple[int, ...]
+
+
+class Statistics(Record):
+    """Additive counters. `unique_scenario_count` counts only scenarios that no other unit can repeat.
+
+    `fired_counts` is by rule action. `compared_counts` gives, by client name, the heights at which
+    its value was compared with that of another client.
+    """
+
+    scenario_count: int = 0
+    unique_scenario_count: int = 0
+    delivery_count: int = 0
+    event_count: int = 0
+    height_count: int = 0
+    lag_count: int = 0
+    stall_count: int = 0
+    client_failure_count: int = 0
+    node_count_histogram: dict[int, int] = {}
+    fired_counts: dict[str, int] = {}
+    compared_counts: dict[str, int] = {}
+
+
+class AuditSample(Record):
+    """A run to repeat on another worker. `step_digests` locates the first step that differs."""
+
+    scenario: bytes
+    trace_digest: str
+    step_digests: bytes
+
+
+class ExploreRequest(Record):
+    """A search that ends at `event_budget`, `scenario_limit` or `candidate_limit`, whichever is first.
+
+    `known` must hold only causes that reproduce on these builds.
+    """
+
+    seed: int
+    event_budget: int
+    scenario_limit: int | None = None
+    candidate_limit: int = 2
+    options: SearchOptions = SearchOptions()
+    corpus: tuple[CorpusEntry, ...] = ()
+    known: tuple[Cause, ...] = ()
+
+
+class Duplicate(Record):
+    """Hits that evidence attributes to the known cause `signature`, with one of them as `sample`."""
+
+    signature: str
+    hit_count: int
+    sample: Reproduction
+
+
+class ExploreResult(Record):
+    """`candidates` are divergences that no known cause explains. `reports` has one per kind and key."""
+
+    statistics: Statistics
+    corpus: tuple[CorpusEntry, ...] = ()
+    candidates: tuple[Reproduction, ...] = ()
+    duplicates: tuple[Duplicate, ...] = ()
+    reports: tuple[Report, ...] = ()
+    audit_samples: tuple[AuditSample, ...] = ()
+
+
+class Analysis(Record):
+    """The triage of one candidate, in one of three forms.
+
+    - `cause` and `minimized`: its own analysis. The signature can still equal a known one.
+    - `cause` alone: a duplicate of that known cause.
+    - `report` alone: the candidate did not reproduce.
+
+    `candidates` are other divergences that the analysis uncovered.
+    """
+
+    cause: Cause | None = None
+    minimized: Reproduction | None = None
+    report: Report | None = None
+    candidates: tuple[Reproduction, ...] = ()
+
+
+class Confirmation(Record):
+    """`report` is set unless every replay gave the expected height, values and trace digest."""
+
+    replay_count: int
+    reproduced_count: int
+    report: Report | None = None
+
+
+class RecheckRequest(Record):
+    """Runs a finding's `scenarios` on other builds, then searches around them for `event_budget`."""
+
+    cause: Cause
+    scenarios: tuple[bytes, ...]
+    seed: int
+    event_budget: int
+
+
+class RecheckResult(Record):
+    """`reproduction` is set if the cause is still there; `candidates` have other causes."""
+
+    statistics: Statistics
+    reproduction: Reproduction | None = None
+    candidates: tuple[Reproduction, ...] = ()
+
+
+class Engine(typing.Protocol):
+    """Runs work on one set of builds, in the calling process, on one core."""
+
+    def explore(self, request: ExploreRequest) -> ExploreResult:
+        """Generate and run scenarios."""
+
+    def run_scenarios(self, scenarios: Sequence[bytes], known: Sequence[Cause]) -> ExploreResult:
+        """Run scenarios that a user submitted."""
+
+    def analyze(self, candidate: Reproduction, known: Sequence[Cause]) -> Analysis:
+        """Attribute `candidate` to a known cause, or minimize it and derive its signature."""
+
+    def confirm(self, reproduction: Reproduction, replay_count: int) -> Confirmation:
+        """Replay `reproduction`. The caller provides the fresh process."""
+
+    def recheck(self, request: RecheckRequest) -> RecheckResult:
+        """Test whether an earlier finding is fixed on these builds."""
+
+    def audit(self, sample: AuditSample) -> Report | None:
+        """Repeat a run, and return a nondeterminism report if its trace differs."""

@@ -1,0 +1,1 @@
+"""The Nerova stand-in protocol (spec/protocol.md)."""

@@ -1,0 +1,1 @@
+"""Runtimes start, step and stop one client instance."""

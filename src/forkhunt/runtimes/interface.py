@@ -1,0 +1,58 @@
+"""What the event kernel needs from a runtime."""
+
+import typing
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+STEP_FAILED: Final = -1
+# Size of a build's edge-coverage map, in one-byte entries.
+EDGE_MAP_SIZE: Final = 1 << 14
+
+
+class Instance(typing.Protocol):
+    """One running client.
+
+    The kernel writes inbox records at `inbox_address`, then calls the C function at `step_address`:
+
+        int64 step(int64 context, int64 inbox_length, int64 monotonic_ns, int64 wall_ns, int64 *outbox)
+
+    It returns the outbox length and stores the outbox's host address in `*outbox`, or it returns
+    `STEP_FAILED`. The runtime guarantees that the range is readable and within the ABI's limit; the
+    kernel validates the records in it.
+    """
+
+    context: int
+    inbox_address: int
+    step_address: int
+
+    def get_failure(self) -> str:
+        """Describe the failed step: a line that is equal for equal causes, then any backtrace."""
+
+    def read_log(self) -> bytes:
+        """Return and clear the (bounded) text that the client logged."""
+
+    def collect_edges(self, edge_map: NDArray[np.uint8]) -> None:
+        """OR the edges that this instance executed into `edge_map`; a no-op if not instrumented."""
+
+    def save(self) -> object:
+        """Return a snapshot, taken between steps, for `Runtime.restore`."""
+
+    def stop(self) -> None:
+        """Release the instance. It is not used again."""
+
+
+class Runtime(typing.Protocol):
+    """One loaded build."""
+
+    supports_snapshots: bool
+
+    def start(self, seed: int) -> Instance:
+        """Return a new instance whose randomness is a function of the 63-bit `seed`.
+
+        A client that fails while it initializes fails its first step instead of raising here.
+        """
+
+    def restore(self, snapshot: object) -> Instance:
+        """Return a new instance that continues exactly as the saved one would."""

@@ -1,0 +1,1 @@
+"""The deterministic simulator: event kernel, shims and oracle."""

@@ -1,0 +1,1 @@
+"""Confirmation, minimization, signatures and bundles."""
