@@ -1,0 +1,3 @@
+module nerova/client
+
+go 1.26
