@@ -1,0 +1,1 @@
+"""The `forkhunt` command."""

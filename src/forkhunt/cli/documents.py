@@ -1,0 +1,108 @@
+"""Parsing of TOML and JSON files, with errors that name the file and the line."""
+
+import json
+import re
+import tomllib
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any, Final
+
+from forkhunt.model.documents import FieldError, KeyPath
+from forkhunt.model.errors import InputError
+
+MAX_NESTING_DEPTH: Final = 32
+
+_NESTING_MESSAGE: Final = f"values are nested deeper than the limit of {MAX_NESTING_DEPTH} levels"
+_KEY_PART: Final = r"""(?:[\w-]++|"[^"\n]*+"|'[^'\n]*+')"""
+_DOTTED_KEY: Final = rf"{_KEY_PART}(?:[ \t]*\.[ \t]*{_KEY_PART})*+"
+_STATEMENT: Final = re.compile(rf"\s*(?:(\[\[?)\s*({_DOTTED_KEY})\s*\]|({_DOTTED_KEY})\s*=)")
+# tomllib needs quadratic time and memory for a dotted key, so long ones are refused before parsing.
+_DEEP_KEY: Final = re.compile(rf"(?:\.[ \t]*+{_KEY_PART}[ \t]*+){{{MAX_NESTING_DEPTH}}}")
+
+
+@contextmanager
+def open_document(path: Path, max_size: int) -> Iterator[dict[str, Any]]:
+    """Yield the parsed file at `path`, and add its name and line to any `InputError` of the block."""
+    text = ""
+    try:
+        text = _read_text(path, max_size)
+        yield _parse_text(text)
+    except InputError as error:
+        line_number = _find_line_number(text, error.path) if isinstance(error, FieldError) else None
+        location = f"{path}:{line_number}" if line_number else str(path)
+        raise InputError(f"{location}: {error}") from None
+
+
+def _read_text(path: Path, max_size: int) -> str:
+    try:
+        with path.open(encoding="utf-8-sig") as file:
+            text = file.read(max_size + 1)
+    except OSError as error:
+        raise InputError(f"cannot read the file: {error.strerror}") from None
+    except UnicodeDecodeError as error:
+        line_number = error.object.count(b"\n", 0, error.start) + 1
+        raise InputError(f"line {line_number} is not UTF-8 text; save the file as UTF-8") from None
+    if len(text) > max_size:
+        raise InputError(f"the file is larger than the limit of {max_size} characters")
+    return text
+
+
+def _parse_text(text: str) -> dict[str, Any]:
+    # No TOML document starts with a brace.
+    is_json = text.lstrip().startswith("{")
+    if not is_json and _DEEP_KEY.search(text):
+        raise InputError(_NESTING_MESSAGE)
+    try:
+        document: dict[str, Any] = (
+            json.loads(text, object_pairs_hook=_create_object) if is_json else tomllib.loads(text)
+        )
+    except RecursionError:
+        raise InputError(_NESTING_MESSAGE) from None
+    except ValueError as error:
+        raise InputError(f"invalid {'JSON' if is_json else 'TOML'}: {error}") from None
+    _validate_depth(document, MAX_NESTING_DEPTH)
+    return document
+
+
+def _create_object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
+    table = dict(pairs)
+    if len(table) != len(pairs):
+        [(key, _)] = Counter(key for key, _ in pairs).most_common(1)
+        raise ValueError(f"key {key!r} occurs twice in one object")
+    return table
+
+
+def _validate_depth(value: object, remaining_depth: int) -> None:
+    if isinstance(value, dict | list):
+        if remaining_depth == 0:
+            raise InputError(_NESTING_MESSAGE)
+        for item in value.values() if isinstance(value, dict) else value:
+            _validate_depth(item, remaining_depth - 1)
+
+
+def _find_line_number(text: str, path: KeyPath) -> int | None:
+    """Return the line of the TOML statement closest to `path`. tomllib does not keep positions."""
+    target = tuple(item.casefold() if isinstance(item, str) else item for item in path)
+    array_lengths: Counter[KeyPath] = Counter()
+    table: KeyPath = ()
+    best_length, best_line_number = 0, None
+    for line_number, line in enumerate(text.split("\n"), start=1):
+        if not (statement := _STATEMENT.match(line)):
+            continue
+        bracket, header, key = statement.groups()
+        names = [name.strip("\"'").casefold() for name in re.findall(_KEY_PART, header or key)]
+        current = () if bracket else table
+        for index, name in enumerate(names, start=1):
+            current += (name,)
+            if bracket == "[[" and index == len(names):
+                array_lengths[current] += 1
+            if current in array_lengths:
+                current += (array_lengths[current] - 1,)
+        if bracket:
+            table = current
+        length = min(len(current), len(target))
+        if length > best_length and current[:length] == target[:length]:
+            best_length, best_line_number = length, line_number
+    return best_line_number

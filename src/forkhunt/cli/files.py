@@ -1,0 +1,66 @@
+"""Loading of campaign, scenario and build files."""
+
+import hashlib
+from collections.abc import Collection
+from pathlib import Path
+from typing import Final
+
+from forkhunt.cli.documents import open_document
+from forkhunt.model.build import Build, RuntimeName
+from forkhunt.model.campaign import MAX_BUILD_SIZE, Campaign, convert_campaign
+from forkhunt.model.documents import FieldError
+from forkhunt.model.errors import InputError
+from forkhunt.model.protocol import Protocol
+from forkhunt.model.scenario import Scenario
+from forkhunt.model.scenario_codec import convert_scenario
+from forkhunt.model.scenario_validation import validate_clients
+from forkhunt.protocols import load_protocol
+
+MAX_CAMPAIGN_SIZE: Final = 1 << 20
+MAX_SCENARIO_SIZE: Final = 1 << 24
+MAGIC_NUMBERS: Final[dict[RuntimeName, bytes]] = {"wasm": b"\0asm", "native": b"\x7fELF"}
+
+
+def load_campaign(path: Path) -> tuple[Campaign, dict[str, Build]]:
+    """Return the campaign at `path`, and its builds by client name."""
+    with open_document(path, MAX_CAMPAIGN_SIZE) as document:
+        campaign = convert_campaign(document)
+        _load_named_protocol(campaign.protocol)
+        builds = {}
+        for name, build_file in campaign.builds.items():
+            try:
+                builds[name] = load_build(path.parent / build_file.path, build_file.runtime)
+            except InputError as error:
+                raise FieldError(("builds", name, "path"), str(error)) from None
+        return campaign, builds
+
+
+def load_scenario(path: Path, client_names: Collection[str] | None = None) -> Scenario:
+    """Return the TOML or JSON scenario at `path`, which can name only `client_names`, if given."""
+    with open_document(path, MAX_SCENARIO_SIZE) as document:
+        name = next((value for key, value in document.items() if key.lower() == "protocol"), None)
+        if not isinstance(name, str):
+            raise FieldError(("protocol",), 'expected the name of a protocol, as in protocol = "NAME"')
+        scenario = convert_scenario(document, _load_named_protocol(name.lower()))
+        if client_names is not None:
+            validate_clients(scenario, client_names)
+        return scenario
+
+
+def load_build(path: Path, runtime: RuntimeName) -> Build:
+    """Return the build at `path`. Only its size and magic number are checked; the runtime checks the rest."""
+    if not path.is_file():
+        raise InputError(f"build {path} does not exist or is not a regular file")
+    if path.stat().st_size > MAX_BUILD_SIZE:
+        raise InputError(f"build {path} is larger than the limit of {MAX_BUILD_SIZE} bytes")
+    content = path.read_bytes()
+    if not content.startswith(MAGIC_NUMBERS[runtime]):
+        raise InputError(f"build {path} is not a {runtime} build: it starts with {content[:4]!r}")
+    return Build(hashlib.sha256(content).hexdigest(), runtime, path.resolve())
+
+
+def _load_named_protocol(name: str) -> Protocol:
+    try:
+        return load_protocol(name)
+    except InputError as error:
+        raise FieldError(("protocol",), str(error)) from None

@@ -1,0 +1,87 @@
+"""The entry point: loads the requested command, and maps its outcome to an exit code."""
+
+import os
+import sys
+import traceback
+from collections.abc import Sequence
+from pkgutil import resolve_name
+from typing import Final
+
+import typer
+
+from forkhunt.cli import output
+from forkhunt.model.errors import InputError
+
+# Name: ("module:attribute" under forkhunt.cli, summary). The attribute is a command function or a
+# `typer.Typer` group. A command sets its exit code by raising `typer.Exit`. Only the requested
+# module is imported, because those that import the simulator take seconds to load.
+COMMANDS: Final = {
+    "clients": ("clients:app", "Build the bundled clients, or check a build."),
+}
+
+
+def main() -> None:
+    """Run the command line of this process, and exit."""
+    try:
+        exit_code = run_command(sys.argv[1:])
+    except BrokenPipeError:
+        # Python flushes stdout again at exit (see "Note on SIGPIPE" in the signal module's documentation).
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+        exit_code = output.EXIT_BROKEN_PIPE
+    except OSError:
+        # The error message itself could not be written.
+        exit_code = output.EXIT_INTERNAL_ERROR
+    sys.exit(exit_code)
+
+
+def run_command(arguments: Sequence[str]) -> int:
+    """Run the command line `arguments` and return the exit code. No failure returns 0 or 1."""
+    try:
+        command = typer.main.get_command(_create_app(arguments[0] if arguments else None))
+        # `command.main` is bypassed because it exits with 1 on a broken pipe or an abort.
+        with command.make_context("forkhunt", list(arguments)) as context:
+            return int(command.invoke(context) or 0)
+    except typer.Exit as request:
+        return request.exit_code
+    except BrokenPipeError:
+        raise
+    except (Exception, KeyboardInterrupt, BaseExceptionGroup) as error:
+        message, exit_code = _describe_error(error)
+    output.print_error(message, exit_code, as_json="--json" in arguments)
+    return exit_code
+
+
+def _describe_error(error: BaseException) -> tuple[str, int]:
+    match error:
+        case InputError():
+            return str(error), output.EXIT_BAD_INPUT
+        case typer.TyperException():
+            return f"{error.format_message()} (see --help)", output.EXIT_BAD_INPUT
+        case OSError(filename=filename, strerror=reason) if filename is not None:
+            return f"{filename}: {reason}", output.EXIT_BAD_INPUT
+        case KeyboardInterrupt() | typer.Abort():
+            return "interrupted", output.EXIT_INTERRUPTED
+    output.print_progress("".join(traceback.format_exception(error)))
+    return f"internal error: {type(error).__name__}: {error}", output.EXIT_INTERNAL_ERROR
+
+
+def _create_app(requested_name: str | None) -> typer.Typer:
+    app = typer.Typer(
+        help="Find, minimize and replay disagreements between clients of one agreement protocol.",
+        callback=lambda: None,
+        add_completion=False,
+        rich_markup_mode=None,
+        context_settings={"help_option_names": ["-h", "--help"]},
+    )
+    for name, (target, summary) in COMMANDS.items():
+        command = resolve_name(f"forkhunt.cli.{target}") if name == requested_name else _reject_command
+        if isinstance(command, typer.Typer):
+            app.add_typer(command, name=name, help=summary)
+        else:
+            app.command(name, short_help=summary)(command)
+    return app
+
+
+def _reject_command() -> None:
+    """Stands in for the commands that are listed in the help but not loaded."""
+    raise InputError("the command name must be the first argument")

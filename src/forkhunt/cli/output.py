@@ -1,0 +1,61 @@
+"""What commands print. Results go to stdout and everything else to stderr."""
+
+import json
+import sys
+from os import PathLike
+from typing import Annotated, Final
+
+import msgspec
+import typer
+
+# Exit codes 0, 1, 3 and 4 are the gate's verdicts, so no error can use them.
+EXIT_BAD_INPUT: Final = 2
+EXIT_INTERNAL_ERROR: Final = 70
+EXIT_INTERRUPTED: Final = 130
+EXIT_BROKEN_PIPE: Final = 141
+
+JsonOption = Annotated[bool, typer.Option("--json", help="Print one JSON object on stdout.")]
+
+
+def escape_text(text: str) -> str:
+    """Replace the characters that a terminal would interpret, except newline and tab, with escapes."""
+    return "".join(
+        character if character.isprintable() or character in "\n\t" else ascii(character)[1:-1]
+        for character in text
+    )
+
+
+def print_json(value: object) -> None:
+    """Print `value`, which can contain records and paths, as one line of ASCII JSON."""
+    print(json.dumps(msgspec.to_builtins(value, enc_hook=_convert_path)), flush=True)
+
+
+def print_text(text: str) -> None:
+    """Print terminal-safe `text` on stdout."""
+    print(escape_text(text), flush=True)
+
+
+def print_result(result: object, text: str, as_json: bool) -> None:
+    """Print a command's outcome: the JSON object `result`, or else `text`. Call it once, last."""
+    if as_json:
+        print_json(result)
+    else:
+        print_text(text)
+
+
+def print_progress(text: str) -> None:
+    """Print terminal-safe `text` on stderr."""
+    print(escape_text(text), file=sys.stderr, flush=True)
+
+
+def print_error(message: str, exit_code: int, as_json: bool) -> None:
+    """Print `message` on stderr and, with `as_json`, as the command's JSON object."""
+    print_progress(f"error: {message}")
+    if as_json:
+        print_json({"error": message, "exit_code": exit_code})
+
+
+def _convert_path(value: object) -> str:
+    if not isinstance(value, PathLike):
+        raise TypeError(f"cannot encode {type(value).__name__} as JSON")
+    return str(value)

@@ -1,0 +1,149 @@
+"""The campaign file: which builds to compare, for how long, and what `clean` needs (docs/campaigns.md)."""
+
+import re
+from typing import Annotated, Any, Final
+
+from msgspec import Meta, structs
+
+from forkhunt.model.build import RuntimeName
+from forkhunt.model.documents import FieldError, convert_value, fold_case
+from forkhunt.model.errors import InputError
+from forkhunt.model.finding import ReportKind
+from forkhunt.model.scenario import MAX_HEIGHTS, MAX_NODES, Record
+from forkhunt.model.work import SearchOptions
+
+CAMPAIGN_VERSION: Final = 1
+MAX_BUILDS: Final = 16
+MAX_BUILD_SIZE: Final = 1 << 28
+MIN_NODES: Final = 4
+MAX_SEED: Final = (1 << 63) - 1
+MAX_DURATION_S: Final = 365 * 86_400
+CLIENT_NAME: Final = re.compile(r"[a-z0-9][a-z0-9._+-]{0,63}")
+
+_UNIT_SECONDS: Final = {"d": 86_400, "h": 3600, "m": 60, "s": 1}
+_DURATION_TERM: Final = re.compile(
+    r"(\d{1,12}(?:\.\d{1,9})?)\s*(d(?:ays?)?|h(?:ours?|rs?)?|m(?:inutes?|ins?)?|s(?:econds?|ecs?)?)\s*"
+)
+
+Minimum = Annotated[int, Meta(ge=1, le=MAX_SEED)]
+
+
+class BuildFile(Record):
+    """`path` is relative to the campaign file."""
+
+    path: Annotated[str, Meta(min_length=1, pattern=r"^[^\x00]*$")]
+    runtime: RuntimeName = "wasm"
+
+
+class GateOptions(Record):
+    """What `clean` needs besides the absence of divergences.
+
+    `min_compared_heights` applies to each build. Self-contradiction and nondeterminism reports forbid
+    `clean` whether or not `blocking_reports` lists them.
+    """
+
+    min_unique_scenarios: Minimum = 3
+    min_fired_faults: Annotated[int, Meta(ge=0, le=MAX_SEED)] = 1
+    min_compared_heights: Minimum = 10
+    blocking_reports: tuple[ReportKind, ...] = ()
+
+
+class Campaign(Record, kw_only=True):
+    """`builds` is keyed by client name. At most one of `duration` and `scenarios` is set."""
+
+    version: int
+    protocol: str
+    duration: str | None = None
+    scenarios: Minimum | None = None
+    seed: Annotated[int, Meta(ge=0, le=MAX_SEED)] = 0
+    builds: dict[str, BuildFile]
+    search: SearchOptions = SearchOptions()
+    gate: GateOptions = GateOptions()
+
+    @property
+    def duration_s(self) -> float | None:
+        """`duration` in seconds."""
+        return None if self.duration is None else parse_duration(self.duration)
+
+
+def parse_duration(text: str) -> float:
+    """Return the seconds in a duration such as `90s`, `4320m` or `1d 12h`."""
+    normalized = text.strip().lower()
+    if not normalized or _DURATION_TERM.sub("", normalized):
+        raise InputError(f"invalid duration {text!r}: expected a number and a unit (s, m, h or d), as in 72h")
+    seconds = sum(float(count) * _UNIT_SECONDS[unit[0]] for count, unit in _DURATION_TERM.findall(normalized))
+    if not 0.001 <= seconds <= MAX_DURATION_S:
+        raise InputError(f"duration {text!r} is outside the range from 0.001s to 365d")
+    return round(seconds, 3)
+
+
+def format_duration(seconds: float) -> str:
+    """Return the canonical spelling of a duration, in the largest unit up to hours that divides it."""
+    unit = next((unit for unit in "hm" if seconds % _UNIT_SECONDS[unit] == 0), "s")
+    return f"{seconds / _UNIT_SECONDS[unit]:.12g}{unit}"
+
+
+def convert_campaign(document: object) -> Campaign:
+    """Return the validated campaign in a parsed file. Equivalent spellings give equal campaigns."""
+    table: dict[str, Any] = fold_case(convert_value(document, dict[str, Any]), Campaign)
+    version = table.get("version", CAMPAIGN_VERSION)
+    if version != CAMPAIGN_VERSION:
+        raise FieldError(("version",), f"version {version!r} is not supported; expected {CAMPAIGN_VERSION}")
+    if "builds" in table:
+        table["builds"] = _convert_builds(table["builds"])
+    campaign: Campaign = convert_value(table, Campaign)
+    upgrades = tuple((old.lower(), new.lower()) for old, new in campaign.search.upgrades)
+    campaign = structs.replace(
+        campaign,
+        protocol=campaign.protocol.lower(),
+        duration=_normalize_duration(campaign),
+        search=structs.replace(campaign.search, upgrades=upgrades),
+    )
+    _validate_search(campaign)
+    return campaign
+
+
+def _convert_builds(value: object) -> dict[str, BuildFile]:
+    builds: dict[str, BuildFile] = {}
+    for name, table in convert_value(value, dict[str, Any], ("builds",)).items():
+        path = ("builds", name)
+        if not CLIENT_NAME.fullmatch(name.lower()):
+            raise FieldError(path, "a client name has 1 to 64 letters, digits and characters from ._+-")
+        if name.lower() in builds:
+            raise FieldError(path, "the client name occurs twice, in different letter case")
+        builds[name.lower()] = convert_value(fold_case(table, BuildFile, path), BuildFile, path)
+    if not 2 <= len(builds) <= MAX_BUILDS:
+        raise FieldError(("builds",), f"expected 2 to {MAX_BUILDS} builds, got {len(builds)}")
+    return dict(sorted(builds.items()))
+
+
+def _normalize_duration(campaign: Campaign) -> str | None:
+    if campaign.duration is None:
+        return None
+    if campaign.scenarios is not None:
+        raise FieldError(("scenarios",), "set either duration or scenarios, not both")
+    try:
+        return format_duration(parse_duration(campaign.duration))
+    except InputError as error:
+        raise FieldError(("duration",), str(error)) from None
+
+
+def _validate_search(campaign: Campaign) -> None:
+    search = campaign.search
+    # Every generated scenario has a node of every build.
+    lowest = max(MIN_NODES, len(campaign.builds))
+    if not search.node_counts or not all(lowest <= count <= MAX_NODES for count in search.node_counts):
+        raise FieldError(("search", "node_counts"), f"expected counts from {lowest} to {MAX_NODES}")
+    weights = search.node_count_weights
+    if len(weights) != len(search.node_counts) or min(weights) < 0 or not 0 < sum(weights) <= MAX_SEED:
+        raise FieldError(
+            ("search", "node_count_weights"),
+            f"expected {len(search.node_counts)} non-negative weights, one for each of node_counts, "
+            f"with a positive sum; got {list(weights)}",
+        )
+    if not 1 <= search.heights <= MAX_HEIGHTS:
+        raise FieldError(("search", "heights"), f"expected 1 to {MAX_HEIGHTS}, got {search.heights}")
+    for index, names in enumerate(search.upgrades):
+        for name in names:
+            if name not in campaign.builds:
+                raise FieldError(("search", "upgrades", index), f"client {name!r} is not in builds")

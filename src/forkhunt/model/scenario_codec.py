@@ -1,0 +1,90 @@
+"""Scenario encodings: canonical JSON for storage and hashing, and TOML for people."""
+
+from typing import Any, Final
+
+import msgspec
+from msgspec import structs
+
+from forkhunt.model.documents import convert_value, create_field_error, fold_case, match_case
+from forkhunt.model.errors import InputError
+from forkhunt.model.protocol import Protocol
+from forkhunt.model.scenario import OUTPUT_TYPES, SCENARIO_VERSION, Crash, Forge, Rule, Scenario, Submit
+from forkhunt.model.scenario_validation import validate_scenario, validate_version
+from forkhunt.model.toml_writer import format_pairs
+
+_ENCODER: Final = msgspec.json.Encoder(order="deterministic")
+_DECODER: Final = msgspec.json.Decoder(Scenario)
+
+
+def encode_scenario(scenario: Scenario) -> bytes:
+    """Return the canonical encoding: equal scenarios give equal bytes."""
+    return _ENCODER.encode(scenario)
+
+
+def decode_scenario(data: bytes, protocol: Protocol) -> Scenario:
+    """Return the validated scenario that `encode_scenario` encoded as `data`."""
+    try:
+        scenario = _DECODER.decode(data)
+    except msgspec.DecodeError as error:
+        raise create_field_error(error) from None
+    except (RecursionError, UnicodeDecodeError) as error:
+        raise InputError(f"the scenario encoding is corrupt: {error}") from None
+    validate_scenario(scenario, protocol)
+    return _convert_payloads(scenario, protocol)
+
+
+def convert_scenario(document: object, protocol: Protocol) -> Scenario:
+    """Return the validated scenario in a parsed file. Keys and names can have any letter case."""
+    table = fold_case(convert_value(document, dict[str, Any]), Scenario)
+    # Another version can have other keys, and then its number is the more useful error.
+    validate_version(table.get("version", SCENARIO_VERSION))
+    scenario: Scenario = convert_value(table, Scenario)
+    scenario = structs.replace(
+        scenario,
+        protocol=scenario.protocol.lower(),
+        clients=tuple(name.lower() for name in scenario.clients),
+        genesis=fold_case(scenario.genesis, protocol.genesis_type, ("genesis",)),
+        rules=tuple(_fold_rule_case(rule, index, protocol) for index, rule in enumerate(scenario.rules)),
+    )
+    validate_scenario(scenario, protocol)
+    return _convert_payloads(scenario, protocol)
+
+
+def format_scenario(scenario: Scenario) -> str:
+    """Return `scenario` as TOML, with one `[[rules]]` table for each rule."""
+    document = msgspec.to_builtins(scenario, str_keys=True, order="deterministic")
+    rules = document.pop("rules", ())
+    lines = format_pairs(document)
+    for rule in rules:
+        lines += ["", "[[rules]]", *format_pairs(rule)]
+    return "\n".join(lines) + "\n"
+
+
+def _get_payload_field(rule: Rule, protocol: Protocol) -> tuple[str, Any] | None:
+    if isinstance(rule, Submit):
+        return "transaction", protocol.transaction_type
+    return ("forgery", protocol.forgery_type) if isinstance(rule, Forge) else None
+
+
+def _fold_rule_case(rule: Rule, index: int, protocol: Protocol) -> Rule:
+    match_type = match_case(rule.at.type, [*protocol.message_types, *OUTPUT_TYPES])
+    changes: dict[str, Any] = {"at": structs.replace(rule.at, type=match_type)}
+    if isinstance(rule, Crash) and rule.client is not None:
+        changes["client"] = rule.client.lower()
+    if field := _get_payload_field(rule, protocol):
+        name, payload_type = field
+        changes[name] = fold_case(getattr(rule, name), payload_type, ("rules", index, name))
+    return structs.replace(rule, **changes)
+
+
+def _convert_payloads(scenario: Scenario, protocol: Protocol) -> Scenario:
+    rules = list(scenario.rules)
+    for index, rule in enumerate(rules):
+        if field := _get_payload_field(rule, protocol):
+            name, payload_type = field
+            payload = convert_value(getattr(rule, name), payload_type, ("rules", index, name))
+            rules[index] = structs.replace(rule, **{name: payload})
+    genesis = scenario.genesis
+    if genesis is not None:
+        genesis = convert_value(genesis, protocol.genesis_type, ("genesis",))
+    return structs.replace(scenario, genesis=genesis, rules=tuple(rules))

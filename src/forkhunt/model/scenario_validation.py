@@ -1,0 +1,86 @@
+"""The constraints between a scenario's fields, which its types cannot express."""
+
+from collections.abc import Collection
+
+from forkhunt.model.documents import FieldError, KeyPath
+from forkhunt.model.protocol import Protocol
+from forkhunt.model.scenario import (
+    MAX_UINT64,
+    OUTPUT_TYPES,
+    SCENARIO_VERSION,
+    Crash,
+    InjectionRule,
+    NetworkRule,
+    Nodes,
+    Rule,
+    Scenario,
+    Submit,
+    get_action,
+)
+
+
+def validate_version(version: object) -> None:
+    """Raise `FieldError` unless this release reads scenarios of `version`."""
+    if version != SCENARIO_VERSION:
+        raise FieldError(("version",), f"version {version!r} is not supported; expected {SCENARIO_VERSION}")
+
+
+def validate_scenario(scenario: Scenario, protocol: Protocol) -> None:
+    """Raise `FieldError` for the first field that contradicts another field or `protocol`."""
+    validate_version(scenario.version)
+    if scenario.protocol != protocol.name:
+        raise FieldError(("protocol",), f"expected {protocol.name!r}, got {scenario.protocol!r}")
+    node_count = len(scenario.clients)
+    if len(scenario.stakes) != node_count:
+        raise FieldError(
+            ("stakes",), f"expected {node_count} stakes, one for each of clients, got {len(scenario.stakes)}"
+        )
+    if not 1 <= sum(scenario.stakes) <= MAX_UINT64:
+        raise FieldError(("stakes",), f"the sum must be from 1 to 2^64-1, got {sum(scenario.stakes)}")
+    _validate_nodes(scenario.byzantine, node_count, ("byzantine",))
+    _validate_nodes(scenario.twins, node_count, ("twins",))
+    for node in scenario.twins:
+        if node not in scenario.byzantine:
+            raise FieldError(("twins",), f"node {node} is not in byzantine")
+    for index, rule in enumerate(scenario.rules):
+        _validate_rule(rule, node_count + len(scenario.twins), protocol, ("rules", index))
+
+
+def validate_clients(scenario: Scenario, client_names: Collection[str]) -> None:
+    """Raise `FieldError` if `scenario` names a client that is not in `client_names`."""
+    references: list[tuple[KeyPath, str]] = [(("clients",), name) for name in scenario.clients]
+    for index, rule in enumerate(scenario.rules):
+        if isinstance(rule, Crash) and rule.client is not None:
+            references.append((("rules", index, "client"), rule.client))
+    for path, name in references:
+        if name not in client_names:
+            raise FieldError(path, f"client {name!r} has no build; builds: {', '.join(client_names)}")
+
+
+def _validate_rule(rule: Rule, instance_count: int, protocol: Protocol, path: KeyPath) -> None:
+    _validate_nodes(rule.at.senders, instance_count, (*path, "at", "senders"))
+    match_types = list(protocol.message_types)
+    if isinstance(rule, NetworkRule | InjectionRule):
+        _validate_nodes(rule.receivers, instance_count, (*path, "receivers"))
+    else:
+        match_types += OUTPUT_TYPES
+        if isinstance(rule, Submit):
+            _validate_nodes((rule.node,), instance_count, (*path, "node"))
+        else:
+            _validate_nodes(rule.nodes, instance_count, (*path, "nodes"))
+    if rule.at.type is not None and rule.at.type not in match_types:
+        raise FieldError(
+            (*path, "at", "type"),
+            f"a {get_action(rule)} rule cannot match {rule.at.type!r}; expected {', '.join(match_types)}",
+        )
+
+
+def _validate_nodes(nodes: Nodes | None, count: int, path: KeyPath) -> None:
+    if not nodes:
+        return
+    for node in (min(nodes), max(nodes)):
+        if not 0 <= node < count:
+            raise FieldError(path, f"node index {node} is outside the range from 0 to {count - 1}")
+    if len(set(nodes)) != len(nodes):
+        repeated = next(node for index, node in enumerate(nodes) if node in nodes[:index])
+        raise FieldError(path, f"node index {repeated} occurs twice")

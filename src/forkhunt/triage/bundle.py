@@ -1,0 +1,150 @@
+"""Bundles: one zip file with a finding or a report, and the builds that replay it.
+
+`manifest.json` holds everything except the builds, which are the members `builds/DIGEST`.
+"""
+
+import hashlib
+import io
+import zipfile
+import zlib
+from collections.abc import Mapping
+from dataclasses import dataclass, field, fields
+from importlib import metadata
+from pathlib import Path
+from typing import Annotated, Final
+
+import msgspec
+
+from forkhunt.model.build import Build, RuntimeName
+from forkhunt.model.campaign import MAX_BUILD_SIZE, MAX_BUILDS
+from forkhunt.model.errors import InputError
+from forkhunt.model.finding import Cause, Report, Reproduction
+from forkhunt.model.scenario import Record
+from forkhunt.runtimes.atomic_file import write_atomically
+from forkhunt.runtimes.cache import get_cache_directory
+
+BUNDLE_VERSION: Final = 1
+BUNDLE_SUFFIX: Final = ".bundle"
+MAX_MANIFEST_SIZE: Final = 1 << 26
+
+_MANIFEST_NAME: Final = "manifest.json"
+# What `zipfile` and `msgspec` raise for damaged input. RuntimeError includes RecursionError.
+_CORRUPTION_ERRORS: Final = (
+    zipfile.BadZipFile, zlib.error, msgspec.DecodeError, EOFError, ValueError, RuntimeError, OverflowError
+)  # fmt: skip
+
+
+def get_runtime_version() -> str:
+    """Return the version of the installed wasmtime."""
+    return metadata.version("wasmtime")
+
+
+@dataclass(frozen=True, kw_only=True)
+class Bundle:
+    """A finding (`original`, with whatever triage has added to it) or else a `report`.
+
+    `builds` is keyed by client name, and `protocol_version` is the plug-in's `version`.
+    """
+
+    protocol: str
+    protocol_version: int
+    runtime_version: str = field(default_factory=get_runtime_version)
+    builds: Mapping[str, Build]
+    original: Reproduction | None = None
+    minimized: Reproduction | None = None
+    cause: Cause | None = None
+    finding_id: str | None = None
+    report: Report | None = None
+
+    def __post_init__(self) -> None:
+        if (self.original is None) == (self.report is None):
+            raise ValueError("a bundle has exactly one of original and report")
+
+
+class _BuildEntry(Record):
+    digest: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
+    runtime: RuntimeName
+
+
+class _VersionHeader(msgspec.Struct):
+    version: int
+
+
+class _Manifest(Record, kw_only=True):
+    version: int
+    protocol: str
+    protocol_version: int
+    runtime_version: str
+    builds: Annotated[dict[str, _BuildEntry], msgspec.Meta(min_length=1, max_length=MAX_BUILDS)]
+    original: Reproduction | None = None
+    minimized: Reproduction | None = None
+    cause: Cause | None = None
+    finding_id: str | None = None
+    report: Report | None = None
+
+
+_SHARED_FIELDS: Final = [item.name for item in fields(Bundle) if item.name != "builds"]
+
+
+def write_bundle(path: Path, bundle: Bundle) -> None:
+    """Atomically write `bundle` to `path`. Equal bundles give equal files."""
+    manifest = _Manifest(
+        version=BUNDLE_VERSION,
+        builds={name: _BuildEntry(build.digest, build.runtime) for name, build in bundle.builds.items()},
+        **{name: getattr(bundle, name) for name in _SHARED_FIELDS},
+    )
+    members = {_MANIFEST_NAME: msgspec.json.encode(manifest, order="deterministic")}
+    for _, build in sorted(bundle.builds.items()):
+        content = build.path.read_bytes()
+        if hashlib.sha256(content).hexdigest() != build.digest:
+            raise InputError(f"build {build.path} has changed since it was loaded")
+        members[f"builds/{build.digest}"] = content
+    buffer = io.BytesIO()
+    with zipfile.ZipFile(buffer, "w") as archive:
+        for name, content in members.items():
+            # An explicit ZipInfo has a fixed timestamp.
+            archive.writestr(zipfile.ZipInfo(name), content, zipfile.ZIP_DEFLATED, compresslevel=1)
+    write_atomically(path, buffer.getvalue())
+
+
+def read_bundle(path: Path) -> Bundle:
+    """Return the verified bundle at `path`. Its builds are extracted into the cache."""
+    try:
+        with zipfile.ZipFile(path) as archive:
+            manifest = _decode_manifest(_read_member(archive, _MANIFEST_NAME, MAX_MANIFEST_SIZE))
+            builds = {name: _extract_build(archive, entry) for name, entry in manifest.builds.items()}
+        return Bundle(builds=builds, **{name: getattr(manifest, name) for name in _SHARED_FIELDS})
+    except (InputError, OSError) as error:
+        raise InputError(f"cannot read bundle {path}: {error}") from None
+    except _CORRUPTION_ERRORS as error:
+        raise InputError(f"cannot read bundle {path}: it is corrupt or not a bundle ({error})") from None
+
+
+def _decode_manifest(data: bytes) -> _Manifest:
+    version = msgspec.json.decode(data, type=_VersionHeader).version
+    if version != BUNDLE_VERSION:
+        raise InputError(f"version {version} is not supported; expected {BUNDLE_VERSION}")
+    return msgspec.json.decode(data, type=_Manifest)
+
+
+def _read_member(archive: zipfile.ZipFile, name: str, max_size: int) -> bytes:
+    if name not in archive.NameToInfo:
+        raise zipfile.BadZipFile(f"member {name} is missing")
+    info = archive.getinfo(name)
+    if info.file_size > max_size:
+        raise InputError(f"member {name} has {info.file_size} bytes; the limit is {max_size}")
+    # `zipfile` bounds the output of a sized read only for these two methods.
+    if info.compress_type not in (zipfile.ZIP_STORED, zipfile.ZIP_DEFLATED):
+        raise zipfile.BadZipFile(f"member {name} uses compression method {info.compress_type}")
+    with archive.open(info) as member:
+        return member.read(info.file_size + 1)
+
+
+def _extract_build(archive: zipfile.ZipFile, entry: _BuildEntry) -> Build:
+    content = _read_member(archive, f"builds/{entry.digest}", MAX_BUILD_SIZE)
+    if hashlib.sha256(content).hexdigest() != entry.digest:
+        raise zipfile.BadZipFile(f"build {entry.digest} does not match its digest")
+    path = get_cache_directory("builds") / entry.digest
+    if not path.exists() or path.read_bytes() != content:
+        write_atomically(path, content, mode=0o777 if entry.runtime == "native" else 0o666)
+    return Build(entry.digest, entry.runtime, path)
