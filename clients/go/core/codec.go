@@ -133,6 +133,13 @@ func (r *reader) readCount(minimum, maximum int) int {
 }
 
 func (r *reader) readBytes(minimum, maximum int) []byte {
+	// Most lengths take one byte, and calls are slow in wasm.
+	if r.hasMore() {
+		if length := int(r.data[r.offset]); length < 0x80 && length >= minimum && length <= maximum {
+			r.offset++
+			return r.readRaw(length)
+		}
+	}
 	return r.readRaw(r.readCount(minimum, maximum))
 }
 

@@ -60,9 +60,21 @@ func StartNode(host Host, index int, encodedGenesis []byte, files [FileCount][]b
 		return nil, errors.New("index is not a node index of the genesis")
 	}
 	n := &Node{host: host, index: index, genesis: g, storage: storage{host: host}}
+	n.allocateBuffers()
 	n.recoverState(files)
 	n.reportState()
 	return n, nil
+}
+
+// allocateBuffers sizes the reused buffers for a typical height. Growing them from empty would
+// touch a page of every allocator size class on the way, which dominates a short-lived node's cost.
+func (n *Node) allocateBuffers() {
+	const size = 8 << 10
+	n.scratch = make([]byte, 0, size)
+	n.storage.frame = make([]byte, 0, size)
+	n.store.arena = make([]byte, 0, size)
+	n.buffer.data = make([]byte, 0, size)
+	n.validJustification = make([]byte, 0, size)
 }
 
 // CountNodes returns the number of nodes in encodedGenesis.
