@@ -1,0 +1,1 @@
+"""Reproducible builds of the bundled clients, from the recipes in `clients/`."""

@@ -1,0 +1,117 @@
+"""Builds the bundled clients of one protocol into a campaign directory."""
+
+import hashlib
+import shutil
+import tempfile
+from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Final, NamedTuple
+
+import msgspec
+from filelock import FileLock
+
+from forkhunt.builder.patches import apply_patch, select_bugs
+from forkhunt.builder.recipes import CLIENTS_DIRECTORY, ClientRecipe, load_recipe, resolve_protocol_name
+from forkhunt.builder.toolchains import ProgressCallback, compute_toolchain_digest, run_with_toolchain
+from forkhunt.model.build import Build, RuntimeName
+from forkhunt.model.campaign import CAMPAIGN_VERSION
+from forkhunt.model.errors import InputError
+from forkhunt.model.toml_writer import format_key, format_pairs
+from forkhunt.runtimes.atomic_file import write_atomically
+from forkhunt.runtimes.cache import get_cache_directory
+
+DEFAULT_DURATION: Final = "2m"
+
+_ARTIFACT_PATTERNS: Final = ("target", ".zig-cache", "*.wasm")
+_MAX_LOG_LENGTH: Final = 6000
+
+
+class BuildResult(NamedTuple):
+    """`builds` is keyed by client name, and `bugs` names the seeded bugs in them."""
+
+    campaign_path: Path
+    builds: dict[str, Build]
+    bugs: list[str]
+
+
+def build_clients(
+    output_directory: Path,
+    *,
+    bugs: Iterable[str] = (),
+    patches: Iterable[Path] = (),
+    runtime: RuntimeName = "wasm",
+    protocol: str | None = None,
+    report_progress: ProgressCallback = lambda message: None,
+) -> BuildResult:
+    """Write a build of each client, with `bugs` and then `patches` applied, and `campaign.toml`.
+
+    A build is a pure function of its patched sources, recipe and toolchain, and is cached by those.
+    """
+    protocol = resolve_protocol_name(protocol)
+    recipe = load_recipe(protocol)
+    bug_patches = select_bugs(bugs, recipe)
+    output_directory.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(dir=get_cache_directory("sources")) as root_name:
+        root = Path(root_name)
+        shutil.copytree(
+            CLIENTS_DIRECTORY, root / "clients", ignore=shutil.ignore_patterns(*_ARTIFACT_PATTERNS)
+        )
+        for path in [*bug_patches.values(), *patches]:
+            apply_patch(path, root, recipe, report_progress)
+        with ThreadPoolExecutor(len(recipe.clients)) as executor:
+            futures = {
+                name: executor.submit(_build_client, name, client, runtime, root, report_progress)
+                for name, client in recipe.clients.items()
+            }
+        contents = {name: future.result() for name, future in futures.items()}
+    builds = {}
+    for name, content in contents.items():
+        path = output_directory.absolute() / (f"{name}.wasm" if runtime == "wasm" else f"{name}-daemon")
+        write_atomically(path, content, mode=0o666 if runtime == "wasm" else 0o777)
+        builds[name] = Build(hashlib.sha256(content).hexdigest(), runtime, path)
+    campaign_path = output_directory / "campaign.toml"
+    write_atomically(campaign_path, _format_campaign(protocol, builds).encode())
+    return BuildResult(campaign_path, builds, list(bug_patches))
+
+
+def _build_client(
+    name: str, client: ClientRecipe, runtime: RuntimeName, root: Path, report_progress: ProgressCallback
+) -> bytes:
+    if runtime not in client.commands:
+        raise InputError(f"client {name!r} has no {runtime} build")
+    script = client.commands[runtime]
+    directory = root / client.directory
+    input_digest = _compute_input_digest(directory, script, client.toolchain)
+    cached_path = get_cache_directory("clients") / input_digest
+    with FileLock(f"{cached_path}.lock"):
+        if not cached_path.exists():
+            report_progress(f"building {name} ({runtime})")
+            output_path = root / f"{name}.output"
+            result = run_with_toolchain(
+                client.toolchain, script, directory, {"OUTPUT": str(output_path)}, report_progress
+            )
+            if result.returncode != 0:
+                raise InputError(f"client {name!r} does not build:\n{result.stdout[-_MAX_LOG_LENGTH:]}")
+            write_atomically(cached_path, output_path.read_bytes())
+    return cached_path.read_bytes()
+
+
+def _compute_input_digest(directory: Path, script: str, toolchain: str) -> str:
+    sources = [
+        (str(path.relative_to(directory)), hashlib.sha256(path.read_bytes()).hexdigest())
+        for path in sorted(directory.rglob("*"))
+        if path.is_file()
+    ]
+    inputs = [script, compute_toolchain_digest(toolchain), sources]
+    return hashlib.sha256(msgspec.json.encode(inputs)).hexdigest()
+
+
+def _format_campaign(protocol: str, builds: dict[str, Build]) -> str:
+    lines = format_pairs(
+        {"version": CAMPAIGN_VERSION, "protocol": protocol, "duration": DEFAULT_DURATION, "seed": 0}
+    )
+    for name, build in builds.items():
+        table = {"path": build.path.name, "runtime": build.runtime}
+        lines += ["", f"[builds.{format_key(name)}]", *format_pairs(table)]
+    return "\n".join(lines) + "\n"

@@ -1,0 +1,68 @@
+"""The bundled client sources, and the recipe files beside them."""
+
+from pathlib import Path
+from typing import Final
+
+import msgspec
+
+from forkhunt.model.errors import InputError
+from forkhunt.model.scenario import Record
+
+# A wheel has the sources inside this package, and a checkout has them at its root.
+_PACKAGED_SOURCES: Final = Path(__file__).parent / "clients"
+CLIENTS_DIRECTORY: Final = (
+    _PACKAGED_SOURCES if _PACKAGED_SOURCES.is_dir() else Path(__file__).parents[3] / "clients"
+)
+
+
+class Toolchain(Record):
+    """`packages` come from conda-forge; `python_packages` are installed together with forkhunt."""
+
+    packages: tuple[str, ...] = ()
+    constraints: tuple[str, ...] = ()
+    python_packages: tuple[str, ...] = ()
+    environment: dict[str, str] = {}
+
+
+class ClientRecipe(Record):
+    """`directory` is relative to the repository root. `commands` has one shell script for each runtime."""
+
+    directory: str
+    toolchain: str
+    commands: dict[str, str]
+
+
+class Recipe(Record):
+    """The clients of one protocol, by client name."""
+
+    clients: dict[str, ClientRecipe]
+
+
+class Settings(Record):
+    """The contents of `settings.toml`."""
+
+    default_protocol: str
+    toolchains: dict[str, Toolchain]
+
+
+def load_settings() -> Settings:
+    """Return what the recipes of all protocols share."""
+    return msgspec.toml.decode((CLIENTS_DIRECTORY / "settings.toml").read_bytes(), type=Settings)
+
+
+def list_protocols() -> list[str]:
+    """Return the protocols that have bundled clients."""
+    return sorted(path.stem for path in (CLIENTS_DIRECTORY / "recipes").glob("*.toml"))
+
+
+def resolve_protocol_name(name: str | None) -> str:
+    """Return the canonical name of a protocol that has bundled clients. None means the default."""
+    protocol = (name or load_settings().default_protocol).lower()
+    if protocol not in list_protocols():
+        raise InputError(f"protocol {name!r} has no bundled clients; expected {', '.join(list_protocols())}")
+    return protocol
+
+
+def load_recipe(protocol: str) -> Recipe:
+    """Return the recipe of `protocol`, one of `list_protocols()`."""
+    return msgspec.toml.decode((CLIENTS_DIRECTORY / "recipes" / f"{protocol}.toml").read_bytes(), type=Recipe)

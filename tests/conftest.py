@@ -1,0 +1,30 @@
+"""Fixtures that all test directories share."""
+
+from collections.abc import Callable, Iterable
+from pathlib import Path
+
+import pytest
+
+from forkhunt.builder import build
+
+
+@pytest.fixture(scope="session")
+def build_clients(tmp_path_factory: pytest.TempPathFactory) -> Callable[..., Path]:
+    """Return a function from seeded bug names to a new directory with the builds and campaign.toml.
+
+    Keyword arguments go to `forkhunt.builder.build.build_clients`. Its cache is locked per build, so
+    pytest-xdist workers compile each build once between them.
+    """
+
+    def build_into_new_directory(bugs: Iterable[str] = (), **options: object) -> Path:
+        directory = tmp_path_factory.mktemp("builds")
+        build.build_clients(directory, bugs=bugs, **options)
+        return directory
+
+    return build_into_new_directory
+
+
+@pytest.fixture(scope="session")
+def clean_builds(build_clients: Callable[..., Path]) -> Path:
+    """Return a directory with the unpatched builds and campaign.toml. Tests must not modify it."""
+    return build_clients()
