@@ -4,3 +4,4 @@ mod cluster;
 mod consensus;
 mod fixtures;
 mod ledger;
+mod vectors;
