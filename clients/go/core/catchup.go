@@ -34,13 +34,18 @@ type receivedCommit struct {
 	decodes bool
 }
 
-func (n *Node) receiveBlocks(peer int, message []byte) {
+func decodeBlocksMessage(message []byte) ([]receivedCommit, bool) {
 	r := reader{data: message, offset: headerSize}
 	commits := make([]receivedCommit, r.readCount(1, maxCommitsPerMessage))
 	for i := range commits {
 		commits[i].commit = r.readCommit()
 	}
-	if !r.isComplete() {
+	return commits, r.isComplete()
+}
+
+func (n *Node) receiveBlocks(peer int, message []byte) {
+	commits, ok := decodeBlocksMessage(message)
+	if !ok {
 		return
 	}
 	decodeBlocks(commits, n.height)

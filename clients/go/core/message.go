@@ -100,6 +100,12 @@ func (p *proposal) decode(message []byte) bool {
 	return r.isComplete()
 }
 
+func decodeTransactionMessage(message []byte) ([]byte, bool) {
+	r := reader{data: message, offset: headerSize}
+	encoded := r.readTransactionBytes()
+	return encoded, r.isComplete()
+}
+
 // A commit is a block and its certificate, neither of them verified.
 type commit struct {
 	block []byte

@@ -117,8 +117,7 @@ func (n *Node) isJustified(p *proposal, blockID hashID) bool {
 }
 
 func (n *Node) receiveTransaction(message []byte) {
-	r := reader{data: message, offset: headerSize}
-	if encoded := r.readTransactionBytes(); r.isComplete() {
+	if encoded, ok := decodeTransactionMessage(message); ok {
 		n.mempool.admitTransaction(encoded, n.ledger)
 	}
 }
