@@ -1,0 +1,54 @@
+PYTHON ?= python3
+BIN := .venv/bin
+INSTALLED := .venv/.installed
+CLIENTS := go rust c
+
+LINT_CHECKS := lint-ruff lint-mypy lint-imports $(CLIENTS:%=lint-client-%)
+TEST_CHECKS := $(CLIENTS:%=test-client-%) test-python
+PARALLEL_MAKE = $(MAKE) --no-print-directory --jobs --keep-going --output-sync=target
+
+.PHONY: setup demo test lint lock $(LINT_CHECKS) $(TEST_CHECKS)
+
+setup: $(INSTALLED)
+
+demo: $(INSTALLED)
+	$(BIN)/forkhunt demo
+
+test: $(INSTALLED)
+	+@$(PARALLEL_MAKE) $(LINT_CHECKS) $(TEST_CHECKS)
+
+lint: $(INSTALLED)
+	+@$(PARALLEL_MAKE) $(LINT_CHECKS)
+
+# Keeps the current pins where it can. LOCK_FLAGS=--upgrade takes the newest versions.
+lock:
+	$(BIN)/uv pip compile pyproject.toml --extra dev --python-version 3.11 --python-platform linux \
+		--no-annotate --custom-compile-command "make lock" --quiet --output-file requirements.txt $(LOCK_FLAGS)
+
+$(BIN)/uv:
+	$(PYTHON) -m venv .venv
+	$(BIN)/pip install --quiet --disable-pip-version-check --constraint requirements.txt uv
+
+$(INSTALLED): pyproject.toml requirements.txt | $(BIN)/uv
+	$(BIN)/uv pip install --quiet --python $(BIN)/python --compile-bytecode \
+		--requirement requirements.txt --editable '.[dev]'
+	@touch $@
+
+lint-ruff: $(INSTALLED)
+	$(BIN)/ruff check
+	$(BIN)/ruff format --check
+
+lint-mypy: $(INSTALLED)
+	$(BIN)/mypy
+
+lint-imports: $(INSTALLED)
+	$(BIN)/lint-imports
+
+$(CLIENTS:%=lint-client-%): lint-client-%: $(INSTALLED)
+	$(BIN)/python scripts/check_client.py $* lint
+
+$(CLIENTS:%=test-client-%): test-client-%: $(INSTALLED)
+	$(BIN)/python scripts/check_client.py $* test
+
+test-python: $(INSTALLED)
+	$(BIN)/pytest --quiet --numprocesses logical --maxprocesses 16 --dist worksteal $(PYTEST_FLAGS)
