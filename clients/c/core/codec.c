@@ -12,7 +12,7 @@ void *resize_memory(void *memory, size_t size) {
     return memory;
 }
 
-void buffer_grow(Buffer *buffer, size_t extra_length) {
+void buffer_reserve(Buffer *buffer, size_t extra_length) {
     if (extra_length > SIZE_MAX / 2 - buffer->length) {
         abort();
     }
@@ -20,8 +20,10 @@ void buffer_grow(Buffer *buffer, size_t extra_length) {
     while (capacity < buffer->length + extra_length) {
         capacity *= 2;
     }
-    buffer->data = resize_memory(buffer->data, capacity);
-    buffer->capacity = capacity;
+    if (capacity > buffer->capacity) {
+        buffer->data = resize_memory(buffer->data, capacity);
+        buffer->capacity = capacity;
+    }
 }
 
 void buffer_free(Buffer *buffer) {

@@ -43,7 +43,8 @@ typedef struct {
 
 /* Like realloc, but aborts when memory is exhausted. */
 void *resize_memory(void *memory, size_t size);
-void buffer_grow(Buffer *buffer, size_t extra_length);
+/* Makes room for `extra_length` more bytes. */
+void buffer_reserve(Buffer *buffer, size_t extra_length);
 void buffer_free(Buffer *buffer);
 
 uint64_t read_varint(Reader *reader);
@@ -146,7 +147,7 @@ static inline Bytes buffer_view(const Buffer *buffer) {
 /* Appends `length` (above 0) uninitialized bytes and returns their address. */
 static inline uint8_t *buffer_extend(Buffer *buffer, size_t length) {
     if (length > buffer->capacity - buffer->length) {
-        buffer_grow(buffer, length);
+        buffer_reserve(buffer, length);
     }
     uint8_t *start = buffer->data + buffer->length;
     buffer->length += length;
