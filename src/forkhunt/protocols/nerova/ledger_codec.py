@@ -1,0 +1,133 @@
+"""Wire format of the genesis and of transactions (spec sections 3 and 6)."""
+
+import struct
+from collections.abc import Iterable
+from typing import Final
+
+from msgspec import Struct
+
+from forkhunt.protocols.nerova.codec import (
+    MalformedError,
+    Reader,
+    decode_whole,
+    encode_bytes,
+    encode_list,
+    encode_uint64,
+    encode_varint,
+)
+
+TRANSFER: Final = 1
+BOND: Final = 2
+UNBOND: Final = 3
+CLOSE: Final = 4
+
+MAX_MEMO_SIZE: Final = 256
+MAX_STEPS: Final = 8
+MAX_GENESIS_ACCOUNTS: Final = 1024
+
+_pack_account = struct.Struct("<QQ").pack
+
+# Address to (balance, nonce).
+Accounts = dict[bytes, tuple[int, int]]
+# A transaction as (field name, encoding) pairs, so that a fault can replace one field.
+Fields = list[tuple[str, bytes]]
+
+
+class WireGenesis(Struct, frozen=True):
+    """`addresses` and `stakes` are by node index."""
+
+    chain_id: int
+    proposer_seed: int
+    timestamp: int
+    block_reward: int
+    max_validators: int
+    addresses: tuple[bytes, ...]
+    stakes: tuple[int, ...]
+    accounts: Accounts
+
+
+class WireStep(Struct, frozen=True):
+    """An UNBOND does not encode `target`, and a CLOSE does not encode `amount`."""
+
+    kind: int
+    target: bytes = b""
+    amount: int = 0
+
+
+class WireTransaction(Struct, frozen=True):
+    """A transaction with concrete addresses and values."""
+
+    sender: bytes
+    nonce: int
+    fee: int
+    expiry: int
+    memo: bytes
+    steps: tuple[WireStep, ...]
+
+
+def encode_accounts(accounts: Iterable[tuple[bytes, tuple[int, int]]]) -> bytes:
+    """Encode `list(Account)` in the given order."""
+    return encode_list([encode_bytes(address) + _pack_account(*account) for address, account in accounts])
+
+
+def encode_wire_genesis(genesis: WireGenesis) -> bytes:
+    """Encode `genesis`."""
+    nodes = zip(genesis.addresses, genesis.stakes, strict=True)
+    return (
+        struct.pack("<QQQ", genesis.chain_id, genesis.proposer_seed, genesis.timestamp)
+        + encode_varint(genesis.block_reward)
+        + encode_varint(genesis.max_validators)
+        + encode_list([encode_bytes(address) + encode_uint64(stake) for address, stake in nodes])
+        + encode_accounts(genesis.accounts.items())
+    )
+
+
+def encode_fields(transaction: WireTransaction) -> Fields:
+    """Encode each field of `transaction`, without enforcing ranges. A length has its field's name."""
+    fields = [
+        ("sender", encode_varint(len(transaction.sender))),
+        ("content", transaction.sender),
+        ("nonce", encode_varint(transaction.nonce)),
+        ("fee", encode_varint(transaction.fee)),
+        ("expiry", encode_uint64(transaction.expiry)),
+        ("memo", encode_varint(len(transaction.memo))),
+        ("content", transaction.memo),
+        ("steps", encode_varint(len(transaction.steps))),
+    ]
+    for step in transaction.steps:
+        fields.append(("kind", encode_varint(step.kind)))
+        if step.kind != UNBOND:
+            fields += ("target", encode_varint(len(step.target))), ("content", step.target)
+        if step.kind != CLOSE:
+            fields.append(("amount", encode_varint(step.amount)))
+    return fields
+
+
+def join_fields(fields: Fields) -> bytes:
+    """Concatenate the encodings."""
+    return b"".join([encoding for _, encoding in fields])
+
+
+def encode_wire_transaction(transaction: WireTransaction) -> bytes:
+    """Encode `transaction`, without enforcing ranges."""
+    return join_fields(encode_fields(transaction))
+
+
+def _read_step(reader: Reader) -> WireStep:
+    kind = reader.read_integer(1)
+    if not TRANSFER <= kind <= CLOSE:
+        raise MalformedError("unknown step kind")
+    target = b"" if kind == UNBOND else reader.read_address()
+    return WireStep(kind, target, 0 if kind == CLOSE else reader.read_varint())
+
+
+def _read_transaction(reader: Reader) -> WireTransaction:
+    sender, nonce, fee = reader.read_address(), reader.read_varint(), reader.read_varint()
+    expiry, memo = reader.read_integer(8), reader.read_bytes(0, MAX_MEMO_SIZE, "memo")
+    steps = tuple(_read_step(reader) for _ in range(reader.read_count(1, MAX_STEPS, "step list")))
+    return WireTransaction(sender, nonce, fee, expiry, memo, steps)
+
+
+def decode_wire_transaction(data: bytes) -> WireTransaction:
+    """Decode a transaction, or raise MalformedError."""
+    return decode_whole(_read_transaction, data)
