@@ -74,22 +74,23 @@ def draw_proposer_ticket(proposer_seed: int, height: int, round_number: int) -> 
     return _mix_word(a + b & _MASK)
 
 
-@_compile_for(_UINT64[::1], _UINT64[:, ::1], numba.types.int64)
-def search_proposer_seed(power_sums: NDArray[np.uint64], choices: NDArray[np.uint64], seed_count: int) -> int:
-    """Return the first seed below `seed_count` that satisfies the most rows of `choices`.
+@_compile_for(_UINT64[::1], _UINT64[:, ::1], _UINT64, numba.types.int64)
+def search_proposer_seed(
+    power_sums: NDArray[np.uint64], choices: NDArray[np.uint64], first_seed: int, seed_count: int
+) -> int:
+    """Return the first of `seed_count` consecutive seeds that satisfies the most rows of `choices`.
 
     `power_sums[i]` is the power of nodes 0 to i. A row is (height, round, bit mask of acceptable
     proposers), and outranks all later rows together. There are at most 62 rows.
     """
     total_power = _to_word(power_sums[-1])
-    best_seed, best_score = 0, -1
-    for seed in range(seed_count):
+    best_seed, best_score = first_seed, -1
+    for offset in range(seed_count):
+        seed = first_seed + _to_word(offset) & _MASK
         # One bit per row, cleared on a miss, so that a seed is abandoned once it cannot win.
         score = perfect_score = (1 << len(choices)) - 1
         for row in range(len(choices)):
-            ticket = draw_proposer_ticket(
-                _to_word(seed), _to_word(choices[row, 0]), _to_word(choices[row, 1])
-            )
+            ticket = draw_proposer_ticket(seed, _to_word(choices[row, 0]), _to_word(choices[row, 1]))
             proposer = np.searchsorted(power_sums, np.uint64(ticket % total_power), side="right")
             if not _to_word(choices[row, 2]) >> _to_word(proposer) & _to_word(1):
                 score -= 1 << len(choices) - 1 - row

@@ -7,6 +7,7 @@ from typing import Final
 from msgspec import Struct
 
 from forkhunt.protocols.nerova.codec import (
+    MAX_ADDRESS_SIZE,
     MalformedError,
     Reader,
     decode_whole,
@@ -111,6 +112,16 @@ def join_fields(fields: Fields) -> bytes:
 def encode_wire_transaction(transaction: WireTransaction) -> bytes:
     """Encode `transaction`, without enforcing ranges."""
     return join_fields(encode_fields(transaction))
+
+
+def is_within_ranges(transaction: WireTransaction) -> bool:
+    """Tell whether every length is in range, which is cheaper than decoding the encoding."""
+    return (
+        0 < len(transaction.sender) <= MAX_ADDRESS_SIZE
+        and len(transaction.memo) <= MAX_MEMO_SIZE
+        and 0 < len(transaction.steps) <= MAX_STEPS
+        and all(0 < len(step.target) <= MAX_ADDRESS_SIZE for step in transaction.steps if step.kind != UNBOND)
+    )
 
 
 def _read_step(reader: Reader) -> WireStep:

@@ -1,0 +1,64 @@
+"""The scenario's transaction (docs/nerova.md), and the block that a `Submit` rule aims at."""
+
+from typing import Annotated, Final, Literal
+
+from msgspec import Meta
+
+from forkhunt.model.scenario import Match, Record, Submit
+from forkhunt.protocols.nerova.faults import Byte, Fault
+from forkhunt.protocols.nerova.ledger_codec import BOND, CLOSE, TRANSFER, UNBOND
+from forkhunt.protocols.nerova.quantities import Quantity
+
+StepKind = Literal["transfer", "bond", "unbond", "close"]
+STEP_CODES: Final[dict[StepKind, int]] = {
+    "transfer": TRANSFER,
+    "bond": BOND,
+    "unbond": UNBOND,
+    "close": CLOSE,
+}
+
+# When blocks are proposed in a run without faults.
+FIRST_BLOCK_MS: Final = 105
+BLOCK_INTERVAL_MS: Final = 250
+
+
+class Step(Record):
+    """`count` equal steps. `target` is the recipient, validator or beneficiary."""
+
+    kind: StepKind = "transfer"
+    target: str = "account:1"
+    amount: Quantity = 1
+    count: Annotated[int, Meta(ge=1, le=256)] = 1
+
+
+class Transaction(Record):
+    """Relative quantities are evaluated against the state that the ledger model predicts.
+
+    A `forged` transaction is not handed to a node: a Byzantine proposal carries it.
+    """
+
+    sender: str = "account:0"
+    nonce: Quantity = "next"
+    fee: Quantity = 0
+    expiry: Quantity = "future"
+    memo_size: Annotated[int, Meta(ge=0, le=2048)] = 0
+    memo_byte: Byte = ord("m")
+    steps: Annotated[tuple[Step, ...], Meta(max_length=256)] = (Step(),)
+    fault: Fault | None = None
+    forged: bool = False
+
+
+DEFAULT_STEP: Final = Step()
+DEFAULT_TRANSACTION: Final = Transaction()
+
+
+def create_submit(height: int, node: int, transaction: Transaction) -> Submit:
+    """Return the rule that hands `transaction` to `node` just in time for block `height`."""
+    trigger = Match(height=height - 1, type="finalize", senders=(node,)) if height > 1 else Match()
+    return Submit(at=trigger, node=node, transaction=transaction)
+
+
+def get_target_height(rule: Submit) -> int:
+    """Return the height of the first block that is proposed after `rule` fires, without faults."""
+    height_by_time = 1 + (rule.at.time_ms + BLOCK_INTERVAL_MS - FIRST_BLOCK_MS) // BLOCK_INTERVAL_MS
+    return height_by_time if rule.at.height is None else rule.at.height + 1

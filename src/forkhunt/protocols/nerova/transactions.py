@@ -1,0 +1,28 @@
+"""The bytes of a scenario's transactions."""
+
+from forkhunt.model.scenario import Scenario, Submit
+from forkhunt.protocols.nerova.prediction import predict_run
+from forkhunt.protocols.nerova.transaction_types import Step, Transaction, get_target_height
+
+__all__ = ["Step", "Transaction", "encode_transactions", "get_forged_heights", "get_forged_transactions"]
+
+
+def encode_transactions(scenario: Scenario) -> list[bytes]:
+    """Return the transaction of each `Submit` rule, in rule order, and b"" for a forged one."""
+    return [b"" if outcome.transaction.forged else outcome.data for outcome in predict_run(scenario).outcomes]
+
+
+def get_forged_transactions(scenario: Scenario, height: int) -> list[bytes]:
+    """Return the transactions that a Byzantine proposal of `height` appends, in rule order."""
+    submits = [rule for rule in scenario.rules if isinstance(rule, Submit)]
+    return [
+        outcome.data
+        for rule, outcome in zip(submits, predict_run(scenario).outcomes, strict=True)
+        if outcome.transaction.forged and get_target_height(rule) == height
+    ]
+
+
+def get_forged_heights(scenario: Scenario) -> list[int]:
+    """Return the heights that have forged transactions, in ascending order."""
+    submits = (rule for rule in scenario.rules if isinstance(rule, Submit))
+    return sorted({get_target_height(rule) for rule in submits if rule.transaction.forged})
