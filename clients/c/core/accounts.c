@@ -65,8 +65,9 @@ void write_accounts(Buffer *buffer, const Accounts *accounts) {
     for (size_t index = 0; index < accounts->count; index++) {
         const Account *account = &accounts->entries[index];
         write_address(buffer, &account->address);
-        write_u64(buffer, account->balance);
-        write_u64(buffer, account->nonce);
+        uint8_t *fields = buffer_extend(buffer, 2 * sizeof(uint64_t));
+        store_u64(fields, account->balance);
+        store_u64(fields + sizeof(uint64_t), account->nonce);
     }
 }
 

@@ -5,14 +5,15 @@
 enum { INITIAL_BUFFER_CAPACITY = 512 };
 
 void *resize_memory(void *memory, size_t size) {
-    memory = realloc(memory, size);
-    if (memory == NULL) {
+    void *resized = realloc(memory, size);
+    if (resized == NULL) {
         abort();
     }
-    return memory;
+    return resized;
 }
 
-void buffer_reserve(Buffer *buffer, size_t extra_length) {
+/* Not inlined, which keeps every write small. */
+__attribute__((noinline)) void buffer_reserve(Buffer *buffer, size_t extra_length) {
     if (extra_length > SIZE_MAX / 2 - buffer->length) {
         abort();
     }

@@ -27,7 +27,8 @@ static bool decode_vote_body(Bytes body, Message *message) {
     return true;
 }
 
-static bool decode_variable_body(Bytes body, Message *message) {
+/* Not inlined, which keeps decode_message small enough to inline on the path of a vote. */
+__attribute__((noinline)) static bool decode_variable_body(Bytes body, Message *message) {
     Reader reader = make_reader(body);
     switch (message->type) {
     case MESSAGE_PROPOSAL:
@@ -89,11 +90,14 @@ bool decode_commit(Bytes encoded, Commit *commit) {
     return reader_is_complete(&reader);
 }
 
-void write_header(Buffer *buffer, MessageType type, uint64_t height, uint32_t round) {
-    uint8_t *header = buffer_extend(buffer, HEADER_LENGTH);
+void store_header(uint8_t *header, MessageType type, uint64_t height, uint32_t round) {
     header[0] = (uint8_t)type;
     store_u64(header + 1, height);
     store_u32(header + 9, round);
+}
+
+void write_header(Buffer *buffer, MessageType type, uint64_t height, uint32_t round) {
+    store_header(buffer_extend(buffer, HEADER_LENGTH), type, height, round);
 }
 
 Id compute_block_id(Bytes encoded_block) { return hash(0, encoded_block); }

@@ -76,6 +76,7 @@ bool decode_block(Bytes encoded, Block *block);
 bool decode_commit(Bytes encoded, Commit *commit);
 Bytes read_vote_list(Reader *reader);
 
+void store_header(uint8_t *header, MessageType type, uint64_t height, uint32_t round);
 void write_header(Buffer *buffer, MessageType type, uint64_t height, uint32_t round);
 Id compute_block_id(Bytes encoded_block);
 

@@ -32,13 +32,21 @@ static size_t scan_block_file(Storage *storage, Bytes file) {
     return intact_length;
 }
 
-static void repair_file(Host *host, FileId file, size_t length, uint64_t intact_length) {
-    if (intact_length < length) {
-        host_truncate_file(host, file, intact_length);
+static void repair_files(Storage *storage, const Bytes files[FILE_COUNT]) {
+    storage->log_length = scan_log(files[FILE_LOG]);
+    storage->block_file_length = scan_block_file(storage, files[FILE_BLOCKS]);
+    if (storage->log_length < files[FILE_LOG].length) {
+        host_truncate_file(storage->host, FILE_LOG, storage->log_length);
+    }
+    if (storage->block_file_length < files[FILE_BLOCKS].length) {
+        host_truncate_file(storage->host, FILE_BLOCKS, storage->block_file_length);
     }
     /* A frame that survived a process crash may not be durable yet. */
-    if (intact_length > 0) {
-        host_sync_file(host, file);
+    if (storage->log_length > 0) {
+        host_sync_file(storage->host, FILE_LOG);
+    }
+    if (storage->block_file_length > 0) {
+        host_sync_file(storage->host, FILE_BLOCKS);
     }
 }
 
@@ -63,8 +71,8 @@ static void replay_commits(Node *node) {
     if (last_height == 0) {
         return;
     }
-    Commit commit;
-    Block block;
+    Commit commit = {0};
+    Block block = {0};
     for (uint64_t height = node->ledger.height + 1; height <= last_height; height++) {
         decode_commit_and_block(storage_get_commit(&node->storage, height), &commit, &block);
         execute_decided_block(node, &block, compute_block_id(commit.block));
@@ -146,16 +154,12 @@ static void resume_timers(Node *node) {
 }
 
 void recover_node(Node *node, const Bytes files[FILE_COUNT]) {
-    Storage *storage = &node->storage;
-    storage->log_length = scan_log(files[FILE_LOG]);
-    storage->block_file_length = scan_block_file(storage, files[FILE_BLOCKS]);
-    repair_file(node->host, FILE_LOG, files[FILE_LOG].length, storage->log_length);
-    repair_file(node->host, FILE_BLOCKS, files[FILE_BLOCKS].length, storage->block_file_length);
+    repair_files(&node->storage, files);
 
     load_snapshot(node, FILE_SNAPSHOT_A, files[FILE_SNAPSHOT_A]);
     load_snapshot(node, FILE_SNAPSHOT_B, files[FILE_SNAPSHOT_B]);
     replay_commits(node);
-    storage_write_snapshot_if_due(storage, &node->ledger);
+    storage_write_snapshot_if_due(&node->storage, &node->ledger);
 
     replay_log(node, files[FILE_LOG]);
     resume_timers(node);

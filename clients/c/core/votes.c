@@ -46,9 +46,10 @@ uint64_t collect_support(VoteSet *set, VoteSubject subject, Bytes vote_list, con
 }
 
 void write_unsigned_vote(Buffer *buffer, const VoteSubject *subject, size_t signer) {
-    write_header(buffer, subject->type, subject->height, subject->round);
-    write_u8(buffer, (uint8_t)signer);
-    write_id(buffer, subject->block_id);
+    uint8_t *vote = buffer_extend(buffer, VOTE_LENGTH - SIGNATURE_LENGTH);
+    store_header(vote, subject->type, subject->height, subject->round);
+    vote[HEADER_LENGTH] = (uint8_t)signer;
+    store_id(vote + HEADER_LENGTH + 1, subject->block_id);
 }
 
 void write_vote_list(Buffer *buffer, const VoteSet *set) {
