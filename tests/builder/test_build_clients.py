@@ -1,0 +1,123 @@
+import difflib
+import secrets
+import shutil
+import subprocess
+import sys
+import tomllib
+import zipfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from packaging.requirements import Requirement
+
+from forkhunt.builder.build import build_clients
+from forkhunt.cli.files import load_campaign
+from forkhunt.model.errors import InputError
+
+REPOSITORY = Path(__file__).parents[2]
+SOURCE_NAME = "clients/go/cmd/wasm/main.go"
+
+
+def get_digests(directory: Path) -> dict[str, str]:
+    return {name: build.digest for name, build in load_campaign(directory / "campaign.toml")[1].items()}
+
+
+def write_patch(path: Path, old_lines: list[str], new_lines: list[str], name: str = SOURCE_NAME) -> Path:
+    path.write_text("".join(difflib.unified_diff(old_lines, new_lines, f"a/{name}", f"b/{name}")))
+    return path
+
+
+@pytest.fixture
+def source_lines() -> list[str]:
+    return (REPOSITORY / SOURCE_NAME).read_text().splitlines(keepends=True)
+
+
+@pytest.fixture
+def marker() -> str:
+    return secrets.token_hex(16)
+
+
+def test_patches_rebuild_only_their_client(tmp_path, clean_builds, source_lines, marker):
+    # The first patch moves the lines that the second one changes. The random marker defeats the cache.
+    patches = [
+        write_patch(tmp_path / "1.patch", source_lines, ["// one\n", "// two\n", *source_lines]),
+        write_patch(
+            tmp_path / "2.patch", source_lines, [*source_lines, f'func init() {{ print("{marker}") }}\n']
+        ),
+    ]
+    messages = []
+    build_clients(tmp_path, patches=patches, report_progress=messages.append)
+    clean, patched = get_digests(clean_builds), get_digests(tmp_path)
+    assert [name for name in clean if clean[name] != patched[name]] == ["go"]
+    assert [message for message in messages if message.startswith("building")] == ["building go (wasm)"]
+    assert marker.encode() in (tmp_path / "go.wasm").read_bytes()
+
+
+def test_concurrent_builds_of_equal_sources_compile_once(tmp_path, clean_builds, source_lines, marker):
+    patch = write_patch(tmp_path / "patch", source_lines, [*source_lines, f"// {marker}\n"])
+    messages = []
+    with ThreadPoolExecutor(3) as executor:
+        futures = [
+            executor.submit(build_clients, tmp_path / name, patches=[patch], report_progress=messages.append)
+            for name in "abc"
+        ]
+    assert len({future.result().builds["go"].digest for future in futures}) == 1
+    assert messages.count("building go (wasm)") == 1
+
+
+def test_rebuild_in_another_directory_gives_equal_builds(tmp_path, clean_builds, monkeypatch, marker):
+    monkeypatch.setenv("GOFLAGS", "-gcflags=-N")
+    monkeypatch.setenv("RUSTFLAGS", "-Copt-level=0")
+    # A new file that no compiler reads defeats the cache of results.
+    patches = [
+        write_patch(tmp_path / f"{name}.patch", [], [f"{marker}\n"], f"clients/{name}/unused.txt")
+        for name in ("go", "rust", "c")
+    ]
+    messages = []
+    build_clients(tmp_path, patches=patches, report_progress=messages.append)
+    assert sum(message.startswith("building") for message in messages) == 3
+    assert get_digests(tmp_path) == get_digests(clean_builds)
+
+
+def test_failed_build_quotes_the_compiler_and_writes_nothing(tmp_path, source_lines):
+    patch = write_patch(tmp_path / "patch", source_lines, [*source_lines, "var _ = missingName\n"])
+    with pytest.raises(InputError, match=r"(?s)client 'go' does not build.*missingName"):
+        build_clients(tmp_path / "output", patches=[patch])
+    assert not list((tmp_path / "output").iterdir())
+
+
+@pytest.mark.parametrize(
+    ("name", "message"), [(SOURCE_NAME, "does not apply"), ("main.go", "changes no client")]
+)
+def test_unusable_patch_is_rejected(tmp_path, name, message):
+    patch = write_patch(tmp_path / "patch", ["absent line\n"], ["new line\n"], name)
+    with pytest.raises(InputError, match=message):
+        build_clients(tmp_path, patches=[patch])
+
+
+@pytest.mark.parametrize("options", [{"bugs": ["absent"]}, {"protocol": "absent"}])
+def test_unknown_name_is_rejected(tmp_path, options):
+    with pytest.raises(InputError, match="'absent'"):
+        build_clients(tmp_path, **options)
+
+
+def test_wheel_builds_the_clients_outside_the_checkout(tmp_path, clean_builds):
+    uv = shutil.which("uv", path=Path(sys.executable).parent)
+    subprocess.run([uv, "build", "--quiet", "--wheel", "--out-dir", tmp_path, REPOSITORY], check=True)
+    with zipfile.ZipFile(next(tmp_path.glob("*.whl"))) as wheel:
+        assert not [name for name in wheel.namelist() if "/target/" in name]
+        wheel.extractall(tmp_path / "site")
+    # `python -m` puts the working directory first on the module search path.
+    command = [sys.executable, "-m", "forkhunt", "clients", "build", "--output-dir", tmp_path / "output"]
+    subprocess.run(command, cwd=tmp_path / "site", check=True)
+    assert get_digests(tmp_path / "output") == get_digests(clean_builds)
+
+
+def test_lock_file_satisfies_every_dependency():
+    project = tomllib.loads((REPOSITORY / "pyproject.toml").read_text())["project"]
+    lines = (REPOSITORY / "requirements.txt").read_text().splitlines()
+    pins = dict(line.split("==") for line in lines if not line.startswith("#"))
+    for requirement in map(Requirement, project["dependencies"] + project["optional-dependencies"]["dev"]):
+        assert requirement.name in pins, "run `make lock`"
+        assert pins[requirement.name] in requirement.specifier, "run `make lock`"
