@@ -1,0 +1,1 @@
+"""Host WebAssembly builds deterministically, in pooled wasmtime instances."""

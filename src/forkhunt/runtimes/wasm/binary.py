@@ -1,0 +1,139 @@
+"""Read and write the sections of a WebAssembly binary. Readers expect a validated module."""
+
+from collections.abc import Callable, Sequence
+from enum import IntEnum
+from typing import Final, NamedTuple, TypeVar
+
+Item = TypeVar("Item")
+
+HEADER: Final = b"\0asm\1\0\0\0"
+I32: Final = 0x7F
+I64: Final = 0x7E
+F32: Final = 0x7D
+F64: Final = 0x7C
+V128: Final = 0x7B
+FUNCREF: Final = 0x70
+FUNCTION_KIND: Final = 0
+TABLE_KIND: Final = 1
+MEMORY_KIND: Final = 2
+_FUNCTION_NAMES: Final = 1
+
+
+class Section(IntEnum):
+    """Section ids, in the order that a module requires. NAMES is the one custom section that is kept."""
+
+    TYPE = 1
+    IMPORT = 2
+    FUNCTION = 3
+    TABLE = 4
+    MEMORY = 5
+    GLOBAL = 6
+    EXPORT = 7
+    START = 8
+    ELEMENT = 9
+    DATA_COUNT = 12
+    CODE = 10
+    DATA = 11
+    NAMES = 0
+
+
+class FunctionType(NamedTuple):
+    """Value types, one byte each."""
+
+    parameters: bytes
+    results: bytes
+
+
+class Reader:
+    """A cursor over encoded bytes. Reading past the end raises IndexError."""
+
+    def __init__(self, data: bytes) -> None:
+        self.data = data
+        self.offset = 0
+
+    def read_byte(self) -> int:
+        self.offset += 1
+        return self.data[self.offset - 1]
+
+    def read_unsigned(self) -> int:
+        value = 0
+        for shift in range(0, 70, 7):
+            byte = self.read_byte()
+            value |= (byte & 0x7F) << shift
+            if byte < 0x80:
+                break
+        return value
+
+    def read_sized(self) -> bytes:
+        length = self.read_unsigned()
+        self.offset += length
+        if self.offset > len(self.data):
+            raise IndexError(f"length {length} exceeds the data")
+        return self.data[self.offset - length : self.offset]
+
+    def read_name(self) -> str:
+        return self.read_sized().decode(errors="replace")
+
+    def read_limits(self) -> tuple[int, int | None]:
+        has_maximum = self.read_byte()
+        return self.read_unsigned(), self.read_unsigned() if has_maximum else None
+
+    def read_function_type(self) -> FunctionType:
+        self.read_byte()
+        return FunctionType(self.read_sized(), self.read_sized())
+
+
+def read_vector(data: bytes, read_item: Callable[[Reader], Item]) -> list[Item]:
+    """Return the items of the vector in `data`, which is empty for an absent section."""
+    reader = Reader(data)
+    return [read_item(reader) for _ in range(reader.read_unsigned() if data else 0)]
+
+
+def read_sections(module: bytes) -> dict[Section, bytes]:
+    """Return the content of every section; that of an absent section is empty."""
+    sections = dict.fromkeys(Section, b"")
+    reader = Reader(module)
+    reader.offset = len(HEADER)
+    while reader.offset < len(module):
+        section_id, content = reader.read_byte(), reader.read_sized()
+        if section_id != Section.NAMES or Reader(content).read_name() == "name":
+            sections[Section(section_id)] = content
+    return sections
+
+
+def read_function_names(name_section: bytes) -> dict[int, str]:
+    """Return names by function index. Validation skips this section, so a malformed one gives none."""
+    reader = Reader(name_section)
+    try:
+        reader.read_name()
+        while reader.read_byte() != _FUNCTION_NAMES:
+            reader.read_sized()
+        return dict(read_vector(reader.read_sized(), lambda item: (item.read_unsigned(), item.read_name())))
+    except IndexError:
+        return {}
+
+
+def encode_integer(value: int) -> bytes:
+    """Encode a non-negative `value` as LEB128 that is valid both signed and unsigned."""
+    encoded = bytearray()
+    while value >= 0x40:
+        encoded.append(value & 0x7F | 0x80)
+        value >>= 7
+    return bytes([*encoded, value])
+
+
+def encode_sized(content: bytes) -> bytes:
+    """Prefix `content` with its length."""
+    return encode_integer(len(content)) + content
+
+
+def extend_vector(vector: bytes, items: Sequence[bytes]) -> bytes:
+    """Append encoded `items` to `vector`, which is empty for an absent section."""
+    reader = Reader(vector or b"\0")
+    return b"".join([encode_integer(reader.read_unsigned() + len(items)), vector[reader.offset :], *items])
+
+
+def encode_module(sections: dict[Section, bytes]) -> bytes:
+    """Return a module of the sections that are not empty."""
+    encoded = [bytes([section]) + encode_sized(sections[section]) for section in Section if sections[section]]
+    return b"".join([HEADER, *encoded])

@@ -1,0 +1,192 @@
+"""Rewrite the function bodies of a validated module. Compiled, as it visits every instruction."""
+
+from typing import Final, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from forkhunt.runtimes.interface import EDGE_MAP_SIZE
+from forkhunt.runtimes.pointers import compile_function
+from forkhunt.runtimes.wasm import layout
+from forkhunt.runtimes.wasm import templates as code
+from forkhunt.runtimes.wasm.decoder import read_unsigned, skip_instruction, skip_integer
+
+_MEMORY_INIT: Final = 8
+_DATA_DROP: Final = 9
+_MEMORY_COPY: Final = 10
+_MEMORY_FILL: Final = 11
+# table.init, elem.drop, table.copy, table.grow and table.fill
+_TABLE_WRITES: Final = (12, 13, 14, 15, 17)
+_CALLS: Final = (code.CALL, code.CALL_INDIRECT)
+_TAIL_CALLS: Final = (code.RETURN_CALL, code.RETURN_CALL_INDIRECT)
+_BRANCH_POINTS: Final = (code.IF, code.ELSE, code.END, code.BR_IF)
+# Every integer that is written takes five bytes, so that a size can be filled in afterwards.
+_INTEGER_SIZE: Final = 5
+
+# Indexes of counters.
+_OUTPUT_LENGTH: Final = 0
+_EDGE_COUNT: Final = 1
+
+
+class TableWriteError(Exception):
+    """A body modifies a table. Its argument is the index of the body."""
+
+
+class _Output(NamedTuple):
+    """Bytes past the end of `data` are only counted, so a pass with empty `data` measures the output."""
+
+    data: NDArray[np.uint8]
+    counters: NDArray[np.int64]
+    operands: NDArray[np.int64]
+
+
+@compile_function
+def _store_integer(output: _Output, offset: int, value: int) -> None:
+    if offset + _INTEGER_SIZE <= len(output.data):
+        for index in range(_INTEGER_SIZE):
+            output.data[offset + index] = (value >> 7 * index) & 0x7F | 0x80 * (index < _INTEGER_SIZE - 1)
+
+
+@compile_function
+def _write_integer(output: _Output, value: int) -> None:
+    _store_integer(output, output.counters[_OUTPUT_LENGTH], value)
+    output.counters[_OUTPUT_LENGTH] += _INTEGER_SIZE
+
+
+@compile_function
+def _write_byte(output: _Output, value: int) -> None:
+    offset = output.counters[_OUTPUT_LENGTH]
+    if offset < len(output.data):
+        output.data[offset] = value
+    output.counters[_OUTPUT_LENGTH] = offset + 1
+
+
+@compile_function
+def _write_range(output: _Output, section: bytes, start: int, end: int) -> None:
+    for offset in range(start, end):
+        _write_byte(output, section[offset])
+
+
+@compile_function
+def _write_template(output: _Output, template: int) -> None:
+    for index in range(code.PART_STARTS[template], code.PART_STARTS[template + 1]):
+        part = code.PARTS[index]
+        if part < code.HOLE:
+            _write_byte(output, part)
+        else:
+            _write_integer(output, output.operands[part - code.HOLE])
+
+
+@compile_function
+def _write_probe(output: _Output, probe_template: int) -> None:
+    output.operands[code.EDGE_OFFSET] = layout.EDGES + output.counters[_EDGE_COUNT] % EDGE_MAP_SIZE
+    output.counters[_EDGE_COUNT] += 1
+    _write_template(output, probe_template)
+
+
+@compile_function
+def _has_call(section: bytes, offset: int, end: int) -> bool:
+    while offset < end:
+        if section[offset] in _CALLS or section[offset] in _TAIL_CALLS:
+            return True
+        offset = skip_instruction(section, offset)
+    return False
+
+
+@compile_function
+def _write_prologue(output: _Output, section: bytes, start: int, end: int, parameter_count: int) -> int:
+    """Write the locals and the stack check, and return the offset of the first instruction."""
+    group_count, groups_start = read_unsigned(section, start)
+    local_count = parameter_count
+    offset = groups_start
+    for _ in range(group_count):
+        group_size, offset = read_unsigned(section, offset)
+        local_count += group_size
+        offset += 1
+    _write_integer(output, group_count + 1)
+    _write_range(output, section, groups_start, offset)
+    _write_template(output, code.DECLARE_LOCALS)
+    for index in range(code.ADDED_LOCAL_COUNT):
+        output.operands[code.STACK_LOCAL + index] = local_count + index
+    # The last term stands for spilled temporaries, whose number depends on the host's code generator.
+    output.operands[code.FRAME_SIZE] = 64 + 8 * local_count + min((end - start) // 8, 4096)
+    if _has_call(section, offset, end):
+        _write_template(output, code.ENTER_FRAME)
+    return offset
+
+
+@compile_function
+def _write_instruction(output: _Output, section: bytes, start: int, end: int) -> bool:
+    """Write one instruction or its replacement. Return False if it modifies a table."""
+    opcode = section[start]
+    subcode = read_unsigned(section, start + 1)[0] if opcode == code.MISC_PREFIX else -1
+    if opcode == code.MEMORY_SIZE:
+        _write_template(output, code.GET_PAGE_COUNT)
+    elif opcode == code.MEMORY_GROW:
+        _write_template(output, code.GROW_MEMORY)
+    elif subcode != _DATA_DROP:  # A dropped segment would stay dropped in the slot's next instance.
+        if opcode in _CALLS:
+            _write_template(output, code.BEFORE_CALL)
+        elif opcode in _TAIL_CALLS:
+            _write_template(output, code.BEFORE_TAIL_CALL)
+        elif subcode in (_MEMORY_INIT, _MEMORY_COPY, _MEMORY_FILL):
+            _write_template(output, code.CHECK_TARGET)
+            if subcode == _MEMORY_COPY:
+                _write_template(output, code.CHECK_SOURCE)
+        _write_range(output, section, start, end)
+    return opcode != code.TABLE_SET and subcode not in _TABLE_WRITES
+
+
+@compile_function
+def _write_bodies(
+    output: _Output,
+    section: bytes,
+    parameter_counts: NDArray[np.int64],
+    is_covered: NDArray[np.bool_],
+    probe_template: int,
+) -> int:
+    """Write the code section, and return -1 or the index of a body that modifies a table."""
+    end = skip_integer(section, 0)
+    _write_range(output, section, 0, end)
+    for body_index in range(len(parameter_counts)):
+        size, offset = read_unsigned(section, end)
+        end = offset + size
+        size_offset = output.counters[_OUTPUT_LENGTH]
+        _write_integer(output, 0)
+        offset = _write_prologue(output, section, offset, end, parameter_counts[body_index])
+        starts_block = True
+        while offset < end:
+            opcode = section[offset]
+            # An empty block adds nothing to the probe of the block after it.
+            if starts_block and is_covered[body_index] and opcode != code.END:
+                _write_probe(output, probe_template)
+            next_offset = skip_instruction(section, offset)
+            if not _write_instruction(output, section, offset, next_offset):
+                return body_index
+            starts_block = opcode in _BRANCH_POINTS
+            offset = next_offset
+        _store_integer(output, size_offset, output.counters[_OUTPUT_LENGTH] - size_offset - _INTEGER_SIZE)
+    return -1
+
+
+def rewrite_bodies(
+    section: bytes,
+    parameter_counts: list[int],
+    is_covered: list[bool],
+    module_operands: dict[int, int],
+    *,
+    instrumented: bool,
+) -> bytes:
+    """Return the rewritten code `section`. The lists have one entry for each body."""
+    operands = np.array([module_operands.get(index, 0) for index in range(code.OPERAND_COUNT)], np.int64)
+    arrays = np.array(parameter_counts, np.int64), np.array(is_covered, np.bool_)
+    length = 0
+    for _ in ("measure", "write"):
+        output = _Output(np.empty(length, np.uint8), np.zeros(2, np.int64), operands)
+        body_index = _write_bodies(
+            output, section, *arrays, code.RECORD_EDGE if instrumented else code.SKIP_EDGE
+        )
+        if body_index >= 0:
+            raise TableWriteError(body_index)
+        length = output.counters[_OUTPUT_LENGTH]
+    return output.data.tobytes()

@@ -1,0 +1,27 @@
+"""Expose compiled functions to C callers."""
+
+import ctypes
+from collections.abc import Callable
+from functools import cache
+from typing import Any
+
+import numba
+
+
+@cache  # Also keeps the callback alive.
+def _create_callback(function: Callable[..., int]) -> Any:
+    parameter_count = function.__code__.co_argcount
+    if numba.config.DISABLE_JIT:
+        return ctypes.CFUNCTYPE(*[ctypes.c_int64] * (parameter_count + 1))(function)
+    signature = numba.int64(*[numba.int64] * parameter_count)
+    return numba.cfunc(signature, cache=True, error_model="numpy", _nrt=False)(function).ctypes
+
+
+def get_address(c_function: Any) -> int:
+    """Return the address of a ctypes function."""
+    return ctypes.cast(c_function, ctypes.c_void_p).value or 0
+
+
+def get_callback_address(function: Callable[..., int]) -> int:
+    """Return the address of a C function that runs the undecorated, all-int64 `function`."""
+    return get_address(_create_callback(function))

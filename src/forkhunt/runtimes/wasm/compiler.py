@@ -1,0 +1,157 @@
+"""Validate, rewrite and compile a build, through a cache on disk."""
+
+import fcntl
+import hashlib
+import os
+import re
+from functools import cache
+from importlib.metadata import version
+from pathlib import Path
+from typing import Final, NamedTuple
+
+import msgspec
+import platformdirs
+import wasmtime
+from llvmlite import binding as llvm
+
+from forkhunt.model.build import Build
+from forkhunt.model.errors import InputError
+from forkhunt.runtimes import interface
+from forkhunt.runtimes.wasm import layout
+from forkhunt.runtimes.wasm.binary import HEADER
+from forkhunt.runtimes.wasm.rewriter import rewrite_module
+
+_MODULE_SIZE_LIMIT: Final = 1 << 28
+# These are nondeterministic, hold state that a snapshot would miss, or are unknown to the decoder.
+_DISABLED_FEATURES: Final = (
+    "wasm_threads",
+    "wasm_relaxed_simd",
+    "wasm_memory64",
+    "wasm_gc",
+    "wasm_function_references",
+    "wasm_exceptions",
+    "wasm_stack_switching",
+    "wasm_wide_arithmetic",
+    "wasm_custom_page_sizes",
+    "wasm_component_model",
+    "gc_support",
+)
+
+
+class ModuleInfo(msgspec.Struct, frozen=True):
+    """What is cached beside the machine code. Sizes are in bytes."""
+
+    code_digest: str
+    initial_memory_size: int
+    maximum_memory_size: int
+    mutable_global_count: int
+
+
+class CompiledModule(NamedTuple):
+    """A rewritten module that is ready to instantiate."""
+
+    engine: wasmtime.Engine
+    module: wasmtime.Module
+    info: ModuleInfo
+
+
+@cache
+def _get_thread_pool_owner() -> int:
+    """Return the id of the first process to compile. Its forks lack wasmtime's threads, and would hang."""
+    return os.getpid()
+
+
+def _create_engine(*, multi_memory: bool = True, parallel: bool = False) -> wasmtime.Engine:
+    config = wasmtime.Config()
+    for feature in _DISABLED_FEATURES:
+        setattr(config, feature, False)
+    config.wasm_multi_memory = multi_memory
+    config.parallel_compilation = parallel
+    config.consume_fuel = True
+    config.cranelift_nan_canonicalization = True
+    # wasmtime checks the limit against the size of asynchronous stacks, although none is used.
+    wasmtime._ffi.wasmtime_config_async_stack_size_set(config.ptr(), 2 * layout.NATIVE_STACK_LIMIT)
+    config.max_wasm_stack = layout.NATIVE_STACK_LIMIT
+    return wasmtime.Engine(config)
+
+
+@cache
+def _get_engine() -> wasmtime.Engine:
+    return _create_engine()
+
+
+@cache
+def _compute_compiler_digest() -> str:
+    """Hash everything but the build that the machine code depends on."""
+    sources = [*sorted(Path(__file__).parent.glob("*.py")), Path(interface.__file__)]
+    host = f"{version('wasmtime')} {llvm.get_process_triple()} {llvm.get_host_cpu_features().flatten()}"
+    return hashlib.sha256(b"".join([host.encode(), *map(Path.read_bytes, sources)])).hexdigest()
+
+
+def _read_build(build: Build) -> bytes:
+    try:
+        with build.path.open("rb") as file:
+            content = file.read(_MODULE_SIZE_LIMIT + 1)
+    except OSError as error:
+        raise InputError(f"it cannot be read: {error.strerror}") from error
+    if len(content) > _MODULE_SIZE_LIMIT:
+        raise InputError(f"it exceeds the limit of {_MODULE_SIZE_LIMIT} bytes")
+    if (digest := hashlib.sha256(content).hexdigest()) != build.digest:
+        raise InputError(f"its SHA-256 is {digest}, expected {build.digest}")
+    if not content.startswith(HEADER):
+        raise InputError("it does not start with the header of a WebAssembly core module")
+    return content
+
+
+def _compile_build(build: Build, code_path: Path, *, instrumented: bool) -> None:
+    content = _read_build(build)
+    parallel = _get_thread_pool_owner() == os.getpid()
+    try:
+        # With one memory allowed, no instruction of the client can address the control memory.
+        wasmtime.Module.validate(_create_engine(multi_memory=False, parallel=parallel), content)
+        rewritten = rewrite_module(content, instrumented=instrumented)
+        machine_code = wasmtime.Module(_create_engine(parallel=parallel), rewritten.content).serialize()
+    except wasmtime.WasmtimeError as error:
+        raise InputError(f"it is corrupt or unsupported: {describe_error(error)}") from None
+    info = ModuleInfo(hashlib.sha256(machine_code).hexdigest(), *rewritten[1:])
+    # The lock makes the temporary name exclusive. A rename leaves the old file intact for those that map it.
+    temporary_path = code_path.with_suffix(".tmp")
+    temporary_path.write_bytes(machine_code)
+    temporary_path.replace(code_path)
+    code_path.with_suffix(".json").write_bytes(msgspec.json.encode(info))
+
+
+def _load_cached(code_path: Path) -> CompiledModule | None:
+    """Return None if the entry is absent or damaged: wasmtime would run damaged machine code."""
+    try:
+        info = msgspec.json.decode(code_path.with_suffix(".json").read_bytes(), type=ModuleInfo)
+        with code_path.open("rb") as file:
+            if hashlib.file_digest(file, "sha256").hexdigest() != info.code_digest:
+                return None
+    except (FileNotFoundError, msgspec.DecodeError):
+        return None
+    engine = _get_engine()
+    return CompiledModule(engine, wasmtime.Module.deserialize_file(engine, str(code_path)), info)
+
+
+def describe_error(error: Exception) -> str:
+    """Return wasmtime's message as one printable line; it can quote names from the module."""
+    return re.sub(r"[^!-~]+", " ", str(error)).strip()
+
+
+def load_module(build: Build, *, instrumented: bool) -> CompiledModule:
+    """Return the compiled `build`. Of the processes that miss the cache together, one compiles."""
+    directory = Path(os.environ.get("FORKHUNT_CACHE_DIR") or platformdirs.user_cache_dir("forkhunt")) / "wasm"
+    key = hashlib.sha256(f"{build.digest} {instrumented} {_compute_compiler_digest()}".encode()).hexdigest()
+    code_path = directory / f"{key}.cwasm"
+    if compiled := _load_cached(code_path):
+        return compiled
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with code_path.with_suffix(".lock").open("wb") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        if compiled := _load_cached(code_path):
+            return compiled
+        _compile_build(build, code_path, instrumented=instrumented)
+        if compiled := _load_cached(code_path):
+            return compiled
+    raise OSError(f"cache file {code_path} differs from the content that was just written")

@@ -1,0 +1,71 @@
+"""Call into a client. Every function here takes the `context` of a slot."""
+
+from typing import Final
+
+from forkhunt.model.abi import INBOX_CAPACITY, OUTBOX_CAPACITY
+from forkhunt.model.scenario import EPOCH_MS
+from forkhunt.runtimes.interface import STEP_FAILED
+from forkhunt.runtimes.pointers import (
+    call_function,
+    compile_function,
+    load_int64,
+    load_uint32,
+    store_int64,
+)
+from forkhunt.runtimes.wasm import layout
+
+# The clocks during `_initialize`. Go aborts on a monotonic time of 0.
+_BOOT_MONOTONIC_NS: Final = 1
+_BOOT_WALL_NS: Final = EPOCH_MS * 1_000_000
+
+
+@compile_function
+def call_export(context: int, function_field: int) -> bool:
+    """Call an export with fresh fuel, and return whether it succeeded. CALL_VALUE is its input and output."""
+    store = load_int64(context + layout.STORE_CONTEXT)
+    call_function(load_int64(context + layout.SET_FUEL_ADDRESS), store, layout.FUEL_LIMIT, 0, 0, 0)
+    call_address = load_int64(context + layout.CALL_ADDRESS)
+    value = context + layout.CALL_VALUE
+    error = call_function(call_address, store, context + function_field, value, 1, context + layout.TRAP)
+    if error == 0 and load_int64(context + layout.TRAP) == 0:
+        return True
+    store_int64(context + layout.ERROR, error)
+    if load_int64(context + layout.FAILURE) == 0:
+        store_int64(context + layout.FAILURE, layout.TRAPPED)
+    return False
+
+
+@compile_function
+def _enter_client(context: int, function_field: int, monotonic_ns: int, wall_ns: int) -> bool:
+    # A sleep may have advanced the monotonic clock past `monotonic_ns`, and it must not go back.
+    store_int64(context + layout.MONOTONIC_NS, max(monotonic_ns, load_int64(context + layout.MONOTONIC_NS)))
+    store_int64(context + layout.WALL_NS, wall_ns)
+    store_int64(context + layout.HOST_FUEL, layout.FUEL_LIMIT)
+    store_int64(context + layout.LOG_STEP_START, load_int64(context + layout.LOG_WRITE_COUNT))
+    return call_export(context, function_field)
+
+
+@compile_function
+def boot_client(context: int) -> None:
+    """Run the client's initialization, and record its inbox."""
+    if _enter_client(context, layout.BOOT_FUNCTION, _BOOT_MONOTONIC_NS, _BOOT_WALL_NS):
+        inbox_offset = load_uint32(context + layout.CALL_VALUE)
+        store_int64(context + layout.INBOX_OFFSET, inbox_offset)
+        if inbox_offset + INBOX_CAPACITY > load_int64(context + layout.MEMORY_SIZE):
+            store_int64(context + layout.FAILURE, layout.INVALID_INBOX)
+
+
+def run_step(context: int, inbox_length: int, monotonic_ns: int, wall_ns: int, outbox: int) -> int:
+    """Implement the function at `Instance.step_address`."""
+    if load_int64(context + layout.FAILURE) != 0:
+        return STEP_FAILED
+    store_int64(context + layout.CALL_VALUE, inbox_length)
+    if not _enter_client(context, layout.STEP_FUNCTION, monotonic_ns, wall_ns):
+        return STEP_FAILED
+    length = load_uint32(context + layout.CALL_VALUE)
+    offset = load_uint32(context + layout.CALL_VALUE + 4)
+    if length > OUTBOX_CAPACITY or offset + length > load_int64(context + layout.MEMORY_SIZE):
+        store_int64(context + layout.FAILURE, layout.INVALID_OUTBOX)
+        return STEP_FAILED
+    store_int64(outbox, load_int64(context + layout.MEMORY_BASE) + offset)
+    return length

@@ -1,0 +1,75 @@
+"""Describe why a client failed."""
+
+import ctypes
+import re
+from typing import Final
+
+import wasmtime
+from wasmtime import _ffi as ffi
+
+from forkhunt.model.abi import INBOX_CAPACITY, OUTBOX_CAPACITY
+from forkhunt.runtimes.wasm import layout
+from forkhunt.runtimes.wasm.compiler import describe_error
+from forkhunt.runtimes.wasm.slot import Slot
+from forkhunt.runtimes.wasm.symbols import is_runtime_function
+
+_FRAME_LIMIT: Final = 32
+_LINE_LIMIT: Final = 300
+_PANIC_LINE: Final = re.compile(r"panic|fatal error")
+# These lines name no function, as the one that happens to reach a limit says nothing of the cause.
+_FIXED_LINES: Final = {
+    layout.OUT_OF_FUEL: f"out of fuel: a step used more than {layout.FUEL_LIMIT} units",
+    layout.STACK_EXHAUSTED: "call stack exhausted",
+    layout.INVALID_OUTBOX: f"invalid outbox: it is outside the memory or exceeds {OUTBOX_CAPACITY} bytes",
+    layout.INVALID_INBOX: f"invalid inbox: its {INBOX_CAPACITY} bytes are not inside the memory",
+}
+_LIMIT_TRAPS: Final[dict[wasmtime.TrapCode | None, int]] = {
+    wasmtime.TrapCode.OUT_OF_FUEL: layout.OUT_OF_FUEL,
+    wasmtime.TrapCode.STACK_OVERFLOW: layout.STACK_EXHAUSTED,
+}
+
+
+def _make_printable(text: str) -> str:
+    return "".join(character if character.isprintable() else "?" for character in text[:_LINE_LIMIT])
+
+
+def _take_trap(slot: Slot) -> wasmtime.Trap | None:
+    """Take ownership of what the failed call returned."""
+    trap, error = slot.get_field(layout.TRAP), slot.get_field(layout.ERROR)
+    slot.set_field(layout.TRAP, 0)
+    slot.set_field(layout.ERROR, 0)
+    if error:
+        cause = wasmtime.WasmtimeError._from_ptr(ctypes.cast(error, ctypes.POINTER(ffi.wasmtime_error_t)))
+        raise RuntimeError(f"wasmtime failed to run a client: {describe_error(cause)}")
+    return wasmtime.Trap._from_ptr(ctypes.cast(trap, ctypes.POINTER(ffi.wasm_trap_t))) if trap else None
+
+
+def _describe_cause(slot: Slot, trap_code: wasmtime.TrapCode | None, function_names: list[str]) -> str:
+    failure = _LIMIT_TRAPS.get(trap_code, slot.get_field(layout.FAILURE))
+    if failure == layout.HOST_OUT_OF_MEMORY:
+        raise MemoryError("the operating system refused to grow a client's memory")
+    if failure in _FIXED_LINES:
+        return _FIXED_LINES[failure]
+    if slot.get_field(layout.GROWTH_WAS_REFUSED):
+        return f"out of memory: the limit is {slot.get_field(layout.MAXIMUM_MEMORY_SIZE)} bytes"
+    if failure == layout.EXITED:
+        cause = f"exit with code {slot.get_field(layout.EXIT_CODE)}"
+    else:
+        cause = f"trap: {trap_code.name.lower().replace('_', ' ') if trap_code else 'unknown'}"
+    return next((f"{cause} in {name}" for name in function_names if not is_runtime_function(name)), cause)
+
+
+def take_failure(slot: Slot) -> str:
+    """Describe the slot's failure and free its trap, so a slot's failure can be taken only once."""
+    trap = _take_trap(slot)
+    function_names = [
+        _make_printable(frame.func_name or f"function {frame.func_index}")
+        for frame in (trap.frames if trap else [])[:_FRAME_LIMIT]
+    ]
+    lines = [_describe_cause(slot, trap.trap_code if trap else None, function_names)]
+    log = slot.read_log(slot.get_field(layout.LOG_STEP_START)).decode(errors="replace")
+    if log_lines := log.strip().splitlines():
+        # Go prints its goroutines after the panic message.
+        message = next(filter(_PANIC_LINE.match, log_lines), log_lines[-1])
+        lines.append(f"log: {_make_printable(message)}")
+    return "\n".join(lines + [f"  at {name}" for name in function_names])

@@ -1,0 +1,242 @@
+"""Check a validated module against the ABI, and rewrite it so that its instances can be pooled.
+
+The rewritten module has a memory of fixed size, whose logical size is in the control memory; it counts its
+stack in units that are equal on every host; and it exports functions that save and load its globals.
+Everything is appended, so the client's indexes and names stay valid.
+"""
+
+from typing import Final, NamedTuple
+
+from forkhunt.model.errors import InputError
+from forkhunt.runtimes.wasm import binary, layout, wasi
+from forkhunt.runtimes.wasm import templates as code
+from forkhunt.runtimes.wasm.binary import FunctionType, Reader, Section, encode_integer, encode_sized
+from forkhunt.runtimes.wasm.bodies import TableWriteError, rewrite_bodies
+from forkhunt.runtimes.wasm.decoder import skip_instruction
+from forkhunt.runtimes.wasm.symbols import is_runtime_function
+
+_TABLE_ELEMENT_LIMIT: Final = 1 << 20
+_I32: Final = bytes([binary.I32])
+_PROCEDURE: Final = FunctionType(b"", b"")
+_INBOX_TYPE: Final = FunctionType(b"", _I32)
+_STEP_TYPE: Final = FunctionType(_I32, bytes([binary.I64]))
+_GROW_TYPE: Final = FunctionType(_I32, _I32)
+_TYPE_NAMES: Final = {binary.I32: "i32", binary.I64: "i64", binary.F32: "f32", binary.F64: "f64"}
+_LOADS_AND_STORES: Final = {
+    binary.I32: (b"\x28", b"\x36"),
+    binary.I64: (b"\x29", b"\x37"),
+    binary.F32: (b"\x2a", b"\x38"),
+    binary.F64: (b"\x2b", b"\x39"),
+    binary.V128: (b"\xfd\x00", b"\xfd\x0b"),
+}
+
+
+class RewrittenModule(NamedTuple):
+    """A module with the exports in `layout`, and the original's memory limits in bytes."""
+
+    content: bytes
+    initial_memory_size: int
+    maximum_memory_size: int
+    mutable_global_count: int
+
+
+class _Global(NamedTuple):
+    value_type: int
+    is_mutable: bool
+
+
+def _format_type(function_type: FunctionType) -> str:
+    return " -> ".join(
+        f"({', '.join(_TYPE_NAMES.get(value, hex(value)) for value in values)})" for values in function_type
+    )
+
+
+def _check_type(description: str, actual: FunctionType, expected: FunctionType) -> None:
+    if actual != expected:
+        raise InputError(f"{description} has type {_format_type(actual)}, expected {_format_type(expected)}")
+
+
+def _read_import(reader: Reader, types: list[FunctionType]) -> FunctionType:
+    module_name, name, kind = reader.read_name(), reader.read_name(), reader.read_byte()
+    description = f"import {f'{module_name}.{name}'!r}"
+    if module_name != wasi.MODULE_NAME or kind != binary.FUNCTION_KIND:
+        raise InputError(f"{description} is not a function of {wasi.MODULE_NAME}")
+    function_type = types[reader.read_unsigned()]
+    _check_type(description, function_type, wasi.get_expected_type(name, function_type))
+    return function_type
+
+
+def _read_global(reader: Reader) -> _Global:
+    result = _Global(reader.read_byte(), bool(reader.read_byte()))
+    while reader.data[reader.offset] != code.END:
+        reader.offset = skip_instruction(reader.data, reader.offset)
+    reader.read_byte()
+    return result
+
+
+def _read_memory_limits(section: bytes) -> tuple[int, int]:
+    initial_page_count, maximum_page_count = binary.read_vector(section, Reader.read_limits)[0]
+    initial_size = initial_page_count * layout.WASM_PAGE_SIZE
+    if initial_size > layout.MEMORY_LIMIT:
+        raise InputError(
+            f"its initial memory of {initial_size} bytes exceeds the limit of {layout.MEMORY_LIMIT}"
+        )
+    if maximum_page_count is None:
+        return initial_size, layout.MEMORY_LIMIT
+    return initial_size, min(maximum_page_count * layout.WASM_PAGE_SIZE, layout.MEMORY_LIMIT)
+
+
+def _count_tables(section: bytes) -> int:
+    tables = binary.read_vector(section, lambda reader: (reader.read_byte(), reader.read_limits()))
+    element_count = sum(size for _, (size, _) in tables)
+    if element_count > _TABLE_ELEMENT_LIMIT:
+        raise InputError(f"its tables have {element_count} elements; the limit is {_TABLE_ELEMENT_LIMIT}")
+    return len(tables)
+
+
+def _encode_instruction(opcode: int, immediate: int) -> bytes:
+    return bytes([opcode]) + encode_integer(immediate)
+
+
+def _encode_fixed_limits(size: int) -> bytes:
+    return b"\1" + 2 * encode_integer(size)
+
+
+def _encode_export(name: str, kind: int, index: int) -> bytes:
+    return encode_sized(name.encode()) + _encode_instruction(kind, index)
+
+
+def _encode_global_copies(globals_: list[_Global]) -> tuple[list[bytes], list[bytes]]:
+    """Return, for each mutable global, the code that saves it to the control memory and that loads it."""
+    saves: list[bytes] = []
+    loads: list[bytes] = []
+    for index, (value_type, is_mutable) in enumerate(globals_):
+        if not is_mutable:
+            continue
+        if value_type not in _LOADS_AND_STORES:
+            raise InputError(f"global {index} is a mutable reference, which is not supported")
+        if len(saves) == layout.GLOBAL_LIMIT:
+            raise InputError(f"it has more than {layout.GLOBAL_LIMIT} mutable globals")
+        address = _encode_instruction(code.I32_CONST, layout.GLOBALS + len(saves) * layout.GLOBAL_SIZE)
+        load, store = (
+            opcode + bytes([*code.IN_CONTROL_MEMORY, 0]) for opcode in _LOADS_AND_STORES[value_type]
+        )
+        saves.append(address + _encode_instruction(code.GLOBAL_GET, index) + store)
+        loads.append(address + load + _encode_instruction(code.GLOBAL_SET, index))
+    return saves, loads
+
+
+class _Module:
+    """The sections of a module, and what the rewriter needs from them."""
+
+    def __init__(self, content: bytes) -> None:
+        self.sections = sections = binary.read_sections(content)
+        self.types = binary.read_vector(sections[Section.TYPE], Reader.read_function_type)
+        imports = binary.read_vector(
+            sections[Section.IMPORT], lambda reader: _read_import(reader, self.types)
+        )
+        type_indexes = binary.read_vector(sections[Section.FUNCTION], Reader.read_unsigned)
+        self.import_count = len(imports)
+        self.function_types = imports + [self.types[index] for index in type_indexes]
+        self.globals = binary.read_vector(sections[Section.GLOBAL], _read_global)
+        self.exports = dict(
+            binary.read_vector(
+                sections[Section.EXPORT],
+                lambda reader: ((reader.read_name(), reader.read_byte()), reader.read_unsigned()),
+            )
+        )
+
+    def find_function(self, name: str, expected_type: FunctionType) -> int:
+        index = self.exports.get((name, binary.FUNCTION_KIND))
+        if index is None:
+            raise InputError(f"it does not export the function {name!r}")
+        _check_type(f"export {name!r}", self.function_types[index], expected_type)
+        return index
+
+    def append(self, section: Section, *items: bytes) -> None:
+        self.sections[section] = binary.extend_vector(self.sections[section], items)
+
+    def add_type(self, function_type: FunctionType) -> int:
+        self.append(Section.TYPE, b"\x60" + b"".join(map(encode_sized, function_type)))
+        self.types.append(function_type)
+        return len(self.types) - 1
+
+    def export_function(self, name: str, function_type: FunctionType, instructions: list[bytes]) -> None:
+        self.append(Section.FUNCTION, encode_integer(self.add_type(function_type)))
+        self.append(Section.CODE, encode_sized(b"".join([b"\0", *instructions, bytes([code.END])])))
+        self.append(Section.EXPORT, _encode_export(name, binary.FUNCTION_KIND, len(self.function_types)))
+        self.function_types.append(function_type)
+
+
+def _list_boot_functions(module: _Module) -> list[int]:
+    start_section = module.sections[Section.START]
+    indexes = [Reader(start_section).read_unsigned()] if start_section else []
+    if ("_initialize", binary.FUNCTION_KIND) in module.exports:
+        indexes.append(module.find_function("_initialize", _PROCEDURE))
+    return [*indexes, module.find_function("forkhunt_inbox", _INBOX_TYPE)]
+
+
+def _rewrite_code(module: _Module, operands: dict[int, int], *, instrumented: bool) -> None:
+    names = binary.read_function_names(module.sections[Section.NAMES])
+    indexes = range(module.import_count, len(module.function_types))
+    try:
+        module.sections[Section.CODE] = rewrite_bodies(
+            module.sections[Section.CODE] or b"\0",
+            [len(module.function_types[index].parameters) for index in indexes],
+            [not is_runtime_function(names.get(index, "")) for index in indexes],
+            operands,
+            instrumented=instrumented,
+        )
+    except TableWriteError as error:
+        index = indexes[error.args[0]]
+        raise InputError(
+            f"function {names.get(index, index)!r} modifies a table, which is not supported"
+        ) from None
+
+
+def rewrite_module(content: bytes, *, instrumented: bool) -> RewrittenModule:
+    """Rewrite the validated module `content`. Raise InputError if it does not follow the ABI."""
+    module = _Module(content)
+    if ("memory", binary.MEMORY_KIND) not in module.exports:
+        raise InputError("it does not export the memory 'memory'")
+    step_function = module.find_function("forkhunt_step", _STEP_TYPE)
+    boot_functions = _list_boot_functions(module)
+    initial_size, maximum_size = _read_memory_limits(module.sections[Section.MEMORY])
+    saves, loads = _encode_global_copies(module.globals)
+    stack_global = len(module.globals)
+    grow_table = _count_tables(module.sections[Section.TABLE])
+    operands = {
+        code.STACK_GLOBAL: stack_global,
+        code.GROW_TABLE: grow_table,
+        code.GROW_TYPE: module.add_type(_GROW_TYPE),
+    }
+    _rewrite_code(module, operands, instrumented=instrumented)
+
+    for section in (Section.START, Section.MEMORY, Section.EXPORT):
+        module.sections[section] = b""
+    for size in (maximum_size, layout.CONTROL_SIZE):
+        module.append(Section.MEMORY, _encode_fixed_limits(size // layout.WASM_PAGE_SIZE))
+    module.append(Section.GLOBAL, bytes([binary.I32, 1, code.I32_CONST, 0, code.END]))
+    module.append(Section.TABLE, bytes([binary.FUNCREF]) + _encode_fixed_limits(1))
+    # `ref.func` is valid only for a declared function, and the original exports were declarations.
+    exported = [index for (_, kind), index in module.exports.items() if kind == binary.FUNCTION_KIND]
+    module.append(Section.ELEMENT, b"\3\0" + binary.extend_vector(b"", list(map(encode_integer, exported))))
+    module.append(
+        Section.EXPORT,
+        _encode_export(layout.MEMORY_EXPORT, binary.MEMORY_KIND, 0),
+        _encode_export(layout.CONTROL_EXPORT, binary.MEMORY_KIND, 1),
+        _encode_export(layout.GROW_TABLE_EXPORT, binary.TABLE_KIND, grow_table),
+    )
+
+    def encode_entry(function_index: int) -> bytes:
+        return (
+            _encode_instruction(code.I32_CONST, layout.STACK_LIMIT)
+            + _encode_instruction(code.GLOBAL_SET, stack_global)
+            + _encode_instruction(code.CALL, function_index)
+        )
+
+    module.export_function("step", _STEP_TYPE, [bytes([code.LOCAL_GET, 0]), encode_entry(step_function)])
+    module.export_function("boot", _INBOX_TYPE, list(map(encode_entry, boot_functions)))
+    module.export_function("save_globals", _PROCEDURE, saves)
+    module.export_function("load_globals", _PROCEDURE, loads)
+    return RewrittenModule(binary.encode_module(module.sections), initial_size, maximum_size, len(saves))

@@ -1,0 +1,174 @@
+"""Start, save and restore instances of one WebAssembly build, in a pool of slots."""
+
+from typing import Final, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from forkhunt.model.build import Build
+from forkhunt.model.errors import InputError
+from forkhunt.runtimes.wasm import layout
+from forkhunt.runtimes.wasm.callbacks import get_callback_address
+from forkhunt.runtimes.wasm.compiler import load_module
+from forkhunt.runtimes.wasm.execution import boot_client, run_step
+from forkhunt.runtimes.wasm.failure import take_failure
+from forkhunt.runtimes.wasm.mapping import NO_PAGEMAP, Image, get_pagemap_descriptor
+from forkhunt.runtimes.wasm.memory import RETAINED_GROWTH
+from forkhunt.runtimes.wasm.slot import Slot
+from forkhunt.runtimes.wasm.state import KEEP_RANDOMNESS, apply_patch, capture_patch, merge_edges
+
+# Go draws its map and math/rand seeds in `_initialize`, which is too slow to run at each start. So a seed
+# selects one of this many random streams for `_initialize`, and the resulting states are cached. A prime,
+# so that seeds with equal low bits differ.
+BOOT_VARIANT_COUNT: Final = 1021
+_BOOT_CACHE_LIMIT: Final = 64 << 20
+# Negative, unlike any seed, so that no instance draws the bytes of its own boot again.
+_FIRST_BOOT_KEY: Final = -(1 << 63)
+
+
+class Snapshot(NamedTuple):
+    """An instance's state. It is valid for the runtime whose image is `image`."""
+
+    image: Image
+    patch: NDArray[np.uint8]
+    patch_address: int
+    patch_length: int
+    inbox_offset: int
+    failure: str
+
+
+class WasmInstance:
+    """Implements `Instance`."""
+
+    __slots__ = ("_failure", "_runtime", "_slot", "context", "inbox_address", "step_address")
+
+    def __init__(self, runtime: "WasmRuntime", slot: Slot, snapshot: Snapshot) -> None:
+        self._runtime = runtime
+        self._slot = slot
+        self._failure = snapshot.failure
+        self.context = slot.context
+        self.step_address = runtime.step_address
+        if snapshot.failure:
+            self.inbox_address = slot.context + layout.SPARE_INBOX
+        else:
+            self.inbox_address = slot.memory_base + snapshot.inbox_offset
+
+    def get_failure(self) -> str:
+        if not self._failure and self._slot.get_field(layout.FAILURE):
+            self._failure = take_failure(self._slot)
+        return self._failure
+
+    def read_log(self) -> bytes:
+        slot = self._slot
+        log = slot.read_log(slot.get_field(layout.LOG_READ_COUNT))
+        slot.set_field(layout.LOG_READ_COUNT, slot.get_field(layout.LOG_WRITE_COUNT))
+        return log
+
+    def collect_edges(self, edge_map: NDArray[np.uint8]) -> None:
+        if self._runtime.instrumented:
+            merge_edges(self._slot.context, edge_map)
+
+    def save(self) -> Snapshot:
+        return self._runtime.capture_snapshot(self._slot, self.get_failure(), get_pagemap_descriptor())
+
+    def stop(self) -> None:
+        self.get_failure()  # Frees the trap.
+        self._runtime.release_slot(self._slot)
+        del self._slot  # A second stop() must not put the slot in the pool twice.
+
+
+class WasmRuntime:
+    """Implements `Runtime`. One thread at a time may use it."""
+
+    supports_snapshots = True
+
+    def __init__(self, build: Build, *, instrumented: bool) -> None:
+        self.instrumented = instrumented
+        try:
+            self._compiled = load_module(build, instrumented=instrumented)
+            booted_slot, initial_slot = self._create_slot(), self._create_slot()
+        except InputError as error:
+            raise InputError(f"cannot load build {build.path}: {error}") from None
+        self.step_address = get_callback_address(run_step)
+        self._patch_buffer = np.empty(1 << 16, np.uint8)
+
+        # The image is the memory after one boot, so that the patches of all boots are small.
+        failure = self._boot_slot(booted_slot, 0)
+        self._image = Image(booted_slot.memory_base, booted_slot.get_field(layout.MEMORY_SIZE))
+        booted_slot.map_image(self._image)
+        self._first_boot = self.capture_snapshot(booted_slot, failure, get_pagemap_descriptor())
+        self._boots = {0: self._first_boot}
+        self._boot_cache_size = 0
+        self._variant_count = 1
+        if booted_slot.get_field(layout.RANDOM_WORD_COUNT):
+            self._variant_count = BOOT_VARIANT_COUNT
+            initial_slot.set_reference(self._image)
+            self._initial_state = self.capture_snapshot(initial_slot, "", NO_PAGEMAP)
+        self._free_slots = [booted_slot]
+
+    def start(self, seed: int) -> WasmInstance:
+        variant = seed % self._variant_count
+        return self._create_instance(self._boots.get(variant) or self._boot_variant(variant), seed)
+
+    def restore(self, snapshot: object) -> WasmInstance:
+        if not isinstance(snapshot, Snapshot) or snapshot.image is not self._image:
+            raise ValueError("snapshot was not saved by an instance of this runtime")
+        return self._create_instance(snapshot, KEEP_RANDOMNESS)
+
+    def capture_snapshot(self, slot: Slot, failure: str, pagemap_descriptor: int) -> Snapshot:
+        """Return the state of `slot`, whose failure has been taken."""
+        while True:
+            buffer = self._patch_buffer
+            length = capture_patch(slot.context, pagemap_descriptor, buffer.ctypes.data, len(buffer))
+            if length <= len(buffer):
+                break
+            self._patch_buffer = np.empty(2 * length, np.uint8)
+        patch = buffer[:length].copy()
+        inbox_offset = slot.get_field(layout.INBOX_OFFSET)
+        return Snapshot(self._image, patch, patch.ctypes.data, length, inbox_offset, failure)
+
+    def release_slot(self, slot: Slot) -> None:
+        """Return `slot` to the pool. It is reset when it is next used, which also warms the CPU's cache."""
+        if slot.get_field(layout.MEMORY_SIZE) > self._image.size + RETAINED_GROWTH:
+            self._load_snapshot(slot, self._first_boot, KEEP_RANDOMNESS)
+        self._free_slots.append(slot)
+
+    def _create_slot(self) -> Slot:
+        return Slot(self._compiled, instrumented=self.instrumented)
+
+    def _acquire_slot(self) -> Slot:
+        if self._free_slots:
+            return self._free_slots.pop()
+        slot = self._create_slot()
+        slot.map_image(self._image)
+        return slot
+
+    def _load_snapshot(self, slot: Slot, snapshot: Snapshot, random_key: int) -> None:
+        descriptor = get_pagemap_descriptor()
+        if not apply_patch(
+            slot.context, descriptor, snapshot.patch_address, snapshot.patch_length, random_key
+        ):
+            raise MemoryError("the operating system refused the memory to start a client")
+
+    def _create_instance(self, snapshot: Snapshot, random_key: int) -> WasmInstance:
+        slot = self._acquire_slot()
+        self._load_snapshot(slot, snapshot, random_key)
+        return WasmInstance(self, slot, snapshot)
+
+    def _boot_slot(self, slot: Slot, variant: int) -> str:
+        """Initialize the client in `slot`, and return its failure or an empty string."""
+        slot.set_field(layout.RANDOM_KEY, _FIRST_BOOT_KEY + variant)
+        boot_client(slot.context)
+        # No scenario influences the edges of a boot.
+        slot.control[layout.EDGES : layout.EDGES_END] = bytes(layout.EDGES_END - layout.EDGES)
+        return take_failure(slot) if slot.get_field(layout.FAILURE) else ""
+
+    def _boot_variant(self, variant: int) -> Snapshot:
+        slot = self._acquire_slot()
+        self._load_snapshot(slot, self._initial_state, KEEP_RANDOMNESS)
+        snapshot = self.capture_snapshot(slot, self._boot_slot(slot, variant), get_pagemap_descriptor())
+        self.release_slot(slot)
+        if self._boot_cache_size + snapshot.patch_length <= _BOOT_CACHE_LIMIT:
+            self._boot_cache_size += snapshot.patch_length
+            self._boots[variant] = snapshot
+        return snapshot
