@@ -10,13 +10,26 @@ from typing import Final
 import typer
 
 from forkhunt.cli import output
-from forkhunt.model.errors import InputError
+from forkhunt.model.errors import InputError, UnavailableError
 
 # Name: ("module:attribute" under forkhunt.cli, summary). The attribute is a command function or a
 # `typer.Typer` group. A command sets its exit code by raising `typer.Exit`. Only the requested
 # module is imported, because those that import the simulator take seconds to load.
 COMMANDS: Final = {
+    "demo": ("demo:run_demo", "Find seeded bugs in the bundled clients, then verify the fixes."),
+    "run": ("run:run_campaign_file", "Run a campaign on a local cluster, and exit with its verdict."),
+    "gate": ("gate:query_gate", "Print the verdict of a campaign, and exit with it."),
+    "campaign": ("campaign:app", "Start, extend, inspect or stop campaigns on a cluster."),
+    "findings": ("findings:app", "List, export, merge or split findings, and waive obstacles."),
+    "cluster": ("cluster:app", "Create, start, inspect, stop, back up or restore a cluster."),
+    "storage": ("nodes:run_storage", "Run one storage node."),
+    "coordinator": ("nodes:run_coordinator", "Run one coordinator."),
+    "worker": ("nodes:run_worker", "Run one worker."),
     "clients": ("clients:app", "Build the bundled clients, or check a build."),
+    "simulate": ("simulate:run_simulate", "Run one scenario, without a cluster."),
+    "replay": ("replay:run_replay", "Run a bundle again, on its own builds or others."),
+    "minimize": ("minimize:run_minimize", "Shrink a bundle's scenario, and name its cause."),
+    "explain": ("explain:run_explain", "Describe a bundle in one screen."),
 }
 
 
@@ -45,7 +58,7 @@ def run_command(arguments: Sequence[str]) -> int:
         return request.exit_code
     except BrokenPipeError:
         raise
-    except (Exception, KeyboardInterrupt, BaseExceptionGroup) as error:
+    except BaseException as error:
         message, exit_code = _describe_error(error)
     output.print_error(message, exit_code, as_json="--json" in arguments)
     return exit_code
@@ -55,6 +68,8 @@ def _describe_error(error: BaseException) -> tuple[str, int]:
     match error:
         case InputError():
             return str(error), output.EXIT_BAD_INPUT
+        case UnavailableError():
+            return f"the cluster is unavailable: {error}", output.EXIT_UNAVAILABLE
         case typer.TyperException():
             return f"{error.format_message()} (see --help)", output.EXIT_BAD_INPUT
         case OSError(filename=filename, strerror=reason) if filename is not None:

@@ -8,8 +8,9 @@ from typing import Annotated, Final
 import msgspec
 import typer
 
-# Exit codes 0, 1, 3 and 4 are the gate's verdicts, so no error can use them.
+# Exit codes 0, 1, 3 and 4 are the gate's verdicts, so no other error can use them.
 EXIT_BAD_INPUT: Final = 2
+EXIT_UNAVAILABLE: Final = 4
 EXIT_INTERNAL_ERROR: Final = 70
 EXIT_INTERRUPTED: Final = 130
 EXIT_BROKEN_PIPE: Final = 141

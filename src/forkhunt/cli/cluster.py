@@ -1,0 +1,182 @@
+"""`forkhunt cluster`."""
+
+import time
+from pathlib import Path
+from typing import Annotated, Literal
+
+import typer
+
+from forkhunt.cli import cluster_options as options
+from forkhunt.cli import output
+from forkhunt.cluster import disk
+from forkhunt.cluster.backup import create_backup, restore_backup
+from forkhunt.cluster.certificates import issue_certificate
+from forkhunt.cluster.config import CONFIG_NAME, STORAGE_COUNT, Cluster, parse_address
+from forkhunt.cluster.health import NodeStatus, get_node_statuses
+from forkhunt.cluster.launcher import LocalCluster, initialize_cluster
+from forkhunt.cluster.processes import get_core_count
+from forkhunt.cluster.worker.jobs import DEFAULT_ENGINE
+from forkhunt.model.campaign import CLIENT_NAME
+from forkhunt.model.errors import InputError, UnavailableError
+
+app = typer.Typer()
+
+AddressesOption = Annotated[
+    list[str] | None, typer.Option(metavar="HOST:PORT", help="Repeat for each node. [default: local ports]")
+]
+
+
+@app.command("init")
+def initialize_directory(
+    directory: options.ClusterOption = options.DEFAULT_DIRECTORY,
+    storage: AddressesOption = None,
+    coordinator: AddressesOption = None,
+    as_json: output.JsonOption = False,
+) -> None:
+    """Create cluster.json, a certificate authority, and a certificate for each role."""
+    cluster = initialize_cluster(
+        directory, [*map(parse_address, storage or ())], [*map(parse_address, coordinator or ())]
+    )
+    result = {
+        "directory": directory,
+        "storage": [*map(str, cluster.storage)],
+        "coordinators": [*map(str, cluster.coordinators)],
+    }
+    output.print_result(result, f"created {directory / CONFIG_NAME} and {directory / 'tls'}", as_json)
+
+
+@app.command("certificate")
+def create_identity(
+    name: Annotated[str, typer.Argument(help="The name of the person or program.")],
+    role: Annotated[Literal["reader", "admin"], typer.Option(case_sensitive=False)] = "reader",
+    client: Annotated[str | None, typer.Option(help="Limit a reader to this client's findings.")] = None,
+    directory: options.ClusterOption = options.DEFAULT_DIRECTORY,
+    as_json: output.JsonOption = False,
+) -> None:
+    """Create tls/NAME.pem, for use with --identity NAME."""
+    if client is not None and not CLIENT_NAME.fullmatch(client := client.lower()):
+        raise InputError(f"{client!r} is not a valid client name")
+    path = issue_certificate(directory / "tls", name.lower(), role, client)
+    output.print_result({"path": path}, str(path), as_json)
+
+
+@app.command("up")
+def start_cluster(
+    directory: options.ClusterOption = options.DEFAULT_DIRECTORY,
+    job_count: Annotated[
+        int | None,
+        typer.Option("--jobs", min=0, max=4096, help="Executor processes. [default: one per core]"),
+    ] = None,
+    engine: options.EngineOption = DEFAULT_ENGINE,
+    as_json: output.JsonOption = False,
+) -> None:
+    """Start, on this machine and in the background, every node that is not running."""
+    with disk.lock_directory(directory):
+        if not (directory / CONFIG_NAME).exists():
+            initialize_cluster(directory)
+        local = LocalCluster(directory, get_core_count() if job_count is None else job_count, engine)
+        local.start_nodes()
+        _print_statuses(local, _wait_until_ready(local), as_json)
+
+
+@app.command("status")
+def show_status(
+    directory: options.ClusterOption = options.DEFAULT_DIRECTORY,
+    identity: options.IdentityOption = None,
+    as_json: output.JsonOption = False,
+) -> None:
+    """Print the state of each server. Exits with 4 if no coordinator can give a verdict."""
+    local = LocalCluster(directory)
+    statuses = get_node_statuses(local.cluster, identity or "admin")
+    _print_statuses(local, statuses, as_json)
+    if all(status.state != "ready" for status in statuses[STORAGE_COUNT:]):
+        raise typer.Exit(output.EXIT_UNAVAILABLE)
+
+
+@app.command("down")
+def stop_cluster(
+    directory: options.ClusterOption = options.DEFAULT_DIRECTORY, as_json: output.JsonOption = False
+) -> None:
+    """Stop the nodes that `up` started. All data stays."""
+    local = LocalCluster(directory)
+    with disk.lock_directory(directory):
+        names = local.stop_nodes()
+    output.print_result({"stopped": names}, f"stopped: {', '.join(names) or 'nothing'}", as_json)
+
+
+@app.command("replace")
+def replace_storage_node(
+    index: Annotated[int, typer.Argument(min=0, max=STORAGE_COUNT - 1, help="The storage node.")],
+    directory: options.ClusterOption = options.DEFAULT_DIRECTORY,
+    as_json: output.JsonOption = False,
+) -> None:
+    """Restart a local storage node on an empty directory, and wait until it has caught up."""
+    local = LocalCluster(directory)
+    with disk.lock_directory(directory):
+        node = local.get_nodes()[index]
+        for status in get_node_statuses(local.cluster, "admin")[:STORAGE_COUNT]:
+            if status.name != node.name and status.state != "ready":
+                raise UnavailableError(f"{status.name} is {status.state}, so {node.name} could not catch up")
+        local.stop_nodes([node])
+        if (directory / node.name).exists():
+            old_directory = (directory / node.name).rename(
+                directory / f"{node.name}.replaced-{time.time_ns()}"
+            )
+            output.print_progress(f"the old data is in {old_directory}")
+        local.start_nodes([node])
+        _print_statuses(local, _wait_until_ready(local, STORAGE_COUNT), as_json)
+
+
+@app.command("backup")
+def back_up_cluster(
+    backup: Annotated[Path, typer.Argument(metavar="BACKUP", help="A new directory.")],
+    directory: options.ClusterOption = options.DEFAULT_DIRECTORY,
+    identity: options.IdentityOption = None,
+    as_json: output.JsonOption = False,
+) -> None:
+    """Copy all saved records and builds from a running cluster."""
+    manifest = create_backup(Cluster(directory), identity or "admin", backup)
+    record_count, build_count = sum(manifest.lengths.values()), len(manifest.builds)
+    result = {"backup": backup, "record_count": record_count, "build_count": build_count}
+    output.print_result(
+        result, f"copied {record_count} records and {build_count} builds to {backup}", as_json
+    )
+
+
+@app.command("restore")
+def restore_cluster(
+    backup: Annotated[Path, typer.Argument(metavar="BACKUP", help="A directory that `backup` wrote.")],
+    storage_directory: Annotated[
+        Path | None,
+        typer.Option("--storage-dir", metavar="DIR", help="[default: storage-0 in the cluster's directory]"),
+    ] = None,
+    directory: options.ClusterOption = options.DEFAULT_DIRECTORY,
+    as_json: output.JsonOption = False,
+) -> None:
+    """Create one storage node's directory from a backup. The other two copy from it when they start."""
+    storage_directory = storage_directory or directory / "storage-0"
+    subject = restore_backup(backup, storage_directory)
+    text = f"restored into {storage_directory}; no verdict is clean until an admin waives {subject}"
+    output.print_result({"directory": storage_directory, "subject": subject}, text, as_json)
+
+
+def _wait_until_ready(local: LocalCluster, node_count: int | None = None) -> list[NodeStatus]:
+    def get_ready_statuses() -> list[NodeStatus]:
+        statuses = get_node_statuses(local.cluster, "admin")
+        for status in statuses[:node_count]:
+            if status.state != "ready":
+                raise UnavailableError(f"{status.name} is {status.state}")
+        return statuses
+
+    return local.call_when_available(get_ready_statuses)
+
+
+def _print_statuses(local: LocalCluster, statuses: list[NodeStatus], as_json: bool) -> None:
+    process_ids = {node.name: pid for node in local.get_nodes() if (pid := local.get_process_id(node))}
+    lines = []
+    for status in statuses:
+        detail = status.error or f"{status.record_count} records"
+        if status.worker_count:
+            detail += f", {status.worker_count} workers with {status.executor_count} executors"
+        lines.append(f"{status.name:<15}{status.address:<22} {status.state:<13}{detail}")
+    output.print_result({"nodes": statuses, "process_ids": process_ids}, "\n".join(lines), as_json)

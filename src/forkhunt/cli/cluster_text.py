@@ -1,0 +1,42 @@
+"""Verdicts, campaigns and findings as text."""
+
+from forkhunt.cluster.api import CampaignStatus, Finding, Verdict
+
+
+def format_verdict(verdict: Verdict) -> str:
+    """Return the verdict's name on the first line, and what lies behind it on the others."""
+    lines: list[str] = [verdict.verdict]
+    for reason in verdict.reasons:
+        lines.append(f"  {reason.message}" + (f" [{reason.subject}]" if reason.subject else ""))
+    lines += [f"  {finding}" for finding in verdict.findings]
+    lines += [f"  {kind} reports: {count}" for kind, count in sorted(verdict.report_counts.items())]
+    lines += [f"  waived by {waiver.actor}: {waiver.subject}: {waiver.reason}" for waiver in verdict.waivers]
+    return "\n".join(lines)
+
+
+def format_progress(status: CampaignStatus) -> str:
+    """Return one line on how far a campaign has come."""
+    spec = status.spec
+    elapsed = f"{status.elapsed_s:.0f}" + (f"/{spec.duration_s:g}" if spec.duration_s else "")
+    scenarios = f"{status.statistics.scenario_count:,}" + (
+        f"/{spec.scenario_limit:,}" if spec.scenario_limit else ""
+    )
+    tasks = ", ".join(f"{count} {kind}" for kind, count in sorted(status.task_counts.items()))
+    state = "running" if status.close_reason is None else "finished" if status.is_settled else "finishing"
+    return (
+        f"{state}: {elapsed} s, {scenarios} scenarios, {status.verdict.finding_count} findings, "
+        f"tasks: {tasks or 'none'}"
+    )
+
+
+def format_finding(finding: Finding) -> str:
+    """Return two lines on a finding."""
+    details = [
+        f"clients {', '.join(finding.clients) or 'unknown'}",
+        f"height {finding.height}",
+        f"{finding.hit_count:,} hits",
+        f"{finding.atom_count} atoms, minimized to {finding.minimized_atom_count}",
+    ]
+    details += [f"merged into {finding.merged_into}"] if finding.merged_into else []
+    status = f" ({finding.status})" if finding.status else ""
+    return f"{finding.id}{status}: {finding.summary}\n  {'; '.join(details)}"

@@ -1,0 +1,151 @@
+"""`forkhunt findings`."""
+
+import secrets
+from pathlib import Path
+from typing import Annotated, Literal
+
+import typer
+
+from forkhunt.cli import cluster_options as options
+from forkhunt.cli import output
+from forkhunt.cli.cluster_text import format_finding
+from forkhunt.cluster.api import Decision, DecisionRequest
+from forkhunt.cluster.client import ClusterClient
+from forkhunt.cluster.export import open_exporter
+from forkhunt.triage.bundle import BUNDLE_SUFFIX
+
+app = typer.Typer()
+
+FindingArgument = Annotated[str, typer.Argument(metavar="FINDING", help="A finding id.")]
+CampaignOption = Annotated[
+    str | None, typer.Option("--campaign", metavar="ID", help="Add what holds on this campaign's builds.")
+]
+ReasonOption = Annotated[str, typer.Option("--reason", help="Why. It is kept with your name and the time.")]
+
+
+@app.command("list")
+def list_findings(
+    campaign: CampaignOption = None,
+    directory: options.ClusterOption = options.DEFAULT_DIRECTORY,
+    identity: options.IdentityOption = None,
+    coordinators: options.CoordinatorsOption = None,
+    as_json: output.JsonOption = False,
+) -> None:
+    """List every finding that was ever saved. With --campaign, list its reports too."""
+    client = options.create_client(directory, identity, coordinators)
+    findings = list(client.list_findings(campaign))
+    reports = [] if campaign is None else client.list_reports(campaign)
+    lines = [
+        *map(format_finding, findings),
+        *(f"{item.id} ({item.kind}): {item.message}" for item in reports),
+    ]
+    output.print_result(
+        {"findings": findings, "reports": reports}, "\n".join(lines) or "no findings", as_json
+    )
+
+
+@app.command("show")
+def show_finding(
+    finding: FindingArgument,
+    campaign: CampaignOption = None,
+    directory: options.ClusterOption = options.DEFAULT_DIRECTORY,
+    identity: options.IdentityOption = None,
+    coordinators: options.CoordinatorsOption = None,
+    as_json: output.JsonOption = False,
+) -> None:
+    """Print a finding's cause, split, builds and history."""
+    detail = options.create_client(directory, identity, coordinators).get_finding(finding, campaign)
+    split = zip(detail.minimized.values, detail.minimized.clients, strict=False)
+    lines = [
+        format_finding(detail.finding),
+        f"signature: {detail.cause.signature}",
+        f"deviation: {detail.cause.deviation}",
+        f"trigger: {', '.join(detail.cause.trigger) or 'none'}",
+        *(f"finalized by {', '.join(clients)}: {value}" for value, clients in split),
+        *(f"build {name}: {build.digest}" for name, build in detail.build_set.builds.items()),
+        f"replayed by: {', '.join(detail.confirmed_by)}",
+        *map(_format_decision, detail.decisions),
+    ]
+    output.print_result(detail, "\n".join(lines), as_json)
+
+
+@app.command("export")
+def export_bundle(
+    item: Annotated[str, typer.Argument(metavar="ID", help="The id of a finding or a report.")],
+    path: Annotated[
+        Path | None, typer.Option("--output", metavar="BUNDLE", help="[default: ID.bundle]")
+    ] = None,
+    directory: options.ClusterOption = options.DEFAULT_DIRECTORY,
+    identity: options.IdentityOption = None,
+    coordinators: options.CoordinatorsOption = None,
+    as_json: output.JsonOption = False,
+) -> None:
+    """Write a bundle, which replays with no cluster."""
+    path = path or Path(f"{item}{BUNDLE_SUFFIX}")
+    with open_exporter(options.create_client(directory, identity, coordinators)) as exporter:
+        exporter.export_bundle(item, path)
+    output.print_result({"id": item, "bundle": path}, str(path), as_json)
+
+
+@app.command("merge")
+def merge_findings(
+    finding: FindingArgument,
+    target: Annotated[str, typer.Argument(metavar="INTO", help="The finding with the same cause.")],
+    reason: ReasonOption,
+    directory: options.ClusterOption = options.DEFAULT_DIRECTORY,
+    identity: options.IdentityOption = None,
+    coordinators: options.CoordinatorsOption = None,
+    as_json: output.JsonOption = False,
+) -> None:
+    """Record that two findings have one cause. Both stay listed, and no verdict changes."""
+    client = options.create_client(directory, identity, coordinators)
+    _make_decision(client, "merge", finding, reason, target, as_json)
+
+
+@app.command("split")
+def split_findings(
+    merge: Annotated[str, typer.Argument(metavar="MERGE", help="The id of a merge, from `findings show`.")],
+    reason: ReasonOption,
+    directory: options.ClusterOption = options.DEFAULT_DIRECTORY,
+    identity: options.IdentityOption = None,
+    coordinators: options.CoordinatorsOption = None,
+    as_json: output.JsonOption = False,
+) -> None:
+    """Revoke a merge."""
+    client = options.create_client(directory, identity, coordinators)
+    _make_decision(client, "split", merge, reason, None, as_json)
+
+
+@app.command("waive")
+def waive_obstacle(
+    subject: Annotated[str, typer.Argument(metavar="SUBJECT", help="The id in brackets in a verdict.")],
+    campaign: Annotated[str, typer.Option("--campaign", metavar="ID", help="The campaign of that verdict.")],
+    reason: ReasonOption,
+    directory: options.ClusterOption = options.DEFAULT_DIRECTORY,
+    identity: options.IdentityOption = None,
+    coordinators: options.CoordinatorsOption = None,
+    as_json: output.JsonOption = False,
+) -> None:
+    """Accept an obstacle to `clean`, for these builds only. A finding that reproduces cannot be waived."""
+    client = options.create_client(directory, identity, coordinators)
+    _make_decision(client, "waive", subject, reason, campaign, as_json)
+
+
+def _make_decision(
+    client: ClusterClient,
+    action: Literal["merge", "split", "waive"],
+    subject: str,
+    reason: str,
+    target: str | None,
+    as_json: bool,
+) -> None:
+    request = DecisionRequest(f"{action}-{secrets.token_hex(8)}", action, subject, reason, target)
+    decision = client.make_decision(request)
+    output.print_result(decision, _format_decision(decision), as_json)
+
+
+def _format_decision(decision: Decision) -> str:
+    target = f" into {decision.target}" if decision.action == "merge" else ""
+    return (
+        f"{decision.id}: {decision.action} {decision.subject}{target}, by {decision.actor}: {decision.reason}"
+    )

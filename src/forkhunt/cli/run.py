@@ -1,0 +1,105 @@
+"""`forkhunt run`."""
+
+import signal
+import time
+from pathlib import Path
+from typing import Annotated, Any, Final
+
+import typer
+from msgspec import structs
+
+from forkhunt.cli import campaign_spec, output
+from forkhunt.cli.cluster_options import EngineOption, JobsOption
+from forkhunt.cli.cluster_text import format_finding, format_progress, format_verdict
+from forkhunt.cluster.api import EXIT_CODES, CampaignStatus, Finding
+from forkhunt.cluster.local_run import RunResult, run_campaign
+from forkhunt.cluster.processes import get_core_count
+from forkhunt.cluster.worker.jobs import DEFAULT_ENGINE
+from forkhunt.model.errors import InputError
+
+PROGRESS_INTERVAL_S: Final = 2.0
+
+
+def run_campaign_file(
+    path: campaign_spec.CampaignFileArgument,
+    directory: Annotated[
+        Path, typer.Option("--data-dir", metavar="DIR", help="Holds the cluster's data and the bundles.")
+    ],
+    job_count: JobsOption = None,
+    duration: campaign_spec.DurationOption = None,
+    scenario_count: campaign_spec.ScenariosOption = None,
+    seed: campaign_spec.SeedOption = None,
+    strategy: campaign_spec.StrategyOption = None,
+    engine: EngineOption = DEFAULT_ENGINE,
+    as_json: output.JsonOption = False,
+) -> None:
+    """Start a local cluster, run the campaign, finish its triage, and exit with the verdict.
+
+    The same command on the same directory resumes the campaign. Other builds or options start a new
+    campaign, which first rechecks the earlier findings.
+    """
+    # A shell starts a background job with SIGINT ignored.
+    for number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(number, signal.default_int_handler)
+    result = run_with_progress(path, directory, job_count, duration, scenario_count, seed, strategy, engine)
+    output.print_result(describe_result(result), format_result(result), as_json)
+    raise typer.Exit(EXIT_CODES[result.status.verdict.verdict])
+
+
+def run_with_progress(
+    path: Path,
+    directory: Path,
+    job_count: int | None = None,
+    duration: str | None = None,
+    scenario_count: int | None = None,
+    seed: int | None = None,
+    strategy: str | None = None,
+    engine: str = DEFAULT_ENGINE,
+) -> RunResult:
+    """Run the campaign file at `path` on a local cluster, with progress on stderr."""
+    spec, builds = campaign_spec.load_spec(path, duration, scenario_count, seed, strategy)
+    if spec.duration_s is None and spec.scenario_limit is None:
+        raise InputError(f"{path} sets neither duration nor scenarios; give --duration or --scenarios")
+    job_count = job_count or get_core_count()
+    output.print_progress(f"{spec.get_id()}: {', '.join(builds)} on {job_count} executors")
+    next_line_at = time.monotonic() + PROGRESS_INTERVAL_S
+
+    def report_progress(status: CampaignStatus, new_findings: list[Finding]) -> None:
+        nonlocal next_line_at
+        for finding in new_findings:
+            output.print_progress(f"saved {finding.id}: {finding.summary}")
+        if time.monotonic() >= next_line_at or status.is_settled:
+            next_line_at = time.monotonic() + PROGRESS_INTERVAL_S
+            output.print_progress(format_progress(status))
+
+    return run_campaign(spec, builds, directory, job_count, report_progress, engine)
+
+
+def describe_result(result: RunResult) -> dict[str, Any]:
+    """Return the JSON object of `forkhunt run`."""
+    status = result.status
+    return {
+        **structs.asdict(status.verdict),
+        **structs.asdict(status.statistics),
+        "cpu_seconds": round(result.cpu_seconds, 2),
+        "wall_seconds": round(result.wall_seconds, 2),
+        "cpu_seconds_by_kind": {kind: round(seconds, 2) for kind, seconds in status.cpu_seconds.items()},
+        "findings": [{**structs.asdict(item), "bundle": result.bundles[item.id]} for item in result.findings],
+        "reports": [{**structs.asdict(item), "bundle": result.bundles[item.id]} for item in result.reports],
+    }
+
+
+def format_result(result: RunResult) -> str:
+    """Return the readable report, which ends with the verdict."""
+    statistics = result.status.statistics
+    lines = [
+        f"{statistics.scenario_count:,} scenarios, {statistics.delivery_count:,} deliveries, "
+        f"{statistics.lag_count:,} with lag, {statistics.stall_count:,} with a stall",
+        f"{result.wall_seconds:.1f} s, {result.cpu_seconds:.1f} CPU seconds",
+    ]
+    for finding in result.findings:
+        lines += ["", format_finding(finding), f"  {result.bundles[finding.id]}"]
+    for report in result.reports:
+        lines += ["", f"{report.id} ({report.kind}): {report.message}", f"  {result.bundles[report.id]}"]
+    verdict = structs.replace(result.status.verdict, findings=[], report_counts={})
+    return "\n".join([*lines, "", f"verdict: {format_verdict(verdict)}"])

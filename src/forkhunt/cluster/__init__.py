@@ -1,0 +1,1 @@
+"""Storage nodes, coordinators, workers, their clients, and the launcher (docs/cluster.md)."""

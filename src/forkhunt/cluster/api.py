@@ -1,0 +1,215 @@
+"""The requests and replies of readers and admins (docs/http-api.md)."""
+
+import hashlib
+from typing import Annotated, Final, Literal
+
+import msgspec
+from msgspec import Meta, Struct
+
+from forkhunt.model.build import RuntimeName
+from forkhunt.model.campaign import MAX_DURATION_S, MAX_SEED, GateOptions
+from forkhunt.model.finding import Cause, Report, ReportKind, Reproduction
+from forkhunt.model.scenario import Record
+from forkhunt.model.work import SearchOptions, Statistics
+
+MAX_BODY_SIZE: Final = 32 << 20
+MAX_PAGE_LENGTH: Final = 1000
+
+Digest = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
+RequestId = Annotated[str, Meta(pattern=r"^[0-9A-Za-z-]{1,64}\Z")]
+Justification = Annotated[str, Meta(pattern=r"\S", max_length=2000)]
+VerdictName = Literal["clean", "blocked", "incomplete", "unavailable"]
+FindingStatus = Literal["reproduces", "unconfirmed", "pending", "fixed"]
+
+EXIT_CODES: Final[dict[VerdictName, int]] = {"clean": 0, "blocked": 1, "incomplete": 3, "unavailable": 4}
+
+
+def compute_id(prefix: str, *parts: object) -> str:
+    """Return an identifier that depends only on `parts`."""
+    return f"{prefix}-{hashlib.sha256(msgspec.json.encode(parts, order='sorted')).hexdigest()[:16]}"
+
+
+class BuildReference(Record):
+    """A stored build."""
+
+    digest: Digest
+    runtime: RuntimeName
+
+
+class BuildSet(Record):
+    """Builds by client name. `protocol_version` is the version of the plug-in, which bundles pin."""
+
+    protocol: Annotated[str, Meta(max_length=256)]
+    protocol_version: Annotated[int, Meta(ge=0, lt=1 << 31)]
+    builds: dict[str, BuildReference]
+
+    def get_id(self) -> str:
+        """Return the id that tasks use. It depends on the client names, because scenarios do."""
+        return compute_id("builds", self)
+
+    def get_digest_key(self) -> str:
+        """Return the key that verdicts use. Renaming a client does not change it."""
+        return compute_id("digests", self.protocol, sorted({build.digest for build in self.builds.values()}))
+
+
+class CampaignSpec(Record):
+    """Everything that defines a campaign. With neither limit, it runs until it is stopped."""
+
+    build_set: BuildSet
+    duration_s: Annotated[float, Meta(gt=0, le=MAX_DURATION_S)] | None = None
+    scenario_limit: Annotated[int, Meta(ge=1, le=MAX_SEED)] | None = None
+    seed: Annotated[int, Meta(ge=0, le=MAX_SEED)] = 0
+    search: SearchOptions = SearchOptions()
+    gate: GateOptions = GateOptions()
+
+    def get_id(self) -> str:
+        """Return the campaign's id. Starting an equal campaign again therefore resumes it."""
+        return compute_id("campaign", self)
+
+
+class Reason(Struct):
+    """One obstacle to `clean`. An admin can waive it if it has a `subject`."""
+
+    code: str
+    message: str
+    subject: str | None = None
+
+
+class Decision(Struct, frozen=True):
+    """An audited merge, split or waiver.
+
+    `subject` is the merged finding, the revoked merge or the waived obstacle. `target` is the finding
+    merged into, or the digest key to which a waiver applies.
+    """
+
+    id: str
+    action: Literal["merge", "split", "waive"]
+    subject: str
+    target: str | None
+    reason: str
+    actor: str
+    created_at: float
+
+
+class Verdict(Struct):
+    """`findings` holds the first ids of the `finding_count` findings that reproduce on the builds."""
+
+    verdict: VerdictName
+    campaign: str | None = None
+    builds: dict[str, str] = {}
+    reasons: list[Reason] = []
+    findings: list[str] = []
+    finding_count: int = 0
+    report_counts: dict[str, int] = {}
+    waivers: list[Decision] = []
+
+
+class CampaignStatus(Struct):
+    """`task_counts`, `cpu_seconds` (both by kind of task) and `verdict` are those of the builds.
+
+    `is_settled` means that the campaign is closed and that no remaining work can change its verdict.
+    """
+
+    id: str
+    spec: CampaignSpec
+    started_at: float
+    elapsed_s: float
+    close_reason: str | None
+    is_settled: bool
+    statistics: Statistics
+    task_counts: dict[str, int]
+    cpu_seconds: dict[str, float]
+    build_error: str | None
+    verdict: Verdict
+
+
+class CampaignList(Struct):
+    """Campaigns, oldest first."""
+
+    campaigns: list[CampaignStatus]
+
+
+class Finding(Struct):
+    """A saved finding. `status` and `first_hit_cpu_seconds` refer to the campaign of the query, if any."""
+
+    id: str
+    signature: str
+    summary: str
+    clients: tuple[str, ...]
+    height: int
+    hit_count: int
+    atom_count: int
+    minimized_atom_count: int
+    merged_into: str | None
+    status: FindingStatus | None
+    first_hit_cpu_seconds: float | None
+
+
+class FindingPage(Struct):
+    """Findings in id order. `next` is the `after` parameter for the next page, if there is one."""
+
+    findings: list[Finding]
+    next: str | None
+
+
+class FindingDetail(Struct):
+    """What a bundle needs, except the content of the builds."""
+
+    finding: Finding
+    cause: Cause
+    build_set: BuildSet
+    original: Reproduction
+    minimized: Reproduction
+    confirmed_by: tuple[str, ...]
+    decisions: list[Decision]
+
+
+class ReportSummary(Struct):
+    """A deduplicated report."""
+
+    id: str
+    kind: ReportKind
+    key: str
+    client: str | None
+    message: str
+
+
+class ReportList(Struct):
+    """The reports on a campaign's builds."""
+
+    reports: list[ReportSummary]
+
+
+class ReportDetail(Struct):
+    """A report with its scenario and builds."""
+
+    id: str
+    report: Report
+    build_set: BuildSet
+
+
+class SubmitRequest(Record):
+    """Scenarios in canonical encoding."""
+
+    scenarios: Annotated[tuple[bytes, ...], Meta(min_length=1, max_length=MAX_PAGE_LENGTH)]
+
+
+class DecisionRequest(Record):
+    """The caller chooses a unique `id`, which makes a retry harmless.
+
+    `target` is the finding to merge into, or the campaign whose verdict has the obstacle to waive.
+    """
+
+    id: RequestId
+    action: Literal["merge", "split", "waive"]
+    subject: str
+    reason: Justification
+    target: str | None = None
+
+
+class Health(Struct):
+    """A coordinator that has just read from a majority. `lengths` is the prefix that it has applied."""
+
+    lengths: dict[int, int]
+    worker_count: int
+    executor_count: int

@@ -1,0 +1,177 @@
+"""A blocking client for readers and admins. It avoids asyncio and aiohttp, which are slow to import."""
+
+import http.client
+import queue
+import socket
+import threading
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import closing
+from pathlib import Path
+from ssl import SSLContext
+from typing import Final, TypeVar
+from urllib.parse import quote, urlencode
+
+import msgspec
+
+from forkhunt.cluster import api
+from forkhunt.cluster.config import Address, Cluster
+from forkhunt.cluster.errors import RequestError, create_error
+from forkhunt.model.build import Build
+from forkhunt.model.errors import UnavailableError
+
+T = TypeVar("T")
+
+# (socket timeout, hedge delay) in seconds.
+READ_TIMING: Final = (5.0, 0.15)
+WRITE_TIMING: Final = (15.0, 0.5)
+TRANSFER_TIMING: Final = (150.0, 5.0)
+
+
+def send_request(
+    tls: SSLContext,
+    address: Address,
+    server_name: str,
+    method: str,
+    path: str,
+    body: bytes | None,
+    timeout_s: float,
+) -> bytes:
+    """Return the body of one successful reply from the server whose certificate names `server_name`."""
+    try:
+        with (
+            closing(http.client.HTTPConnection(*address)) as connection,
+            socket.create_connection(address, timeout_s) as plain_socket,
+        ):
+            plain_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            connection.sock = tls.wrap_socket(plain_socket, server_hostname=server_name)
+            connection.request(method, path, body)
+            response = connection.getresponse()
+            content = response.read()
+    except (OSError, http.client.HTTPException) as error:
+        raise UnavailableError(f"{address}: {error}") from None
+    if response.status != 200:
+        raise create_error(response.status, content, address)
+    return content
+
+
+class ClusterClient:
+    """Every request is idempotent, so one that is slow is also sent to the next coordinator."""
+
+    def __init__(self, cluster: Cluster, identity: str):
+        self._tls = cluster.create_tls_context(identity)
+        self._coordinators = cluster.coordinators
+
+    def get_verdict(self, campaign: str) -> api.Verdict:
+        """Return the verdict of a campaign."""
+        return self._get(f"/v1/gate/{_quote(campaign)}", api.Verdict)
+
+    def get_health(self) -> api.Health:
+        """Return the health of the first coordinator that reaches a majority."""
+        return self._get("/v1/health", api.Health)
+
+    def get_campaign(self, campaign: str) -> api.CampaignStatus:
+        """Return the status of a campaign."""
+        return self._get(f"/v1/campaigns/{_quote(campaign)}", api.CampaignStatus)
+
+    def list_campaigns(self) -> list[api.CampaignStatus]:
+        """Return all campaigns, oldest first."""
+        return self._get("/v1/campaigns", api.CampaignList).campaigns
+
+    def list_findings(self, campaign: str | None = None) -> Iterator[api.Finding]:
+        """Yield every finding. With a `campaign`, each has its status on that campaign's builds."""
+        after: str | None = ""
+        while after is not None:
+            page = self._get(f"/v1/findings?{_encode_query(after=after, campaign=campaign)}", api.FindingPage)
+            yield from page.findings
+            after = page.next
+
+    def get_finding(self, finding: str, campaign: str | None = None) -> api.FindingDetail:
+        """Return a finding with both of its forms."""
+        return self._get(
+            f"/v1/findings/{_quote(finding)}?{_encode_query(campaign=campaign)}", api.FindingDetail
+        )
+
+    def list_reports(self, campaign: str) -> list[api.ReportSummary]:
+        """Return the reports on the builds of a campaign."""
+        return self._get(f"/v1/campaigns/{_quote(campaign)}/reports", api.ReportList).reports
+
+    def get_report(self, report: str) -> api.ReportDetail:
+        """Return a report with its scenario."""
+        return self._get(f"/v1/reports/{_quote(report)}", api.ReportDetail)
+
+    def download_build(self, digest: str, path: Path) -> None:
+        """Write a stored build to `path`."""
+        path.write_bytes(self._send_hedged("GET", f"/v1/builds/{digest}", None, TRANSFER_TIMING))
+
+    def start_campaign(self, spec: api.CampaignSpec, builds: Mapping[str, Build]) -> api.CampaignStatus:
+        """Upload `builds` and start the campaign, unless it exists."""
+        for build in builds.values():
+            self._send_hedged("PUT", f"/v1/builds/{build.digest}", build.path.read_bytes(), TRANSFER_TIMING)
+        return self._post("/v1/campaigns", spec, api.CampaignStatus)
+
+    def stop_campaign(self, campaign: str) -> api.CampaignStatus:
+        """Close a campaign. Issued work still runs."""
+        return self._post(f"/v1/campaigns/{_quote(campaign)}/stop", None, api.CampaignStatus)
+
+    def submit_scenarios(self, campaign: str, scenarios: Sequence[bytes]) -> api.CampaignStatus:
+        """Add scenarios, in canonical encoding, to a campaign."""
+        request = api.SubmitRequest(tuple(scenarios))
+        return self._post(f"/v1/campaigns/{_quote(campaign)}/scenarios", request, api.CampaignStatus)
+
+    def make_decision(self, request: api.DecisionRequest) -> api.Decision:
+        """Record a merge, split or waiver."""
+        return self._post("/v1/decisions", request, api.Decision)
+
+    def _get(self, path: str, reply_type: type[T]) -> T:
+        return msgspec.json.decode(self._send_hedged("GET", path, None, READ_TIMING), type=reply_type)
+
+    def _post(self, path: str, body: object, reply_type: type[T]) -> T:
+        data = msgspec.json.encode(body)
+        if len(data) > api.MAX_BODY_SIZE:
+            raise RequestError(413, f"the request has {len(data)} bytes; the limit is {api.MAX_BODY_SIZE}")
+        return msgspec.json.decode(self._send_hedged("POST", path, data, WRITE_TIMING), type=reply_type)
+
+    def _send_hedged(self, method: str, path: str, body: bytes | None, timing: tuple[float, float]) -> bytes:
+        timeout_s, hedge_delay_s = timing
+        # The first coordinator schedules: writes wake it at once, and reads stay clear of its load.
+        addresses = self._coordinators[::-1] if method == "GET" else self._coordinators
+        return _call_hedged(
+            addresses,
+            lambda address: send_request(self._tls, address, "coordinator", method, path, body, timeout_s),
+            hedge_delay_s,
+        )
+
+
+def _call_hedged(addresses: Sequence[Address], call: Callable[[Address], bytes], delay_s: float) -> bytes:
+    replies: queue.SimpleQueue[bytes | Exception] = queue.SimpleQueue()
+
+    def call_address(address: Address) -> None:
+        try:
+            replies.put(call(address))
+        except Exception as error:
+            replies.put(error)
+
+    remaining = list(addresses)
+    errors: list[str] = []
+    while len(errors) < len(addresses):
+        if remaining:
+            # A daemon thread that waits for a paused coordinator does not delay the exit.
+            threading.Thread(target=call_address, args=[remaining.pop(0)], daemon=True).start()
+        try:
+            reply = replies.get(timeout=delay_s if remaining else None)
+        except queue.Empty:
+            continue
+        if isinstance(reply, bytes):
+            return reply
+        if not isinstance(reply, UnavailableError):
+            raise reply
+        errors.append(str(reply))
+    raise UnavailableError("; ".join(errors))
+
+
+def _quote(text: str) -> str:
+    return quote(text, safe="", errors="replace")
+
+
+def _encode_query(**parameters: str | None) -> str:
+    return urlencode({key: value for key, value in parameters.items() if value is not None}, errors="replace")

@@ -1,0 +1,90 @@
+"""The cluster directory: node addresses in `cluster.json`, and certificates under `tls/`."""
+
+import ssl
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Final, Literal, NamedTuple
+
+import msgspec
+
+from forkhunt.model.errors import InputError
+
+CONFIG_NAME: Final = "cluster.json"
+STORAGE_COUNT: Final = 3
+
+Role = Literal["reader", "worker", "admin", "coordinator", "storage"]
+
+
+class Address(NamedTuple):
+    """A TCP endpoint."""
+
+    host: str
+    port: int
+
+    def __str__(self) -> str:
+        return f"[{self.host}]:{self.port}" if ":" in self.host else f"{self.host}:{self.port}"
+
+
+def parse_address(text: str) -> Address:
+    """Return the address in `HOST:PORT`."""
+    host, _, port = text.strip().rpartition(":")
+    if not host or not port.isdecimal() or len(port) > 5 or not 0 < int(port) < 1 << 16:
+        raise InputError(f"invalid address {text!r}: expected HOST:PORT with a port from 1 to 65535")
+    return Address(host.strip("[]").lower(), int(port))
+
+
+class ConfigFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """`automatic_ports` lets the launcher choose free ports whenever it starts the whole cluster."""
+
+    version: Literal[1]
+    storage: tuple[str, ...]
+    coordinators: tuple[str, ...]
+    automatic_ports: bool = False
+
+
+class Cluster:
+    """A cluster directory. `storage` and `coordinators` override the addresses in its file."""
+
+    def __init__(self, directory: Path, storage: Sequence[str] = (), coordinators: Sequence[str] = ()):
+        path = directory / CONFIG_NAME
+        try:
+            file = msgspec.json.decode(path.read_text(encoding="utf-8-sig"), type=ConfigFile)
+        except FileNotFoundError:
+            raise InputError(f"{path} does not exist; create it with `forkhunt cluster init`") from None
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise InputError(f"{path}: {error}") from None
+        self.directory = directory
+        self.automatic_ports = file.automatic_ports
+        self.storage = [parse_address(text) for text in storage or file.storage]
+        self.coordinators = [parse_address(text) for text in coordinators or file.coordinators]
+        validate_addresses(self.storage, self.coordinators)
+
+    def get_identity_path(self, name: str) -> Path:
+        """Return the file with the certificate and private key of the identity `name`."""
+        return self.directory / "tls" / f"{name}.pem"
+
+    def create_tls_context(self, identity: str, *, is_server: bool = False) -> ssl.SSLContext:
+        """Return a context that presents `identity` and accepts only this cluster's certificates."""
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        context.verify_mode = ssl.CERT_REQUIRED
+        for path, load in (
+            (self.get_identity_path("ca"), context.load_verify_locations),
+            (self.get_identity_path(identity), context.load_cert_chain),
+        ):
+            try:
+                load(path)
+            except OSError as error:
+                raise InputError(f"cannot load the certificate {path}: {error.strerror}") from None
+        return context
+
+
+def validate_addresses(storage: Sequence[Address], coordinators: Sequence[Address]) -> None:
+    """Raise `InputError` unless the addresses describe a cluster."""
+    if len(storage) != STORAGE_COUNT:
+        raise InputError(f"expected {STORAGE_COUNT} storage addresses, got {len(storage)}")
+    if not coordinators:
+        raise InputError("expected at least one coordinator address")
+    addresses = [*storage, *coordinators]
+    if repeated := [address for address in addresses if addresses.count(address) > 1]:
+        raise InputError(f"address {repeated[0]} is given to more than one node")

@@ -1,0 +1,1 @@
+"""The coordinator: rebuilds its state from storage, schedules work and answers the gate."""

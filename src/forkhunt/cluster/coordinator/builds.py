@@ -1,0 +1,58 @@
+"""Builds: saved on two storage nodes, and cached here so that workers do not read them from storage."""
+
+import asyncio
+from collections.abc import AsyncIterable, Sequence
+from functools import partial
+from pathlib import Path
+from typing import Final
+
+from forkhunt.cluster.blobs import BlobStore
+from forkhunt.cluster.coordinator import quorum
+from forkhunt.cluster.peers import TRANSFER_TIMEOUT_S, Peer, call_hedged
+from forkhunt.cluster.storage.messages import Acknowledgement
+from forkhunt.model.errors import UnavailableError
+
+SAVE_TIMEOUT_S: Final = 120.0
+DOWNLOAD_HEDGE_DELAY_S: Final = 2.0
+
+
+class BuildCache:
+    """The cache can be deleted at any time while the coordinator is stopped."""
+
+    def __init__(self, directory: Path, nodes: Sequence[Peer]):
+        self._store = BlobStore(directory)
+        self._nodes = nodes
+
+    async def fetch_build(self, digest: str) -> Path:
+        """Return a verified local copy of a build."""
+        download = partial(
+            call_hedged,
+            self._nodes,
+            lambda node: node.download_blob(digest, self._store),
+            DOWNLOAD_HEDGE_DELAY_S,
+        )
+        return await self._store.fetch_blob(digest, download)
+
+    async def receive_build(self, digest: str, chunks: AsyncIterable[bytes]) -> None:
+        """Cache an uploaded build and save it."""
+        await self._store.write_blob(digest, chunks)
+        await self.save_build(digest)
+
+    async def save_build(self, digest: str) -> None:
+        """Return once two storage nodes hold an intact copy of a build that was uploaded before."""
+        path = await self.fetch_build(digest)
+        calls = [partial(_store_build, node, digest, path) for node in self._nodes]
+        try:
+            await asyncio.wait_for(quorum.collect_majority(calls), SAVE_TIMEOUT_S)
+        except TimeoutError:
+            raise UnavailableError(f"no majority of storage nodes stored build {digest}") from None
+
+
+async def _store_build(node: Peer, digest: str, path: Path) -> Acknowledgement:
+    url = f"/v1/builds/{digest}"
+    reply_type: type[Acknowledgement | None] = Acknowledgement | None  # type: ignore[assignment]
+    while (vote := await node.post(f"{url}/acknowledge", None, reply_type, TRANSFER_TIMEOUT_S)) is None:
+        with await asyncio.to_thread(path.open, "rb") as file:
+            async with node.open_request("PUT", url, file):
+                pass
+    return vote

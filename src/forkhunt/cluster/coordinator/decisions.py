@@ -1,0 +1,47 @@
+"""Validates merges, splits and waivers."""
+
+import time
+
+from forkhunt.cluster.api import Decision, DecisionRequest
+from forkhunt.cluster.coordinator import gate, views
+from forkhunt.cluster.coordinator.state import State
+from forkhunt.cluster.errors import RequestError
+
+
+def create_decision(state: State, request: DecisionRequest, actor: str) -> Decision:
+    """Return the decision that `request` asks for, or raise `RequestError` if it is not allowed."""
+    target = None
+    match request.action:
+        case "merge":
+            target = _validate_merge(state, request.subject, request.target or "")
+        case "split":
+            merge = state.decisions.get(request.subject)
+            if merge is None or merge.id not in state.merges.get(merge.subject, {}):
+                raise RequestError(404, f"{request.subject!r} is not the id of a merge that is in effect")
+        case "waive":
+            target = _validate_waiver(state, request.subject, request.target or "")
+    return Decision(request.id, request.action, request.subject, target, request.reason, actor, time.time())
+
+
+def _validate_merge(state: State, source: str, target: str) -> str:
+    for finding in (source, target):
+        views.get_finding(state, finding, None)
+    if current := views.get_merge_target(state, source):
+        raise RequestError(409, f"{source} is already merged into {current}")
+    ancestors: list[str] = []
+    ancestor: str | None = target
+    while ancestor and ancestor not in ancestors:
+        ancestors.append(ancestor)
+        ancestor = views.get_merge_target(state, ancestor)
+    if source in ancestors:
+        raise RequestError(409, f"merging {source} into {target} would form a cycle")
+    return target
+
+
+def _validate_waiver(state: State, subject: str, campaign_id: str) -> str:
+    campaign = state.get_campaign(campaign_id)
+    if any(subject in builds.saved for builds in state.get_equivalent_builds(campaign.build_set)):
+        raise RequestError(409, f"{subject} reproduces on these builds, so it cannot be waived")
+    if all(reason.subject != subject for reason in gate.find_obstacles(state, campaign)):
+        raise RequestError(404, f"{subject!r} is not the subject of a reason in the verdict of {campaign_id}")
+    return state.builds[campaign.build_set].digest_key

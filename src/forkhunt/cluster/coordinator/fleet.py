@@ -1,0 +1,82 @@
+"""The workers that poll this coordinator, and their leases. Losing this state only repeats work."""
+
+import time
+from collections import Counter, OrderedDict
+from collections.abc import Collection, Iterable
+from typing import Final
+
+from forkhunt.cluster.tasks import PollRequest, get_host
+
+POLLS_PER_SECOND: Final = 500
+MIN_POLL_INTERVAL_S: Final = 1.0
+MISSED_POLL_LIMIT: Final = 5
+
+
+class Fleet:
+    """`leases` gives the worker of each task. `workers` holds each one's latest poll, oldest first."""
+
+    def __init__(self) -> None:
+        self.workers: OrderedDict[str, PollRequest] = OrderedDict()
+        self.leases: dict[str, str] = {}
+        self.executor_count = 0
+        self.unreported_cpu_seconds = 0.0
+        self._deadlines: dict[str, float] = {}
+        self._host_sizes: Counter[str] = Counter()
+
+    @property
+    def poll_interval_s(self) -> float:
+        """The heartbeat period. It grows with the fleet, so that the total rate stays bounded."""
+        return max(MIN_POLL_INTERVAL_S, len(self.workers) / POLLS_PER_SECOND)
+
+    def register_poll(self, poll: PollRequest) -> None:
+        """Renew a worker. A lease that it does not list, as after a lost reply, is released."""
+        if poll.worker in self.workers:
+            self._remove_worker(poll.worker)
+        self.workers[poll.worker] = poll
+        self._deadlines[poll.worker] = time.monotonic() + MISSED_POLL_LIMIT * self.poll_interval_s
+        self._host_sizes[get_host(poll.worker)] += 1
+        self.executor_count += poll.executor_count
+        self.unreported_cpu_seconds += poll.unreported_cpu_seconds
+        self.leases.update(dict.fromkeys(poll.held, poll.worker))
+
+    def grant_lease(self, poll: PollRequest, task_id: str) -> None:
+        """Reserve a task for the worker whose latest poll is `poll`."""
+        poll.held.append(task_id)
+        self.leases[task_id] = poll.worker
+
+    def update_cpu_seconds(self, worker: str, unreported_cpu_seconds: float) -> None:
+        """Record the CPU time that the tasks in progress on `worker` have used."""
+        if poll := self.workers.get(worker):
+            self.unreported_cpu_seconds += unreported_cpu_seconds - poll.unreported_cpu_seconds
+            poll.unreported_cpu_seconds = unreported_cpu_seconds
+
+    def expire_workers(self) -> list[PollRequest]:
+        """Forget the workers that have stopped polling, and return their last polls."""
+        expired = []
+        while self.workers and self._deadlines[worker := next(iter(self.workers))] < time.monotonic():
+            expired.append(self._remove_worker(worker))
+        return expired
+
+    def is_suitable(self, worker: str, avoided_workers: Collection[str]) -> bool:
+        """Return whether `worker` is as far from `avoided_workers` as any: by machine, then by process."""
+        avoided_hosts = {get_host(other) for other in avoided_workers}
+        if _has_other_key(self._host_sizes, avoided_hosts):
+            return get_host(worker) not in avoided_hosts
+        return worker not in avoided_workers or not _has_other_key(self.workers, avoided_workers)
+
+    def _remove_worker(self, worker: str) -> PollRequest:
+        poll = self.workers.pop(worker)
+        del self._deadlines[worker]
+        self._host_sizes[host := get_host(worker)] -= 1
+        if not self._host_sizes[host]:
+            del self._host_sizes[host]
+        self.executor_count -= poll.executor_count
+        self.unreported_cpu_seconds -= poll.unreported_cpu_seconds
+        for task_id in poll.held:
+            if self.leases.get(task_id) == worker:
+                del self.leases[task_id]
+        return poll
+
+
+def _has_other_key(keys: Iterable[str], excluded: Collection[str]) -> bool:
+    return any(key not in excluded for key in keys)

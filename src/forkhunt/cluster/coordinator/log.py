@@ -1,0 +1,243 @@
+"""A coordinator's view of the replicated log.
+
+Records are applied exactly once, only when two storage nodes hold them, and after every record that
+their writer had applied. One loop serves all callers, so concurrent reads and writes share requests.
+"""
+
+import asyncio
+import logging
+import secrets
+import time
+from collections import deque
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
+from functools import partial
+from itertools import chain
+from typing import Final, TypeVar
+
+import msgspec
+
+from forkhunt.cluster.coordinator import quorum
+from forkhunt.cluster.coordinator.records import LogRecord, Payload, decode_entry, encode_entry
+from forkhunt.cluster.peers import TRANSFER_TIMEOUT_S, Peer, call_hedged, discard_outcome
+from forkhunt.cluster.storage.messages import (
+    PAGE_SIZE,
+    Entry,
+    ExchangeReply,
+    ExchangeRequest,
+    Lengths,
+    Position,
+    covers_lengths,
+    intersect_lengths,
+    unite_lengths,
+)
+from forkhunt.model.errors import UnavailableError
+
+T = TypeVar("T")
+
+READ_TIMEOUT_S: Final = 2.0
+WRITE_TIMEOUT_S: Final = 10.0
+# An idle coordinator reads this often, so that a query after a failover has little to apply.
+REFRESH_INTERVAL_S: Final = 1.0
+HEDGE_DELAY_S: Final = 0.2
+MAX_UNSAVED_SIZE: Final = 256 << 20
+# Copying a page from one node to another takes two exchanges, of which the first changes nothing.
+MAX_EXCHANGES_WITHOUT_PROGRESS: Final = 4
+
+_logger = logging.getLogger(__name__)
+
+
+def create_stream_id() -> int:
+    """Return the id of a new stream. A stream is never continued by another process."""
+    return secrets.randbits(53)
+
+
+class ReplicatedLog:
+    """`applied` is the prefix that has been passed to `apply_record`."""
+
+    def __init__(
+        self, nodes: Sequence[Peer], applied: Lengths, apply_record: Callable[[Position, LogRecord], None]
+    ):
+        self.stream = create_stream_id()
+        self.applied = applied
+        self._nodes = nodes
+        self._links = [_Link(node) for node in nodes]
+        self._apply_record = apply_record
+        self._declared: Lengths = {}
+        self._length = 0
+        self._unsaved: deque[Entry] = deque()
+        self._unsaved_size = 0
+        self._waiters: set[asyncio.Future[None]] = set()
+        self._has_waiters = asyncio.Event()
+
+    def append_record(self, record: LogRecord) -> Position:
+        """Queue `record`. It is saved, never before an earlier one, by the next `synchronize`."""
+        if self._unsaved_size > MAX_UNSAVED_SIZE:
+            raise UnavailableError(f"more than {MAX_UNSAVED_SIZE} bytes wait for the storage nodes")
+        dependencies = {
+            stream: length
+            for stream, length in self.applied.items()
+            if stream != self.stream and self._declared.get(stream) != length
+        }
+        entry = Entry(self.stream, self._length, encode_entry(record, dependencies))
+        self._declared.update(dependencies)
+        self._unsaved.append(entry)
+        self._unsaved_size += len(entry.data)
+        self._length += 1
+        return entry.stream, entry.index
+
+    def append_payload(self, value: object) -> Position:
+        """Queue bulky data that stays on the storage nodes, out of the coordinators' memory."""
+        return self.append_record(Payload(msgspec.msgpack.encode(value)))
+
+    async def synchronize(self, timeout_s: float = READ_TIMEOUT_S) -> None:
+        """Save the queued records, and apply every record that was saved before this call.
+
+        After an `UnavailableError`, queued records can still be saved later.
+        """
+        waiter = asyncio.get_running_loop().create_future()
+        self._waiters.add(waiter)
+        self._has_waiters.set()
+        try:
+            await asyncio.wait_for(waiter, timeout_s)
+        except TimeoutError:
+            raise UnavailableError(f"no majority of storage nodes answered in {timeout_s:g} s") from None
+        finally:
+            self._waiters.discard(waiter)
+
+    async def save_records(self) -> None:
+        """Like `synchronize`, with the longer timeout that a slow disk needs."""
+        await self.synchronize(WRITE_TIMEOUT_S)
+
+    async def read_payloads(self, positions: Sequence[Position]) -> list[bytes]:
+        """Return the encoded payloads at `positions`."""
+        entries = await call_hedged(
+            self._nodes,
+            lambda node: node.post("/v1/entries", positions, list[Entry], TRANSFER_TIMEOUT_S),
+            HEDGE_DELAY_S,
+        )
+        records = [decode_entry(entry).record for entry in entries]
+        return [record.data if isinstance(record, Payload) else b"" for record in records]
+
+    async def read_payload(self, position: Position, payload_type: type[T]) -> T:
+        """Return the decoded payload at `position`."""
+        [data] = await self.read_payloads([position])
+        return msgspec.msgpack.decode(data, type=payload_type)
+
+    async def serve_waiters(self) -> None:
+        """Run until cancelled. A round serves only the callers that were waiting when it began."""
+        while True:
+            waiters, self._waiters = self._waiters, set()
+            self._has_waiters.clear()
+            message = None
+            try:
+                await self._run_round()
+            except UnavailableError as error:
+                message = str(error)
+                _logger.error("%s", message)
+            for waiter in waiters:
+                if waiter.done():
+                    continue
+                if message is None:
+                    waiter.set_result(None)
+                else:
+                    waiter.set_exception(UnavailableError(message))
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._has_waiters.wait(), REFRESH_INTERVAL_S)
+
+    async def _run_round(self) -> None:
+        own_length = self._length
+        target: Lengths | None = None
+        request = ExchangeRequest(_take_page(self._unsaved), dict(self.applied))
+        previous_progress, stall_count = None, 0
+        while True:
+            calls = [partial(link.exchange_entries, request) for link in self._links]
+            replies = await quorum.collect_majority(calls)
+            seen = unite_lengths(reply.lengths for reply in replies)
+            if not covers_lengths(seen, self.applied):
+                raise UnavailableError(
+                    "the storage nodes lack records that this coordinator has read; "
+                    "after a restore from backup, restart the coordinators"
+                )
+            # Any later majority also holds everything that was saved before the round began.
+            target = seen if target is None else intersect_lengths(target, seen)
+            saved = get_saved_lengths(replies)
+            entries = {
+                (entry.stream, entry.index): entry
+                for entry in chain(request.entries, *(reply.entries for reply in replies))
+            }
+            self._apply_entries(entries, saved)
+            if covers_lengths(self.applied, {**target, self.stream: own_length}):
+                return
+            progress = (saved, dict(self.applied))
+            stall_count = stall_count + 1 if progress == previous_progress else 0
+            if stall_count >= MAX_EXCHANGES_WITHOUT_PROGRESS:
+                raise UnavailableError("the storage nodes lack records that other records depend on")
+            previous_progress = progress
+            request = self._create_write_back(entries, saved, {**seen, self.stream: self._length})
+
+    def _create_write_back(
+        self, entries: dict[Position, Entry], saved: Lengths, seen: Lengths
+    ) -> ExchangeRequest:
+        """Return the request that copies entries seen on one node to the other."""
+        cursors = dict(self.applied)
+        for stream, length in seen.items():
+            if length > cursors.get(stream, 0) > saved.get(stream, 0):
+                # A node lacks even applied entries, and accepts nothing after that gap.
+                cursors[stream] = saved.get(stream, 0)
+        entries.update(((entry.stream, entry.index), entry) for entry in _take_page(self._unsaved))
+        unsaved = [entries[key] for key in sorted(entries) if key[1] >= saved.get(key[0], 0)]
+        return ExchangeRequest(unsaved, cursors)
+
+    def _apply_entries(self, entries: dict[Position, Entry], saved: Lengths) -> None:
+        has_progressed = True
+        while has_progressed:
+            has_progressed = False
+            for stream, length in saved.items():
+                while (index := self.applied.get(stream, 0)) < length and (stream, index) in entries:
+                    envelope = decode_entry(entries[stream, index])
+                    if not covers_lengths(self.applied, envelope.dependencies):
+                        break
+                    self._apply_record((stream, index), envelope.record)
+                    self.applied[stream] = index + 1
+                    has_progressed = True
+                    if stream == self.stream:
+                        self._unsaved_size -= len(self._unsaved.popleft().data)
+
+
+def get_saved_lengths(majority: Sequence[ExchangeReply]) -> Lengths:
+    """Return the prefixes that can be shown: those that every node of `majority` holds."""
+    return intersect_lengths(*(reply.lengths for reply in majority))
+
+
+def _take_page(entries: Iterable[Entry]) -> list[Entry]:
+    page, size = [], 0
+    for entry in entries:
+        page.append(entry)
+        size += len(entry.data)
+        if size >= PAGE_SIZE:
+            break
+    return page
+
+
+class _Link:
+    """Keeps one request in flight to a node.
+
+    The slowest node loses every race. Cancelling its request would cost a TLS handshake each time, so
+    the request runs on, and is abandoned only when it has delayed the next for `HEDGE_DELAY_S`.
+    """
+
+    def __init__(self, node: Peer):
+        self._node = node
+        self._task: asyncio.Task[ExchangeReply] | None = None
+        self._deadline = 0.0
+
+    async def exchange_entries(self, request: ExchangeRequest) -> ExchangeReply:
+        if self._task is not None and not self._task.done():
+            await asyncio.wait([self._task], timeout=max(0.0, self._deadline - time.monotonic()))
+            self._task.cancel()
+        self._deadline = time.monotonic() + HEDGE_DELAY_S
+        self._task = task = asyncio.create_task(self._node.post("/v1/exchange", request, ExchangeReply))
+        task.add_done_callback(discard_outcome)
+        await asyncio.wait([task])
+        return task.result()

@@ -1,0 +1,163 @@
+"""Decides which tasks to run next, and how large new units are (journal/cluster-scheduling.md)."""
+
+import math
+from collections import Counter
+from collections.abc import Iterator
+from typing import Final
+
+from forkhunt.cluster.api import compute_id
+from forkhunt.cluster.coordinator.fleet import Fleet
+from forkhunt.cluster.coordinator.records import CloseReason
+from forkhunt.cluster.coordinator.state import BuildState, CampaignState, State
+from forkhunt.cluster.tasks import (
+    AnalyzeTask,
+    AuditTask,
+    ConfirmTask,
+    ExploreTask,
+    PollRequest,
+    RecheckTask,
+    ScenarioTask,
+    Task,
+)
+
+# About three core-seconds.
+BASE_EVENT_BUDGET: Final = 3_000_000
+# A unit grows by one base budget for each this many executors, which keeps the fleet near 30 units a second.
+EXECUTORS_PER_BASE_BUDGET: Final = 90
+# A unit pins its corpus, so its duration bounds how late new coverage reaches a worker.
+MAX_BUDGET_FACTOR: Final = 10
+MIN_SCENARIO_LIMIT: Final = 4
+# Slow start: until the first causes are known, every unit on a hot bug ends with candidates.
+INITIAL_UNIT_WINDOW: Final = 64
+MIN_CANDIDATE_BACKLOG: Final = 4
+MIN_QUARANTINED_UNITS_TO_CLOSE: Final = 4
+
+
+def find_urgent_tasks(state: State, fleet: Fleet) -> Iterator[Task]:
+    """Yield the unleased tasks that precede new exploration, by priority."""
+    for builds in state.builds.values():
+        yield from _find_confirmations(builds, fleet)
+    for builds in state.builds.values():
+        yield from _find_analyses(builds, fleet, 0)
+    active = {campaign.build_set for campaign in state.campaigns.values() if campaign.close_reason is None}
+    for task_type in (RecheckTask, ScenarioTask, ExploreTask, AuditTask):
+        for builds in state.builds.values():
+            # Another recheck cannot change the verdict of blocked builds.
+            if task_type is not RecheckTask or builds.id in active or not builds.saved:
+                yield from _find_unleased(builds, task_type, fleet)
+
+
+def find_spare_tasks(state: State, fleet: Fleet) -> Iterator[Task]:
+    """Yield the unleased tasks for executors that would otherwise be idle."""
+    for builds in state.builds.values():
+        yield from _find_analyses(builds, fleet, fleet.executor_count // 8)
+    for builds in state.builds.values():
+        yield from _find_unleased(builds, RecheckTask, fleet)
+
+
+def can_run_task(state: State, fleet: Fleet, poll: PollRequest, task: Task) -> bool:
+    """Return whether the worker of `poll` should take `task`."""
+    builds = state.builds[task.build_set]
+    if poll.campaign is not None and not isinstance(task, AnalyzeTask | ConfirmTask):
+        campaign = state.campaigns.get(poll.campaign)
+        if campaign is None or state.builds[campaign.build_set].digest_key != builds.digest_key:
+            return False
+    avoided = {*task.avoided_workers, *(failure.worker for failure in builds.failures.get(task.id, ()))}
+    return fleet.is_suitable(poll.worker, avoided)
+
+
+def get_close_reason(campaign: CampaignState, elapsed_s: float) -> CloseReason | None:
+    """Return why the open `campaign` should close, if it should."""
+    spec = campaign.spec
+    if campaign.quarantined_unit_count >= MIN_QUARANTINED_UNITS_TO_CLOSE + campaign.completed_unit_count:
+        return "failures"
+    if spec.duration_s is not None and elapsed_s >= spec.duration_s and campaign.next_part:
+        return "duration"
+    is_exhausted = campaign.explored_count + campaign.reserved_count >= (spec.scenario_limit or math.inf)
+    # A running unit can end early, and hand back the rest of its reservation.
+    if is_exhausted and campaign.open_unit_count == campaign.quarantined_unit_count:
+        return "scenarios"
+    return None
+
+
+class UnitPlanner:
+    """Creates the units of one campaign during one scheduling pass, before their records are applied."""
+
+    def __init__(self, state: State, fleet: Fleet, campaign: CampaignState, stream: int):
+        self.campaign = campaign
+        self.open_unit_count = campaign.open_unit_count
+        self._state = state
+        self._executor_count = fleet.executor_count
+        self._stream = stream
+        self._next_part = campaign.next_part
+        limit = campaign.spec.scenario_limit
+        self._unreserved_count = limit and limit - campaign.explored_count - campaign.reserved_count
+        builds = state.builds[campaign.build_set]
+        # Rechecks come first, because they turn the earlier findings into known causes.
+        awaits_rechecks = campaign.next_part == 0 and bool(builds.get_tasks(RecheckTask))
+        # Each running analysis occupies an executor, so beyond twice their number, most are waiting.
+        backlog_limit = max(MIN_CANDIDATE_BACKLOG, 2 * fleet.executor_count)
+        self._is_held_back = awaits_rechecks or len(builds.get_tasks(AnalyzeTask)) >= backlog_limit
+
+    def create_unit(self, poll: PollRequest) -> ExploreTask | None:
+        """Return the next unit for the worker of `poll`, or None if there should be none now."""
+        campaign = self.campaign
+        window = INITIAL_UNIT_WINDOW + campaign.completed_unit_count
+        if self._is_held_back or self.open_unit_count >= window or poll.campaign not in (None, campaign.id):
+            return None
+        size = math.ceil(self._executor_count / EXECUTORS_PER_BASE_BUDGET)
+        part_count = min(size, poll.executor_count)
+        scenario_limit = None
+        if (remaining := self._unreserved_count) is not None:
+            if remaining <= 0:
+                return None
+            scenario_limit = min(remaining, max(MIN_SCENARIO_LIMIT, remaining // self._executor_count))
+            part_count = min(part_count, remaining // scenario_limit)
+            self._unreserved_count = remaining - scenario_limit * part_count
+        task = ExploreTask(
+            id=compute_id("unit", campaign.id, self._stream, self._next_part),
+            build_set=campaign.build_set,
+            campaign=campaign.id,
+            seed=campaign.spec.seed,
+            first_part=self._next_part,
+            part_count=part_count,
+            event_budget=BASE_EVENT_BUDGET * min(MAX_BUDGET_FACTOR, math.ceil(size / part_count)),
+            scenario_limit=scenario_limit,
+            options=campaign.spec.search,
+            corpus=self._state.get_snapshot(campaign.get_corpus_feed()),
+            known=self._state.get_snapshot(campaign.build_set),
+        )
+        self._next_part += part_count
+        self.open_unit_count += 1
+        return task
+
+
+def _find_unleased(builds: BuildState, task_type: type[Task], fleet: Fleet) -> Iterator[Task]:
+    return (task for task_id, task in builds.get_tasks(task_type).items() if task_id not in fleet.leases)
+
+
+def _find_confirmations(builds: BuildState, fleet: Fleet) -> Iterator[Task]:
+    """Confirm one occurrence of a finding at a time. The others matter only if it is rejected."""
+    chosen: dict[str, str] = {}
+    for task in builds.get_tasks(ConfirmTask).values():
+        is_chosen = (
+            isinstance(task, ConfirmTask)
+            and chosen.setdefault(task.finding, task.occurrence) == task.occurrence
+        )
+        if is_chosen and task.id not in fleet.leases:
+            yield task
+
+
+def _find_analyses(builds: BuildState, fleet: Fleet, extra_count: int) -> Iterator[Task]:
+    """Limit the analyses of one split, since the first usually makes the rest cheap duplicates.
+
+    The limit rises while a split gives only duplicates, and falls back to 1 at a new cause.
+    """
+    tasks = [task for task in builds.get_tasks(AnalyzeTask).values() if isinstance(task, AnalyzeTask)]
+    running = Counter(task.split for task in tasks if task.id in fleet.leases)
+    max_streak = max(1, fleet.executor_count // 4)
+    for task in tasks:
+        limit = 1 + min(builds.duplicate_streaks.get(task.split, 0), max_streak) + extra_count
+        if task.id not in fleet.leases and running[task.split] < limit:
+            running[task.split] += 1
+            yield task

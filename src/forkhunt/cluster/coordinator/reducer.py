@@ -1,0 +1,269 @@
+"""Applies records to the state.
+
+A record arrives once, after all that its writer had seen. Concurrent records arrive in any order, and
+every order must give the same verdicts and the same findings.
+"""
+
+import bisect
+from typing import Final
+
+import msgspec
+from msgspec import structs
+
+from forkhunt.cluster.api import Decision
+from forkhunt.cluster.coordinator import records
+from forkhunt.cluster.coordinator.state import (
+    CONFIRMATION_COUNT,
+    REPLAYS_PER_CONFIRMATION,
+    BuildState,
+    CampaignState,
+    Feed,
+    PendingOccurrence,
+    Recheck,
+    State,
+)
+from forkhunt.cluster.storage.messages import Position
+from forkhunt.cluster.tasks import (
+    AnalyzeTask,
+    ConfirmTask,
+    ExploreTask,
+    KnownCause,
+    RecheckTask,
+    ScenarioTask,
+    Task,
+    add_statistics,
+    get_kind,
+)
+
+MAX_ATTEMPTS: Final = 3
+RECHECK_EVENT_BUDGET: Final = 6_000_000
+
+
+def apply_record(state: State, position: Position, record: records.LogRecord) -> None:
+    """Update `state` with the record at `position`."""
+    stream = position[0]
+    match record:
+        case records.CampaignStarted():
+            _start_campaign(state, record)
+        case records.CampaignClosed():
+            campaign = state.campaigns[record.campaign]
+            campaign.close_reason = min(record.reason, campaign.close_reason or record.reason)
+            campaign.elapsed_s = max(campaign.elapsed_s, record.elapsed_s)
+        case records.UnitIssued():
+            _issue_unit(state, record)
+        case records.TaskAdded(task=task) if task.id not in state.added_ids:
+            state.added_ids.add(task.id)
+            _add_task(state.builds[task.build_set], task)
+        case records.TaskCompleted():
+            _complete_task(state, record)
+        case records.TaskFailed():
+            _fail_task(state, record)
+        case records.CorpusExtended():
+            _extend_feed(state, record.feed, stream, record.entry).features.update(record.entry.features)
+        case records.OccurrenceAdded(occurrence=occurrence):
+            _extend_feed(state, occurrence.build_set, stream, KnownCause(occurrence.id, occurrence.cause))
+            _add_occurrence(state, occurrence)
+        case records.OccurrenceRejected():
+            _extend_feed(state, record.build_set, stream, KnownCause(record.occurrence))
+            _remove_occurrence(state.builds[record.build_set], record.occurrence)
+        case records.OccurrenceSaved():
+            _save_occurrence(state, record)
+        case records.DuplicateKept():
+            _keep_reproductions(state, record.finding, [record.reproduction])
+        case records.CandidateUnreproduced():
+            state.builds[record.build_set].unreproduced.setdefault(record.task, record.message)
+        case records.ReportAdded():
+            state.builds[record.build_set].reports.setdefault(record.id, record)
+        case records.DecisionMade(decision=decision) if decision.id not in state.decisions:
+            _make_decision(state, decision)
+        case records.BackupRestored():
+            state.restores[record.id] = record
+
+
+def _start_campaign(state: State, record: records.CampaignStarted) -> None:
+    campaign = CampaignState(record.id, record.spec, record.build_set, record.started_at)
+    state.campaigns.setdefault(record.id, campaign)
+    if record.build_set not in state.builds:
+        build_set = record.spec.build_set
+        builds = BuildState(record.build_set, build_set, build_set.get_digest_key())
+        state.builds[builds.id] = builds
+        for finding in state.findings:
+            _update_recheck(state, builds, finding)
+
+
+def _issue_unit(state: State, record: records.UnitIssued) -> None:
+    task = record.task
+    campaign = state.campaigns[task.campaign]
+    if task.first_part < campaign.next_part:
+        campaign.repeated_units.add(task.id)
+    campaign.next_part = max(campaign.next_part, task.first_part + task.part_count)
+    campaign.elapsed_s = max(campaign.elapsed_s, record.elapsed_s)
+    campaign.open_unit_count += 1
+    campaign.reserved_count += (task.scenario_limit or 0) * task.part_count
+    _add_task(state.builds[task.build_set], task)
+
+
+def _add_task(builds: BuildState, task: Task) -> None:
+    builds.get_tasks(type(task))[task.id] = task
+
+
+def _remove_task(builds: BuildState, task_id: str) -> None:
+    for tasks in (*builds.tasks.values(), builds.quarantined):
+        tasks.pop(task_id, None)
+    builds.failures.pop(task_id, None)
+
+
+def _complete_task(state: State, record: records.TaskCompleted) -> None:
+    builds = state.builds[record.build_set]
+    task = builds.find_task(record.task)
+    is_new_cause = any(finding not in builds.hits for finding in record.hits)
+    for finding, count in record.hits.items():
+        # A repeated completion counts nothing, but a divergence that only it saw still forbids `clean`.
+        for table in (builds.hits, state.hit_counts):
+            table[finding] = table.get(finding, 0) + (count if task else 0)
+    if task is None:
+        return
+    builds.cpu_seconds[get_kind(task)] = builds.cpu_seconds.get(get_kind(task), 0.0) + record.cpu_seconds
+    match task:
+        case ExploreTask() | ScenarioTask():
+            _count_unit(state.campaigns[task.campaign], task, record, task.id in builds.quarantined)
+        case AnalyzeTask():
+            streak = builds.duplicate_streaks.get(task.split, 0)
+            builds.duplicate_streaks[task.split] = 0 if is_new_cause else streak + 1
+            for finding in record.hits:
+                earliest = builds.first_hit_cpu_seconds.get(finding, task.cpu_seconds_before)
+                builds.first_hit_cpu_seconds[finding] = min(earliest, task.cpu_seconds_before)
+        case ConfirmTask():
+            builds.pending_occurrences[task.occurrence].confirmed_by[task.id] = record.worker
+        case RecheckTask():
+            builds.rechecks[task.finding].candidates = record.candidates
+    _remove_task(builds, task.id)
+
+
+def _count_unit(
+    campaign: CampaignState,
+    task: ExploreTask | ScenarioTask,
+    record: records.TaskCompleted,
+    was_quarantined: bool,
+) -> None:
+    statistics = record.statistics
+    if task.id in campaign.repeated_units:
+        campaign.repeated_units.remove(task.id)
+        statistics = structs.replace(statistics, unique_scenario_count=0)
+    campaign.statistics = add_statistics([campaign.statistics, statistics])
+    if isinstance(task, ExploreTask):
+        campaign.explored_count += statistics.scenario_count
+        campaign.reserved_count -= (task.scenario_limit or 0) * task.part_count
+        campaign.open_unit_count -= 1
+        campaign.completed_unit_count += 1
+        campaign.quarantined_unit_count -= was_quarantined
+
+
+def _fail_task(state: State, record: records.TaskFailed) -> None:
+    builds = state.builds[record.build_set]
+    task = builds.find_task(record.task)
+    if task is None or task.id in builds.quarantined:
+        return
+    failures = builds.failures.setdefault(task.id, [])
+    if all(failure.attempt != record.attempt for failure in failures):
+        failures.append(record)
+    if len(failures) >= MAX_ATTEMPTS:
+        builds.quarantined[task.id] = builds.get_tasks(type(task)).pop(task.id)
+        if isinstance(task, ExploreTask):
+            state.campaigns[task.campaign].quarantined_unit_count += 1
+
+
+def _extend_feed(state: State, name: str, stream: int, item: object) -> Feed:
+    feed = state.feeds.setdefault(name, Feed())
+    data = msgspec.msgpack.encode(item)
+    feed.items.setdefault(stream, []).append(data)
+    feed.size += len(data)
+    return feed
+
+
+def _get_confirmation_ids(occurrence_id: str) -> list[str]:
+    return [f"confirm-{index}-{occurrence_id}" for index in range(CONFIRMATION_COUNT)]
+
+
+def _add_occurrence(state: State, occurrence: records.Occurrence) -> None:
+    builds = state.builds[occurrence.build_set]
+    if occurrence.id in state.added_ids or occurrence.finding in builds.saved:
+        return
+    state.added_ids.add(occurrence.id)
+    builds.pending_occurrences[occurrence.id] = PendingOccurrence(occurrence)
+    for task_id in _get_confirmation_ids(occurrence.id):
+        task = ConfirmTask(
+            id=task_id,
+            build_set=builds.id,
+            avoided_workers=(occurrence.finder,),
+            occurrence=occurrence.id,
+            finding=occurrence.finding,
+            forms=tuple(dict.fromkeys([occurrence.original, occurrence.minimized])),
+            replay_count=REPLAYS_PER_CONFIRMATION,
+        )
+        _add_task(builds, task)
+
+
+def _remove_occurrence(builds: BuildState, occurrence_id: str) -> None:
+    builds.pending_occurrences.pop(occurrence_id, None)
+    for task_id in _get_confirmation_ids(occurrence_id):
+        _remove_task(builds, task_id)
+
+
+def _save_occurrence(state: State, record: records.OccurrenceSaved) -> None:
+    occurrence, finding = record.occurrence, record.occurrence.finding
+    builds = state.builds[occurrence.build_set]
+    builds.saved.add(finding)
+    for other in list(builds.pending_occurrences.values()):
+        if other.occurrence.finding == finding:
+            _remove_occurrence(builds, other.occurrence.id)
+    if finding not in state.findings:
+        bisect.insort(state.finding_ids, finding)
+    state.findings[finding] = min(
+        record,
+        state.findings.get(finding, record),
+        key=lambda saved: (saved.generation, saved.occurrence.id, saved.occurrence.original),
+    )
+    _keep_reproductions(state, finding, [occurrence.minimized, occurrence.original])
+
+
+def _keep_reproductions(state: State, finding: str, positions: list[Position]) -> None:
+    state.reproductions[finding] = sorted({*state.reproductions.get(finding, []), *positions})
+    if finding in state.findings:
+        for builds in state.builds.values():
+            _update_recheck(state, builds, finding)
+
+
+def _update_recheck(state: State, builds: BuildState, finding: str) -> None:
+    """Make `builds` owe a recheck of all reproductions of `finding`, unless it reproduces there."""
+    occurrence = state.findings[finding].occurrence
+    if builds.build_set.protocol != state.builds[occurrence.build_set].build_set.protocol:
+        return
+    reproductions = state.reproductions[finding]
+    # Reproductions are only added, so their count identifies the set that a completion has covered.
+    task_id = f"recheck-{len(reproductions)}-{finding}-{builds.id}"
+    previous = builds.rechecks.get(finding)
+    if previous and (previous.task != task_id or finding in builds.saved):
+        _remove_task(builds, builds.rechecks.pop(finding).task)
+    if finding not in builds.saved and finding not in builds.rechecks:
+        builds.rechecks[finding] = Recheck(task_id)
+        task = RecheckTask(
+            id=task_id,
+            build_set=builds.id,
+            finding=finding,
+            cause=occurrence.cause,
+            reproductions=tuple(reproductions),
+            event_budget=RECHECK_EVENT_BUDGET,
+        )
+        _add_task(builds, task)
+
+
+def _make_decision(state: State, decision: Decision) -> None:
+    state.decisions[decision.id] = decision
+    match decision:
+        case Decision(action="merge", target=str(target)):
+            state.merges.setdefault(decision.subject, {})[decision.id] = target
+        case Decision(action="split"):
+            state.merges[state.decisions[decision.subject].subject].pop(decision.subject, None)
+        case Decision(action="waive", target=str(digest_key)):
+            state.waivers.setdefault(digest_key, {}).setdefault(decision.subject, decision)

@@ -1,0 +1,203 @@
+"""Answers workers' polls. Any coordinator does so for the workers that choose it; none is elected."""
+
+import asyncio
+import secrets
+import time
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+from typing import Final
+
+from forkhunt.cluster.coordinator import planner, records
+from forkhunt.cluster.coordinator.fleet import Fleet
+from forkhunt.cluster.coordinator.log import READ_TIMEOUT_S, ReplicatedLog
+from forkhunt.cluster.coordinator.results import save_confirmed_occurrences
+from forkhunt.cluster.coordinator.state import State
+from forkhunt.cluster.tasks import Assignment, ExploreTask, Failed, PollReply, PollRequest, Task
+from forkhunt.model.errors import UnavailableError
+
+# A worker can vanish for reasons of its own, so it takes this many losses to count as one failure.
+LOST_LEASES_PER_FAILURE: Final = 4
+# In a large fleet, polls are collected for up to this long and served together.
+MAX_PASS_INTERVAL_S: Final = 0.05
+PASS_INTERVAL_PER_WORKER_S: Final = 0.0001
+
+
+@dataclass
+class _Waiter:
+    poll: PollRequest
+    deadline: float
+    reply: asyncio.Future[list[Assignment]]
+    free_count: int
+    assignments: list[Assignment] = field(default_factory=list)
+
+
+class Scheduler:
+    """One pass reads from a majority, assigns tasks, saves the new units, and only then replies."""
+
+    def __init__(self, log: ReplicatedLog, state: State):
+        self.fleet = Fleet()
+        self._log = log
+        self._state = state
+        self._waiters: dict[str, _Waiter] = {}
+        self._has_news = asyncio.Event()
+        self._lost_leases: Counter[str] = Counter()
+        self._elapsed_s: dict[str, float] = {}
+        self._last_pass_at = time.monotonic()
+        self._takeover_at: float | None = None
+
+    async def serve_poll(self, poll: PollRequest) -> PollReply:
+        """Return work, or nothing after the poll interval. A busy worker gets an early reply."""
+        self._expire_workers()
+        if not self.fleet.workers:
+            self._takeover_at = None
+            self._last_pass_at = time.monotonic()
+        self.fleet.register_poll(poll)
+        wait_s = self.fleet.poll_interval_s if poll.free_count else 0.0
+        reply = asyncio.get_running_loop().create_future()
+        waiter = self._waiters[poll.worker] = _Waiter(poll, time.monotonic() + wait_s, reply, poll.free_count)
+        self._has_news.set()
+        try:
+            assignments = await asyncio.wait_for(reply, wait_s + READ_TIMEOUT_S + 1)
+        except TimeoutError:
+            raise UnavailableError("no majority of storage nodes answered") from None
+        finally:
+            if self._waiters.get(poll.worker) is waiter:
+                del self._waiters[poll.worker]
+        return PollReply(assignments, self.fleet.poll_interval_s)
+
+    def request_pass(self) -> None:
+        """Let waiting workers have the tasks that have just been added."""
+        self._has_news.set()
+
+    def get_elapsed_s(self, campaign_id: str) -> float:
+        """Return for how long a campaign has had workers."""
+        return max(self._elapsed_s.get(campaign_id, 0.0), self._state.campaigns[campaign_id].elapsed_s)
+
+    async def run_passes(self) -> None:
+        """Run until cancelled."""
+        while True:
+            deadlines = [waiter.deadline for waiter in self._get_waiters()]
+            with suppress(TimeoutError):
+                timeout_s = min(deadlines) - time.monotonic() if deadlines else None
+                await asyncio.wait_for(self._has_news.wait(), timeout_s)
+            self._has_news.clear()
+            if not self._get_waiters():
+                continue
+            try:
+                await self._run_pass()
+            except UnavailableError as error:
+                for waiter in self._get_waiters():
+                    waiter.reply.set_exception(UnavailableError(str(error)))
+            await asyncio.sleep(
+                min(MAX_PASS_INTERVAL_S, len(self.fleet.workers) * PASS_INTERVAL_PER_WORKER_S)
+            )
+
+    def count_workers(self) -> tuple[int, int]:
+        """Return the numbers of live workers and of their executors."""
+        self._expire_workers()
+        return len(self.fleet.workers), self.fleet.executor_count
+
+    def _get_waiters(self) -> list[_Waiter]:
+        return [waiter for waiter in self._waiters.values() if not waiter.reply.done()]
+
+    async def _run_pass(self) -> None:
+        # Polls that arrive during this read wait for the next, which shows what their workers completed.
+        waiters = self._get_waiters()
+        await self._log.synchronize()
+        waiters = [waiter for waiter in waiters if self.fleet.workers.get(waiter.poll.worker) is waiter.poll]
+        self._expire_workers()
+        has_records = save_confirmed_occurrences(self._log, self._state)
+        has_records |= self._close_campaigns()
+        takes_over = self._can_take_over()
+        if takes_over:
+            self._assign_tasks(planner.find_urgent_tasks(self._state, self.fleet), waiters)
+        has_records |= self._issue_units(waiters)
+        if takes_over:
+            self._assign_tasks(planner.find_spare_tasks(self._state, self.fleet), waiters)
+        if has_records:
+            await self._log.save_records()
+        for waiter in waiters:
+            if not waiter.reply.done() and (waiter.assignments or waiter.deadline <= time.monotonic()):
+                waiter.reply.set_result(waiter.assignments)
+
+    def _can_take_over(self) -> bool:
+        """After a failover, wait until the workers have had time to report the tasks that they hold."""
+        if self._takeover_at is None:
+            has_tasks = any(builds.get_tasks(ExploreTask) for builds in self._state.builds.values())
+            self._takeover_at = time.monotonic() + (2 * self.fleet.poll_interval_s if has_tasks else 0)
+        return time.monotonic() >= self._takeover_at
+
+    def _expire_workers(self) -> None:
+        for poll in self.fleet.expire_workers():
+            # If no worker is left, they have probably moved to another coordinator.
+            for task_id in poll.held if self.fleet.workers else ():
+                self._count_lost_lease(task_id, poll.worker)
+
+    def _count_lost_lease(self, task_id: str, worker: str) -> None:
+        for builds in self._state.builds.values():
+            if builds.find_task(task_id):
+                self._lost_leases[task_id] += 1
+                if self._lost_leases[task_id] % LOST_LEASES_PER_FAILURE == 0:
+                    failure = Failed(
+                        f"{LOST_LEASES_PER_FAILURE} workers stopped responding while they ran it"
+                    )
+                    attempt = secrets.token_hex(8)
+                    self._log.append_record(records.TaskFailed(builds.id, task_id, worker, attempt, failure))
+
+    def _close_campaigns(self) -> bool:
+        now = time.monotonic()
+        # Time in which this process was paused, or had no majority, does not count.
+        step_s = min(now - self._last_pass_at, 2 * self.fleet.poll_interval_s)
+        self._last_pass_at = now
+        campaign_filters = {poll.campaign for poll in self.fleet.workers.values()}
+        has_closed = False
+        for campaign in self._state.campaigns.values():
+            if campaign.close_reason is not None or campaign_filters.isdisjoint([None, campaign.id]):
+                continue
+            elapsed_s = self.get_elapsed_s(campaign.id) + (step_s if campaign.next_part else 0.0)
+            self._elapsed_s[campaign.id] = elapsed_s
+            if reason := planner.get_close_reason(campaign, elapsed_s):
+                self._log.append_record(records.CampaignClosed(campaign.id, reason, elapsed_s))
+                has_closed = True
+        return has_closed
+
+    def _assign_tasks(self, tasks: Iterable[Task], waiters: Sequence[_Waiter]) -> None:
+        idle = [waiter for waiter in waiters if waiter.free_count > 0]
+        for task in tasks if idle else ():
+            for waiter in idle:
+                if planner.can_run_task(self._state, self.fleet, waiter.poll, task):
+                    self._assign_task(task, waiter)
+                    # Rotation spreads consecutive tasks, such as two confirmations, over the workers.
+                    idle.remove(waiter)
+                    idle += [waiter] if waiter.free_count > 0 else []
+                    break
+            if not idle:
+                return
+
+    def _assign_task(self, task: Task, waiter: _Waiter) -> None:
+        known = task.known if isinstance(task, ExploreTask) else self._state.get_snapshot(task.build_set)
+        waiter.assignments.append(Assignment(task, self._state.builds[task.build_set].build_set, known))
+        waiter.free_count -= task.part_count if isinstance(task, ExploreTask) else 1
+        self.fleet.grant_lease(waiter.poll, task.id)
+
+    def _issue_units(self, waiters: Sequence[_Waiter]) -> bool:
+        planners = [
+            planner.UnitPlanner(self._state, self.fleet, campaign, self._log.stream)
+            for campaign in self._state.campaigns.values()
+            if campaign.close_reason is None
+            and planner.get_close_reason(campaign, self.get_elapsed_s(campaign.id)) is None
+        ]
+        has_issued = False
+        for waiter in waiters:
+            while waiter.free_count > 0:
+                # Open campaigns share the fleet equally.
+                planners.sort(key=lambda item: item.open_unit_count)
+                task = next(filter(None, (item.create_unit(waiter.poll) for item in planners)), None)
+                if task is None:
+                    break
+                self._log.append_record(records.UnitIssued(task, self.get_elapsed_s(task.campaign)))
+                self._assign_task(task, waiter)
+                has_issued = True
+        return has_issued

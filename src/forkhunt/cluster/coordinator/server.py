@@ -1,0 +1,259 @@
+"""The coordinator's program and its HTTP API (docs/http-api.md)."""
+
+import asyncio
+import socket
+import time
+from collections.abc import Sequence
+from functools import partial
+from pathlib import Path
+from typing import Annotated, Final
+
+import msgspec
+from aiohttp import web
+
+from forkhunt.cluster import api
+from forkhunt.cluster.blobs import DIGEST_ROUTE
+from forkhunt.cluster.config import Cluster, Role
+from forkhunt.cluster.coordinator import checkpoint, decisions, gate, records, views
+from forkhunt.cluster.coordinator.builds import BuildCache
+from forkhunt.cluster.coordinator.log import ReplicatedLog
+from forkhunt.cluster.coordinator.reducer import apply_record
+from forkhunt.cluster.coordinator.results import ResultRecorder
+from forkhunt.cluster.coordinator.scheduler import Scheduler
+from forkhunt.cluster.coordinator.state import CampaignState, State
+from forkhunt.cluster.errors import RequestError
+from forkhunt.cluster.peers import Peer, connect_storage, create_session
+from forkhunt.cluster.serving import Call, Route, serve_routes
+from forkhunt.cluster.storage.messages import PAGE_SIZE, Position, covers_lengths
+from forkhunt.cluster.tasks import FeedRequest, PollRequest, ScenarioTask, Submission
+from forkhunt.model.campaign import CAMPAIGN_VERSION, convert_campaign
+from forkhunt.model.finding import Report, Reproduction
+
+READERS: Final[tuple[Role, ...]] = ("reader", "admin")
+WORKERS: Final[tuple[Role, ...]] = ("worker",)
+ADMINS: Final[tuple[Role, ...]] = ("admin",)
+MAX_POSITIONS: Final = 256
+
+
+class _FindingQuery(msgspec.Struct, forbid_unknown_fields=True):
+    after: str = ""
+    limit: Annotated[int, msgspec.Meta(ge=1, le=api.MAX_PAGE_LENGTH)] = api.MAX_PAGE_LENGTH
+    campaign: str | None = None
+
+
+async def serve_coordinator(cluster: Cluster, directory: Path, listener: socket.socket) -> None:
+    """Run a coordinator with its cache in `directory`, which the caller has locked, until cancelled."""
+    tls = cluster.create_tls_context("coordinator", is_server=True)
+    async with create_session(cluster, "coordinator") as session:
+        nodes = connect_storage(session, cluster)
+        state = await checkpoint.load_checkpoint(nodes)
+        coordinator = Coordinator(nodes, state, directory)
+        async with (
+            serve_routes(coordinator.get_routes(), listener, tls, msgspec.json, api.MAX_BODY_SIZE),
+            asyncio.TaskGroup() as group,
+        ):
+            group.create_task(coordinator.log.serve_waiters())
+            group.create_task(coordinator.scheduler.run_passes())
+            group.create_task(checkpoint.write_checkpoints(nodes, state))
+
+
+class Coordinator:
+    """No handler answers from `state` before a majority read that began after its request."""
+
+    def __init__(self, nodes: Sequence[Peer], state: State, directory: Path):
+        self.state = state
+        self.log = ReplicatedLog(nodes, state.applied, partial(apply_record, state))
+        self.scheduler = Scheduler(self.log, state)
+        self._recorder = ResultRecorder(self.log, state)
+        self._builds = BuildCache(directory / "builds", nodes)
+
+    def get_routes(self) -> list[Route]:
+        """Return the API."""
+        return [
+            Route("GET", "/v1/health", READERS + WORKERS, self._get_health),
+            Route("GET", "/v1/gate/{campaign}", READERS, self._get_verdict),
+            Route("GET", "/v1/campaigns", READERS, self._list_campaigns),
+            Route("GET", "/v1/campaigns/{campaign}", READERS, self._get_campaign),
+            Route("GET", "/v1/campaigns/{campaign}/reports", READERS, self._list_reports),
+            Route("GET", "/v1/reports/{report}", READERS, self._get_report),
+            Route("GET", "/v1/findings", READERS, self._list_findings),
+            Route("GET", "/v1/findings/{finding}", READERS, self._get_finding),
+            Route("GET", f"/v1/builds/{DIGEST_ROUTE}", READERS + WORKERS, self._get_build),
+            Route("PUT", f"/v1/builds/{DIGEST_ROUTE}", ADMINS, self._put_build),
+            Route("POST", "/v1/campaigns", ADMINS, self._start_campaign),
+            Route("POST", "/v1/campaigns/{campaign}/stop", ADMINS, self._stop_campaign),
+            Route("POST", "/v1/campaigns/{campaign}/scenarios", ADMINS, self._submit_scenarios),
+            Route("POST", "/v1/decisions", ADMINS, self._make_decision),
+            Route("POST", "/v1/work/poll", WORKERS, self._serve_poll),
+            Route("POST", "/v1/work/results", WORKERS, self._record_submission),
+            Route("POST", "/v1/work/payloads", WORKERS, self._read_payloads),
+            Route("POST", "/v1/work/feeds", WORKERS, self._read_feed),
+        ]
+
+    async def _read_campaign(self, call: Call) -> CampaignState:
+        await self.log.synchronize()
+        return self.state.get_campaign(call.request.match_info["campaign"])
+
+    async def _read_status(self, campaign_id: str, call: Call) -> api.CampaignStatus:
+        verdict = await gate.read_verdict(self.log, self.state, campaign_id)
+        campaign = self.state.campaigns[campaign_id]
+        return views.describe_campaign(self.state, campaign, verdict, call.identity.client)
+
+    async def _get_health(self, call: Call) -> api.Health:
+        await self.log.synchronize()
+        return api.Health(self.state.applied, *self.scheduler.count_workers())
+
+    async def _get_verdict(self, call: Call) -> api.Verdict:
+        verdict = await gate.read_verdict(self.log, self.state, call.request.match_info["campaign"])
+        return views.restrict_verdict(self.state, verdict, call.identity.client)
+
+    async def _list_campaigns(self, call: Call) -> api.CampaignList:
+        await self.log.synchronize()
+        statuses = await asyncio.gather(*(self._read_status(key, call) for key in self.state.campaigns))
+        return api.CampaignList(sorted(statuses, key=lambda status: status.started_at))
+
+    async def _get_campaign(self, call: Call) -> api.CampaignStatus:
+        return await self._read_status(call.request.match_info["campaign"], call)
+
+    async def _list_reports(self, call: Call) -> api.ReportList:
+        campaign = await self._read_campaign(call)
+        return api.ReportList(views.list_reports(self.state, campaign, call.identity.client))
+
+    async def _get_report(self, call: Call) -> api.ReportDetail:
+        await self.log.synchronize()
+        added = views.get_report(self.state, call.request.match_info["report"], call.identity.client)
+        report = await self.log.read_payload(added.report, Report)
+        return api.ReportDetail(added.id, report, self.state.builds[added.build_set].build_set)
+
+    async def _read_finding_query(self, call: Call) -> tuple[_FindingQuery, CampaignState | None]:
+        try:
+            query = msgspec.convert(dict(call.request.query), _FindingQuery, strict=False)
+        except msgspec.ValidationError as error:
+            raise RequestError(400, f"invalid query: {error}") from None
+        await self.log.synchronize()
+        return query, None if query.campaign is None else self.state.get_campaign(query.campaign)
+
+    async def _list_findings(self, call: Call) -> api.FindingPage:
+        query, campaign = await self._read_finding_query(call)
+        return views.list_findings(self.state, query.after, query.limit, campaign, call.identity.client)
+
+    async def _get_finding(self, call: Call) -> api.FindingDetail:
+        _, campaign = await self._read_finding_query(call)
+        saved = views.get_finding(self.state, call.request.match_info["finding"], call.identity.client)
+        occurrence = saved.occurrence
+        return api.FindingDetail(
+            finding=views.describe_finding(self.state, saved, campaign),
+            cause=occurrence.cause,
+            build_set=self.state.builds[occurrence.build_set].build_set,
+            original=await self.log.read_payload(occurrence.original, Reproduction),
+            minimized=await self.log.read_payload(occurrence.minimized, Reproduction),
+            confirmed_by=saved.confirmed_by,
+            decisions=[] if call.identity.client else views.list_decisions(self.state, occurrence.finding),
+        )
+
+    async def _get_build(self, call: Call) -> web.FileResponse:
+        return web.FileResponse(await self._builds.fetch_build(call.request.match_info["digest"]))
+
+    async def _put_build(self, call: Call) -> dict[str, str]:
+        digest = call.request.match_info["digest"]
+        await self.log.synchronize()  # Without a majority, refuse now and not after the long timeout.
+        await self._builds.receive_build(digest, call.request.content.iter_any())
+        return {"digest": digest}
+
+    async def _start_campaign(self, call: Call) -> api.CampaignStatus:
+        spec = await call.read_body(api.CampaignSpec)
+        _validate_spec(spec)
+        await self.log.synchronize()
+        if (campaign_id := spec.get_id()) not in self.state.campaigns:
+            for build in spec.build_set.builds.values():
+                await self._builds.save_build(build.digest)
+            build_set = spec.build_set.get_id()
+            await self._save_record(
+                records.CampaignStarted(campaign_id, build_set, spec, call.identity.name, time.time())
+            )
+        return await self._read_status(campaign_id, call)
+
+    async def _stop_campaign(self, call: Call) -> api.CampaignStatus:
+        campaign = await self._read_campaign(call)
+        if campaign.close_reason is None:
+            elapsed_s = self.scheduler.get_elapsed_s(campaign.id)
+            await self._save_record(records.CampaignClosed(campaign.id, "stopped", elapsed_s))
+        return await self._read_status(campaign.id, call)
+
+    async def _submit_scenarios(self, call: Call) -> api.CampaignStatus:
+        request = await call.read_body(api.SubmitRequest)
+        campaign = await self._read_campaign(call)
+        for scenario in dict.fromkeys(request.scenarios):
+            task_id = api.compute_id("submitted", campaign.id, scenario)
+            if task_id not in self.state.added_ids:
+                position = self.log.append_payload([scenario])
+                task = ScenarioTask(
+                    id=task_id, build_set=campaign.build_set, campaign=campaign.id, scenarios=position
+                )
+                self.log.append_record(records.TaskAdded(task))
+        await self.log.save_records()
+        self.scheduler.request_pass()
+        return await self._read_status(campaign.id, call)
+
+    async def _make_decision(self, call: Call) -> api.Decision:
+        request = await call.read_body(api.DecisionRequest)
+        await self.log.synchronize()
+        if request.id not in self.state.decisions:
+            decision = decisions.create_decision(self.state, request, call.identity.name)
+            await self._save_record(records.DecisionMade(decision))
+        decision = self.state.decisions[request.id]
+        if (decision.action, decision.subject) != (request.action, request.subject):
+            raise RequestError(409, f"id {request.id!r} belongs to another decision")
+        return decision
+
+    async def _save_record(self, record: records.LogRecord) -> None:
+        self.log.append_record(record)
+        await self.log.save_records()
+        self.scheduler.request_pass()
+
+    async def _serve_poll(self, call: Call) -> object:
+        return await self.scheduler.serve_poll(await call.read_body(PollRequest))
+
+    async def _record_submission(self, call: Call) -> None:
+        submission = await call.read_body(Submission)
+        fleet = self.scheduler.fleet
+        fleet.update_cpu_seconds(submission.worker, submission.unreported_cpu_seconds)
+        await self._recorder.record_submission(submission, max(0.0, fleet.unreported_cpu_seconds))
+        self.scheduler.request_pass()
+
+    async def _read_payloads(self, call: Call) -> list[bytes]:
+        positions = await call.read_body(list[Position])
+        if len(positions) > MAX_POSITIONS:
+            raise RequestError(413, f"{len(positions)} positions exceed the limit of {MAX_POSITIONS}")
+        return await self.log.read_payloads(positions)
+
+    async def _read_feed(self, call: Call) -> dict[int, list[bytes]]:
+        request = await call.read_body(FeedRequest)
+        name, lengths = request.snapshot.feed, request.snapshot.lengths
+        # Items are immutable, so a read from storage is needed only for those that are missing here.
+        if not covers_lengths(self.state.get_snapshot(name).lengths, lengths):
+            await self.log.synchronize()
+            if not covers_lengths(self.state.get_snapshot(name).lengths, lengths):
+                raise RequestError(404, f"feed {name!r} has no such version")
+        page: dict[int, list[bytes]] = {}
+        size = 0
+        for stream, length in lengths.items():
+            for index in range(request.start.get(stream, 0), length):
+                item = self.state.feeds[name].items[stream][index]
+                page.setdefault(stream, []).append(item)
+                if (size := size + len(item)) >= PAGE_SIZE:
+                    return page
+        return page
+
+
+def _validate_spec(spec: api.CampaignSpec) -> None:
+    """Apply the rules of a campaign file, because a request need not come from one."""
+    if spec.duration_s is not None and spec.scenario_limit is not None:
+        raise RequestError(400, "set either duration_s or scenario_limit, not both")
+    document = {
+        "version": CAMPAIGN_VERSION,
+        "protocol": spec.build_set.protocol,
+        "builds": {name: {"path": build.digest} for name, build in spec.build_set.builds.items()},
+        "search": msgspec.json.decode(msgspec.json.encode(spec.search)),
+    }
+    convert_campaign(document)

@@ -1,0 +1,150 @@
+"""What the log amounts to. `reducer.py` builds it, and a checkpoint is a copy of it."""
+
+from typing import Final
+
+from msgspec import Struct, field
+
+from forkhunt.cluster.api import BuildSet, CampaignSpec, Decision, compute_id
+from forkhunt.cluster.coordinator.records import (
+    BackupRestored,
+    CloseReason,
+    Occurrence,
+    OccurrenceSaved,
+    ReportAdded,
+    TaskFailed,
+)
+from forkhunt.cluster.errors import RequestError
+from forkhunt.cluster.storage.messages import Lengths, Position
+from forkhunt.cluster.tasks import Snapshot, Task, get_kind
+from forkhunt.model.work import Statistics
+
+# A finding is saved after this many processes have each replayed each of its forms this often.
+CONFIRMATION_COUNT: Final = 2
+REPLAYS_PER_CONFIRMATION: Final = 50
+
+
+class CampaignState(Struct):
+    """`reserved_count` is the sum of the scenario limits of the `open_unit_count` unfinished units."""
+
+    id: str
+    spec: CampaignSpec
+    build_set: str
+    started_at: float
+    elapsed_s: float = 0.0
+    close_reason: CloseReason | None = None
+    statistics: Statistics = Statistics()
+    next_part: int = 0
+    explored_count: int = 0
+    reserved_count: int = 0
+    open_unit_count: int = 0
+    completed_unit_count: int = 0
+    quarantined_unit_count: int = 0
+    # Unfinished units whose seeds another coordinator also issued. Their scenarios are not unique.
+    repeated_units: set[str] = set()
+
+    def get_corpus_feed(self) -> str:
+        """Return the corpus's name. It leaves out the digests, so that later releases inherit it."""
+        build_set = self.spec.build_set
+        return compute_id("corpus", build_set.protocol, sorted(build_set.builds), self.spec.search)
+
+
+class PendingOccurrence(Struct):
+    """`confirmed_by` gives the worker of each confirmation that has passed, by task id."""
+
+    occurrence: Occurrence
+    confirmed_by: dict[str, str] = {}
+
+
+class Recheck(Struct):
+    """A finding's latest recheck. `candidates` is None until it is complete."""
+
+    task: str
+    candidates: tuple[str, ...] | None = None
+
+
+class BuildState(Struct):
+    """Everything about one build set, from all its campaigns. Keys are ids of findings unless noted."""
+
+    id: str
+    build_set: BuildSet
+    digest_key: str
+    # Unfinished tasks by kind and id. A quarantined task is in `quarantined` instead.
+    tasks: dict[str, dict[str, Task]] = {}
+    quarantined: dict[str, Task] = {}
+    failures: dict[str, list[TaskFailed]] = {}
+    pending_occurrences: dict[str, PendingOccurrence] = {}
+    saved: set[str] = set()
+    hits: dict[str, int] = {}
+    first_hit_cpu_seconds: dict[str, float] = {}
+    rechecks: dict[str, Recheck] = {}
+    # Messages by the id of the analysis.
+    unreproduced: dict[str, str] = {}
+    reports: dict[str, ReportAdded] = {}
+    # By split: how many analyses in a row have found no new cause.
+    duplicate_streaks: dict[str, int] = {}
+    cpu_seconds: dict[str, float] = {}
+
+    def get_tasks(self, task_type: type[Task]) -> dict[str, Task]:
+        """Return the runnable tasks of one type, oldest first."""
+        return self.tasks.setdefault(get_kind(task_type), {})
+
+    def find_task(self, task_id: str) -> Task | None:
+        """Return the unfinished task `task_id`, even if it is quarantined."""
+        for tasks in (*self.tasks.values(), self.quarantined):
+            if task_id in tasks:
+                return tasks[task_id]
+        return None
+
+    def find_confirmed_occurrences(self) -> list[PendingOccurrence]:
+        """Return the occurrences that have passed every replay and are yet to be saved."""
+        return [
+            pending
+            for pending in self.pending_occurrences.values()
+            if len(pending.confirmed_by) >= CONFIRMATION_COUNT
+        ]
+
+
+class Feed(Struct):
+    """Encoded items by the stream that added them. `features` is the coverage of a corpus."""
+
+    items: dict[int, list[bytes]] = {}
+    size: int = 0
+    features: set[int] = set()
+
+
+class State(Struct):
+    """`findings` holds the first saved occurrence of each finding, and `finding_ids` its sorted keys."""
+
+    applied: Lengths = field(default_factory=dict)
+    campaigns: dict[str, CampaignState] = {}
+    builds: dict[str, BuildState] = {}
+    findings: dict[str, OccurrenceSaved] = {}
+    finding_ids: list[str] = []
+    hit_counts: dict[str, int] = {}
+    # By finding id: the payloads that a recheck runs.
+    reproductions: dict[str, list[Position]] = {}
+    feeds: dict[str, Feed] = {}
+    decisions: dict[str, Decision] = {}
+    # By finding id: the target of each merge that no split has revoked, by the id of the merge.
+    merges: dict[str, dict[str, str]] = {}
+    # By digest key and subject.
+    waivers: dict[str, dict[str, Decision]] = {}
+    restores: dict[str, BackupRestored] = {}
+    # Tasks and occurrences that were ever added, other than units and rechecks.
+    added_ids: set[str] = set()
+
+    def get_campaign(self, campaign_id: str) -> CampaignState:
+        """Return a campaign, or raise `RequestError`."""
+        if campaign_id not in self.campaigns:
+            raise RequestError(404, f"campaign {campaign_id!r} does not exist")
+        return self.campaigns[campaign_id]
+
+    def get_equivalent_builds(self, build_set: str) -> list[BuildState]:
+        """Return the build sets with the digests of `build_set`, under any client names."""
+        key = self.builds[build_set].digest_key
+        return [builds for builds in self.builds.values() if builds.digest_key == key]
+
+    def get_snapshot(self, feed: str) -> Snapshot:
+        """Return the current version of `feed`. That of known causes is named after its build set."""
+        items = self.feeds[feed].items if feed in self.feeds else {}
+        return Snapshot(feed, {stream: len(part) for stream, part in items.items()})

@@ -1,0 +1,155 @@
+"""The replies to readers. `client`, where given, hides what does not concern that client."""
+
+import bisect
+from itertools import islice
+
+from msgspec import structs
+
+from forkhunt.cluster.api import (
+    CampaignStatus,
+    Decision,
+    Finding,
+    FindingPage,
+    FindingStatus,
+    Reason,
+    ReportSummary,
+    Verdict,
+)
+from forkhunt.cluster.coordinator.records import OccurrenceSaved, ReportAdded
+from forkhunt.cluster.coordinator.state import BuildState, CampaignState, State
+from forkhunt.cluster.errors import RequestError
+from forkhunt.cluster.tasks import AnalyzeTask, ConfirmTask
+
+
+def restrict_verdict(state: State, verdict: Verdict, client: str | None) -> Verdict:
+    """Return `verdict` without the details that could describe another client's bug."""
+    if client is None:
+        return verdict
+    return structs.replace(
+        verdict,
+        reasons=[
+            Reason(reason.code, "details need an unrestricted reader") if reason.subject else reason
+            for reason in verdict.reasons
+        ],
+        findings=[finding for finding in verdict.findings if _is_visible(state.findings[finding], client)],
+        waivers=[],
+    )
+
+
+def describe_campaign(
+    state: State, campaign: CampaignState, verdict: Verdict, client: str | None
+) -> CampaignStatus:
+    """Return the status of `campaign`, whose gate gives `verdict`."""
+    builds = state.builds[campaign.build_set]
+    has_work = any(
+        tasks for other in state.get_equivalent_builds(builds.id) for tasks in other.tasks.values()
+    )
+    # Triage on any builds can save a finding, which these builds then have to be rechecked for.
+    has_triage = any(
+        other.get_tasks(AnalyzeTask) or other.get_tasks(ConfirmTask) or other.find_confirmed_occurrences()
+        for other in state.builds.values()
+    )
+    failures = [builds.failures[task_id][-1].failure for task_id in builds.quarantined]
+    build_error = next((failure.message for failure in failures if failure.is_build_error), None)
+    return CampaignStatus(
+        id=campaign.id,
+        spec=campaign.spec,
+        started_at=campaign.started_at,
+        elapsed_s=campaign.elapsed_s,
+        close_reason=campaign.close_reason,
+        is_settled=campaign.close_reason is not None and not has_work and not has_triage,
+        statistics=campaign.statistics,
+        task_counts={kind: len(tasks) for kind, tasks in builds.tasks.items() if tasks},
+        cpu_seconds=builds.cpu_seconds,
+        build_error=build_error if client is None else None,
+        verdict=restrict_verdict(state, verdict, client),
+    )
+
+
+def list_findings(
+    state: State, after: str, limit: int, campaign: CampaignState | None, client: str | None
+) -> FindingPage:
+    """Return up to `limit` findings whose ids are greater than `after`."""
+    ids = state.finding_ids
+    remaining = (state.findings[ids[index]] for index in range(bisect.bisect_right(ids, after), len(ids)))
+    page = list(islice((saved for saved in remaining if _is_visible(saved, client)), limit + 1))
+    findings = [describe_finding(state, saved, campaign) for saved in page[:limit]]
+    return FindingPage(findings, findings[-1].id if len(page) > limit else None)
+
+
+def get_finding(state: State, finding: str, client: str | None) -> OccurrenceSaved:
+    """Return a finding. A hidden one gives the same error as one that does not exist."""
+    if finding not in state.findings or not _is_visible(state.findings[finding], client):
+        raise RequestError(404, f"finding {finding!r} does not exist")
+    return state.findings[finding]
+
+
+def describe_finding(state: State, saved: OccurrenceSaved, campaign: CampaignState | None) -> Finding:
+    """Return the list entry of a finding."""
+    occurrence, finding = saved.occurrence, saved.occurrence.finding
+    builds = state.builds[campaign.build_set if campaign else occurrence.build_set]
+    return Finding(
+        id=finding,
+        signature=occurrence.cause.signature,
+        summary=occurrence.cause.summary,
+        clients=occurrence.cause.clients,
+        height=occurrence.height,
+        hit_count=state.hit_counts.get(finding, 0),
+        atom_count=occurrence.atom_count,
+        minimized_atom_count=occurrence.minimized_atom_count,
+        merged_into=get_merge_target(state, finding),
+        status=_get_finding_status(state, builds, finding) if campaign else None,
+        first_hit_cpu_seconds=builds.first_hit_cpu_seconds.get(finding),
+    )
+
+
+def get_merge_target(state: State, finding: str) -> str | None:
+    """Return the finding that `finding` is merged into. Of concurrent merges, the lowest id counts."""
+    merges = state.merges.get(finding)
+    return merges[min(merges)] if merges else None
+
+
+def list_decisions(state: State, finding: str) -> list[Decision]:
+    """Return the merges from or into `finding`, and the splits that revoke them."""
+    merges = {item.id for item in state.decisions.values() if finding in (item.subject, item.target)}
+    decisions = (item for item in state.decisions.values() if item.id in merges or item.subject in merges)
+    return sorted(decisions, key=lambda item: item.created_at)
+
+
+def list_reports(state: State, campaign: CampaignState, client: str | None) -> list[ReportSummary]:
+    """Return the reports on the builds of `campaign`."""
+    return [
+        ReportSummary(report.id, report.kind, report.key, report.client, report.message)
+        for builds in state.get_equivalent_builds(campaign.build_set)
+        for _, report in sorted(builds.reports.items())
+        if client in (None, report.client)
+    ]
+
+
+def get_report(state: State, report_id: str, client: str | None) -> ReportAdded:
+    """Return a report. A hidden one gives the same error as one that does not exist."""
+    for builds in state.builds.values():
+        if (report := builds.reports.get(report_id)) and client in (None, report.client):
+            return report
+    raise RequestError(404, f"report {report_id!r} does not exist")
+
+
+def _is_visible(saved: OccurrenceSaved, client: str | None) -> bool:
+    return client is None or client in saved.occurrence.cause.clients
+
+
+def _get_finding_status(state: State, builds: BuildState, finding: str) -> FindingStatus | None:
+    all_builds = state.get_equivalent_builds(builds.id)
+    if any(finding in other.saved for other in all_builds):
+        return "reproduces"
+    if any(finding in other.hits for other in all_builds):
+        return "unconfirmed"
+    if finding not in builds.rechecks:
+        return None  # It belongs to another protocol.
+    candidates = builds.rechecks[finding].candidates
+    # Until its analysis says otherwise, a divergence near the finding may have the same cause.
+    if candidates is None or any(
+        builds.find_task(task) or task in builds.unreproduced for task in candidates
+    ):
+        return "pending"
+    return "fixed"

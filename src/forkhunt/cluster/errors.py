@@ -1,0 +1,30 @@
+"""Errors that cross the network."""
+
+import msgspec
+
+from forkhunt.model.errors import InputError, UnavailableError
+
+
+class RequestError(InputError):
+    """A server rejected a request with the HTTP `status`. Sending it again cannot succeed."""
+
+    def __init__(self, status: int, message: str):
+        super().__init__(message)
+        self.status = status
+
+
+class ErrorReply(msgspec.Struct):
+    """The body of every reply with an error status."""
+
+    error: str
+
+
+def create_error(status: int, body: bytes, source: object) -> Exception:
+    """Return the exception for a reply from `source` with an error `status`."""
+    try:
+        message = msgspec.json.decode(body, type=ErrorReply).error
+    except msgspec.DecodeError:
+        message = f"HTTP status {status}"
+    if status >= 500 or status == 429:
+        return UnavailableError(f"{source}: {message}")
+    return RequestError(status, message)

@@ -1,0 +1,1 @@
+"""The storage node: append-only streams of entries, and content-addressed blobs."""

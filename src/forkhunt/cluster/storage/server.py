@@ -1,0 +1,89 @@
+"""The storage node's program. Only coordinators can write, and only servers and admins can read."""
+
+import asyncio
+import socket
+from pathlib import Path
+from typing import Final
+
+import msgspec
+from aiohttp import web
+
+from forkhunt.cluster import disk
+from forkhunt.cluster.blobs import DIGEST_ROUTE
+from forkhunt.cluster.config import Cluster
+from forkhunt.cluster.errors import RequestError
+from forkhunt.cluster.peers import connect_storage, create_session
+from forkhunt.cluster.serving import Call, Route, serve_routes
+from forkhunt.cluster.storage.messages import ExchangeRequest, Position, PullRequest
+from forkhunt.cluster.storage.node import StorageNode
+
+MAX_BODY_SIZE: Final = 128 << 20
+CHECKPOINT_NAME: Final = "checkpoint"
+
+
+async def serve_storage(cluster: Cluster, index: int, directory: Path, listener: socket.socket) -> None:
+    """Run storage node `index` on `directory`, which the caller has locked, until cancelled."""
+    identity = f"storage-{index}"
+    tls = cluster.create_tls_context(identity, is_server=True)
+    async with create_session(cluster, identity) as session:
+        node = StorageNode(index, directory, connect_storage(session, cluster))
+        try:
+            async with serve_routes(_create_routes(node), listener, tls, msgspec.msgpack, MAX_BODY_SIZE):
+                await node.maintain_data()
+        finally:
+            node.close()
+
+
+def _create_routes(node: StorageNode) -> list[Route]:
+    checkpoint_path = node.directory / CHECKPOINT_NAME
+
+    async def exchange_entries(call: Call) -> object:
+        return node.exchange_entries(await call.read_body(ExchangeRequest))
+
+    async def serve_pull(call: Call) -> object:
+        request = await call.read_body(PullRequest)
+        if call.identity.role != "storage":
+            request.crash_vector = (0, 0, 0)
+        return node.serve_pull(request)
+
+    async def read_entries(call: Call) -> object:
+        return node.read_entries(await call.read_body(list[Position]))
+
+    async def read_build(call: Call) -> object:
+        digest = call.request.match_info["digest"]
+        if (path := await node.blobs.verify_blob(digest)) is None:
+            raise RequestError(404, f"build {digest} is not stored")
+        return web.FileResponse(path)
+
+    async def write_build(call: Call) -> object:
+        await node.blobs.write_blob(call.request.match_info["digest"], call.request.content.iter_any())
+        return None
+
+    async def acknowledge_build(call: Call) -> object:
+        digest = call.request.match_info["digest"]
+        is_stored = await node.blobs.verify_blob(digest) is not None
+        vote = node.acknowledge_request()
+        return vote if is_stored else None
+
+    async def read_checkpoint(call: Call) -> object:
+        return web.FileResponse(checkpoint_path)
+
+    async def write_checkpoint(call: Call) -> object:
+        with disk.create_temporary_file(node.directory) as path:
+            with path.open("wb") as file:
+                async for chunk in call.request.content.iter_any():
+                    file.write(chunk)
+            await asyncio.to_thread(disk.commit_file, path, checkpoint_path)
+        return None
+
+    build_path = f"/v1/builds/{DIGEST_ROUTE}"
+    return [
+        Route("POST", "/v1/exchange", ["coordinator"], exchange_entries),
+        Route("POST", "/v1/pull", ["storage", "admin"], serve_pull),
+        Route("POST", "/v1/entries", ["coordinator", "storage"], read_entries),
+        Route("GET", build_path, ["coordinator", "storage", "admin"], read_build),
+        Route("PUT", build_path, ["coordinator"], write_build),
+        Route("POST", f"{build_path}/acknowledge", ["coordinator"], acknowledge_build),
+        Route("GET", "/v1/checkpoint", ["coordinator"], read_checkpoint),
+        Route("PUT", "/v1/checkpoint", ["coordinator"], write_checkpoint),
+    ]

@@ -1,0 +1,214 @@
+"""The requests and replies of workers. Tasks are also stored, inside records."""
+
+from collections.abc import Iterable
+from typing import Annotated, Any, Final
+
+from msgspec import Meta, Struct, structs
+
+from forkhunt.cluster.api import BuildSet
+from forkhunt.cluster.storage.messages import Lengths, Position
+from forkhunt.model.finding import Cause, Report
+from forkhunt.model.scenario import Record
+from forkhunt.model.work import (
+    Analysis,
+    Confirmation,
+    ExploreResult,
+    RecheckResult,
+    SearchOptions,
+    Statistics,
+)
+
+MAX_EXECUTORS: Final = 4096
+
+WorkerName = Annotated[str, Meta(min_length=1, max_length=320)]
+CpuSeconds = Annotated[float, Meta(ge=0, le=1e12)]
+
+
+class Snapshot(Record):
+    """A version of a feed: a list that grows in one part per stream, and that workers cache."""
+
+    feed: str
+    lengths: Lengths = {}
+
+
+class KnownCause(Record):
+    """An item of a build set's feed. Without a `cause`, it retracts the item of that `occurrence`."""
+
+    occurrence: str
+    cause: Cause | None = None
+
+
+class BaseTask(Record, tag_field="kind", kw_only=True):
+    """`avoided_workers` should not run the task while any other worker can."""
+
+    id: str
+    build_set: str
+    avoided_workers: tuple[str, ...] = ()
+
+
+class ExploreTask(BaseTask, tag="explore", kw_only=True):
+    """A work unit: `part_count` searches, each with these limits and a seed from its part number."""
+
+    campaign: str
+    seed: int
+    first_part: int
+    part_count: int
+    event_budget: int
+    scenario_limit: int | None
+    options: SearchOptions
+    corpus: Snapshot
+    known: Snapshot
+
+
+class ScenarioTask(BaseTask, tag="submitted", kw_only=True):
+    """Runs the submitted scenarios in the payload at `scenarios`."""
+
+    campaign: str
+    scenarios: Position
+
+
+class AnalyzeTask(BaseTask, tag="analyze", kw_only=True):
+    """A stored candidate. `split` identifies which clients disagreed with which."""
+
+    candidate: Position
+    split: str
+    finder: str
+    cpu_seconds_before: float
+
+
+class ConfirmTask(BaseTask, tag="confirm", kw_only=True):
+    """Replays each of an occurrence's `forms` `replay_count` times, in a fresh process."""
+
+    occurrence: str
+    finding: str
+    forms: tuple[Position, ...]
+    replay_count: int
+
+
+class RecheckTask(BaseTask, tag="recheck", kw_only=True):
+    """Runs a finding's kept `reproductions` on other builds, and searches around them."""
+
+    finding: str
+    cause: Cause
+    reproductions: tuple[Position, ...]
+    event_budget: int
+
+
+class AuditTask(BaseTask, tag="audit", kw_only=True):
+    """Repeats the run in the payload at `sample`."""
+
+    sample: Position
+
+
+Task = ExploreTask | ScenarioTask | AnalyzeTask | ConfirmTask | RecheckTask | AuditTask
+
+
+class PollRequest(Struct):
+    """A heartbeat that renews the leases on `held`, and asks for work for `free_count` executors.
+
+    `worker` is HOST/SUFFIX. With a `campaign`, the worker does only triage and what that verdict needs.
+    """
+
+    worker: WorkerName
+    executor_count: Annotated[int, Meta(ge=1, le=MAX_EXECUTORS)]
+    free_count: Annotated[int, Meta(ge=0, le=MAX_EXECUTORS)]
+    held: Annotated[list[str], Meta(max_length=2 * MAX_EXECUTORS)]
+    unreported_cpu_seconds: CpuSeconds = 0.0
+    campaign: str | None = None
+
+
+class Assignment(Struct):
+    """`known` is the version of the known causes to use."""
+
+    task: Task
+    build_set: BuildSet
+    known: Snapshot
+
+
+class PollReply(Struct):
+    """The worker must poll again within `interval_s`."""
+
+    assignments: list[Assignment]
+    interval_s: float
+
+
+class FeedRequest(Struct):
+    """Asks for one page of the items from `start` up to `snapshot`."""
+
+    snapshot: Snapshot
+    start: Lengths
+
+
+class Explored(Record, tag=True):
+    """Only the final result of a unit completes it and is counted."""
+
+    result: ExploreResult
+    is_final: bool = True
+
+
+class Analyzed(Record, tag=True):
+    """The outcome of an `AnalyzeTask`."""
+
+    analysis: Analysis
+
+
+class Confirmed(Record, tag=True):
+    """One confirmation for each form."""
+
+    confirmations: tuple[Confirmation, ...]
+
+
+class Rechecked(Record, tag=True):
+    """The outcome of a `RecheckTask`."""
+
+    result: RecheckResult
+
+
+class Audited(Record, tag=True):
+    """The outcome of an `AuditTask`."""
+
+    report: Report | None
+
+
+class Failed(Record, tag=True):
+    """The engine raised an exception or its process died. `is_build_error`: it cannot load the builds."""
+
+    message: str
+    is_build_error: bool = False
+
+
+Outcome = Explored | Analyzed | Confirmed | Rechecked | Audited | Failed
+
+
+class Submission(Struct):
+    """`attempt` is unique to this run of `task`, so that a repeated request counts once."""
+
+    worker: WorkerName
+    attempt: str
+    task: Task
+    outcome: Outcome
+    cpu_seconds: CpuSeconds = 0.0
+    unreported_cpu_seconds: CpuSeconds = 0.0
+
+
+def get_kind(task: Task | type[Task]) -> str:
+    """Return the `kind` key of `task`."""
+    return str(task.__struct_config__.tag)
+
+
+def get_host(worker: str) -> str:
+    """Return the machine of `worker`."""
+    return worker.partition("/")[0]
+
+
+def add_statistics(all_statistics: Iterable[Statistics]) -> Statistics:
+    """Return the sum of each counter."""
+    total: dict[str, Any] = structs.asdict(Statistics())
+    for statistics in all_statistics:
+        for name, value in structs.asdict(statistics).items():
+            if isinstance(value, dict):
+                for key, count in value.items():
+                    total[name][key] = total[name].get(key, 0) + count
+            else:
+                total[name] += value
+    return Statistics(**total)

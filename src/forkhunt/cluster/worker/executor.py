@@ -1,0 +1,149 @@
+"""The executor process: the only part of a cluster that loads an engine.
+
+Usage: python -m forkhunt.cluster.worker.executor MODULE:FACTORY PARENT_ID
+"""
+
+import hashlib
+import os
+import sys
+import traceback
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from functools import lru_cache
+from pathlib import Path
+from pkgutil import resolve_name
+from typing import Final, Generic, TypeVar
+
+import msgspec
+
+from forkhunt.cluster import tasks
+from forkhunt.cluster.processes import exit_with_parent
+from forkhunt.cluster.worker.jobs import FRAME_HEADER, FeedUpdate, Job, encode_frame
+from forkhunt.model.build import Build
+from forkhunt.model.errors import InputError
+from forkhunt.model.finding import Cause, Reproduction
+from forkhunt.model.work import AuditSample, CorpusEntry, Engine, ExploreRequest, RecheckRequest
+
+T = TypeVar("T")
+
+CACHED_ENGINE_COUNT: Final = 2
+
+
+class _FeedCopy(Generic[T]):
+    """The decoded items of one feed, so that each is sent and decoded once."""
+
+    def __init__(self, item_type: type[T]):
+        self._decoder = msgspec.msgpack.Decoder(item_type)
+        self._name = ""
+        self._items: dict[int, list[T]] = {}
+
+    def apply_update(self, update: FeedUpdate | None) -> tuple[T, ...]:
+        """Return the items of the snapshot, in an order that depends on nothing else."""
+        if update is None:
+            return ()
+        if update.snapshot.feed != self._name:
+            self._name, self._items = update.snapshot.feed, {}
+        for stream, items in update.items.items():
+            self._items.setdefault(stream, []).extend(map(self._decoder.decode, items))
+        lengths = sorted(update.snapshot.lengths.items())
+        return tuple(item for stream, length in lengths for item in self._items[stream][:length])
+
+
+class JobRunner:
+    """Runs jobs on the engines of the factory at the import path `factory_path`."""
+
+    def __init__(self, factory_path: str):
+        self._factory_path = factory_path
+        self._corpus = _FeedCopy(CorpusEntry)
+        self._known = _FeedCopy(tasks.KnownCause)
+        self._get_engine = lru_cache(CACHED_ENGINE_COUNT)(self._create_engine)
+
+    def run_job(self, job: Job) -> tasks.Outcome:
+        """Return the outcome of `job`. An exception in the engine is an outcome too."""
+        corpus = self._corpus.apply_update(job.corpus)
+        known = _get_causes(self._known.apply_update(job.known))
+        builds = tuple(
+            (name, Build(digest, runtime, Path(path)))
+            for name, (digest, runtime, path) in sorted(job.builds.items())
+        )
+        engine = None
+        try:
+            engine = self._get_engine(job.protocol, builds)
+            return _call_engine(engine, job, corpus, known)
+        except InputError as error:
+            return tasks.Failed(str(error), is_build_error=engine is None)
+        except Exception as error:
+            traceback.print_exc()
+            return tasks.Failed(f"{type(error).__name__}: {error}")
+
+    def _create_engine(self, protocol: str, builds: tuple[tuple[str, Build], ...]) -> Engine:
+        factory: Callable[[str, Mapping[str, Build]], Engine] = resolve_name(self._factory_path)
+        return factory(protocol, dict(builds))
+
+
+def derive_seed(*parts: object) -> int:
+    """Return a 63-bit seed that depends only on `parts`."""
+    return int.from_bytes(hashlib.sha256(msgspec.json.encode(parts)).digest()[:8]) >> 1
+
+
+def _get_causes(items: tuple[tasks.KnownCause, ...]) -> tuple[Cause, ...]:
+    retracted = {item.occurrence for item in items if item.cause is None}
+    causes: dict[str, Cause] = {}
+    for item in items:
+        if item.cause and item.occurrence not in retracted:
+            causes.setdefault(item.cause.signature, item.cause)
+    return tuple(causes.values())
+
+
+def _call_engine(
+    engine: Engine, job: Job, corpus: tuple[CorpusEntry, ...], known: tuple[Cause, ...]
+) -> tasks.Outcome:
+    def decode_payloads(payload_type: type[T]) -> list[T]:
+        return [msgspec.msgpack.decode(data, type=payload_type) for data in job.payloads]
+
+    match task := job.task:
+        case tasks.ExploreTask():
+            request = ExploreRequest(
+                seed=derive_seed(task.seed, task.first_part + job.part),
+                event_budget=task.event_budget,
+                scenario_limit=task.scenario_limit,
+                options=task.options,
+                corpus=corpus,
+                known=known,
+            )
+            return tasks.Explored(engine.explore(request))
+        case tasks.ScenarioTask():
+            return tasks.Explored(engine.run_scenarios(decode_payloads(list[bytes])[0], known))
+        case tasks.AnalyzeTask():
+            return tasks.Analyzed(engine.analyze(decode_payloads(Reproduction)[0], known))
+        case tasks.ConfirmTask():
+            forms = decode_payloads(Reproduction)
+            return tasks.Confirmed(tuple(engine.confirm(form, task.replay_count) for form in forms))
+        case tasks.RecheckTask():
+            # The smallest come first, so that a reproduction is likely to be small.
+            forms = sorted(decode_payloads(Reproduction), key=lambda form: form.atom_count)
+            scenarios = tuple(dict.fromkeys(form.scenario for form in forms))
+            recheck = RecheckRequest(task.cause, scenarios, derive_seed(task.id), task.event_budget)
+            return tasks.Rechecked(engine.recheck(recheck))
+        case tasks.AuditTask():
+            return tasks.Audited(engine.audit(decode_payloads(AuditSample)[0]))
+
+
+def serve_jobs(factory_path: str) -> None:
+    """Answer the jobs on stdin until it is closed."""
+    # Anything that the engine prints must stay out of the replies.
+    replies = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
+    os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
+    # The slow import overlaps the wait for the first job, which reports an error in it.
+    with suppress(Exception):
+        resolve_name(factory_path)
+    runner = JobRunner(factory_path)
+    while header := sys.stdin.buffer.read(FRAME_HEADER.size):
+        job = msgspec.msgpack.decode(sys.stdin.buffer.read(*FRAME_HEADER.unpack(header)), type=Job)
+        replies.write(encode_frame(runner.run_job(job)))
+        replies.flush()
+
+
+if __name__ == "__main__":
+    exit_with_parent(int(sys.argv[2]))
+    serve_jobs(sys.argv[1])

@@ -1,0 +1,137 @@
+"""The executor processes of one agent."""
+
+import asyncio
+import os
+import signal
+import sys
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+from typing import Final, NamedTuple
+
+import msgspec
+
+from forkhunt.cluster import processes
+from forkhunt.cluster.storage.messages import Lengths, unite_lengths
+from forkhunt.cluster.tasks import ConfirmTask, Failed, Outcome, Snapshot
+from forkhunt.cluster.worker.jobs import FRAME_HEADER, FeedUpdate, Job, encode_frame
+
+JOB_TIMEOUT_S: Final = 3600.0
+
+# numpy's BLAS would start one thread per core in every executor.
+_ENVIRONMENT: Final = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
+_decoder: Final = msgspec.msgpack.Decoder(Outcome)
+
+
+class FeedVersion(NamedTuple):
+    """A snapshot, and items by stream that cover it."""
+
+    snapshot: Snapshot
+    items: dict[int, list[bytes]]
+
+
+class _Executor:
+    def __init__(self, process: asyncio.subprocess.Process):
+        self.process = process
+        self._reported_cpu_seconds = 0.0
+        # By field of `Job`: the feed that the process holds.
+        self._feeds: dict[str, tuple[str, Lengths]] = {}
+
+    def get_unreported_cpu_seconds(self) -> float:
+        total = processes.get_cpu_seconds(self.process.pid) or 0.0
+        return max(0.0, total - self._reported_cpu_seconds)
+
+    def create_update(self, field: str, version: FeedVersion | None) -> FeedUpdate | None:
+        if version is None:
+            return None
+        snapshot = version.snapshot
+        name, sent = self._feeds.get(field, ("", {}))
+        sent = sent if name == snapshot.feed else {}
+        self._feeds[field] = (snapshot.feed, unite_lengths([sent, snapshot.lengths]))
+        items = {key: version.items[key][sent.get(key, 0) : end] for key, end in snapshot.lengths.items()}
+        return FeedUpdate(snapshot, items)
+
+    async def run_job(self, job: Job) -> tuple[Outcome, float]:
+        stdin, stdout = self.process.stdin, self.process.stdout
+        if stdin is None or stdout is None:
+            raise RuntimeError("the executor has no pipes")
+        outcome: Outcome
+        try:
+            async with asyncio.timeout(JOB_TIMEOUT_S):
+                stdin.write(encode_frame(job))
+                header = await stdout.readexactly(FRAME_HEADER.size)
+                outcome = _decoder.decode(await stdout.readexactly(*FRAME_HEADER.unpack(header)))
+        except TimeoutError:
+            outcome = Failed(f"the executor gave no result in {JOB_TIMEOUT_S:g} s")
+        except msgspec.DecodeError as error:
+            outcome = Failed(f"the engine gave an invalid result: {error}")
+        # uvloop raises RuntimeError for a write to a closed pipe.
+        except (asyncio.IncompleteReadError, ConnectionError, RuntimeError):
+            outcome = Failed(f"the executor exited with status {await self.stop_process()}")
+        cpu_seconds = self.get_unreported_cpu_seconds()
+        self._reported_cpu_seconds += cpu_seconds
+        return outcome, cpu_seconds
+
+    async def stop_process(self) -> int:
+        if self.process.returncode is None:
+            # The group includes the processes of native clients.
+            with suppress(ProcessLookupError):
+                os.killpg(self.process.pid, signal.SIGKILL)
+        return await self.process.wait()
+
+
+class ExecutorPool:
+    """Runs up to `size` jobs at a time on the engine factory at the import path `engine`."""
+
+    def __init__(self, size: int, engine: str):
+        self.size = size
+        self._engine = engine
+        self._slots = asyncio.Semaphore(size)
+        self._idle: list[_Executor] = []
+        self._busy: set[_Executor] = set()
+
+    @asynccontextmanager
+    async def run_executors(self) -> AsyncIterator[None]:
+        """Start the processes ahead of the first jobs, and stop them after the block."""
+        try:
+            for _ in range(self.size):
+                self._idle.append(await self._start_executor())
+            yield
+        finally:
+            await asyncio.gather(*(executor.stop_process() for executor in (*self._idle, *self._busy)))
+
+    def get_unreported_cpu_seconds(self) -> float:
+        """Return the CPU time that the jobs in progress have used."""
+        return sum(executor.get_unreported_cpu_seconds() for executor in self._busy)
+
+    async def run_job(
+        self, job: Job, corpus: FeedVersion | None, known: FeedVersion | None
+    ) -> tuple[Outcome, float]:
+        """Return the outcome of `job` and the CPU seconds that it took."""
+        # A confirmation must not inherit anything from the runs before it.
+        needs_fresh_process = isinstance(job.task, ConfirmTask)
+        async with self._slots:
+            self._idle = [executor for executor in self._idle if executor.process.returncode is None]
+            executor = (
+                self._idle.pop() if self._idle and not needs_fresh_process else await self._start_executor()
+            )
+            self._busy.add(executor)
+            job.corpus = executor.create_update("corpus", corpus)
+            job.known = executor.create_update("known", known)
+            outcome, cpu_seconds = await executor.run_job(job)
+            # An exception can leave the engine in any state.
+            if needs_fresh_process or isinstance(outcome, Failed):
+                await executor.stop_process()
+            else:
+                self._idle.append(executor)
+            self._busy.remove(executor)
+            return outcome, cpu_seconds
+
+    async def _start_executor(self) -> _Executor:
+        process = await asyncio.create_subprocess_exec(
+            *(sys.executable, "-P", "-m", "forkhunt.cluster.worker.executor", self._engine, str(os.getpid())),
+            stdin=asyncio.subprocess.PIPE,
+            stdout=asyncio.subprocess.PIPE,
+            env={**os.environ, **_ENVIRONMENT},
+            start_new_session=True,
+        )
+        return _Executor(process)

@@ -1,0 +1,162 @@
+"""An engine that simulates nothing. Its build files say how it behaves.
+
+Select it with `--engine fake_engine:create_engine`, with this directory on PYTHONPATH.
+"""
+
+import hashlib
+import os
+import time
+import zlib
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from forkhunt.model import work
+from forkhunt.model.build import Build
+from forkhunt.model.errors import InputError
+from forkhunt.model.finding import Cause, Report, Reproduction
+
+FACTORY = "fake_engine:create_engine"
+MAGIC = b"\0asm"
+EVENTS_PER_SCENARIO = 100_000
+
+Defect = Literal[
+    "unloadable", "crashes", "never_finalizes", "stalls", "fails_analysis", "fails_replays", "fails_audits"
+]
+
+
+class Behavior(msgspec.Struct, omit_defaults=True):
+    """`bugs` gives each bug's period: it fires in one scenario of that many. `salt` changes in which."""
+
+    name: str = ""
+    bugs: dict[str, int] = {}
+    salt: int = 0
+    defect: Defect | None = None
+    scenario_seconds: float = 0.0
+
+
+def write_builds(directory: Path, behavior: Behavior) -> dict[str, Build]:
+    """Write the clients "alpha", which has `behavior`, and "beta", which is correct."""
+    directory.mkdir(parents=True, exist_ok=True)
+    builds = {}
+    for name, item in {"alpha": behavior, "beta": Behavior("beta")}.items():
+        content = MAGIC + msgspec.json.encode(item)
+        digest = hashlib.sha256(content).hexdigest()
+        builds[name] = Build(digest, "wasm", directory / f"{digest}.wasm")
+        builds[name].path.write_bytes(content)
+    return builds
+
+
+def create_cause(bug: str) -> Cause:
+    return Cause(bug, f"alpha has the bug {bug}", ("alpha",), "another value", ("a trigger",))
+
+
+def create_reproduction(scenario: bytes, bug: str, atom_count: int = 9) -> Reproduction:
+    return Reproduction(
+        scenario, 3, ("00", bug.encode().hex()), (("beta",), ("alpha",)), "", atom_count, 1, 1
+    )
+
+
+def create_statistics(scenario_count: int, compared_count: int = 10) -> work.Statistics:
+    return work.Statistics(
+        scenario_count=scenario_count,
+        unique_scenario_count=scenario_count,
+        delivery_count=1000 * scenario_count,
+        node_count_histogram={16: scenario_count},
+        fired_counts={"drop": scenario_count},
+        compared_counts={"alpha": compared_count * scenario_count, "beta": 10 * scenario_count},
+    )
+
+
+class FakeEngine:
+    def __init__(self, behavior: Behavior):
+        self._behavior = behavior
+        self._is_fresh = True
+
+    def explore(self, request: work.ExploreRequest) -> work.ExploreResult:
+        if self._behavior.defect == "crashes":
+            os._exit(9)
+        count = min(
+            request.event_budget // EVENTS_PER_SCENARIO, request.scenario_limit or request.event_budget
+        )
+        scenarios = [b"%d-%d" % (request.seed, index) for index in range(count)]
+        result = self._run(scenarios, request.known, request.candidate_limit)
+        # Each unit covers one feature more than the corpus that it was given.
+        entry = work.CorpusEntry(scenarios[0], (len({item.features for item in request.corpus}),))
+        return msgspec.structs.replace(result, corpus=(entry,) if entry.features[0] < 100 else ())
+
+    def run_scenarios(self, scenarios: Sequence[bytes], known: Sequence[Cause]) -> work.ExploreResult:
+        return self._run(scenarios, known, len(scenarios))
+
+    def analyze(self, candidate: Reproduction, known: Sequence[Cause]) -> work.Analysis:
+        self._is_fresh = False
+        if self._behavior.defect == "fails_analysis":
+            return work.Analysis(report=_create_report("nondeterminism", candidate.scenario))
+        cause = create_cause(bytes.fromhex(candidate.values[1]).decode())
+        minimized = None if cause in known else msgspec.structs.replace(candidate, atom_count=2)
+        return work.Analysis(cause, minimized)
+
+    def confirm(self, reproduction: Reproduction, replay_count: int) -> work.Confirmation:
+        if not self._is_fresh:
+            raise RuntimeError("a confirmation ran in a process that had done other work")
+        if self._behavior.defect == "fails_replays" or not self._find_bug(reproduction.scenario):
+            report = _create_report("nondeterminism", reproduction.scenario)
+            return work.Confirmation(replay_count, replay_count - 1, report)
+        return work.Confirmation(replay_count, replay_count)
+
+    def recheck(self, request: work.RecheckRequest) -> work.RecheckResult:
+        self._is_fresh = False
+        neighbors = [b"%d-%d" % (request.seed, index) for index in range(10_000)]
+        for scenario in (*request.scenarios, *neighbors):
+            if self._find_bug(scenario) == request.cause.signature:
+                reproduction = create_reproduction(scenario, request.cause.signature)
+                return work.RecheckResult(create_statistics(1), reproduction)
+        return work.RecheckResult(create_statistics(len(neighbors)))
+
+    def audit(self, sample: work.AuditSample) -> Report | None:
+        self._is_fresh = False
+        is_different = self._behavior.defect == "fails_audits"
+        return _create_report("nondeterminism", sample.scenario) if is_different else None
+
+    def _find_bug(self, scenario: bytes) -> str | None:
+        for bug, period in self._behavior.bugs.items():
+            if (
+                zlib.crc32(hashlib.md5(b"%s%s%d" % (scenario, bug.encode(), self._behavior.salt)).digest())
+                % period
+                == 0
+            ):
+                return bug
+        return None
+
+    def _run(self, scenarios: Sequence[bytes], known: Sequence[Cause], limit: int) -> work.ExploreResult:
+        self._is_fresh = False
+        candidates: list[Reproduction] = []
+        hits: dict[str, list[Reproduction]] = {}
+        count = 0
+        while count < len(scenarios) and len(candidates) < limit:
+            if bug := self._find_bug(scenarios[count]):
+                found = hits.setdefault(bug, []) if create_cause(bug) in known else candidates
+                found.append(create_reproduction(scenarios[count], bug))
+            count += 1
+        time.sleep(count * self._behavior.scenario_seconds)
+        defect = self._behavior.defect
+        return work.ExploreResult(
+            create_statistics(count, 0 if defect == "never_finalizes" else 10),
+            candidates=tuple(candidates),
+            duplicates=tuple(work.Duplicate(bug, len(found), found[0]) for bug, found in hits.items()),
+            reports=(_create_report("stall", scenarios[0]),) if defect == "stalls" else (),
+            audit_samples=(work.AuditSample(scenarios[0], "", b""),),
+        )
+
+
+def create_engine(protocol_name: str, builds: Mapping[str, Build]) -> work.Engine:
+    behavior = msgspec.json.decode(builds["alpha"].path.read_bytes()[len(MAGIC) :], type=Behavior)
+    if behavior.defect == "unloadable":
+        raise InputError("build alpha is not a valid module")
+    return FakeEngine(behavior)
+
+
+def _create_report(kind: Literal["stall", "nondeterminism"], scenario: bytes) -> Report:
+    return Report(kind, "alpha", "alpha", f"{kind} in alpha", scenario)
