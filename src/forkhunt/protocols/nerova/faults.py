@@ -15,51 +15,51 @@ VarintField = Literal["sender", "nonce", "fee", "memo", "steps", "target", "amou
 VARINT_FIELDS: Final[tuple[VarintField, ...]] = get_args(VarintField)
 
 
-class BaseFault(Record, tag_field="kind", tag=str.lower):
+class BaseFault(Record, frozen=True, tag_field="kind", tag=str.lower):
     """A fault that names a field acts on its last occurrence, and does nothing if there is none."""
 
 
-class Trailing(BaseFault):
+class Trailing(BaseFault, frozen=True):
     """Appends `size` copies of `byte`."""
 
     size: Size = 1
     byte: Byte = 0
 
 
-class Truncate(BaseFault):
+class Truncate(BaseFault, frozen=True):
     """Removes the last `size` bytes."""
 
     size: Size = 1
 
 
-class Overlong(BaseFault):
+class Overlong(BaseFault, frozen=True):
     """Pads a varint with `size` more bytes, keeping its value."""
 
     field: VarintField = "sender"
     size: Size = 1
 
 
-class Overflow(BaseFault):
+class Overflow(BaseFault, frozen=True):
     """Adds `2**bit` to a varint. A decoder that keeps `bit` bits or fewer reads the original value."""
 
     field: VarintField = "sender"
     bit: Annotated[int, Meta(ge=0, le=127)] = 64
 
 
-class Tag(BaseFault):
+class Tag(BaseFault, frozen=True):
     """Replaces a step's kind."""
 
     byte: Byte = 0
 
 
-class Edit(BaseFault):
+class Edit(BaseFault, frozen=True):
     """Flips the bits of `mask` in the byte at `offset`, modulo the length."""
 
     offset: Count = 0
     mask: Byte = 1
 
 
-class Raw(BaseFault):
+class Raw(BaseFault, frozen=True):
     """Replaces the whole encoding with the hex `data`."""
 
     data: Annotated[str, Meta(pattern="^([0-9a-fA-F]{2})*\\Z", max_length=4096)] = "00"

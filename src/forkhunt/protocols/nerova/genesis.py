@@ -27,7 +27,7 @@ MAX_PROPOSER_CHOICES: Final = 62
 _SEED_SEARCH_LIMIT: Final = 1 << 15
 
 
-class Account(Record):
+class Account(Record, frozen=True):
     """Sets one genesis account, or with `exists` false removes it."""
 
     address: str
@@ -36,7 +36,7 @@ class Account(Record):
     exists: bool = True
 
 
-class ProposerChoice(Record):
+class ProposerChoice(Record, frozen=True):
     """Asks that the proposer of (`height`, `round`) be one of `nodes`, under the initial weights."""
 
     height: Count
@@ -44,7 +44,7 @@ class ProposerChoice(Record):
     nodes: Nodes
 
 
-class Genesis(Record):
+class Genesis(Record, frozen=True):
     """Every node and the first `account_count` ordinary accounts are funded, unless `accounts` differs.
 
     `proposer_seed` is where the search for `proposers` starts. Of two `accounts` entries for one

@@ -36,6 +36,7 @@ from forkhunt.protocols.nerova.transaction_types import (
     STEP_CODES,
     Step,
     Transaction,
+    find_submits,
     get_target_height,
 )
 from forkhunt.protocols.nerova.validators import choose_proposer
@@ -75,6 +76,10 @@ class Outcome(Struct):
     malformation: str = ""
     is_included: bool = True
 
+    def has_taken_effect(self) -> bool:
+        """Tell whether the steps changed the state."""
+        return self.is_included and not self.malformation and not self.result
+
 
 class BlockTrace(Struct, frozen=True):
     """One block. `queue_size` is that after its transactions; `stakes` and `powers`, after all of it."""
@@ -98,7 +103,7 @@ class Prediction(Struct, frozen=True):
 
 def predict_run(scenario: Scenario) -> Prediction:
     """Return the prediction for `scenario`. It is cached, so the caller must not change it."""
-    submits = tuple([rule for rule in scenario.rules if type(rule) is Submit])
+    submits = tuple(find_submits(scenario).values())
     skews = tuple([rule for rule in scenario.rules if type(rule) is Skew and rule.at == _START])
     return _predict_blocks(get_genesis(scenario), scenario.stakes, scenario.heights, submits, skews)
 

@@ -86,3 +86,12 @@ def format_constant(value: int) -> Quantity:
             if abs(value - base_value) <= 1 << 20:
                 return format_expression(base, value - base_value)
     return value
+
+
+def shift_quantity(quantity: Quantity, offset: int) -> Quantity:
+    """Return `quantity` plus `offset`, still relative to the same base."""
+    if not get_base(quantity):
+        return format_constant(clamp_uint64(evaluate_quantity(quantity, "quantity") + offset))
+    base, factor, divisor, old_offset = parse_expression(str(quantity))
+    scale = (f"*{factor}" if factor != 1 else "") + (f"/{divisor}" if divisor != 1 else "")
+    return format_expression(base + scale, old_offset + offset)

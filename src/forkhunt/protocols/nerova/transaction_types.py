@@ -3,8 +3,9 @@
 from typing import Annotated, Final, Literal
 
 from msgspec import Meta
+from msgspec.structs import replace
 
-from forkhunt.model.scenario import Match, Record, Submit
+from forkhunt.model.scenario import Match, Record, Rule, Scenario, Submit
 from forkhunt.protocols.nerova.faults import Byte, Fault
 from forkhunt.protocols.nerova.ledger_codec import BOND, CLOSE, TRANSFER, UNBOND
 from forkhunt.protocols.nerova.quantities import Quantity
@@ -16,13 +17,14 @@ STEP_CODES: Final[dict[StepKind, int]] = {
     "unbond": UNBOND,
     "close": CLOSE,
 }
+STAKE_KINDS: Final[tuple[StepKind, ...]] = ("bond", "unbond")
 
 # When blocks are proposed in a run without faults.
 FIRST_BLOCK_MS: Final = 105
 BLOCK_INTERVAL_MS: Final = 250
 
 
-class Step(Record):
+class Step(Record, frozen=True):
     """`count` equal steps. `target` is the recipient, validator or beneficiary."""
 
     kind: StepKind = "transfer"
@@ -31,7 +33,7 @@ class Step(Record):
     count: Annotated[int, Meta(ge=1, le=256)] = 1
 
 
-class Transaction(Record):
+class Transaction(Record, frozen=True):
     """Relative quantities are evaluated against the state that the ledger model predicts.
 
     A `forged` transaction is not handed to a node: a Byzantine proposal carries it.
@@ -52,10 +54,24 @@ DEFAULT_STEP: Final = Step()
 DEFAULT_TRANSACTION: Final = Transaction()
 
 
+def create_trigger(height: int, node: int) -> Match:
+    """Return the trigger that fires at `node` just in time for block `height`."""
+    return Match(height=height - 1, type="finalize", senders=(node,)) if height > 1 else Match()
+
+
 def create_submit(height: int, node: int, transaction: Transaction) -> Submit:
     """Return the rule that hands `transaction` to `node` just in time for block `height`."""
-    trigger = Match(height=height - 1, type="finalize", senders=(node,)) if height > 1 else Match()
-    return Submit(at=trigger, node=node, transaction=transaction)
+    return Submit(at=create_trigger(height, node), node=node, transaction=transaction)
+
+
+def find_submits(scenario: Scenario) -> dict[int, Submit]:
+    """Return the `Submit` rules by index into `scenario.rules`."""
+    return {index: rule for index, rule in enumerate(scenario.rules) if type(rule) is Submit}
+
+
+def replace_rule(scenario: Scenario, index: int, *rules: Rule) -> Scenario:
+    """Return `scenario` with `rules` instead of rule `index`."""
+    return replace(scenario, rules=(*scenario.rules[:index], *rules, *scenario.rules[index + 1 :]))
 
 
 def get_target_height(rule: Submit) -> int:

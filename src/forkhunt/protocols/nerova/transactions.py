@@ -1,8 +1,8 @@
 """The bytes of a scenario's transactions."""
 
-from forkhunt.model.scenario import Scenario, Submit
+from forkhunt.model.scenario import Scenario
 from forkhunt.protocols.nerova.prediction import predict_run
-from forkhunt.protocols.nerova.transaction_types import Step, Transaction, get_target_height
+from forkhunt.protocols.nerova.transaction_types import Step, Transaction, find_submits, get_target_height
 
 __all__ = ["Step", "Transaction", "encode_transactions", "get_forged_heights", "get_forged_transactions"]
 
@@ -14,7 +14,7 @@ def encode_transactions(scenario: Scenario) -> list[bytes]:
 
 def get_forged_transactions(scenario: Scenario, height: int) -> list[bytes]:
     """Return the transactions that a Byzantine proposal of `height` appends, in rule order."""
-    submits = [rule for rule in scenario.rules if isinstance(rule, Submit)]
+    submits = find_submits(scenario).values()
     return [
         outcome.data
         for rule, outcome in zip(submits, predict_run(scenario).outcomes, strict=True)
@@ -24,5 +24,5 @@ def get_forged_transactions(scenario: Scenario, height: int) -> list[bytes]:
 
 def get_forged_heights(scenario: Scenario) -> list[int]:
     """Return the heights that have forged transactions, in ascending order."""
-    submits = (rule for rule in scenario.rules if isinstance(rule, Submit))
+    submits = find_submits(scenario).values()
     return sorted({get_target_height(rule) for rule in submits if rule.transaction.forged})
