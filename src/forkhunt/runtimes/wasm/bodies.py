@@ -10,6 +10,7 @@ from forkhunt.runtimes.pointers import compile_function
 from forkhunt.runtimes.wasm import layout
 from forkhunt.runtimes.wasm import templates as code
 from forkhunt.runtimes.wasm.decoder import read_unsigned, skip_instruction, skip_integer
+from forkhunt.runtimes.wasm.jumps import DISPATCH_SIZE, resolve_jump, track_blocks
 
 _MEMORY_INIT: Final = 8
 _DATA_DROP: Final = 9
@@ -38,6 +39,7 @@ class _Output(NamedTuple):
     data: NDArray[np.uint8]
     counters: NDArray[np.int64]
     operands: NDArray[np.int64]
+    dispatch: NDArray[np.int64]
 
 
 @compile_function
@@ -155,14 +157,21 @@ def _write_bodies(
         _write_integer(output, 0)
         offset = _write_prologue(output, section, offset, end, parameter_counts[body_index])
         starts_block = True
+        jump_offset, jump_label = 0, 0
         while offset < end:
             opcode = section[offset]
             # An empty block adds nothing to the probe of the block after it.
             if starts_block and is_covered[body_index] and opcode != code.END:
                 _write_probe(output, probe_template)
             next_offset = skip_instruction(section, offset)
-            if not _write_instruction(output, section, offset, next_offset):
+            if offset == jump_offset:
+                _write_byte(output, code.BR)
+                _write_integer(output, jump_label)
+            elif not _write_instruction(output, section, offset, next_offset):
                 return body_index
+            if offset > jump_offset:
+                jump_offset, jump_label = resolve_jump(output.dispatch, section, offset)
+            track_blocks(output.dispatch, section, offset)
             starts_block = opcode in _BRANCH_POINTS
             offset = next_offset
         _store_integer(output, size_offset, output.counters[_OUTPUT_LENGTH] - size_offset - _INTEGER_SIZE)
@@ -176,17 +185,18 @@ def rewrite_bodies(
     module_operands: dict[int, int],
     *,
     instrumented: bool,
-) -> bytes:
-    """Return the rewritten code `section`. The lists have one entry for each body."""
+) -> tuple[bytes, int]:
+    """Return the rewritten code `section` and its number of edges. The lists have one entry for each body."""
     operands = np.array([module_operands.get(index, 0) for index in range(code.OPERAND_COUNT)], np.int64)
     arrays = np.array(parameter_counts, np.int64), np.array(is_covered, np.bool_)
+    dispatch = np.zeros(DISPATCH_SIZE, np.int64)
     length = 0
     for _ in ("measure", "write"):
-        output = _Output(np.empty(length, np.uint8), np.zeros(2, np.int64), operands)
+        output = _Output(np.empty(length, np.uint8), np.zeros(2, np.int64), operands, dispatch)
         body_index = _write_bodies(
             output, section, *arrays, code.RECORD_EDGE if instrumented else code.SKIP_EDGE
         )
         if body_index >= 0:
             raise TableWriteError(body_index)
         length = output.counters[_OUTPUT_LENGTH]
-    return output.data.tobytes()
+    return output.data.tobytes(), int(output.counters[_EDGE_COUNT])

@@ -45,6 +45,7 @@ class ModuleInfo(msgspec.Struct, frozen=True):
     initial_memory_size: int
     maximum_memory_size: int
     mutable_global_count: int
+    edge_count: int
 
 
 class CompiledModule(NamedTuple):

@@ -19,6 +19,7 @@ STACK_LIMIT: Final = 2 << 20
 NATIVE_STACK_LIMIT: Final = 6 << 20
 GLOBAL_LIMIT: Final = 1024
 GLOBAL_SIZE: Final = 16
+LINE_SIZE: Final = 64
 LOG_CAPACITY: Final = 1 << 14
 
 # Fields of the pooled slot, which outlive an instance. A step touches the first cache lines only.
@@ -40,7 +41,8 @@ IMAGE_BASE: Final = 144
 IMAGE_SIZE: Final = 152
 HOST_PAGE_SIZE: Final = 160
 STATE_END: Final = 168
-IS_INSTRUMENTED: Final = 176
+# The used part of the edge map, in whole lines; 0 without coverage.
+EDGES_LENGTH: Final = 176
 TRAP: Final = 184
 ERROR: Final = 192
 MAXIMUM_MEMORY_SIZE: Final = 200

@@ -61,7 +61,7 @@ class Image:
         os.ftruncate(self._descriptor, file_size)
         self._content = np.frombuffer(mmap.mmap(self._descriptor, file_size), np.uint8)
         self.address: int = self._content.ctypes.data
-        source = np.frombuffer((ctypes.c_uint8 * size).from_address(address), np.uint8)
+        source = np.asarray((ctypes.c_uint8 * size).from_address(address))
         for start in range(0, size, WASM_PAGE_SIZE):
             chunk = source[start : start + WASM_PAGE_SIZE]
             if chunk.any():  # Holes take no memory.

@@ -20,8 +20,8 @@ from forkhunt.runtimes.pointers import (
     store_uint32,
 )
 from forkhunt.runtimes.wasm import layout
+from forkhunt.runtimes.wasm.layout import LINE_SIZE
 
-LINE_SIZE: Final = 64
 # A reset returns the pages that are this far past the image to the operating system.
 RETAINED_GROWTH: Final = 8 << 20
 # A private copy is dropped after this many resets find it unchanged: by then, comparing it has cost about

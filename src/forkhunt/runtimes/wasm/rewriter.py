@@ -38,6 +38,7 @@ class RewrittenModule(NamedTuple):
     initial_memory_size: int
     maximum_memory_size: int
     mutable_global_count: int
+    edge_count: int
 
 
 class _Global(NamedTuple):
@@ -176,11 +177,12 @@ def _list_boot_functions(module: _Module) -> list[int]:
     return [*indexes, module.find_function("forkhunt_inbox", _INBOX_TYPE)]
 
 
-def _rewrite_code(module: _Module, operands: dict[int, int], *, instrumented: bool) -> None:
+def _rewrite_code(module: _Module, operands: dict[int, int], *, instrumented: bool) -> int:
+    """Return the number of edges that the code records."""
     names = binary.read_function_names(module.sections[Section.NAMES])
     indexes = range(module.import_count, len(module.function_types))
     try:
-        module.sections[Section.CODE] = rewrite_bodies(
+        module.sections[Section.CODE], edge_count = rewrite_bodies(
             module.sections[Section.CODE] or b"\0",
             [len(module.function_types[index].parameters) for index in indexes],
             [not is_runtime_function(names.get(index, "")) for index in indexes],
@@ -192,6 +194,7 @@ def _rewrite_code(module: _Module, operands: dict[int, int], *, instrumented: bo
         raise InputError(
             f"function {names.get(index, index)!r} modifies a table, which is not supported"
         ) from None
+    return edge_count if instrumented else 0
 
 
 def rewrite_module(content: bytes, *, instrumented: bool) -> RewrittenModule:
@@ -210,7 +213,7 @@ def rewrite_module(content: bytes, *, instrumented: bool) -> RewrittenModule:
         code.GROW_TABLE: grow_table,
         code.GROW_TYPE: module.add_type(_GROW_TYPE),
     }
-    _rewrite_code(module, operands, instrumented=instrumented)
+    edge_count = _rewrite_code(module, operands, instrumented=instrumented)
 
     for section in (Section.START, Section.MEMORY, Section.EXPORT):
         module.sections[section] = b""
@@ -239,4 +242,6 @@ def rewrite_module(content: bytes, *, instrumented: bool) -> RewrittenModule:
     module.export_function("boot", _INBOX_TYPE, list(map(encode_entry, boot_functions)))
     module.export_function("save_globals", _PROCEDURE, saves)
     module.export_function("load_globals", _PROCEDURE, loads)
-    return RewrittenModule(binary.encode_module(module.sections), initial_size, maximum_size, len(saves))
+    return RewrittenModule(
+        binary.encode_module(module.sections), initial_size, maximum_size, len(saves), edge_count
+    )

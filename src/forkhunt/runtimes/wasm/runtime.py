@@ -65,8 +65,7 @@ class WasmInstance:
         return log
 
     def collect_edges(self, edge_map: NDArray[np.uint8]) -> None:
-        if self._runtime.instrumented:
-            merge_edges(self._slot.context, edge_map)
+        merge_edges(self._slot.context, edge_map)
 
     def save(self) -> Snapshot:
         return self._runtime.capture_snapshot(self._slot, self.get_failure(), get_pagemap_descriptor())
@@ -83,10 +82,9 @@ class WasmRuntime:
     supports_snapshots = True
 
     def __init__(self, build: Build, *, instrumented: bool) -> None:
-        self.instrumented = instrumented
         try:
             self._compiled = load_module(build, instrumented=instrumented)
-            booted_slot, initial_slot = self._create_slot(), self._create_slot()
+            booted_slot, initial_slot = Slot(self._compiled), Slot(self._compiled)
         except InputError as error:
             raise InputError(f"cannot load build {build.path}: {error}") from None
         self.step_address = get_callback_address(run_step)
@@ -133,13 +131,10 @@ class WasmRuntime:
             self._load_snapshot(slot, self._first_boot, KEEP_RANDOMNESS)
         self._free_slots.append(slot)
 
-    def _create_slot(self) -> Slot:
-        return Slot(self._compiled, instrumented=self.instrumented)
-
     def _acquire_slot(self) -> Slot:
         if self._free_slots:
             return self._free_slots.pop()
-        slot = self._create_slot()
+        slot = Slot(self._compiled)
         slot.map_image(self._image)
         return slot
 

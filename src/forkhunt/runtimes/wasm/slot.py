@@ -1,6 +1,7 @@
 """A wasmtime instance that hosts one client after another."""
 
 import ctypes
+import math
 import mmap
 from typing import Any
 
@@ -8,6 +9,7 @@ import wasmtime
 from wasmtime import _ffi as ffi
 
 from forkhunt.model.errors import InputError
+from forkhunt.runtimes.interface import EDGE_MAP_SIZE
 from forkhunt.runtimes.wasm import layout, wasi
 from forkhunt.runtimes.wasm.callbacks import get_address, get_callback_address
 from forkhunt.runtimes.wasm.compiler import CompiledModule, describe_error
@@ -17,12 +19,12 @@ from forkhunt.runtimes.wasm.mapping import LIBC, Image, protect_range
 class Slot:
     """A new slot holds the module's initial state. `fields` views the control memory as int64 values."""
 
-    def __init__(self, compiled: CompiledModule, *, instrumented: bool) -> None:
+    def __init__(self, compiled: CompiledModule) -> None:
         self._store = store = wasmtime.Store(compiled.engine)
         store.set_fuel(layout.FUEL_LIMIT)
-        # Host functions are created before the control memory, so they find it through this table.
         imports = compiled.module.imports
         handlers = [wasi.GROW_MEMORY, *(wasi.get_handler(item.name or "") for item in imports)]
+        # Host functions are created before the control memory, so they find it through this array.
         self._environments = (ctypes.c_int64 * len(handlers))()
         i32 = wasmtime.ValType.i32()
         function_types = [wasmtime.FuncType([i32], [i32]), *(item.type for item in imports)]
@@ -42,6 +44,7 @@ class Slot:
             handle = bytes(exports[name]._func)
             self.control[offset : offset + len(handle)] = handle
         info = compiled.info
+        edge_line_count = math.ceil(info.edge_count / layout.LINE_SIZE)
         for offset, value in {
             layout.STORE_CONTEXT: get_address(store._context()),
             layout.MEMORY_BASE: self.memory_base,
@@ -53,7 +56,7 @@ class Slot:
             layout.PREAD_ADDRESS: get_address(LIBC.pread),
             layout.HOST_PAGE_SIZE: mmap.PAGESIZE,
             layout.STATE_END: layout.GLOBALS + info.mutable_global_count * layout.GLOBAL_SIZE,
-            layout.IS_INSTRUMENTED: instrumented,
+            layout.EDGES_LENGTH: min(edge_line_count * layout.LINE_SIZE, EDGE_MAP_SIZE),
             layout.MAXIMUM_MEMORY_SIZE: info.maximum_memory_size,
             layout.MEMORY_SIZE: info.initial_memory_size,
         }.items():

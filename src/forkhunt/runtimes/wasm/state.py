@@ -9,12 +9,11 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from forkhunt.runtimes.interface import EDGE_MAP_SIZE
 from forkhunt.runtimes.pointers import compile_function, copy_memory, load_int64, load_uint8, store_int64
 from forkhunt.runtimes.wasm import layout
 from forkhunt.runtimes.wasm.execution import call_export
+from forkhunt.runtimes.wasm.layout import LINE_SIZE
 from forkhunt.runtimes.wasm.memory import (
-    LINE_SIZE,
     get_reference_page,
     is_line_equal,
     is_page_private,
@@ -30,7 +29,7 @@ KEEP_RANDOMNESS: Final = -1
 
 @compile_function
 def _expose_image(context: int, memory_size: int) -> int:
-    """Resize to `memory_size`, or to the image if it is larger, as it is for a client that has yet to boot."""
+    """Resize to `memory_size`, or to the image if that is larger, as it is before a boot."""
     extent = max(memory_size, load_int64(context + layout.IMAGE_SIZE))
     resize_memory(context, extent)
     return extent
@@ -60,10 +59,9 @@ def capture_patch(context: int, pagemap_descriptor: int, patch: int, capacity: i
         length = _append_entry(patch, capacity, length, ~offset, context + offset)
     for offset in range(layout.LOG, layout.LOG + _get_log_length(context), LINE_SIZE):
         length = _append_entry(patch, capacity, length, ~offset, context + offset)
-    if load_int64(context + layout.IS_INSTRUMENTED):
-        for offset in range(layout.EDGES, layout.EDGES_END, LINE_SIZE):
-            if not is_line_equal(context + offset, context + layout.ZERO_PAGE):
-                length = _append_entry(patch, capacity, length, ~offset, context + offset)
+    for offset in range(layout.EDGES, layout.EDGES + load_int64(context + layout.EDGES_LENGTH), LINE_SIZE):
+        if not is_line_equal(context + offset, context + layout.ZERO_PAGE):
+            length = _append_entry(patch, capacity, length, ~offset, context + offset)
 
     size = load_int64(context + layout.MEMORY_SIZE)
     base = load_int64(context + layout.MEMORY_BASE)
@@ -96,8 +94,7 @@ def apply_patch(context: int, pagemap_descriptor: int, patch: int, length: int, 
     extent = _expose_image(context, size)
     if load_int64(context + layout.FAILURE) != 0:
         return False
-    if load_int64(context + layout.IS_INSTRUMENTED):
-        zero_range(context + layout.EDGES, EDGE_MAP_SIZE)
+    zero_range(context + layout.EDGES, load_int64(context + layout.EDGES_LENGTH))
     base = load_int64(context + layout.MEMORY_BASE)
     for entry in range(patch, patch + length, _ENTRY_SIZE):
         position = load_int64(entry)
@@ -114,5 +111,5 @@ def apply_patch(context: int, pagemap_descriptor: int, patch: int, length: int, 
 @compile_function
 def merge_edges(context: int, edge_map: NDArray[np.uint8]) -> None:
     """OR the slot's edges into `edge_map`."""
-    for index in range(min(len(edge_map), EDGE_MAP_SIZE)):
+    for index in range(min(len(edge_map), load_int64(context + layout.EDGES_LENGTH))):
         edge_map[index] |= load_uint8(context + layout.EDGES + index)

@@ -1,4 +1,4 @@
-"""Answer a client's WASI calls from its control memory. No call reaches the host's clock, files or entropy."""
+"""Answer a client's WASI calls from its control memory. No call reaches a clock or file of the host."""
 
 from typing import Final
 
