@@ -1,1 +1,1 @@
-"""Reproducible builds of the bundled clients, from the recipes in `clients/`."""
+"""Reproducible builds of the bundled clients, and conformance checks of any build against them."""

@@ -32,10 +32,19 @@ class ClientRecipe(Record):
     commands: dict[str, str]
 
 
+class Demo(Record):
+    """The seeded `bugs` of `forkhunt demo`, and the scenario counts of its two campaigns."""
+
+    bugs: tuple[str, ...] = ("all",)
+    seeded_scenarios: int = 1000
+    fixed_scenarios: int = 200
+
+
 class Recipe(Record):
     """The clients of one protocol, by client name."""
 
     clients: dict[str, ClientRecipe]
+    demo: Demo = Demo()
 
 
 class Settings(Record):

@@ -1,13 +1,20 @@
 """`forkhunt clients`: build the bundled clients, or check a build."""
 
+import tempfile
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Final
 
 import typer
 
 from forkhunt.builder.build import build_clients
+from forkhunt.builder.recipes import resolve_protocol_name
+from forkhunt.cli.files import load_build
 from forkhunt.cli.output import JsonOption, print_progress, print_result
 from forkhunt.model.build import RuntimeName
+from forkhunt.model.scenario_codec import format_scenario
+from forkhunt.protocols import load_protocol
+
+EXIT_CHECK_FAILED: Final = 1
 
 app = typer.Typer()
 
@@ -48,3 +55,33 @@ def run_build(
     print_result(
         {"campaign": result.campaign_path, "builds": builds, "bugs": result.bugs}, "\n".join(lines), as_json
     )
+
+
+@app.command("check")
+def run_check(
+    build_path: Annotated[Path, typer.Argument(metavar="BUILD", help="A wasm module or a Linux executable.")],
+    protocol: ProtocolOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Check that a build is ready for a campaign. Exits with 1, and says what to fix, if it is not."""
+    # Imported here because the simulator is slow to load, and `clients build` does not need it.
+    from forkhunt.builder.conformance import check_build
+
+    build = load_build(build_path)
+    protocol = resolve_protocol_name(protocol)
+    with tempfile.TemporaryDirectory() as directory:
+        references = build_clients(
+            Path(directory), runtime=build.runtime, protocol=protocol, report_progress=print_progress
+        )
+        results = list(check_build(load_protocol(protocol), build, references.builds))
+    checks, lines = [], []
+    for result in results:
+        scenario = format_scenario(result.scenario) if result.scenario else None
+        checks.append(result._asdict() | {"passed": result.problem is None, "scenario": scenario})
+        lines.append(f"{'FAILED' if result.problem else 'ok':<7} {result.name}")
+        if result.problem:
+            lines += ["", result.problem, f"To fix: {result.advice}", "", f"Scenario:\n{scenario}"]
+    passed = all(result.problem is None for result in results)
+    print_result({"passed": passed, "digest": build.digest, "checks": checks}, "\n".join(lines), as_json)
+    if not passed:
+        raise typer.Exit(EXIT_CHECK_FAILED)

@@ -18,7 +18,8 @@ from forkhunt.protocols import load_protocol
 
 MAX_CAMPAIGN_SIZE: Final = 1 << 20
 MAX_SCENARIO_SIZE: Final = 1 << 24
-MAGIC_NUMBERS: Final[dict[RuntimeName, bytes]] = {"wasm": b"\0asm", "native": b"\x7fELF"}
+
+_RUNTIMES_BY_MAGIC_NUMBER: Final[dict[bytes, RuntimeName]] = {b"\0asm": "wasm", b"\x7fELF": "native"}
 
 
 def load_campaign(path: Path) -> tuple[Campaign, dict[str, Build]]:
@@ -47,16 +48,21 @@ def load_scenario(path: Path, client_names: Collection[str] | None = None) -> Sc
         return scenario
 
 
-def load_build(path: Path, runtime: RuntimeName) -> Build:
-    """Return the build at `path`. Only its size and magic number are checked; the runtime checks the rest."""
+def load_build(path: Path, runtime: RuntimeName | None = None) -> Build:
+    """Return the build at `path`, which must be for `runtime`, if given.
+
+    Only its size and magic number are checked here; the runtime checks the rest.
+    """
     if not path.is_file():
         raise InputError(f"build {path} does not exist or is not a regular file")
     if path.stat().st_size > MAX_BUILD_SIZE:
         raise InputError(f"build {path} is larger than the limit of {MAX_BUILD_SIZE} bytes")
     content = path.read_bytes()
-    if not content.startswith(MAGIC_NUMBERS[runtime]):
-        raise InputError(f"build {path} is not a {runtime} build: it starts with {content[:4]!r}")
-    return Build(hashlib.sha256(content).hexdigest(), runtime, path.resolve())
+    actual = _RUNTIMES_BY_MAGIC_NUMBER.get(content[:4])
+    if actual is None or runtime not in (None, actual):
+        expected = runtime or "wasm or native"
+        raise InputError(f"build {path} is not a {expected} build: it starts with {content[:4]!r}")
+    return Build(hashlib.sha256(content).hexdigest(), actual, path.resolve())
 
 
 def _load_named_protocol(name: str) -> Protocol:

@@ -1,9 +1,10 @@
 """Scenario encodings: canonical JSON for storage and hashing, and TOML for people."""
 
+from functools import cache
 from typing import Any, Final
 
 import msgspec
-from msgspec import structs
+from msgspec import Struct, structs
 
 from forkhunt.model.documents import convert_value, create_field_error, fold_case, match_case
 from forkhunt.model.errors import InputError
@@ -18,7 +19,7 @@ _DECODER: Final = msgspec.json.Decoder(Scenario)
 
 def encode_scenario(scenario: Scenario) -> bytes:
     """Return the canonical encoding: equal scenarios give equal bytes."""
-    return _ENCODER.encode(scenario)
+    return _ENCODER.encode(_share_defaults(scenario))
 
 
 def decode_scenario(data: bytes, protocol: Protocol) -> Scenario:
@@ -52,12 +53,35 @@ def convert_scenario(document: object, protocol: Protocol) -> Scenario:
 
 def format_scenario(scenario: Scenario) -> str:
     """Return `scenario` as TOML, with one `[[rules]]` table for each rule."""
-    document = msgspec.to_builtins(scenario, str_keys=True, order="deterministic")
+    document = msgspec.json.decode(encode_scenario(scenario))
     rules = document.pop("rules", ())
     lines = format_pairs(document)
     for rule in rules:
         lines += ["", "[[rules]]", *format_pairs(rule)]
     return "\n".join(lines) + "\n"
+
+
+@cache
+def _get_defaults(struct_type: type[Struct]) -> tuple[object, ...]:
+    return tuple(
+        field.default if field.default_factory is msgspec.NODEFAULT else field.default_factory()
+        for field in structs.fields(struct_type)
+    )
+
+
+def _share_defaults(value: Any) -> Any:
+    """Replace each field that equals its default with the default itself.
+
+    `omit_defaults` compares by identity, so it would keep an equal tuple, record or large integer.
+    """
+    if isinstance(value, Struct):
+        pairs = zip(structs.astuple(value), _get_defaults(type(value)), strict=True)
+        items = [
+            default if item is default or item == default else _share_defaults(item)
+            for item, default in pairs
+        ]
+        return type(value)(**dict(zip(value.__struct_fields__, items, strict=True)))
+    return tuple(map(_share_defaults, value)) if isinstance(value, tuple) else value
 
 
 def _get_payload_field(rule: Rule, protocol: Protocol) -> tuple[str, Any] | None:

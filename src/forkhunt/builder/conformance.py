@@ -1,0 +1,124 @@
+"""Short scenarios that show whether a build is ready for a campaign."""
+
+from collections.abc import Iterator, Mapping, Sequence
+from random import Random
+from typing import Final, NamedTuple
+
+from msgspec import structs
+
+from forkhunt.model.build import Build
+from forkhunt.model.protocol import Protocol
+from forkhunt.model.scenario import SCENARIO_VERSION, Crash, Match, Rule, Scenario
+from forkhunt.simulator.result import RunResult
+from forkhunt.simulator.simulator import Simulator, create_simulator
+
+CANDIDATE: Final = "candidate"
+
+_NODE_COUNT: Final = 4
+_HEIGHTS: Final = 6
+_TRANSACTION_SEEDS: Final = range(1, 4)
+
+
+class CheckResult(NamedTuple):
+    """A failed check has a `problem`, `advice` on what to fix, and the `scenario` that shows it."""
+
+    name: str
+    problem: str | None = None
+    advice: str | None = None
+    scenario: Scenario | None = None
+
+
+class _Check(NamedTuple):
+    name: str
+    advice: str
+    scenarios: Sequence[Scenario]
+
+
+def check_build(protocol: Protocol, build: Build, references: Mapping[str, Build]) -> Iterator[CheckResult]:
+    """Yield each check's result, up to the first failure. A build that does not load raises InputError."""
+    builds = {**references, CANDIDATE: build}
+    simulator = create_simulator(protocol, builds)
+    yield CheckResult("loads")
+    checks = _create_checks(protocol, sorted(references))
+    for check in checks:
+        for scenario in check.scenarios:
+            if problem := _find_problem(simulator.run(scenario), scenario, protocol):
+                yield CheckResult(check.name, problem, check.advice, scenario)
+                return
+        yield CheckResult(check.name)
+    yield _check_determinism(simulator, create_simulator(protocol, builds), checks[-1].scenarios[-1])
+
+
+def _create_scenario(protocol: Protocol, clients: Sequence[str], *rules: Rule) -> Scenario:
+    return Scenario(
+        version=SCENARIO_VERSION,
+        protocol=protocol.name,
+        heights=_HEIGHTS,
+        clients=tuple(clients),
+        stakes=(100,) * len(clients),
+        rules=rules,
+    )
+
+
+def _add_transactions(protocol: Protocol, scenario: Scenario, seed: int) -> Scenario:
+    random = Random(seed)
+    scenario = structs.replace(scenario, seed=seed, genesis=protocol.generate_genesis(random, scenario))
+    return protocol.generate_transactions(random, scenario)
+
+
+def _create_checks(protocol: Protocol, reference_names: Sequence[str]) -> list[_Check]:
+    alone = [CANDIDATE] * _NODE_COUNT
+    # With half of the stake on each side, no height is finalized unless each accepts the other's votes.
+    mixed = _create_scenario(protocol, [name for other in reference_names for name in (CANDIDATE, other)])
+    crash = Crash(at=Match(height=2, type="finalize"), nodes=(0,), down_ms=1000)
+    return [
+        _Check(
+            "follows the ABI",
+            "Compare the records that it reads and writes with spec/abi.md.",
+            [_create_scenario(protocol, alone)],
+        ),
+        _Check(
+            "finalizes with the reference clients",
+            "Compare its encodings, signatures and ledger with the protocol's test vectors.",
+            [mixed, *(_add_transactions(protocol, mixed, seed) for seed in _TRANSACTION_SEEDS)],
+        ),
+        _Check(
+            "survives a restart",
+            "Sync each decision before reporting it, reload the files at the start, and catch up from peers.",
+            [
+                _create_scenario(protocol, alone, structs.replace(crash, nodes=tuple(range(_NODE_COUNT)))),
+                structs.replace(mixed, rules=(crash,)),
+            ],
+        ),
+    ]
+
+
+def _find_problem(result: RunResult, scenario: Scenario, protocol: Protocol) -> str | None:
+    if result.failures:
+        failure = result.failures[0]
+        return f"node {failure.node} ({failure.client}) failed at {failure.time_ms} ms: {failure.message}"
+    if result.contradictions:
+        report = result.contradictions[0]
+        return f"node {report.node} ({report.client}) finalized two values at height {report.height}"
+    if result.divergences:
+        height, (left, right, *_) = result.divergences[0]
+        difference = protocol.describe_value_difference(
+            (left.value, left.detail), (right.value, right.detail)
+        )
+        return f"{'/'.join(left.clients)} and {'/'.join(right.clients)} differ at {height=}: {difference}"
+    if result.ending != "finished":
+        node, height = min(result.finalized_heights.items(), key=lambda item: item[1])
+        return f"node {node} ({scenario.clients[node]}) finalized {height} of {scenario.heights} heights"
+    return None
+
+
+def _check_determinism(used: Simulator, fresh: Simulator, scenario: Scenario) -> CheckResult:
+    digests = {simulator.run(scenario).trace_digest for simulator in (used, used, fresh)}
+    if len(digests) == 1:
+        return CheckResult("is deterministic")
+    return CheckResult(
+        "is deterministic",
+        f"3 runs of one scenario gave {len(digests)} different trace digests",
+        "Read the time and randomness only through system calls, and synchronize all threads.",
+        scenario,
+    )

@@ -1,0 +1,92 @@
+"""`forkhunt demo`: a release that the gate blocks, and then passes once the bugs are fixed."""
+
+import tempfile
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Annotated, Any, Final
+
+import typer
+
+from forkhunt.builder.build import build_clients
+from forkhunt.builder.recipes import load_recipe, resolve_protocol_name
+from forkhunt.cli.bundles import EXIT_NOT_REPRODUCED, open_bundle
+from forkhunt.cli.cluster_options import JobsOption
+from forkhunt.cli.outcome import format_result as format_replay
+from forkhunt.cli.output import JsonOption, print_json, print_progress, print_text
+from forkhunt.cli.replay import count_reproduced
+from forkhunt.cli.run import describe_result, format_result, run_with_progress
+from forkhunt.cluster.local_run import RunResult
+from forkhunt.simulator.simulator import create_simulator
+
+REPLAY_COUNT: Final = 100
+
+
+def run_demo(
+    directory: Annotated[
+        Path | None,
+        typer.Option(
+            "--data-dir", metavar="DIR", help="For builds and bundles. Default: a new temporary one."
+        ),
+    ] = None,
+    job_count: JobsOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Find seeded bugs, replay one, and verify the fixes. Exits with 3 if a step has another outcome."""
+    directory = directory or Path(tempfile.mkdtemp(prefix="forkhunt-demo-"))
+    demo = load_recipe(resolve_protocol_name(None)).demo
+    show = print_progress if as_json else print_text
+
+    def run_release(name: str, bugs: Sequence[str], scenario_count: int) -> RunResult:
+        builds = build_clients(directory / name, bugs=bugs, report_progress=print_progress)
+        # Both campaigns share a cluster directory, so the second rechecks the findings of the first.
+        return run_with_progress(
+            builds.campaign_path, directory / "cluster", job_count, scenario_count=scenario_count
+        )
+
+    show(f"== 1. A campaign on clients with seeded bugs: {', '.join(demo.bugs)}\n")
+    seeded = run_release("seeded", demo.bugs, demo.seeded_scenarios)
+    show(format_result(seeded))
+
+    replay = None
+    if seeded.findings:
+        bundle_path = seeded.bundles[seeded.findings[0].id]
+        show(f"\n== 2. forkhunt replay {bundle_path} --minimized --repeat {REPLAY_COUNT}\n")
+        replay, text = _replay_bundle(bundle_path)
+        show(text)
+
+    show("\n== 3. A campaign on the fixed clients\n")
+    fixed = run_release("fixed", (), demo.fixed_scenarios)
+    show(format_result(fixed))
+
+    verdicts = [result.status.verdict.verdict for result in (seeded, fixed)]
+    passed = (
+        verdicts == ["blocked", "clean"] and replay is not None and replay["reproduced_count"] == REPLAY_COUNT
+    )
+    print_progress(f"\nThe builds and bundles are in {directory}. Try `forkhunt explain` on a bundle.")
+    if as_json:
+        print_json(
+            {
+                "passed": passed,
+                "directory": directory,
+                "seeded": describe_result(seeded),
+                "replay": replay,
+                "fixed": describe_result(fixed),
+            }
+        )
+    if not passed:
+        print_progress(
+            f"error: expected blocked, {REPLAY_COUNT} equal replays, and clean; got {verdicts} and {replay}"
+        )
+        raise typer.Exit(EXIT_NOT_REPRODUCED)
+
+
+def _replay_bundle(path: Path) -> tuple[dict[str, Any], str]:
+    opened = open_bundle(path, prefers_minimized=True)
+    simulator = create_simulator(opened.protocol, opened.bundle.builds)
+    results = [simulator.run(opened.scenario) for _ in range(REPLAY_COUNT)]
+    reproduced_count = count_reproduced(opened, results, is_own_builds=True)
+    lines = format_replay(results[0], opened.scenario, opened.protocol)
+    lines.append(f"Reproduced in {reproduced_count} of {REPLAY_COUNT} replays.")
+    return {"bundle": path, "replay_count": REPLAY_COUNT, "reproduced_count": reproduced_count}, "\n".join(
+        lines
+    )

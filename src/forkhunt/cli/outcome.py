@@ -1,0 +1,101 @@
+"""The outcome of one simulated run, as JSON and as text."""
+
+from collections.abc import Iterable, Sequence
+from itertools import groupby
+from typing import Any
+
+from forkhunt.model.protocol import Protocol
+from forkhunt.model.scenario import Scenario
+from forkhunt.simulator.oracle import Divergence
+from forkhunt.simulator.result import RunResult
+
+
+def convert_result(result: RunResult, divergence: Divergence | None = None) -> dict[str, Any]:
+    """Return the JSON object for `result`. Its `height` is that of `divergence`, or else of the first."""
+    divergence = divergence or next(iter(result.divergences), None)
+    return {
+        "diverged": divergence is not None,
+        "height": divergence.height if divergence else None,
+        "event_count": result.event_count,
+        "trace_digest": result.trace_digest,
+        "delivery_count": result.delivery_count,
+        "duration_ms": result.duration_ms,
+        "ending": result.ending,
+        "finalized_heights": result.finalized_heights,
+        "fired_rules": sorted(result.fired_rules),
+        "divergences": [convert_divergence(divergence) for divergence in result.divergences],
+        "failures": [failure._asdict() for failure in result.failures],
+        "contradictions": [
+            {"node": report.node, "client": report.client, "height": report.height}
+            for report in result.contradictions
+        ],
+    }
+
+
+def convert_divergence(divergence: Divergence) -> dict[str, Any]:
+    """Return the JSON object for `divergence`."""
+    sides = [
+        side._asdict() | {"value": side.value.hex(), "detail": side.detail.hex()} for side in divergence.sides
+    ]
+    return {"height": divergence.height, "sides": sides}
+
+
+def format_result(result: RunResult, scenario: Scenario, protocol: Protocol) -> list[str]:
+    """Return the lines that describe `result`."""
+    lines = [line for divergence in result.divergences for line in format_divergence(divergence, protocol)]
+    lines = lines or ["No divergence."]
+    if result.ending in ("lag", "stall"):
+        behind = [node for node, height in result.finalized_heights.items() if height < scenario.heights]
+        subject = f"{format_nodes(behind)} did not reach" if behind else "no node reached"
+        lines.append(f"{result.ending.capitalize()}: {subject} height {scenario.heights}.")
+    lines += [
+        f"Self-contradiction: node {report.node} ({report.client}) has two values at height {report.height}."
+        for report in result.contradictions
+    ]
+    lines += format_failures(result)
+    if result.ending == "stopped":
+        lines.append(f"Stopped after event {result.event_count}.")
+    elif unfired := sorted(set(range(len(scenario.rules))) - result.fired_rules):
+        lines.append(f"Rules that never fired, by index: {format_indexes(unfired)}.")
+    lines.append(
+        f"{result.event_count} events in {result.duration_ms} simulated ms; digest {result.trace_digest}"
+    )
+    return lines
+
+
+def format_divergence(divergence: Divergence, protocol: Protocol) -> list[str]:
+    """Return the lines that say who finalized what."""
+    first = divergence.sides[0]
+    lines = [f"Divergence at height {divergence.height}:"]
+    for side in divergence.sides:
+        lines.append(f"  {side.value[:16].hex()}  {', '.join(side.clients)}: {format_nodes(side.nodes)}")
+    differences = {
+        protocol.describe_value_difference((first.value, first.detail), (side.value, side.detail))
+        for side in divergence.sides[1:]
+    }
+    return [*lines, f"  Difference: {'; '.join(sorted(differences))}"]
+
+
+def format_failures(result: RunResult) -> list[str]:
+    """Return each distinct client failure once, with its backtrace."""
+    groups: dict[tuple[str, str], list[int]] = {}
+    for failure in result.failures:
+        groups.setdefault((failure.client, failure.message), []).append(failure.node)
+    return [
+        f"Client failure of {client}, {format_nodes(nodes)}: " + message.rstrip().replace("\n", "\n  ")
+        for (client, message), nodes in groups.items()
+    ]
+
+
+def format_nodes(nodes: Sequence[int]) -> str:
+    """Return a phrase such as `nodes 0-3, 7`."""
+    return f"{'node' if len(nodes) == 1 else 'nodes'} {format_indexes(nodes)}"
+
+
+def format_indexes(indexes: Iterable[int]) -> str:
+    """Return `indexes` sorted, with runs as ranges."""
+    runs = [
+        [index for _, index in group]
+        for _, group in groupby(enumerate(sorted(set(indexes))), key=lambda item: item[1] - item[0])
+    ]
+    return ", ".join(f"{run[0]}-{run[-1]}" if len(run) > 1 else str(run[0]) for run in runs)

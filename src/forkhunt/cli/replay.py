@@ -1,0 +1,149 @@
+"""`forkhunt replay`: run a bundle's scenario again, on its own builds or on others."""
+
+import json
+import sys
+from collections.abc import Mapping, Sequence
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Annotated, Any, Final
+
+import typer
+
+from forkhunt.cli.bundles import EXIT_NOT_REPRODUCED, BundleArgument, OpenBundle, open_bundle
+from forkhunt.cli.files import load_campaign
+from forkhunt.cli.outcome import convert_result, format_indexes, format_result
+from forkhunt.cli.output import JsonOption, print_progress, print_result
+from forkhunt.cli.steps import convert_step, format_log_lines
+from forkhunt.model.build import Build
+from forkhunt.model.errors import InputError
+from forkhunt.simulator.result import RunResult
+from forkhunt.simulator.run import NEVER
+from forkhunt.simulator.simulator import Simulator, create_simulator
+from forkhunt.simulator.trace import Step
+from forkhunt.triage.reproduction import is_reproduced
+from forkhunt.triage.tally import list_reports
+
+STANDARD_OUTPUT: Final = Path("-")
+
+
+def run_replay(
+    bundle_path: BundleArgument,
+    minimized: Annotated[bool, typer.Option("--minimized", help="Replay the minimized scenario.")] = False,
+    repeat: Annotated[int, typer.Option(metavar="N", min=1, help="The number of replays.")] = 1,
+    campaign_path: Annotated[
+        Path | None, typer.Option("--builds", metavar="CAMPAIGN", help="Use this campaign's builds instead.")
+    ] = None,
+    log_node: Annotated[
+        int | None, typer.Option("--log", metavar="NODE", min=0, help="Show what this node logs.")
+    ] = None,
+    stop_event: Annotated[
+        int | None, typer.Option("--stop-at", metavar="EVENT", min=1, help="Stop at this event count.")
+    ] = None,
+    trace_path: Annotated[
+        Path | None,
+        typer.Option("--trace", metavar="FILE", help="Write each step as a line of JSON; - is stdout."),
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Replay a bundle. Exits with 3 if it does not reproduce on its own builds."""
+    if as_json and trace_path == STANDARD_OUTPUT:
+        raise InputError("--json and --trace - both need stdout; give --trace a file")
+    opened = open_bundle(bundle_path, prefers_minimized=minimized)
+    bundle, protocol, reproduction, scenario = opened
+    if minimized and bundle.minimized is None:
+        raise InputError(f"bundle {bundle_path} has no minimized scenario; run `forkhunt minimize` first")
+    instance_count = len(scenario.clients) + len(scenario.twins)
+    if log_node is not None and log_node >= instance_count:
+        raise InputError(f"--log {log_node}: the scenario's nodes are 0 to {instance_count - 1}")
+    builds = _load_builds(campaign_path, bundle.protocol) if campaign_path else bundle.builds
+    is_own_builds = _get_digests(builds) == _get_digests(bundle.builds)
+    simulator = create_simulator(protocol, builds)
+
+    first, log = _run_observed(simulator, opened, log_node, trace_path, stop_event or NEVER)
+    results = [
+        first,
+        *(simulator.run(scenario, stop_event_count=stop_event or NEVER) for _ in range(repeat - 1)),
+    ]
+    reproduced_count = count_reproduced(opened, results, is_own_builds)
+    output = convert_result(first, first.get_divergence(reproduction.height) if reproduction else None)
+    output |= {"replay_count": repeat, "reproduced_count": reproduced_count, "own_builds": is_own_builds}
+    lines = [*log, *format_result(first, scenario, protocol)]
+    lines.append(f"Reproduced in {reproduced_count} of {repeat} replays.")
+    if log_node is not None:
+        output["log"] = log
+    if not is_own_builds and reproduced_count == 0 and first.ending != "stopped":
+        output |= _compare_progress(opened, first, lines)
+    if trace_path == STANDARD_OUTPUT:
+        print_progress("\n".join(lines))
+    else:
+        print_result(output, "\n".join(lines), as_json)
+    if is_own_builds and reproduced_count < repeat and first.ending != "stopped":
+        raise typer.Exit(EXIT_NOT_REPRODUCED)
+
+
+def count_reproduced(opened: OpenBundle, results: Sequence[RunResult], is_own_builds: bool) -> int:
+    """Count the `results` that show what the bundle recorded."""
+    reproduction, report = opened.reproduction, opened.bundle.report
+    if reproduction is not None and is_own_builds:
+        return sum(is_reproduced(result, reproduction) for result in results)
+    if reproduction is not None:
+        # Other builds can propose other blocks, so only the height is comparable.
+        return sum(result.get_divergence(reproduction.height) is not None for result in results)
+    assert report is not None  # `Bundle` guarantees it.
+    if report.kind == "nondeterminism":
+        return len(results) if len({result.trace_digest for result in results}) > 1 else 0
+    return sum(
+        any(found[:2] == (report.kind, report.key) for found in list_reports(opened.scenario, result))
+        for result in results
+    )
+
+
+def _load_builds(campaign_path: Path, protocol_name: str) -> Mapping[str, Build]:
+    campaign, builds = load_campaign(campaign_path)
+    if campaign.protocol != protocol_name:
+        raise InputError(f"{campaign_path} is for protocol {campaign.protocol!r}, not {protocol_name!r}")
+    return builds
+
+
+def _get_digests(builds: Mapping[str, Build]) -> dict[str, str]:
+    return {name: build.digest for name, build in builds.items()}
+
+
+def _run_observed(
+    simulator: Simulator, opened: OpenBundle, log_node: int | None, trace_path: Path | None, stop_event: int
+) -> tuple[RunResult, list[str]]:
+    """Run once, streaming the trace to `trace_path`. Returns the result and the log of `log_node`."""
+    log: list[str] = []
+    with ExitStack() as stack:
+        trace_file = sys.stdout if trace_path == STANDARD_OUTPUT else None
+        if trace_path and not trace_file:
+            trace_file = stack.enter_context(trace_path.open("w", encoding="ascii"))
+
+        def observe_step(step: Step) -> None:
+            if trace_file:
+                print(json.dumps(convert_step(step, opened.protocol)), file=trace_file)
+            if step.node == log_node:
+                log.extend(format_log_lines(step))
+
+        on_step = observe_step if trace_file or log_node is not None else None
+        return simulator.run(opened.scenario, on_step=on_step, stop_event_count=stop_event), log
+
+
+def _compare_progress(opened: OpenBundle, result: RunResult, lines: list[str]) -> dict[str, Any]:
+    """Tell a fix from a build that merely no longer gets as far as the bundle's own builds do."""
+    own = create_simulator(opened.protocol, opened.bundle.builds).run(opened.scenario)
+    missed_rules = sorted(own.fired_rules - result.fired_rules)
+    height = opened.reproduction.height if opened.reproduction else 0
+    sides = [
+        side for divergence in own.divergences if divergence.height == height for side in divergence.sides
+    ]
+    missed_nodes = sorted(
+        node for side in sides for node in side.nodes if result.finalized_heights.get(node, 0) < height
+    )
+    if missed_rules:
+        lines.append(f"Inconclusive: rules {format_indexes(missed_rules)} fire only on the bundle's builds.")
+    if missed_nodes:
+        lines.append(f"Inconclusive: nodes {format_indexes(missed_nodes)} no longer reach height {height}.")
+    if is_reached := not missed_rules and not missed_nodes:
+        lines.append("The scenario got as far as on the bundle's builds, and the same rules fired.")
+    return {"reached_state": is_reached, "missed_rules": missed_rules, "missed_nodes": missed_nodes}

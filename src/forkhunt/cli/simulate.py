@@ -1,0 +1,69 @@
+"""`forkhunt simulate`: one scenario, without a cluster."""
+
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from forkhunt.cli.files import load_campaign, load_scenario
+from forkhunt.cli.outcome import convert_result, format_result
+from forkhunt.cli.output import JsonOption, print_result
+from forkhunt.model.build import Build
+from forkhunt.model.errors import InputError
+from forkhunt.model.finding import Report
+from forkhunt.model.protocol import Protocol
+from forkhunt.model.scenario import Scenario
+from forkhunt.model.scenario_codec import encode_scenario
+from forkhunt.protocols import load_protocol
+from forkhunt.simulator.result import RunResult
+from forkhunt.simulator.simulator import create_simulator
+from forkhunt.triage.bundle import Bundle, write_bundle
+from forkhunt.triage.reproduction import create_reproduction
+from forkhunt.triage.tally import list_reports
+
+
+def run_simulate(
+    campaign_path: Annotated[Path, typer.Argument(metavar="CAMPAIGN", help="Names the builds.")],
+    scenario_path: Annotated[Path, typer.Argument(metavar="SCENARIO", help="A TOML or JSON scenario.")],
+    bundle_path: Annotated[
+        Path | None, typer.Option("--output", metavar="BUNDLE", help="Save the divergence or report.")
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Run one scenario. Exits with 0 whether or not it diverges."""
+    campaign, builds = load_campaign(campaign_path)
+    scenario = load_scenario(scenario_path, builds)
+    if scenario.protocol != campaign.protocol:
+        raise InputError(f"{scenario_path} is for protocol {scenario.protocol!r}, not {campaign.protocol!r}")
+    protocol = load_protocol(campaign.protocol)
+    result = create_simulator(protocol, builds).run(scenario)
+    lines = format_result(result, scenario, protocol)
+    written_path = None
+    if bundle_path is not None:
+        if bundle := _create_bundle(protocol, builds, scenario, result):
+            write_bundle(bundle_path, bundle)
+            written_path = bundle_path
+        lines.append(
+            f"Wrote {bundle_path}." if bundle else f"Nothing to report, so {bundle_path} was not written."
+        )
+    print_result(convert_result(result) | {"bundle": written_path}, "\n".join(lines), as_json)
+
+
+def _create_bundle(
+    protocol: Protocol, builds: Mapping[str, Build], scenario: Scenario, result: RunResult
+) -> Bundle | None:
+    """Return a bundle of the first divergence in `result`, or else of its first report."""
+    original = create_reproduction(scenario, result, result.divergences[0]) if result.divergences else None
+    report = next(
+        (Report(*found, encode_scenario(scenario)) for found in list_reports(scenario, result)), None
+    )
+    if original is None and report is None:
+        return None
+    return Bundle(
+        protocol=protocol.name,
+        protocol_version=protocol.version,
+        builds=builds,
+        original=original,
+        report=None if original else report,
+    )

@@ -1,0 +1,203 @@
+"""simulate, replay, minimize, explain and `clients check`, on stub clients whose behavior is known."""
+
+import dataclasses
+import json
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from msgspec import structs
+from wasmtime import wat2wasm
+
+from forkhunt.cli.main import run_command
+from forkhunt.model import abi
+from forkhunt.triage.bundle import read_bundle, write_bundle
+
+SCENARIO = """\
+version = 1
+protocol = "nerova"
+heights = 1
+clients = ["left", "left", "right", "left"]
+stakes = [1, 1, 1, 1]
+
+[[rules]]
+action = "skew"
+nodes = [0]
+offset_ms = 5
+"""
+CAMPAIGN = (
+    'version = 1\nprotocol = "nerova"\nbuilds = { left.path = "left.wasm", right.path = "right.wasm" }\n'
+)
+LOG_TEXT = b"hello \x1b[2J\n"
+
+
+def create_stub(value: int | None, prologue: str = "") -> bytes:
+    """Return a client whose every step logs LOG_TEXT and finalizes `value`, if any, at height 1."""
+    payload = abi.FINALIZE_HEADER.pack(1, 32, 0) + bytes([value or 0]) * 32
+    outbox = b"" if value is None else abi.encode_record(abi.FINALIZE, 0, payload)
+    data = outbox.ljust(128, b"\0") + (136 | len(LOG_TEXT) << 32).to_bytes(8, "little") + LOG_TEXT
+    escaped = "".join(f"\\{byte:02x}" for byte in data)
+    return wat2wasm(f"""(module
+        (import "wasi_snapshot_preview1" "fd_write" (func $write (param i32 i32 i32 i32) (result i32)))
+        (memory (export "memory") 3)
+        (data (i32.const 0) "{escaped}")
+        (func $faulty_function unreachable)
+        (func (export "forkhunt_inbox") (result i32) i32.const 65536)
+        (func (export "forkhunt_step") (param i32) (result i64)
+            {prologue}
+            (drop (call $write (i32.const 2) (i32.const 128) (i32.const 1) (i32.const 256)))
+            i64.const {len(outbox)}))""")
+
+
+@pytest.fixture(autouse=True)
+def input_files(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    Path("left.wasm").write_bytes(create_stub(0xAA))
+    Path("right.wasm").write_bytes(create_stub(0xBB))
+    Path("campaign.toml").write_text(CAMPAIGN)
+    Path("scenario.toml").write_text(SCENARIO)
+
+
+@pytest.fixture
+def run_text(capsys: pytest.CaptureFixture[str]) -> Callable[..., str]:
+    def run_command_line(command_line: str, exit_code: int = 0) -> str:
+        actual_exit_code = run_command(command_line.split())
+        captured = capsys.readouterr()
+        assert actual_exit_code == exit_code, captured.out + captured.err
+        return captured.out
+
+    return run_command_line
+
+
+@pytest.fixture
+def run_json(run_text: Callable[..., str]) -> Callable[..., dict]:
+    return lambda command_line, exit_code=0: json.loads(run_text(f"{command_line} --json", exit_code))
+
+
+@pytest.fixture
+def simulated(run_json: Callable[..., dict]) -> dict:
+    return run_json("simulate campaign.toml scenario.toml --output a.bundle")
+
+
+def test_bundle_replays_without_the_campaign(run_json, simulated):
+    assert (simulated["diverged"], simulated["height"]) == (True, 1)
+    assert [side["nodes"] for side in simulated["divergences"][0]["sides"]] == [[0, 1, 3], [2]]
+    Path("left.wasm").unlink()
+    replayed = run_json("replay a.bundle --repeat 3")
+    assert (replayed["replay_count"], replayed["reproduced_count"]) == (3, 3)
+    for key in ("diverged", "height", "event_count", "trace_digest"):
+        assert replayed[key] == simulated[key]
+
+
+def test_agreement_writes_no_bundle(run_json):
+    Path("right.wasm").write_bytes(create_stub(0xAA))
+    result = run_json("simulate campaign.toml scenario.toml --output a.bundle")
+    assert (result["diverged"], result["height"], result["bundle"]) == (False, None, None)
+    assert not Path("a.bundle").exists()
+
+
+@pytest.mark.parametrize(
+    ("changes", "exit_code"),
+    [
+        ({"height": 2}, 3),
+        ({"values": ("00", "01")}, 3),
+        ({"trace_digest": "other"}, 3),
+        ({"trace_digest": "other", "simulator_version": 0}, 0),
+    ],
+)
+def test_replay_compares_with_the_recording(run_json, simulated, changes, exit_code):
+    bundle = read_bundle(Path("a.bundle"))
+    write_bundle(
+        Path("a.bundle"), dataclasses.replace(bundle, original=structs.replace(bundle.original, **changes))
+    )
+    assert run_json("replay a.bundle", exit_code)["reproduced_count"] == (exit_code == 0)
+
+
+@pytest.mark.parametrize(
+    ("value", "diverged", "reached_state"), [(0xCC, True, None), (0xAA, False, True), (None, False, False)]
+)
+def test_other_builds_tell_a_fix_from_a_client_that_stops(
+    run_json, simulated, value, diverged, reached_state
+):
+    Path("right.wasm").write_bytes(create_stub(value))
+    result = run_json("replay a.bundle --builds campaign.toml")
+    assert (result["diverged"], result.get("reached_state")) == (diverged, reached_state)
+
+
+def test_log_shows_one_node_and_cannot_control_the_terminal(run_text, simulated):
+    output = run_text("replay a.bundle --log 2")
+    assert output.count("hello \\x1b[2J") == 1
+    assert "\x1b" not in output
+
+
+def test_trace_streams_up_to_the_stop_event(run_text, run_json, simulated):
+    steps = [json.loads(line) for line in run_text("replay a.bundle --trace -").splitlines()]
+    assert {step["node"]: step["outputs"][0]["value"][:2] for step in steps} == {
+        0: "aa",
+        1: "aa",
+        2: "bb",
+        3: "aa",
+    }
+    stopped = run_json(f"replay a.bundle --trace trace.jsonl --stop-at {steps[1]['event_count']}")
+    assert stopped["ending"] == "stopped"
+    assert [json.loads(line) for line in Path("trace.jsonl").read_text().splitlines()] == steps[:2]
+
+
+def test_trap_gives_a_report_bundle_with_a_backtrace(run_text, run_json):
+    Path("right.wasm").write_bytes(create_stub(0xAA, prologue="call $faulty_function"))
+    assert not run_json("simulate campaign.toml scenario.toml --output a.bundle")["diverged"]
+    output = run_text("replay a.bundle")
+    assert "Client failure of right, node 2" in output
+    assert "faulty_function" in output
+    assert run_json("explain a.bundle")["report"]["kind"] == "client_failure"
+    assert "report" in run_json("minimize a.bundle --output b.bundle", 2)["error"]
+
+
+def test_minimized_bundle_replays_and_explains(run_text, run_json, simulated):
+    assert "no minimized scenario" in run_json("replay a.bundle --minimized", 2)["error"]
+    result = run_json("minimize a.bundle --output b.bundle")
+    assert (result["atom_count"], result["minimized_atom_count"]) == (1, 0)
+    assert run_json("replay b.bundle --minimized")["reproduced_count"] == 1
+    assert run_json("replay b.bundle")["trace_digest"] == simulated["trace_digest"]
+    output = run_text("explain b.bundle")
+    for expected in ("Divergence at height 1", "bb" * 16 + "  right", "First deviation", "Input: start"):
+        assert expected in output
+    assert len(output.splitlines()) <= 24
+
+
+@pytest.mark.parametrize("kept_fraction", [0, 0.6])
+@pytest.mark.parametrize(
+    ("name", "command_line"),
+    [
+        ("right.wasm", "simulate campaign.toml scenario.toml"),
+        ("right.wasm", "clients check right.wasm"),
+        ("campaign.toml", "simulate campaign.toml scenario.toml"),
+        ("campaign.toml", "replay a.bundle --builds campaign.toml"),
+        ("scenario.toml", "simulate campaign.toml scenario.toml"),
+        ("a.bundle", "replay a.bundle"),
+        ("a.bundle", "explain a.bundle"),
+        ("a.bundle", "minimize a.bundle --output b.bundle"),
+    ],
+)
+def test_truncated_file_is_named_and_exits_with_2(run_json, simulated, name, command_line, kept_fraction):
+    content = Path(name).read_bytes()
+    Path(name).write_bytes(content[: int(len(content) * kept_fraction)])
+    assert name in run_json(command_line, 2)["error"]
+
+
+def test_check_passes_a_reference_client(run_json, clean_builds):
+    result = run_json(f"clients check {clean_builds / 'c.wasm'}")
+    assert [check["passed"] for check in result["checks"]] == [True] * 5
+
+
+@pytest.mark.parametrize(
+    ("stub", "problem"),
+    [
+        (create_stub(0xAA), "finalized 1 of 6 heights"),
+        (create_stub(0, "call $faulty_function"), "faulty_function"),
+    ],
+    ids=["stall", "trap"],
+)
+def test_check_says_what_is_wrong(run_json, stub, problem):
+    Path("right.wasm").write_bytes(stub)
+    assert problem in run_json("clients check right.wasm", 1)["checks"][-1]["problem"]
