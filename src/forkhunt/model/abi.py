@@ -4,7 +4,7 @@ import struct
 from typing import Final
 
 INBOX_CAPACITY: Final = 1 << 17
-OUTBOX_CAPACITY: Final = 1 << 22
+OUTBOX_CAPACITY: Final = 1 << 25
 PAYLOAD_CAPACITY: Final = 1 << 16
 FILE_CAPACITY: Final = 1 << 28
 TIMER_COUNT: Final = 16
@@ -26,6 +26,10 @@ FINALIZE: Final = 22
 STATE: Final = 23
 
 RECORD_HEADER: Final = struct.Struct("<HHI")
+# A FINALIZE payload starts with its height, value length and weight count.
+FINALIZE_HEADER: Final = struct.Struct("<QII")
+VALUE_OFFSET: Final = FINALIZE_HEADER.size
+STATE_PAYLOAD: Final = struct.Struct("<QII")
 
 
 def encode_record(kind: int, argument: int, payload: bytes = b"") -> bytes:

@@ -6,15 +6,22 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from random import Random
 from typing import Any, NamedTuple
 
-from forkhunt.model.scenario import Rule, Scenario
+from forkhunt.model.daemon import Daemon
+from forkhunt.model.scenario import Match, Nodes, Rule, Scenario
 
 
 class HeaderLayout(NamedTuple):
-    """Byte offsets of a message's `u8` type, `u64` height and `u32` round, all little-endian."""
+    """Byte offsets of a message's `u8` type, `u64` height and `u32` round, all little-endian.
+
+    Messages of `vote_types` carry at `value_offset` the first 8 bytes of the value that they vote
+    for, or zeros for none. Only coverage uses that.
+    """
 
     type_offset: int
     height_offset: int
     round_offset: int
+    value_offset: int = 0
+    vote_types: tuple[int, ...] = ()
 
 
 class Message(NamedTuple):
@@ -57,10 +64,14 @@ class Protocol(ABC):
     # Names for the type codes in message headers. Codes are below 256.
     message_types: Mapping[str, int]
     header_layout: HeaderLayout
+    # The message types of one round, in order.
+    round_steps: tuple[str, ...]
     # The types of `Scenario.genesis`, `Submit.transaction` and `Forge.forgery`, for msgspec.
     genesis_type: Any
     transaction_type: Any
     forgery_type: Any
+    # None if the protocol has no native clients.
+    daemon: Daemon | None = None
 
     @abstractmethod
     def get_fault_limit(self, total_weight: int) -> int:
@@ -95,8 +106,8 @@ class Protocol(ABC):
         """Return a genesis for the nodes of `scenario`."""
 
     @abstractmethod
-    def generate_transactions(self, random: Random, scenario: Scenario) -> list[Rule]:
-        """Return `Submit` rules for `scenario`, which has its genesis."""
+    def generate_transactions(self, random: Random, scenario: Scenario) -> Scenario:
+        """Return `scenario`, which has its genesis, with transactions."""
 
     @abstractmethod
     def generate_forgery(self, random: Random, scenario: Scenario) -> Scenario:
@@ -105,6 +116,14 @@ class Protocol(ABC):
     @abstractmethod
     def generate_schedule(self, random: Random, scenario: Scenario) -> Scenario:
         """Return `scenario` with coordinated faults that aim at the protocol's quorum boundaries."""
+
+    @abstractmethod
+    def choose_leader(self, scenario: Scenario, height: int, round_number: int, nodes: Nodes) -> Scenario:
+        """Return `scenario` with one of `nodes` leading that round, if the protocol allows a choice."""
+
+    @abstractmethod
+    def generate_small_mutation(self, random: Random, at: Match, receivers: Nodes) -> list[Rule]:
+        """Return rules that send `receivers` the Byzantine messages `at`, with one field slightly off."""
 
     @abstractmethod
     def mutate_payloads(self, random: Random, scenario: Scenario) -> Scenario:

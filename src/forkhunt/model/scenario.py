@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from typing import Annotated, Any, Final, Literal
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, structs
 
 SCENARIO_VERSION: Final = 1
 MAX_NODES: Final = 64
@@ -182,6 +182,11 @@ class Scenario(Record, kw_only=True):
 def get_action(rule: Rule) -> str:
     """Return the `action` key of `rule`."""
     return str(rule.__struct_config__.tag)
+
+
+def replace_rule(scenario: Scenario, index: int, rule: Rule) -> Scenario:
+    """Return `scenario` with `rule` at `index`."""
+    return structs.replace(scenario, rules=(*scenario.rules[:index], rule, *scenario.rules[index + 1 :]))
 
 
 def count_atoms(rules: Iterable[Rule]) -> int:

@@ -1,0 +1,146 @@
+"""Generates faults that need no knowledge of the protocol."""
+
+from collections.abc import Callable, Sequence
+from random import Random
+from typing import Final
+
+from msgspec import structs
+
+from forkhunt.model import scenario as model
+from forkhunt.model.groups import get_honest_nodes, shuffle_nodes, sort_nodes, take_until, take_within
+from forkhunt.model.protocol import Protocol
+from forkhunt.model.scenario import OUTPUT_TYPES, Match, Nodes, Rule, Scenario
+
+_DURATIONS_MS: Final = (30, 100, 300, 600, 1000, 2000)
+_SKEWS_MS: Final = (50, 500, 5000, 60_000, 3_600_000, 86_400_000)
+_TYPICAL_HEIGHT_MS: Final = 300
+
+
+class FaultGenerator:
+    """Draws single rules for one scenario. `upgrades` are the (old, new) clients of restarts."""
+
+    def __init__(
+        self, random: Random, protocol: Protocol, scenario: Scenario, upgrades: Sequence[tuple[str, str]] = ()
+    ) -> None:
+        self._random, self._protocol, self._scenario, self._upgrades = random, protocol, scenario, upgrades
+        self._weights = protocol.get_initial_weights(scenario)
+        self._nodes = range(len(scenario.clients))
+        votes = protocol.header_layout.vote_types
+        # Most traffic is votes, so most rules should select them.
+        self._message_types = [
+            name for name, code in protocol.message_types.items() for _ in range(4 if code in votes else 1)
+        ]
+        self.kinds: tuple[Callable[[], Rule], ...] = (
+            self.generate_drop,
+            self.generate_latency,
+            self.generate_partition,
+            self.generate_crash,
+            self.generate_pause,
+            self.generate_skew,
+            self.generate_corruption,
+        )
+
+    def generate_group(self) -> Nodes:
+        """Return one node, one node per client, or a group at a third or a quorum of the power."""
+        random, weights = self._random, self._weights
+        order = shuffle_nodes(random, self._nodes)
+        total = sum(weights)
+        style = random.randrange(7)
+        if style < 2:
+            return (order[0],)
+        if style < 4:
+            return sort_nodes({self._scenario.clients[node]: node for node in order}.values())
+        if style == 4:
+            return sort_nodes(take_within(order, weights, (total - 1) // 3) or order[:1])
+        return sort_nodes(take_until(order, weights, total * (style - 4) // 3 + 1))
+
+    def generate_duration(self) -> int:
+        """Return a duration from well below a round to several rounds."""
+        return self._random.choice(_DURATIONS_MS)
+
+    def generate_match(self, types: Sequence[str] = ()) -> Match:
+        """Return a protocol position, or sometimes a time."""
+        random, heights = self._random, self._scenario.heights
+        if random.random() < 0.15:
+            return Match(time_ms=random.randrange(heights * _TYPICAL_HEIGHT_MS))
+        round_number = None if random.random() < 0.6 else random.choice((0, 0, 0, 1))
+        return Match(random.randint(1, heights), round_number, random.choice(types or self._message_types))
+
+    def _generate_selection(self) -> tuple[Match, Nodes | None]:
+        random = self._random
+        senders = self.generate_group() if random.random() < 0.5 else None
+        receivers = self.generate_group() if senders is None or random.random() < 0.6 else None
+        return structs.replace(self.generate_match(), senders=senders), receivers
+
+    def generate_drop(self) -> Rule:
+        """Drop or hold some messages."""
+        at, receivers = self._generate_selection()
+        action = self._random.choice((model.Drop, model.Drop, model.Hold))
+        return action(at=at, receivers=receivers, duration_ms=self.generate_duration())
+
+    def generate_latency(self) -> Rule:
+        """Delay, reorder or duplicate some messages."""
+        at, receivers = self._generate_selection()
+        action = self._random.choice((model.Delay, model.Reorder, model.Duplicate))
+        duration_ms, delay_ms = self.generate_duration(), self.generate_duration()
+        return action(at=at, receivers=receivers, duration_ms=duration_ms, delay_ms=delay_ms)
+
+    def generate_partition(self) -> Rule:
+        """Cut a group off, in one direction or both."""
+        rule = model.Partition(at=self.generate_match(), nodes=self.generate_group())
+        direction = self._random.choice(("both", "both", "inbound", "outbound"))
+        return structs.replace(rule, direction=direction, duration_ms=self.generate_duration())
+
+    def generate_crash(self) -> Rule:
+        """Crash a group at a send, a finalization or a file operation."""
+        random, clients = self._random, self._scenario.clients
+        at = self.generate_match(OUTPUT_TYPES if random.random() < 0.6 else ())
+        if at.type in OUTPUT_TYPES[1:]:
+            at = structs.replace(at, round=None, skip=random.randrange(random.choice((2, 6))))
+        rule = model.Crash(at=at, nodes=self.generate_group(), down_ms=random.choice((1, *_DURATIONS_MS)))
+        rule = structs.replace(rule, disk=random.choice(("lose", "lose", "tear", "keep")))
+        if self._upgrades and random.random() < 0.5:
+            old, new = random.choice(self._upgrades)
+            nodes = [node for node in shuffle_nodes(random, self._nodes) if clients[node] == old]
+            # One node keeps the old build, so that every build stays represented.
+            return structs.replace(rule, nodes=sort_nodes(nodes[1:] or nodes or rule.nodes), client=new)
+        if self._scenario.byzantine and random.random() < 0.05:
+            return structs.replace(rule, nodes=self._scenario.byzantine, disk="wipe")
+        return rule
+
+    def generate_pause(self) -> Rule:
+        """Freeze a group."""
+        return model.Pause(
+            at=self.generate_match(), nodes=self.generate_group(), duration_ms=self.generate_duration()
+        )
+
+    def generate_skew(self) -> Rule:
+        """Move a group's clocks."""
+        offset_ms = self._random.choice(_SKEWS_MS) * self._random.choice((-1, 1))
+        return model.Skew(at=self.generate_match(), nodes=self.generate_group(), offset_ms=offset_ms)
+
+    def generate_corruption(self) -> Rule:
+        """Overwrite, insert or delete bytes of one message."""
+        random = self._random
+        size = random.choice((0, 1, 1, 1, 2, 8))
+        return model.Corrupt(
+            at=self.generate_match(list(self._protocol.message_types)),
+            offset=random.randrange(random.choice((16, 64, 4096))),
+            delete_count=random.choice((size, size, 0, 1, 65_536)),
+            insert=random.choice((random.randbytes(size), b"\xff" * size, b"\x80" * size, bytes(size))).hex(),
+        )
+
+
+def add_twins(random: Random, protocol: Protocol, scenario: Scenario) -> Scenario:
+    """Run each Byzantine node twice, and split the twins across a partition at the quorum boundary."""
+    weights = protocol.get_initial_weights(scenario)
+    needed = 2 * sum(weights) // 3 + 1 - sum(weights[node] for node in scenario.byzantine)
+    side = take_until(shuffle_nodes(random, get_honest_nodes(scenario)), weights, needed)
+    if random.random() < 0.5:
+        side.pop()
+    partition = model.Partition(
+        at=Match(height=random.randint(1, scenario.heights)),
+        nodes=sort_nodes([*side, *scenario.byzantine]),
+        duration_ms=random.choice(_DURATIONS_MS[2:]),
+    )
+    return structs.replace(scenario, twins=scenario.byzantine, rules=(*scenario.rules, partition))

@@ -1,0 +1,72 @@
+"""Generates whole scenarios by swarm testing: each enables only some kinds of input."""
+
+from collections.abc import Sequence
+from random import Random
+from typing import Final
+
+from msgspec import structs
+
+from forkhunt.fuzzer.faults import FaultGenerator, add_twins
+from forkhunt.fuzzer.header import assign_clients, choose_byzantine, create_cluster
+from forkhunt.model.protocol import Protocol
+from forkhunt.model.scenario import MAX_HEIGHTS, Scenario
+from forkhunt.model.work import SearchOptions
+
+# Some bugs need a long history. Long runs use the smallest clusters, where a height is cheapest.
+_LONG_RUN_SHARE: Final = 0.02
+_LONG_RUN_FACTORS: Final = (2, 4, 8, 16, 32)
+
+
+class Generator:
+    """Draws scenarios for one campaign. `names` are its clients."""
+
+    def __init__(
+        self, random: Random, protocol: Protocol, names: Sequence[str], options: SearchOptions
+    ) -> None:
+        self.random, self.protocol, self.names, self.options = random, protocol, names, options
+
+    def choose_node_count(self) -> int:
+        """Draw from the campaign's distribution, with room for every build."""
+        return max(
+            len(self.names), self.random.choices(self.options.node_counts, self.options.node_count_weights)[0]
+        )
+
+    def create_fault_generator(self, scenario: Scenario) -> FaultGenerator:
+        """Return a source of single rules for `scenario`."""
+        return FaultGenerator(self.random, self.protocol, scenario, self.options.upgrades)
+
+    def generate_header(self, node_count: int, *, has_byzantine: bool, suspect: str | None) -> Scenario:
+        """Return a scenario without rules."""
+        random, protocol, heights = self.random, self.protocol, self.options.heights
+        if node_count <= min(self.options.node_counts) and random.random() < _LONG_RUN_SHARE:
+            heights = min(heights * random.choice(_LONG_RUN_FACTORS), MAX_HEIGHTS)
+        scenario = create_cluster(random, protocol, node_count, heights)
+        scenario = structs.replace(scenario, genesis=protocol.generate_genesis(random, scenario))
+        if has_byzantine:
+            scenario = choose_byzantine(random, protocol, scenario, len(self.names))
+        return assign_clients(random, scenario, self.names, suspect)
+
+    def add_faults(self, scenario: Scenario, count: int) -> Scenario:
+        """Add `count` faults of a few kinds."""
+        faults = self.create_fault_generator(scenario)
+        kinds = self.random.sample(faults.kinds, self.random.randint(1, 4))
+        rules = [self.random.choice(kinds)() for _ in range(count)]
+        return structs.replace(scenario, rules=(*scenario.rules, *rules))
+
+    def generate_scenario(self, node_count: int) -> Scenario:
+        """Return a new scenario."""
+        random, protocol = self.random, self.protocol
+        suspect = random.choice(self.names) if random.random() < 0.5 else None
+        scenario = self.generate_header(node_count, has_byzantine=random.random() < 0.8, suspect=suspect)
+        if random.random() < 0.7:
+            scenario = protocol.generate_transactions(random, scenario)
+        has_schedules = random.random() < 0.55
+        if has_schedules:
+            for _ in range(random.randint(1, 3)):
+                scenario = protocol.generate_schedule(random, scenario)
+        if scenario.byzantine and random.random() < (0.3 if has_schedules else 0.7):
+            for _ in range(random.randint(1, 4)):
+                scenario = protocol.generate_forgery(random, scenario)
+        if scenario.byzantine and not has_schedules and random.random() < 0.15:
+            scenario = add_twins(random, protocol, scenario)
+        return self.add_faults(scenario, random.randint(0, 2) if has_schedules else random.randint(1, 8))

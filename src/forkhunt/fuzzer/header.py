@@ -1,0 +1,84 @@
+"""Generates a scenario's cluster: stakes, clients, Byzantine nodes and network."""
+
+from collections.abc import Sequence
+from random import Random
+
+from msgspec import structs
+
+from forkhunt.model.groups import get_honest_nodes, shuffle_nodes, sort_nodes, take_within
+from forkhunt.model.protocol import Protocol
+from forkhunt.model.scenario import MAX_UINT64, SCENARIO_VERSION, Network, Scenario
+
+
+def generate_seed(random: Random) -> int:
+    """Return a scenario seed."""
+    return random.getrandbits(63)
+
+
+def generate_stakes(random: Random, node_count: int) -> tuple[int, ...]:
+    """Return Zipf, equal or small stakes, sometimes with zeros or scaled up to an integer limit."""
+    style = random.random()
+    if style < 0.55:
+        scale, exponent = random.choice((100, 10_000, 1_000_000)), random.uniform(0.5, 1.1)
+        stakes = [
+            max(1, int(scale / (rank + 1) ** exponent)) for rank in shuffle_nodes(random, range(node_count))
+        ]
+    elif style < 0.8:
+        stakes = [random.choice((1, 1, 10, 1000))] * node_count
+    else:
+        stakes = [random.randint(1, 4) for _ in range(node_count)]
+    if random.random() < 0.15:
+        for node in random.sample(range(node_count), random.randint(0, node_count // 4)):
+            stakes[node] = 0
+    if random.random() < 0.2:
+        total = MAX_UINT64 >> random.choice((0, 0, 0, 1, 1, 2, 10, 24, 31, 32))
+        factor = max(1, int(total * random.choice((1, 1, 0.9, 0.7, 0.55))) // (sum(stakes) + 1))
+        stakes = [stake * factor for stake in stakes]
+    return tuple(stakes)
+
+
+def assign_clients(random: Random, scenario: Scenario, names: Sequence[str], suspect: str | None) -> Scenario:
+    """Give every build an honest node, and `suspect`, if any, nearly all the other nodes."""
+    share = random.choice((0.7, 1.0)) if suspect else 0
+    clients = [
+        suspect if suspect and random.random() < share else random.choice(names) for _ in scenario.stakes
+    ]
+    # The lightest nodes with stake, so that the other builds do not dilute the suspect's power.
+    honest = shuffle_nodes(random, get_honest_nodes(scenario))
+    honest.sort(
+        key=lambda node: scenario.stakes[node] or MAX_UINT64 if suspect else not scenario.stakes[node]
+    )
+    for node, name in zip(honest, random.sample(names, len(names)), strict=False):
+        clients[node] = name
+    return structs.replace(scenario, clients=tuple(clients))
+
+
+def choose_byzantine(random: Random, protocol: Protocol, scenario: Scenario, honest_count: int) -> Scenario:
+    """Spend the whole fault budget, leaving at least `honest_count` honest nodes."""
+    weights = protocol.get_initial_weights(scenario)
+    order = shuffle_nodes(random, (node for node, weight in enumerate(weights) if weight))
+    limit = protocol.get_fault_limit(sum(weights))
+    return structs.replace(scenario, byzantine=sort_nodes(take_within(order[honest_count:], weights, limit)))
+
+
+def generate_network(random: Random) -> Network:
+    """Return latencies that are mostly well below the protocols' usual timeouts."""
+    style = random.random()
+    if style < 0.8:
+        return Network()
+    if style < 0.9:
+        return Network(random.randint(1, 20), random.randint(0, 20), random.choice((1, 5, 10)))
+    return Network(random.randint(1, 80), random.randint(40, 250), random.choice((20, 50)))
+
+
+def create_cluster(random: Random, protocol: Protocol, node_count: int, heights: int) -> Scenario:
+    """Return a scenario with stakes and a network, whose clients are still unnamed."""
+    return Scenario(
+        version=SCENARIO_VERSION,
+        protocol=protocol.name,
+        seed=generate_seed(random),
+        heights=heights,
+        clients=("",) * node_count,
+        stakes=generate_stakes(random, node_count),
+        network=generate_network(random),
+    )

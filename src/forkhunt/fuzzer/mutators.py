@@ -1,0 +1,101 @@
+"""Mutates scenarios. Every mutant keeps its cluster size, and an honest node of every build."""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from msgspec import structs
+
+from forkhunt.fuzzer.generator import Generator
+from forkhunt.fuzzer.header import assign_clients, generate_network, generate_seed
+from forkhunt.model.groups import sort_nodes
+from forkhunt.model.scenario import Crash, Nodes, Rule, Scenario, Submit, replace_rule
+
+# Beyond this many rules, a mutant loses some instead of gaining more.
+_RULE_LIMIT = 150
+
+
+class Mutator:
+    """Applies a few random mutations at a time."""
+
+    def __init__(self, generator: Generator) -> None:
+        self._generator, self._random, self._protocol = generator, generator.random, generator.protocol
+        weighted: Sequence[tuple[Callable[[Scenario], Scenario], int]] = (
+            (self._mutate_payloads, 8),
+            (self._mutate_rule, 6),
+            (self._delete_rules, 3),
+            (self._add_fault, 3),
+            (self._add_attack, 3),
+            (self._reassign_clients, 2),
+            (self._change_network, 1),
+        )
+        self._mutations, self._weights = zip(*weighted, strict=True)
+
+    def mutate(self, scenario: Scenario) -> Scenario:
+        """Return a mutant with a new seed, so that no other work unit can repeat it."""
+        random = self._random
+        for mutation in random.choices(self._mutations, self._weights, k=random.choice((1, 1, 2, 3, 5))):
+            scenario = (
+                mutation(scenario) if len(scenario.rules) < _RULE_LIMIT else self._delete_rules(scenario)
+            )
+        return structs.replace(scenario, seed=generate_seed(random))
+
+    def _mutate_payloads(self, scenario: Scenario) -> Scenario:
+        return self._protocol.mutate_payloads(self._random, scenario)
+
+    def _delete_rules(self, scenario: Scenario) -> Scenario:
+        start = self._random.randint(0, len(scenario.rules))
+        end = start + self._random.choice((1, 1, 2, 8))
+        return structs.replace(scenario, rules=scenario.rules[:start] + scenario.rules[end:])
+
+    def _add_fault(self, scenario: Scenario) -> Scenario:
+        """Add a fault, usually where another rule acts, since faults matter most in combination."""
+        scenario = self._generator.add_faults(scenario, 1)
+        rule, neighbor = scenario.rules[-1], self._random.choice(scenario.rules)
+        if rule.at.height is not None and neighbor.at.height is not None:
+            at = structs.replace(rule.at, height=neighbor.at.height, round=neighbor.at.round)
+            scenario = structs.replace(scenario, rules=(*scenario.rules[:-1], structs.replace(rule, at=at)))
+        return scenario
+
+    def _add_attack(self, scenario: Scenario) -> Scenario:
+        if scenario.byzantine and self._random.random() < 0.4:
+            return self._protocol.generate_forgery(self._random, scenario)
+        return self._protocol.generate_schedule(self._random, scenario)
+
+    def _reassign_clients(self, scenario: Scenario) -> Scenario:
+        names = self._generator.names
+        return assign_clients(self._random, scenario, names, self._random.choice([None, *names]))
+
+    def _change_network(self, scenario: Scenario) -> Scenario:
+        return structs.replace(scenario, network=generate_network(self._random))
+
+    def _mutate_rule(self, scenario: Scenario) -> Scenario:
+        indexes = [index for index, rule in enumerate(scenario.rules) if not isinstance(rule, Submit)]
+        if not indexes:
+            return scenario
+        index = self._random.choice(indexes)
+        return replace_rule(scenario, index, self._change_field(scenario, scenario.rules[index]))
+
+    def _change_field(self, scenario: Scenario, rule: Rule) -> Rule:
+        random, faults = self._random, self._generator.create_fault_generator(scenario)
+        name = random.choice(rule.__struct_fields__)
+        value: Any = getattr(rule, name)
+        if name == "at" and value.height is not None:
+            field, limit = random.choice((("round", 2), ("skip", 4), ("height", scenario.heights)))
+            value = structs.replace(value, **{field: random.randint(field == "height", limit)})
+        elif name == "receivers" or (
+            name == "nodes" and not (isinstance(rule, Crash) and rule.disk == "wipe")
+        ):
+            value = self._change_nodes(scenario, value or faults.generate_group())
+        elif name in ("duration_ms", "delay_ms", "down_ms"):
+            value = random.choice((value // 2, min(2 * value, 10_000), faults.generate_duration()))
+        elif name == "disk":
+            value = random.choice(("lose", "tear", "keep"))
+        return structs.replace(rule, **{name: value})
+
+    def _change_nodes(self, scenario: Scenario, nodes: Nodes) -> Nodes:
+        """Add or remove one node, or take another rule's group, which is likely at a boundary."""
+        other = self._random.choice(scenario.rules)
+        group: Nodes | None = getattr(other, "receivers", None) or getattr(other, "nodes", None)
+        if group and self._random.random() < 0.5:
+            return group
+        return sort_nodes(set(nodes) ^ {self._random.randrange(len(scenario.clients))}) or nodes

@@ -1,0 +1,110 @@
+"""The plug-in's entry point."""
+
+from collections.abc import Iterator, Sequence
+from random import Random
+
+from msgspec import structs
+
+from forkhunt.model.protocol import Adversary, HeaderLayout, History, PayloadFeatures, Protocol
+from forkhunt.model.scenario import Forge, Match, Nodes, Rule, Scenario, replace_rule
+from forkhunt.protocols.nerova import (
+    codec,
+    evidence,
+    forgery_search,
+    genesis,
+    payloads,
+    schedule,
+    transactions,
+)
+from forkhunt.protocols.nerova.adversary import Coalition
+from forkhunt.protocols.nerova.daemon import NerovaDaemon
+from forkhunt.protocols.nerova.forgery import BlockChoice, Forgery
+
+
+def _list_forge_rules(scenario: Scenario) -> list[tuple[int, Forge]]:
+    return [(index, rule) for index, rule in enumerate(scenario.rules) if isinstance(rule, Forge)]
+
+
+class Nerova(Protocol):
+    """The stand-in protocol of spec/protocol.md."""
+
+    name = "nerova"
+    version = 1
+    message_types = evidence.MESSAGE_TYPES
+    header_layout = HeaderLayout(0, 1, 9, 14, (codec.PREVOTE, codec.PRECOMMIT))
+    round_steps = ("proposal", "prevote", "precommit")
+    genesis_type = genesis.Genesis
+    transaction_type = transactions.Transaction
+    forgery_type = Forgery
+    daemon = NerovaDaemon()
+
+    def get_fault_limit(self, total_weight: int) -> int:
+        return (total_weight - 1) // 3
+
+    def get_initial_weights(self, scenario: Scenario) -> Sequence[int]:
+        return genesis.get_initial_weights(scenario)
+
+    def encode_genesis(self, scenario: Scenario) -> bytes:
+        return genesis.encode_genesis(scenario)
+
+    def encode_transactions(self, scenario: Scenario) -> list[bytes]:
+        return transactions.encode_transactions(scenario)
+
+    def create_adversary(self, scenario: Scenario, history: History) -> Adversary:
+        return Coalition(scenario, history).forge_messages
+
+    def describe_value_difference(self, expected: tuple[bytes, bytes], actual: tuple[bytes, bytes]) -> str:
+        return evidence.describe_value_difference(expected, actual)
+
+    def describe_message(self, data: bytes) -> str:
+        return evidence.describe_message(data)
+
+    def generate_genesis(self, random: Random, scenario: Scenario) -> genesis.Genesis:
+        return payloads.generate_genesis(random, scenario)
+
+    def generate_transactions(self, random: Random, scenario: Scenario) -> Scenario:
+        rules = payloads.generate_transactions(random, scenario)
+        return self._carry_forged_transactions(structs.replace(scenario, rules=(*scenario.rules, *rules)))
+
+    def generate_forgery(self, random: Random, scenario: Scenario) -> Scenario:
+        return forgery_search.generate_forgery(random, scenario)
+
+    def generate_schedule(self, random: Random, scenario: Scenario) -> Scenario:
+        return schedule.generate_schedule(random, scenario) if scenario.byzantine else scenario
+
+    def choose_leader(self, scenario: Scenario, height: int, round_number: int, nodes: Nodes) -> Scenario:
+        return forgery_search.add_rules(scenario, [], [genesis.ProposerChoice(height, round_number, nodes)])
+
+    def generate_small_mutation(self, random: Random, at: Match, receivers: Nodes) -> list[Rule]:
+        return [Forge(at=at, receivers=receivers, forgery=forgery_search.generate_small_mutation(random, at))]
+
+    def mutate_payloads(self, random: Random, scenario: Scenario) -> Scenario:
+        forge_rules = _list_forge_rules(scenario)
+        if random.random() * len(scenario.rules) < len(forge_rules):
+            index, rule = random.choice(forge_rules)
+            forgery = forgery_search.mutate_forgery(random, rule.forgery)
+            return replace_rule(scenario, index, structs.replace(rule, forgery=forgery))
+        return self._carry_forged_transactions(payloads.mutate_payloads(random, scenario))
+
+    def simplify_payloads(self, scenario: Scenario) -> Iterator[Scenario]:
+        yield from payloads.simplify_payloads(scenario)
+        yield from forgery_search.simplify_forgeries(scenario)
+
+    def describe_payloads(self, scenario: Scenario) -> PayloadFeatures:
+        header, by_rule = payloads.describe_payloads(scenario)
+        forged = {
+            index: forgery_search.describe_forgery(rule.forgery)
+            for index, rule in _list_forge_rules(scenario)
+        }
+        return PayloadFeatures(header, by_rule | forged)
+
+    def renumber_payloads(self, scenario: Scenario, new_indexes: Sequence[int]) -> Scenario:
+        return payloads.renumber_payloads(scenario, new_indexes)
+
+    def _carry_forged_transactions(self, scenario: Scenario) -> Scenario:
+        """Add a Byzantine proposal at each height that has forged transactions and no chosen proposer."""
+        planned = {choice.height for choice in genesis.get_genesis(scenario).proposers}
+        for height in transactions.get_forged_heights(scenario) if scenario.byzantine else ():
+            if height not in planned:
+                scenario = forgery_search.replace_proposal(scenario, height, BlockChoice(variant=1))
+        return scenario

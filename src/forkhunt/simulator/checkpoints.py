@@ -1,0 +1,73 @@
+"""Checkpoints: a run resumes from one if it differs from the saved run only in later rules."""
+
+from bisect import bisect_left
+from operator import itemgetter
+from typing import Final
+
+import numpy as np
+from msgspec import structs
+
+from forkhunt.simulator import state
+from forkhunt.simulator.run import Run, get_crashing_nodes
+
+# Runs are compared by rows, whose last three fields (address, rule index, end time) may differ.
+_COMPARED_FIELD_COUNT: Final = len(state.ROW) - 3
+
+
+def _count_early_rows(run: Run, height: int) -> int:
+    return bisect_left(run.rule_table.rows, height, key=itemgetter(0))
+
+
+def _describe_prefix(run: Run, height: int) -> object:
+    """Return everything that decides how `run` goes before its first output at `height`."""
+    table, scenario = run.rule_table, run.scenario
+    early_rows = table.rows[: _count_early_rows(run, height)]
+    rules = [
+        (row[:_COMPARED_FIELD_COUNT], scenario.rules[row[-2]], table.transactions.get(row[-2]))
+        for row in early_rows
+    ]
+    return structs.replace(scenario, rules=()), run.genesis, run.faulty_nodes, rules
+
+
+class Checkpoint:
+    """A paused run. Records are append-only, so it is valid until a run starts from an earlier point."""
+
+    def __init__(self, run: Run) -> None:
+        memory = run.memory
+        self.height = memory["highest_output_height"] + 1
+        self._prefix = _describe_prefix(run, self.height)
+        self._crashing_nodes = frozenset(
+            np.flatnonzero(memory.nodes["keeps_disk"][: memory["instance_count"]]).tolist()
+        )
+        self._progress = memory.rows[["skip", "end_time"]][: _count_early_rows(run, self.height)].tolist()
+        live_parts = (
+            memory.header,
+            memory.nodes[: memory["instance_count"]],
+            memory.partitions[: memory["partition_count"]],
+            memory.heights[: memory["highest_height"] + 1],
+            memory.events[: memory["event_top"]],
+        )
+        self._copies = [(part, part.copy()) for part in live_parts]
+        self._snapshots = {node: instance.save() for node, instance in run.instances.items()}
+        self._disks, self._failures = dict(run.disks), tuple(run.failures)
+
+    def is_usable_for(self, run: Run) -> bool:
+        """Test whether `run`, started from time 0, would reach exactly this state."""
+        return get_crashing_nodes(run.scenario) <= self._crashing_nodes and (
+            _describe_prefix(run, self.height) == self._prefix
+        )
+
+    def restore(self, run: Run) -> None:
+        """Put `run`, which has not started, into this state."""
+        memory = run.memory
+        for part, copy in self._copies:
+            part[:] = copy
+        run.load_rows()
+        if self._progress:
+            memory.rows[["skip", "end_time"]][: len(self._progress)] = self._progress
+        run.disks, run.failures = dict(self._disks), list(self._failures)
+        for node, snapshot in self._snapshots.items():
+            row = memory.nodes[node]
+            instance = run.instances[node] = run.runtimes[run.client_names[row["client"]]].restore(snapshot)
+            row["context"], row["step_address"] = instance.context, instance.step_address
+            row["inbox_address"] = instance.inbox_address

@@ -1,0 +1,134 @@
+"""Matches client outputs against the rule table, and fires the rules that act once."""
+
+from forkhunt.model import abi
+from forkhunt.runtimes.pointers import compile_function
+from forkhunt.simulator.events import pack_header, schedule_event, store_record
+from forkhunt.simulator.state import (
+    CRASH,
+    CRASH_REQUEST,
+    DOWN,
+    DUPLICATE,
+    FINALIZE_TYPE,
+    INJECT_REQUEST,
+    INPUT,
+    NONE,
+    PARTITION,
+    PAUSE,
+    RESTART,
+    RUNNING,
+    SKEW,
+    SUBMIT,
+    WAKE,
+    Row,
+    State,
+)
+
+
+@compile_function
+def is_sender(row: Row, node_index: int) -> bool:
+    """Test whether a node is in the row's sender set."""
+    return bool((row.senders_low if node_index < 64 else row.senders_high) >> (node_index & 63) & 1)
+
+
+@compile_function
+def is_target(row: Row, node_index: int) -> bool:
+    """Test whether a node is among those that the row acts on."""
+    return bool((row.targets_low if node_index < 64 else row.targets_high) >> (node_index & 63) & 1)
+
+
+@compile_function
+def add_request(state: State, kind: int, subject: int, detail: int) -> None:
+    """Queue work for Python, which gets it when the current step ends."""
+    request = state.requests[state.request_count]
+    request.kind = kind
+    request.subject = subject
+    request.detail = detail
+    state.request_count += 1
+
+
+@compile_function
+def _start_row(state: State, row: Row) -> None:
+    row.end_time = state.now + row.duration_ms
+    state.quiet_time = max(state.quiet_time, row.end_time + (row.amount if row.action <= DUPLICATE else 0))
+    state.event_count += row.action != SUBMIT
+
+
+@compile_function
+def _apply_to_node(state: State, row_index: int, node_index: int) -> None:
+    row = state.rows[row_index]
+    node = state.nodes[node_index]
+    if row.action == PAUSE:
+        node.paused_until = max(node.paused_until, row.end_time)
+        schedule_event(state, row.end_time, WAKE, node_index, 0)
+    elif row.action == SKEW:
+        node.skew_ms += row.amount
+    elif row.action == SUBMIT:
+        header = pack_header(abi.SUBMIT, 0, row.amount)
+        record_index = store_record(state, node_index, abi.SUBMIT, header, row.address)
+        schedule_event(state, state.now, INPUT, node_index, record_index)
+    elif node.status == RUNNING:
+        node.status = DOWN
+        add_request(state, CRASH_REQUEST, node_index, row_index)
+        schedule_event(state, row.end_time, RESTART, node_index, row_index)
+
+
+@compile_function
+def fire_row(state: State, row_index: int, record_index: int) -> None:
+    """Apply a rule that acts once. `record_index` is the message that triggered it, if any."""
+    row = state.rows[row_index]
+    _start_row(state, row)
+    if row.action == PARTITION:
+        state.partitions[state.partition_count] = row_index
+        state.partition_count += 1
+    elif row.action <= CRASH:
+        for node_index in range(state.instance_count):
+            if is_target(row, node_index):
+                _apply_to_node(state, row_index, node_index)
+    else:
+        add_request(state, INJECT_REQUEST, record_index, row_index)
+
+
+@compile_function
+def _find_first_row(state: State, height: int) -> int:
+    low: int = state.timed_row_count
+    high = state.row_count
+    while low < high:
+        middle = (low + high) >> 1
+        if state.rows[middle].height < height:
+            low = middle + 1
+        else:
+            high = middle
+    return low
+
+
+@compile_function
+def match_rows(
+    state: State, node_index: int, output_type: int, height: int, round_number: int, record_index: int
+) -> None:
+    """Fire the rules that this output triggers, and list in `state.matched` those that act on it."""
+    state.matched_count = 0
+    state.highest_output_height = max(state.highest_output_height, height)
+    # Rows are sorted by height, so only two short ranges can match.
+    for row_height in (NONE, height):
+        for row_index in range(_find_first_row(state, row_height), state.row_count):
+            row = state.rows[row_index]
+            if row.height != row_height:
+                break
+            if (
+                (row.type != output_type and (row.type != NONE or output_type >= FINALIZE_TYPE))
+                or (row.round != round_number and row.round != NONE)
+                or state.now < row.time_ms
+                or not is_sender(row, node_index)
+            ):
+                continue
+            if row.skip > 0:
+                row.skip -= 1
+            elif row.action > DUPLICATE:
+                if row.end_time == NONE:
+                    fire_row(state, row_index, record_index)
+            else:
+                if row.end_time == NONE:
+                    _start_row(state, row)
+                if state.now < row.end_time:
+                    state.matched[state.matched_count] = row_index
+                    state.matched_count += 1

@@ -1,0 +1,57 @@
+"""Protocol-state coverage. Features name clients, but no node, absolute height or value."""
+
+from forkhunt.model import abi
+from forkhunt.runtimes.pointers import compile_function, load_int64
+from forkhunt.simulator.hashing import mix
+from forkhunt.simulator.state import FEATURE_CAPACITY, Row, State
+
+_TRANSITION, _SEND, _RECEIVE = range(3)
+_NOT_A_VOTE, _NIL_VOTE, _SAME_VOTE, _OTHER_VOTE = range(4)
+
+
+@compile_function
+def _add_feature(state: State, node: Row, kind: int, detail: int) -> None:
+    if state.collects_features and node.is_honest:
+        context = node.state_code << 16 | node.client << 4 | node.has_restarted << 2 | kind
+        index = mix(mix(1, context), detail) & (FEATURE_CAPACITY - 1)
+        if not state.seen_features[index]:
+            state.seen_features[index] = 1
+            state.new_features[state.feature_count] = index
+            state.feature_count += 1
+
+
+@compile_function
+def _compare(left: int, right: int) -> int:
+    """Return 0, 1 or 2 as `left` is below, equal to or above `right`."""
+    return int(left >= right) + int(left > right)
+
+
+@compile_function
+def note_transition(state: State, node: Row, height: int, round_number: int, code: int) -> None:
+    """Record the change from the node's current state to a reported one."""
+    movement = _compare(height, node.height) << 2 | min(max(round_number - node.round, 0), 2)
+    _add_feature(state, node, _TRANSITION, code << 16 | min(round_number, 2) << 4 | movement)
+
+
+@compile_function
+def note_send(state: State, node: Row, record: Row) -> None:
+    """Record a send. A vote at a height that another node finalized is close to a fork."""
+    relation = _NOT_A_VOTE
+    if (
+        record.type < 63
+        and state.vote_types >> record.type & 1
+        and 0 < record.height <= state.highest_height
+        and state.heights[record.height].clients
+        and record.header >> 32 >= state.value_offset + 8
+    ):
+        value = load_int64(record.address + state.value_offset)
+        finalized = load_int64(state.records[state.heights[record.height].record].address + abi.VALUE_OFFSET)
+        relation = _NIL_VOTE if value == 0 else _SAME_VOTE if value == finalized else _OTHER_VOTE
+    _add_feature(state, node, _SEND, record.type << 4 | min(record.round, 3) << 2 | relation)
+
+
+@compile_function
+def note_injected(state: State, node: Row, record: Row) -> None:
+    """Record in which state a node met a forged, corrupt or duplicate message."""
+    position = _compare(record.height, node.height) << 2 | _compare(record.round, node.round)
+    _add_feature(state, node, _RECEIVE, min(record.type, 15) << 4 | position)

@@ -1,0 +1,41 @@
+"""Reads messages and finalizations back from the kernel's record store."""
+
+import struct
+
+import numpy as np
+
+from forkhunt.model import abi
+from forkhunt.model.protocol import Message
+from forkhunt.simulator.memory import KernelMemory, read_payload
+from forkhunt.simulator.oracle import Finalization
+
+
+def decode_finalization(node: int, client: str, payload: bytes) -> Finalization:
+    """Decode a FINALIZE payload that the kernel has validated."""
+    height, value_length, weight_count = abi.FINALIZE_HEADER.unpack_from(payload)
+    weights_offset = abi.VALUE_OFFSET + value_length
+    weights = struct.unpack_from(f"<{weight_count}Q", payload, weights_offset)
+    value, detail = payload[abi.VALUE_OFFSET : weights_offset], payload[weights_offset + 8 * weight_count :]
+    return Finalization(node, client, height, value, weights, detail)
+
+
+def read_message(record: np.void) -> Message:
+    """Return the message in a SEND record."""
+    sender = int(record["header"]) >> 16 & 0xFFFF
+    return Message(
+        sender, int(record["type"]), int(record["height"]), int(record["round"]), read_payload(record)
+    )
+
+
+class MessageHistory:
+    """The `History` of the current run."""
+
+    def __init__(self, memory: KernelMemory) -> None:
+        self._memory = memory
+
+    def find_messages(self, message_type: int, height: int) -> list[Message]:
+        """Return the messages of one type and height, in send order."""
+        records = self._memory.get_records()
+        records = records[records["height"] == height]
+        is_sent = (records["kind"] == abi.SEND) & (records["node"] < self._memory["instance_count"])
+        return [read_message(record) for record in records[is_sent & (records["type"] == message_type)]]

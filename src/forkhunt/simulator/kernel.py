@@ -1,0 +1,224 @@
+"""The event loop. It returns to Python only for rare events, and resumes where it stopped."""
+
+from typing import Final
+
+from forkhunt.model import abi
+from forkhunt.model.scenario import EPOCH_MS, MAX_INSTANCES
+from forkhunt.runtimes.pointers import (
+    call_function,
+    compile_function,
+    copy_memory,
+    load_int64,
+    store_int64,
+)
+from forkhunt.simulator.events import (
+    allocate_event,
+    append_to_node,
+    append_to_wheel,
+    mark_ready,
+    pack_header,
+    release_event,
+    schedule_event,
+)
+from forkhunt.simulator.faults import add_request, fire_row
+from forkhunt.simulator.features import note_injected
+from forkhunt.simulator.hashing import mix
+from forkhunt.simulator.outputs import apply_outbox, fail_node, get_record_size, validate_outbox
+from forkhunt.simulator.shadows import store_shadow_outputs
+from forkhunt.simulator.state import (
+    DELIVERY,
+    EXHAUSTED,
+    FINISHED,
+    HEIGHT_CAPACITY,
+    INPUT,
+    INPUT_TYPE_BASE,
+    INTERRUPTED,
+    NONE,
+    RESTART,
+    RESTART_REQUEST,
+    RUNNING,
+    STEP_DIGEST_CAPACITY,
+    STEP_FAILURE,
+    STOPPED,
+    TIMED_OUT,
+    TIMER,
+    TRIGGER,
+    WAKE,
+    WHEEL_SIZE,
+    State,
+)
+
+# A run ends when no honest node finalizes for this long after the last fault.
+STALL_TIMEOUT_MS: Final = 10_000
+# Forked nodes often cannot continue, so a run with a conflict waits less, faults or not.
+CONFLICT_TIMEOUT_MS: Final = 2_000
+# The genesis record is the first of every run.
+_GENESIS_RECORD: Final = 0
+_NANOSECONDS_PER_MS: Final = 1_000_000
+
+
+@compile_function
+def start_node(state: State, node_index: int, context: int, inbox_address: int, step_address: int) -> None:
+    """Attach a new instance to a node or a shadow. A node's first input is START."""
+    node = state.nodes[node_index]
+    node.context, node.inbox_address, node.step_address = context, inbox_address, step_address
+    node.status = RUNNING
+    node.round = node.state_code = 0
+    for timer in range(abi.TIMER_COUNT):
+        node.timer_generations[timer] += 1
+    if node_index < state.instance_count:
+        node.queue_head = NONE
+        append_to_node(state, allocate_event(state, INPUT, node_index, _GENESIS_RECORD))
+
+
+@compile_function
+def schedule_timed_rows(state: State) -> None:
+    """Schedule the rules that a time triggers."""
+    for row_index in range(state.timed_row_count):
+        schedule_event(state, state.rows[row_index].time_ms, TRIGGER, 0, row_index)
+
+
+@compile_function
+def call_client(state: State, node_index: int, length: int, skew_ms: int) -> bool:
+    """Step an instance on its filled inbox. Return whether it produced a valid outbox."""
+    node = state.nodes[node_index]
+    # Some language runtimes take a monotonic clock of 0 for a broken one.
+    monotonic_ns = (state.now + 1) * _NANOSECONDS_PER_MS
+    wall_ns = min(max(EPOCH_MS + state.now + skew_ms, 0), 4 * EPOCH_MS) * _NANOSECONDS_PER_MS
+    result_address = state.scratch_address
+    node.outbox_length = call_function(
+        node.step_address, node.context, length, monotonic_ns, wall_ns, result_address
+    )
+    if node.outbox_length < 0:
+        node.outbox_length = 0
+        fail_node(state, node_index, STEP_FAILURE)
+        return False
+    node.outbox_address = load_int64(result_address)
+    return validate_outbox(state, node_index)
+
+
+@compile_function
+def _fill_inbox(state: State, node_index: int) -> int:
+    """Move queued events into the inbox, and return its length."""
+    node = state.nodes[node_index]
+    length = 0
+    # With shadows a step has one input, so that each output has a known cause.
+    while node.queue_head != NONE and not (length and state.has_shadows):
+        event_index = node.queue_head
+        event = state.events[event_index]
+        if event.kind == TIMER:
+            timer = event.subject % abi.TIMER_COUNT
+            if event.subject // abi.TIMER_COUNT == node.timer_generations[timer]:
+                if length:
+                    break  # An earlier record of this step could cancel the timer.
+                store_int64(node.inbox_address, pack_header(abi.TIMER, timer, 0))
+                length = 8
+                state.input_type = INPUT_TYPE_BASE + abi.TIMER
+                state.event_count += 1
+        else:
+            record = state.records[event.subject]
+            header = record.header
+            if length + get_record_size(header) > abi.INBOX_CAPACITY:
+                break
+            if event.kind == DELIVERY:
+                state.delivery_count += 1
+            elif record.kind == abi.START:
+                header |= node.identity << 16
+            elif record.kind == abi.SEND:
+                note_injected(state, node, record)
+            store_int64(node.inbox_address + length, header)
+            copy_memory(node.inbox_address + length + 8, record.address, header >> 32)
+            length += get_record_size(header)
+            state.input_type = record.type if record.kind == abi.SEND else INPUT_TYPE_BASE + record.kind
+            state.event_count += 1
+        node.queue_head = event.next
+        release_event(state, event_index)
+    return length
+
+
+@compile_function
+def _step_node(state: State, node_index: int) -> None:
+    node = state.nodes[node_index]
+    length = _fill_inbox(state, node_index)
+    if length == 0:
+        return
+    inbox_copy = state.scratch_address + 8
+    if node.shadow_count or state.is_single_stepping:
+        copy_memory(inbox_copy, node.inbox_address, length)
+    state.last_node, state.inbox_length = node_index, length
+    state.digest = mix(state.digest, state.now << 8 | node_index)
+    finalized_height, skew_ms = node.finalized_height, node.skew_ms
+    if call_client(state, node_index, length, skew_ms):
+        apply_outbox(state, node_index)
+    else:
+        node.outbox_length = 0
+    for shadow_index in range(node.first_shadow, node.first_shadow + node.shadow_count):
+        shadow = state.nodes[shadow_index]
+        if shadow.status == RUNNING:
+            copy_memory(shadow.inbox_address, inbox_copy, length)
+            if call_client(state, shadow_index, length, skew_ms):
+                store_shadow_outputs(state, shadow_index, node, finalized_height)
+    if state.step_count < STEP_DIGEST_CAPACITY:
+        state.step_digests[state.step_count] = state.digest & 0xFFFF
+    state.step_count += 1
+
+
+@compile_function
+def _advance_time(state: State) -> None:
+    """Move to the next millisecond, and hand out its events."""
+    state.now += 1
+    slot = state.now & (WHEEL_SIZE - 1)
+    index = state.wheel_heads[slot]
+    state.wheel_heads[slot] = NONE
+    while index != NONE:
+        event = state.events[index]
+        next_index = event.next
+        node = state.nodes[event.node]
+        if event.time > state.now:
+            append_to_wheel(state, index)
+        elif event.kind <= TIMER and node.status == RUNNING:
+            append_to_node(state, index)
+        else:
+            if event.kind == WAKE:
+                mark_ready(state, event.node)
+            elif event.kind == TRIGGER:
+                fire_row(state, event.subject, NONE)
+            elif event.kind == RESTART:
+                add_request(state, RESTART_REQUEST, event.node, event.subject)
+            release_event(state, index)
+        index = next_index
+
+
+@compile_function
+def _get_deadline(state: State) -> int:
+    if state.conflict_height < HEIGHT_CAPACITY:
+        return int(state.progress_time + CONFLICT_TIMEOUT_MS)
+    return int(max(state.progress_time, state.quiet_time) + STALL_TIMEOUT_MS)
+
+
+@compile_function
+def run_kernel(state: State) -> int:
+    """Run until the scenario ends or Python has work. Return the reason."""
+    state.request_count = 0
+    state.last_node = NONE
+    while True:
+        if state.is_exhausted:
+            return EXHAUSTED
+        if state.request_count or (state.is_single_stepping and state.last_node != NONE):
+            return INTERRUPTED
+        if state.event_count >= state.stop_event_count or state.highest_height >= state.stop_height:
+            return STOPPED
+        if state.ready_head < state.ready_tail:
+            node_index = state.ready[state.ready_head % MAX_INSTANCES]
+            node = state.nodes[node_index]
+            if node.status == RUNNING and node.queue_head != NONE and node.paused_until <= state.now:
+                _step_node(state, node_index)
+            else:
+                node.is_ready = 0
+                state.ready_head += 1
+        elif state.unfinished_count == 0:
+            return FINISHED
+        elif state.now >= _get_deadline(state):
+            return TIMED_OUT
+        else:
+            _advance_time(state)

@@ -1,0 +1,73 @@
+"""Python's view of the kernel state."""
+
+import ctypes
+import mmap
+from collections.abc import Iterable
+from typing import Any, Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from forkhunt.simulator.state import ARENA_CAPACITY, STATE, State
+
+_MAP_NORESERVE: Final = 0x4000
+Table = NDArray[Any]
+
+
+def _reserve(size: int) -> NDArray[np.uint8]:
+    """Reserve address space. Pages cost memory only once they are written."""
+    flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | _MAP_NORESERVE
+    return np.frombuffer(mmap.mmap(-1, size, flags=flags), np.uint8)
+
+
+def get_address(data: bytes) -> int:
+    """Return the address of the content of `data`, valid while `data` is referenced."""
+    return ctypes.cast(ctypes.c_char_p(data), ctypes.c_void_p).value or 0
+
+
+def read_payload(record: np.void) -> bytes:
+    """Return the payload of a row of `KernelMemory.records`."""
+    return ctypes.string_at(int(record["address"]), int(record["header"]) >> 32)
+
+
+class KernelMemory:
+    """One state record, reused by every run, and array views of its parts."""
+
+    def __init__(self) -> None:
+        self._bytes = _reserve(STATE.itemsize)
+        self.arena = _reserve(ARENA_CAPACITY)
+        fields = self._bytes.view(STATE)
+        self.state: State = fields.view(np.recarray)[0]
+        scalar_names = [name for name in STATE.names or () if not STATE[name].shape]
+        self._scalar_indexes = {name: index for index, name in enumerate(scalar_names)}
+        self._scalars = self._bytes.view(np.int64)[: len(scalar_names)]
+        # Everything up to the node table is small, and a checkpoint copies it as one block.
+        self.header = self._bytes[: fields["nodes"].ctypes.data - fields.ctypes.data]
+        self.wheel_heads: Table = fields["wheel_heads"][0]
+        self.nodes: Table = fields["nodes"][0]
+        self.scratch: Table = fields["scratch"][0]
+        self.partitions: Table = fields["partitions"][0]
+        self.requests: Table = fields["requests"][0]
+        self.rows: Table = fields["rows"][0]
+        self.heights: Table = fields["heights"][0]
+        self.events: Table = fields["events"][0]
+        self.records: Table = fields["records"][0]
+        self.step_digests: Table = fields["step_digests"][0]
+        self.seen_features: Table = fields["seen_features"][0]
+        self.new_features: Table = fields["new_features"][0]
+
+    def __getitem__(self, name: str) -> int:
+        """Read a scalar, several times faster than through `state`."""
+        return int(self._scalars[self._scalar_indexes[name]])
+
+    def __setitem__(self, name: str, value: int) -> None:
+        self._scalars[self._scalar_indexes[name]] = value
+
+    def update(self, scalars: Iterable[tuple[str, int]]) -> None:
+        """Write several scalars."""
+        for name, value in scalars:
+            self[name] = value
+
+    def get_records(self) -> Table:
+        """Return the records of the current run, in time order."""
+        return self.records[: self["record_count"]]

@@ -1,0 +1,169 @@
+"""Validates a node's outbox and applies its records in order."""
+
+from forkhunt.model import abi
+from forkhunt.runtimes.pointers import compile_function, load_int64, load_uint32
+from forkhunt.simulator.events import schedule_event, store_record
+from forkhunt.simulator.faults import add_request, match_rows
+from forkhunt.simulator.features import note_transition
+from forkhunt.simulator.hashing import hash_memory, mix
+from forkhunt.simulator.network import send_message
+from forkhunt.simulator.state import (
+    FAILED,
+    FAILURE_REQUEST,
+    FINALIZE_TYPE,
+    HEIGHT_CAPACITY,
+    MALFORMED_OUTPUT,
+    NONE,
+    RUNNING,
+    SYNC_TYPE,
+    TIMER,
+    WRITE_TYPE,
+    State,
+)
+
+_MAX_TIMER_DELAY_MS = 1 << 40
+# An event's subject holds the generation and the id of a timer in 31 bits.
+_GENERATION_MASK = (1 << 27) - 1
+
+
+@compile_function
+def get_record_size(header: int) -> int:
+    """Return the size of a record with its header and padding."""
+    return 8 + (((header >> 32 & 0xFFFFFFFF) + 7) & ~7)
+
+
+@compile_function
+def _is_valid_record(header: int, address: int) -> bool:
+    kind, argument, length = header & 0xFFFF, header >> 16 & 0xFFFF, header >> 32
+    if kind == abi.SEND:
+        return length <= abi.PAYLOAD_CAPACITY
+    if kind == abi.SET_TIMER or kind == abi.CANCEL_TIMER:
+        return argument < abi.TIMER_COUNT and length == (8 if kind == abi.SET_TIMER else 0)
+    if kind == abi.WRITE or kind == abi.TRUNCATE:
+        return length >= 8 and 0 <= load_int64(address) <= abi.FILE_CAPACITY - (length - 8)
+    if kind == abi.FINALIZE:
+        return (
+            length >= abi.VALUE_OFFSET
+            and 0 < load_int64(address) < HEIGHT_CAPACITY
+            and abi.VALUE_OFFSET + load_uint32(address + 8) + 8 * load_uint32(address + 12) <= length
+        )
+    return kind == abi.SYNC or (kind == abi.STATE and length == 16 and load_int64(address) >= 0)
+
+
+@compile_function
+def fail_node(state: State, node_index: int, reason: int) -> None:
+    """Stop a node for the rest of the run, which no longer waits for it."""
+    node = state.nodes[node_index]
+    node.status = FAILED
+    if node.is_honest and node.finalized_height < state.target_height:
+        state.unfinished_count -= 1
+    add_request(state, FAILURE_REQUEST, node_index, reason)
+
+
+@compile_function
+def validate_outbox(state: State, node_index: int) -> bool:
+    """Return whether every record of the outbox is well-formed; if not, fail the node."""
+    node = state.nodes[node_index]
+    address, end = node.outbox_address, node.outbox_address + node.outbox_length
+    while address < end:
+        header = load_int64(address) if address + 8 <= end else NONE
+        if header < 0 or address + 8 + (header >> 32) > end or not _is_valid_record(header, address + 8):
+            fail_node(state, node_index, MALFORMED_OUTPUT)
+            return False
+        address += get_record_size(header)
+    return True
+
+
+@compile_function
+def _have_equal_values(left: int, right: int) -> bool:
+    """Compare the values and weights of two FINALIZE payloads."""
+    # The two lengths come first, so unequal ones end the comparison.
+    end = abi.VALUE_OFFSET + load_uint32(left + 8) + 8 * load_uint32(left + 12)
+    for offset in range(8, end - 8, 8):
+        if load_int64(left + offset) != load_int64(right + offset):
+            return False
+    return load_int64(left + end - 8) == load_int64(right + end - 8)
+
+
+@compile_function
+def store_finalization(state: State, node_index: int, header: int, address: int) -> int:
+    """Store a FINALIZE record. Return its index, or NONE."""
+    record_index = store_record(state, node_index, abi.FINALIZE, header, address)
+    if record_index != NONE:
+        state.records[record_index].type = FINALIZE_TYPE
+        state.records[record_index].height = load_int64(address)
+    return record_index
+
+
+@compile_function
+def _finalize(state: State, node_index: int, header: int, address: int) -> None:
+    """Store a finalization. The kernel only notes the lowest conflict; the oracle judges them afterwards."""
+    node = state.nodes[node_index]
+    height = load_int64(address)
+    if node.is_honest:
+        record_index = store_finalization(state, node_index, header, address)
+        if record_index == NONE:
+            return
+        while state.highest_height < height:
+            state.highest_height += 1
+            state.heights[state.highest_height].clients = 0
+        first = state.heights[height]
+        if not first.clients:
+            first.record = record_index
+        elif not _have_equal_values(address, state.records[first.record].address):
+            state.conflict_height = min(state.conflict_height, height)
+        first.clients |= 1 << node.client
+        if node.finalized_height < min(height, state.target_height):
+            state.progress_time = state.now
+            state.unfinished_count -= height >= state.target_height
+    node.finalized_height = max(node.finalized_height, height)
+    match_rows(state, node_index, FINALIZE_TYPE, height, node.round, NONE)
+
+
+@compile_function
+def store_disk_record(state: State, node_index: int, header: int, address: int) -> None:
+    """Log a file operation. Only a restart reads files, so other nodes' operations are not kept."""
+    if state.nodes[node_index].keeps_disk:
+        store_record(state, node_index, header & 0xFFFF, header, address)
+
+
+@compile_function
+def _apply_record(state: State, node_index: int, header: int, address: int) -> None:
+    node = state.nodes[node_index]
+    kind, argument = header & 0xFFFF, header >> 16 & 0xFFFF
+    if kind == abi.SEND:
+        send_message(state, node_index, argument, address, header >> 32)
+    elif kind == abi.FINALIZE:
+        _finalize(state, node_index, header, address)
+    elif kind == abi.STATE:
+        height, round_number, code = load_int64(address), load_uint32(address + 8), load_uint32(address + 12)
+        note_transition(state, node, height, round_number, code)
+        node.height, node.round, node.state_code = height, round_number, code
+    elif kind <= abi.CANCEL_TIMER:
+        generation = (node.timer_generations[argument] + 1) & _GENERATION_MASK
+        node.timer_generations[argument] = generation
+        if kind == abi.SET_TIMER and 0 <= load_int64(address) <= _MAX_TIMER_DELAY_MS:
+            subject = generation * abi.TIMER_COUNT + argument
+            schedule_event(state, state.now + load_int64(address), TIMER, node_index, subject)
+    else:
+        store_disk_record(state, node_index, header, address)
+        output_type = SYNC_TYPE if kind == abi.SYNC else WRITE_TYPE
+        match_rows(state, node_index, output_type, node.finalized_height + 1, node.round, NONE)
+
+
+@compile_function
+def apply_outbox(state: State, node_index: int) -> None:
+    """Apply the outbox up to the record, if any, after which a rule crashes the node.
+
+    Afterwards `outbox_length` covers the applied records only.
+    """
+    node = state.nodes[node_index]
+    offset = 0
+    while offset < node.outbox_length and node.status == RUNNING:
+        address = node.outbox_address + offset
+        header = load_int64(address)
+        state.digest = mix(mix(state.digest, header), hash_memory(address + 8, header >> 32))
+        _apply_record(state, node_index, header, address + 8)
+        offset += get_record_size(header)
+    node.outbox_length = offset
+    node.output_size += offset

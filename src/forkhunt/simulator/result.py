@@ -1,0 +1,47 @@
+"""The outcome of one run."""
+
+from typing import Literal, NamedTuple
+
+from forkhunt.simulator.deviations import Deviation
+from forkhunt.simulator.oracle import Divergence, Finalization
+
+# "lag": some honest nodes finalized every height, and others had not when the run timed out.
+# "stall": none had. "stopped": the caller's event limit ended the run.
+Ending = Literal["finished", "lag", "stall", "stopped"]
+
+
+class ClientFailure(NamedTuple):
+    """The first line of `message` is equal for equal causes."""
+
+    node: int
+    client: str
+    time_ms: int
+    message: str
+
+
+class RunResult(NamedTuple):
+    """`finalized_heights` has the last height of each honest node that did not fail, by node."""
+
+    ending: Ending
+    divergences: tuple[Divergence, ...]
+    contradictions: tuple[Finalization, ...]
+    failures: tuple[ClientFailure, ...]
+    finalized_heights: dict[int, int]
+    trace_digest: str
+    event_count: int
+    delivery_count: int
+    duration_ms: int
+    # Indexes into `Scenario.rules`.
+    fired_rules: frozenset[int]
+    # By client: heights at which its value was compared with another client's.
+    compared_counts: dict[str, int]
+    # Two bytes for each of the first steps.
+    step_digests: bytes
+    # Coverage that no earlier run had, if it was collected.
+    new_features: tuple[int, ...]
+    # Empty unless the run had shadows.
+    deviations: tuple[Deviation, ...]
+
+    def get_divergence(self, height: int) -> Divergence | None:
+        """Return the first divergence at `height`, if there is one."""
+        return next((divergence for divergence in self.divergences if divergence.height == height), None)

@@ -1,0 +1,110 @@
+"""Compiles a scenario's rules into the kernel's rows."""
+
+from collections.abc import Iterator, Mapping
+from functools import lru_cache
+from operator import itemgetter
+from typing import Final, NamedTuple
+
+from forkhunt.model import abi
+from forkhunt.model import scenario as model
+from forkhunt.model.errors import InputError
+from forkhunt.model.protocol import Protocol
+from forkhunt.model.scenario import OUTPUT_TYPES, Match, Nodes, Rule, Scenario
+from forkhunt.simulator import state
+from forkhunt.simulator.memory import get_address
+from forkhunt.simulator.network import INBOUND, OUTBOUND
+
+_DIRECTIONS: Final = {"both": INBOUND | OUTBOUND, "inbound": INBOUND, "outbound": OUTBOUND}
+_NETWORK_ACTIONS: Final = {
+    model.Drop: state.DROP,
+    model.Hold: state.HOLD,
+    model.Delay: state.DELAY,
+    model.Reorder: state.REORDER,
+    model.Duplicate: state.DUPLICATE,
+}
+
+
+class RuleTable(NamedTuple):
+    """`rows` follow `state.ROW`, sorted by height. They point into `transactions`, by rule index."""
+
+    rows: list[tuple[int, ...]]
+    transactions: dict[int, bytes]
+
+
+class _Effect(NamedTuple):
+    action: int
+    targets: Nodes | None
+    duration_ms: int = 0
+    amount: int = 0
+    address: int = 0
+
+
+@lru_cache(maxsize=4096)
+def _create_masks(nodes: Nodes | None) -> tuple[int, int]:
+    if nodes is None:
+        return -1, -1
+    mask = sum(1 << node for node in set(nodes))
+    low, high = mask & model.MAX_UINT64, mask >> 64
+    return low - (low >> 63 << 64), high - (high >> 63 << 64)
+
+
+def is_timed(rule: Rule) -> bool:
+    """Test whether a time, not an output, triggers `rule`."""
+    at = rule.at
+    needs_message = isinstance(rule, model.NetworkRule | model.InjectionRule)
+    return not needs_message and at.height is at.round is at.type is at.senders is None
+
+
+def _get_effect(rule: Rule, transaction: bytes) -> _Effect:
+    match rule:
+        case model.Submit():
+            return _Effect(state.SUBMIT, (rule.node,), 0, len(transaction), get_address(transaction))
+        case model.NetworkRule():
+            delay_ms = getattr(rule, "delay_ms", 0)
+            return _Effect(_NETWORK_ACTIONS[type(rule)], rule.receivers, rule.duration_ms, delay_ms)
+        case model.InjectionRule():
+            return _Effect(state.INJECT, rule.receivers, rule.delay_ms, rule.delay_ms)
+        case model.Partition():
+            return _Effect(state.PARTITION, rule.nodes, rule.duration_ms, _DIRECTIONS[rule.direction])
+        case model.Crash():
+            return _Effect(state.CRASH, rule.nodes, rule.down_ms)
+        case model.Pause():
+            return _Effect(state.PAUSE, rule.nodes, rule.duration_ms)
+        case model.Skew():
+            return _Effect(state.SKEW, rule.nodes, 0, rule.offset_ms)
+
+
+def _create_rows(
+    rule: Rule, rule_index: int, effect: _Effect, type_codes: Mapping[str | None, int]
+) -> Iterator[tuple[int, ...]]:
+    at: Match = rule.at
+    height = state.TIMED if is_timed(rule) else state.NONE if at.height is None else at.height
+    position = (height, state.NONE if at.round is None else at.round, type_codes[at.type])
+    pairs = [(at.senders, effect.targets)]
+    if isinstance(rule, model.Crash) and height != state.TIMED:
+        # Each node crashes at its own output, so each needs its own row.
+        pairs = [((node,), (node,)) for node in rule.nodes if at.senders is None or node in at.senders]
+    for senders, targets in pairs:
+        trigger = (*position, *_create_masks(senders), at.time_ms, at.skip)
+        yield (*trigger, effect.action, *_create_masks(targets), *effect[2:], rule_index, state.NONE)
+
+
+def compile_rules(scenario: Scenario, protocol: Protocol) -> RuleTable:
+    """Return the rows for `scenario`."""
+    type_codes: dict[str | None, int] = {None: state.NONE, **protocol.message_types}  # type: ignore[dict-item]
+    type_codes.update({name: state.FINALIZE_TYPE + index for index, name in enumerate(OUTPUT_TYPES)})
+    submit_indexes = [index for index, rule in enumerate(scenario.rules) if isinstance(rule, model.Submit)]
+    encodings = protocol.encode_transactions(scenario) if submit_indexes else []
+    transactions = dict(zip(submit_indexes, encodings, strict=True))
+    rows: list[tuple[int, ...]] = []
+    for index, rule in enumerate(scenario.rules):
+        transaction = transactions.get(index, b"")
+        if len(transaction) > abi.PAYLOAD_CAPACITY:
+            raise InputError(f"rules[{index}]: the transaction exceeds {abi.PAYLOAD_CAPACITY} bytes")
+        # The plug-in encodes a transaction as empty if only its adversary carries it.
+        if transaction or index not in transactions:
+            rows.extend(_create_rows(rule, index, _get_effect(rule, transaction), type_codes))
+    if len(rows) > state.ROW_CAPACITY // 2:
+        raise InputError(f"the scenario has {len(rows)} atoms; the limit is {state.ROW_CAPACITY // 2}")
+    rows.sort(key=itemgetter(0))
+    return RuleTable(rows, transactions)

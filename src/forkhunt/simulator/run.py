@@ -1,0 +1,232 @@
+"""One run: sets the kernel up, and serves the requests with which it returns to Python."""
+
+import ctypes
+from collections.abc import Mapping
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from forkhunt.model import abi
+from forkhunt.model.errors import InputError
+from forkhunt.model.protocol import Adversary, Protocol
+from forkhunt.model.scenario import MAX_UINT64, Corrupt, Crash, Forge, Scenario
+from forkhunt.runtimes.interface import Instance, Runtime
+from forkhunt.simulator import kernel, state
+from forkhunt.simulator.disk import recover_files
+from forkhunt.simulator.events import pack_header, store_record
+from forkhunt.simulator.history import MessageHistory, read_message
+from forkhunt.simulator.memory import KernelMemory, get_address, read_payload
+from forkhunt.simulator.network import inject_message
+from forkhunt.simulator.result import ClientFailure
+from forkhunt.simulator.rule_table import compile_rules
+
+NEVER: Final = 1 << 62
+_SEED_MULTIPLIER: Final = 0x9E3779B97F4A7C15
+
+
+class Disk(NamedTuple):
+    """A node's files at its last crash. Its later operations start at record `first_record`."""
+
+    files: dict[int, bytes]
+    first_record: int
+    crash_count: int
+
+
+_NEW_DISK: Final = Disk({}, 0, 0)
+
+
+def get_faulty_nodes(scenario: Scenario) -> frozenset[int]:
+    """Return the nodes that count against the fault budget: Byzantine ones, and those wiped."""
+    wiped = (rule.nodes for rule in scenario.rules if isinstance(rule, Crash) and rule.disk == "wipe")
+    return frozenset(scenario.byzantine).union(*wiped)
+
+
+def get_crashing_nodes(scenario: Scenario) -> frozenset[int]:
+    """Return the nodes whose disks the run must keep."""
+    return frozenset().union(*(rule.nodes for rule in scenario.rules if isinstance(rule, Crash)))
+
+
+class Run:
+    """The Python side of a run. `runtimes` maps client names, in a fixed order, to loaded builds."""
+
+    def __init__(
+        self, memory: KernelMemory, protocol: Protocol, runtimes: Mapping[str, Runtime], scenario: Scenario
+    ) -> None:
+        self.memory, self.protocol, self.runtimes, self.scenario = memory, protocol, runtimes, scenario
+        self.client_names = tuple(runtimes)
+        restart_names = (rule.client for rule in scenario.rules if isinstance(rule, Crash) and rule.client)
+        if unknown := sorted({*scenario.clients, *restart_names} - runtimes.keys()):
+            raise InputError(
+                f"the scenario names client {unknown[0]!r}; the builds are {', '.join(runtimes)}"
+            )
+        self.genesis = protocol.encode_genesis(scenario)
+        if len(self.genesis) > abi.PAYLOAD_CAPACITY:
+            raise InputError(f"the encoded genesis exceeds {abi.PAYLOAD_CAPACITY} bytes")
+        self.rule_table = compile_rules(scenario, protocol)
+        self.faulty_nodes = get_faulty_nodes(scenario)
+        self.instances: dict[int, Instance] = {}
+        self.disks: dict[int, Disk] = {}
+        self.failures: list[ClientFailure] = []
+        self._adversary: Adversary | None = None
+
+    def start(self, *, has_shadows: bool) -> None:
+        """Reset the kernel to time 0, and start every instance."""
+        memory, scenario, layout = self.memory, self.scenario, self.protocol.header_layout
+        identities = [*range(len(scenario.clients)), *scenario.twins]
+        memory.header[:] = 0
+        memory.wheel_heads[:] = state.NONE
+        memory.update(zip(layout._fields[:-1], layout[:-1], strict=True))
+        scalars = {
+            "seed": scenario.seed,
+            "latency_ms": scenario.network.latency_ms,
+            "jitter_ms": scenario.network.jitter_ms,
+            "batch_ms": scenario.network.batch_ms,
+            "target_height": scenario.heights,
+            "instance_count": len(identities),
+            "header_size": max(layout.type_offset + 1, layout.height_offset + 8, layout.round_offset + 4),
+            "vote_types": sum(1 << code for code in layout.vote_types if code < 63),
+            "unfinished_count": len(set(identities) - self.faulty_nodes),
+            "conflict_height": state.HEIGHT_CAPACITY,
+            "free_event": state.NONE,
+            "arena_address": memory.arena.ctypes.data,
+            "scratch_address": memory.scratch.ctypes.data,
+            "has_shadows": has_shadows,
+        }
+        memory.update(scalars.items())
+        node_count = self._create_nodes(identities, has_shadows=has_shadows)
+        self.load_rows()
+        header = pack_header(abi.START, 0, len(self.genesis))
+        store_record(memory.state, 0, abi.START, header, get_address(self.genesis))
+        kernel.schedule_timed_rows(memory.state)
+        for node, client in enumerate(memory.nodes["client"][:node_count].tolist()):
+            self._start_instance(node, client)
+
+    def load_rows(self) -> None:
+        """Write the rule table into the kernel."""
+        rows = self.rule_table.rows
+        if rows:
+            self.memory.rows[: len(rows)] = rows
+        self.memory["row_count"] = len(rows)
+        self.memory["timed_row_count"] = sum(row[0] == state.TIMED for row in rows)
+
+    def serve_requests(self) -> None:
+        """Serve what the kernel asked for. Serving a request can append others."""
+        memory = self.memory
+        index = 0
+        while index < memory["request_count"]:
+            kind, subject, detail = memory.requests[index].tolist()
+            index += 1
+            if kind == state.FAILURE_REQUEST:
+                self._report_failure(subject, detail)
+                continue
+            rule = self.scenario.rules[memory.rows["rule_index"][detail]]
+            if isinstance(rule, Corrupt | Forge):
+                self._inject(rule, detail, subject)
+            elif isinstance(rule, Crash):
+                # Shadows go first, so that they have their files before their node's START.
+                for node in (*self._get_shadows(subject), subject):
+                    if kind == state.CRASH_REQUEST:
+                        self._crash(rule, node)
+                    else:
+                        self._restart(node, rule.client if node == subject else None)
+        memory["request_count"] = 0
+
+    def add_failure(self, node: int, message: str) -> None:
+        """Record a client failure."""
+        client = self.client_names[self.memory.nodes["client"][node]]
+        self.failures.append(ClientFailure(node, client, self.memory["now"], message))
+
+    def close(self) -> None:
+        """Stop every instance."""
+        while self.instances:
+            self.instances.popitem()[1].stop()
+
+    def _create_nodes(self, identities: list[int], *, has_shadows: bool) -> int:
+        clients = [self.client_names.index(self.scenario.clients[identity]) for identity in identities]
+        crashing_nodes = get_crashing_nodes(self.scenario)
+        keeps_disk = [node in crashing_nodes for node in range(len(identities))]
+        is_honest = [identity not in self.faulty_nodes for identity in identities]
+        shadow_count = min(len(self.client_names) - 1, state.MAX_SHADOWS) if has_shadows else 0
+        first_shadows = []
+        for node, has_own_shadows in enumerate(is_honest):
+            first_shadows.append(len(clients))
+            for offset in range(1, 1 + shadow_count * has_own_shadows):
+                clients.append((clients[node] + offset) % len(self.client_names))
+                keeps_disk.append(keeps_disk[node])
+        nodes = self.memory.nodes[: len(clients)]
+        nodes.view(np.uint8)[:] = 0
+        nodes["client"], nodes["keeps_disk"], nodes["queue_head"] = clients, keeps_disk, state.NONE
+        nodes = nodes[: len(identities)]
+        nodes["identity"], nodes["is_honest"], nodes["first_shadow"] = identities, is_honest, first_shadows
+        nodes["shadow_count"] = nodes["is_honest"] * shadow_count
+        return len(clients)
+
+    def _get_shadows(self, node: int) -> range:
+        first_shadow = self.memory.nodes["first_shadow"][node]
+        return range(first_shadow, first_shadow + self.memory.nodes["shadow_count"][node])
+
+    def _derive_seed(self, node: int) -> int:
+        key = (node + 1) << 32 | self.disks.get(node, _NEW_DISK).crash_count
+        mixed = (self.scenario.seed ^ key * _SEED_MULTIPLIER) * _SEED_MULTIPLIER & MAX_UINT64
+        return (mixed ^ mixed >> 32) >> 1
+
+    def _start_instance(self, node: int, client: int) -> Instance:
+        instance = self.instances[node] = self.runtimes[self.client_names[client]].start(
+            self._derive_seed(node)
+        )
+        kernel.start_node(
+            self.memory.state, node, instance.context, instance.inbox_address, instance.step_address
+        )
+        return instance
+
+    def _crash(self, rule: Crash, node: int) -> None:
+        self.instances.pop(node).stop()
+        self.memory.nodes["status"][node] = state.DOWN
+        disk = self.disks.get(node, _NEW_DISK)
+        records = self.memory.get_records()[disk.first_record :]
+        is_operation = (
+            (records["node"] == node) & (records["kind"] >= abi.WRITE) & (records["kind"] <= abi.SYNC)
+        )
+        operations = [
+            (kind, header >> 16 & 0xFFFF, ctypes.string_at(address, header >> 32))
+            for header, address, kind in records[is_operation][["header", "address", "kind"]].tolist()
+        ]
+        # Equal for a node and its shadows, so that their files tear alike.
+        seed = self.scenario.seed + self.memory["now"]
+        files = recover_files(disk.files, operations, rule.disk, seed)
+        self.disks[node] = Disk(files, self.memory["record_count"], disk.crash_count + 1)
+
+    def _restart(self, node: int, new_client: str | None) -> None:
+        row = self.memory.nodes[node]
+        row["has_restarted"] = 1
+        if new_client is not None:
+            row["client"] = self.client_names.index(new_client)
+        instance = self._start_instance(node, row["client"])
+        for file, content in self.disks[node].files.items():
+            for offset in range(0, len(content), abi.PAYLOAD_CAPACITY):
+                record = abi.encode_record(abi.FILE, file, content[offset : offset + abi.PAYLOAD_CAPACITY])
+                ctypes.memmove(instance.inbox_address, record, len(record))
+                if not kernel.call_client(self.memory.state, node, len(record), int(row["skew_ms"])):
+                    return
+
+    def _inject(self, rule: Corrupt | Forge, row_index: int, record_index: int) -> None:
+        record = self.memory.records[record_index]
+        if isinstance(rule, Corrupt):
+            data = read_payload(record)
+            offset = rule.offset % (len(data) + 1)
+            corrupt = data[:offset] + bytes.fromhex(rule.insert) + data[offset + rule.delete_count :]
+            messages = [(int(record["node"]), corrupt)]
+        else:
+            if self._adversary is None:
+                self._adversary = self.protocol.create_adversary(self.scenario, MessageHistory(self.memory))
+            messages = self._adversary(rule.forgery, read_message(record))
+        for sender, data in messages:
+            length = min(len(data), abi.PAYLOAD_CAPACITY)
+            inject_message(self.memory.state, row_index, sender, get_address(data), length)
+
+    def _report_failure(self, node: int, reason: int) -> None:
+        if node < self.memory["instance_count"]:
+            is_malformed = reason == state.MALFORMED_OUTPUT
+            self.add_failure(
+                node, "malformed outbox record" if is_malformed else self.instances[node].get_failure()
+            )

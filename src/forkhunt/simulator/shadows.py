@@ -1,0 +1,44 @@
+"""Shadow instances: other builds that get one node's inputs, so that their outputs can be compared.
+
+A shadow sends nothing and sets no timer, but it has its own disk and crashes with its node.
+"""
+
+from forkhunt.model import abi
+from forkhunt.runtimes.pointers import compile_function, load_int64
+from forkhunt.simulator.network import store_message
+from forkhunt.simulator.outputs import get_record_size, store_disk_record, store_finalization
+from forkhunt.simulator.state import RUNNING, Row, State
+
+
+@compile_function
+def _advance_progress(progress: int, address: int, finalized_height: int) -> int:
+    """Order outbox prefixes of different clients: by sends and new heights, then by later syncs."""
+    kind = load_int64(address) & 0xFFFF
+    if kind == abi.SEND or (kind == abi.FINALIZE and load_int64(address + 8) > finalized_height):
+        return (progress | 0xFFFFF) + 1
+    if kind == abi.SYNC:
+        return (progress | 1) + 1
+    return progress | (kind == abi.WRITE)
+
+
+@compile_function
+def store_shadow_outputs(state: State, shadow_index: int, node: Row, finalized_height: int) -> None:
+    """Store a shadow's outputs. If its node crashed, file operations stop at the same point."""
+    limit = offset = 0
+    while offset < node.outbox_length:
+        limit = _advance_progress(limit, node.outbox_address + offset, finalized_height)
+        offset += get_record_size(load_int64(node.outbox_address + offset))
+    shadow = state.nodes[shadow_index]
+    progress = offset = 0
+    while offset < shadow.outbox_length:
+        address = shadow.outbox_address + offset
+        header = load_int64(address)
+        kind = header & 0xFFFF
+        progress = _advance_progress(progress, address, finalized_height)
+        if kind == abi.SEND:
+            store_message(state, shadow_index, address + 8, header >> 32)
+        elif kind == abi.FINALIZE:
+            store_finalization(state, shadow_index, header, address + 8)
+        elif abi.WRITE <= kind <= abi.SYNC and (node.status == RUNNING or progress <= limit):
+            store_disk_record(state, shadow_index, header, address + 8)
+        offset += get_record_size(header)

@@ -1,0 +1,110 @@
+"""The simulator's entry point."""
+
+from collections.abc import Callable, Collection, Iterable, Mapping
+from contextlib import closing
+from typing import Final
+
+from forkhunt.model.build import Build
+from forkhunt.model.errors import InputError
+from forkhunt.model.protocol import Protocol
+from forkhunt.model.scenario import Scenario
+from forkhunt.runtimes.interface import Runtime
+from forkhunt.runtimes.loader import load_runtime
+from forkhunt.simulator import kernel, state
+from forkhunt.simulator.checkpoints import Checkpoint
+from forkhunt.simulator.memory import KernelMemory
+from forkhunt.simulator.result import RunResult
+from forkhunt.simulator.run import NEVER, Run
+from forkhunt.simulator.summary import summarize_run
+from forkhunt.simulator.trace import Step, read_step
+
+# Rises whenever an existing scenario could run differently (docs/formats.md).
+SIMULATOR_VERSION: Final = 1
+MAX_BUILDS: Final = 62
+
+
+class Simulator:
+    """Runs scenarios on one set of builds. A result is a pure function of the builds and the scenario."""
+
+    def __init__(self, protocol: Protocol, runtimes: Mapping[str, Runtime]) -> None:
+        if len(runtimes) > MAX_BUILDS:
+            raise InputError(f"there are {len(runtimes)} builds; the limit is {MAX_BUILDS}")
+        self.protocol = protocol
+        self.runtimes = dict(sorted(runtimes.items()))
+        self.client_names = tuple(self.runtimes)
+        # Events really executed, which checkpoints make fewer than the results' sum.
+        self.executed_event_count = 0
+        self._memory = KernelMemory()
+        self._checkpoints: list[Checkpoint] = []
+
+    def reset_features(self, seen: Iterable[int] = ()) -> None:
+        """Forget all coverage except `seen`."""
+        self._memory.seen_features[:] = 0
+        self._memory.seen_features[list(seen)] = 1
+
+    def run(
+        self,
+        scenario: Scenario,
+        *,
+        collects_features: bool = False,
+        has_shadows: bool = False,
+        on_step: Callable[[Step], None] | None = None,
+        stop_event_count: int = NEVER,
+    ) -> RunResult:
+        """Run `scenario` from the start.
+
+        `has_shadows` also feeds each honest node's inputs to other builds, to find deviations; it
+        changes the trace digest. `on_step` streams the trace. The run stops early after the step
+        that reaches `stop_event_count`.
+        """
+        self._checkpoints.clear()
+        memory = self._memory
+        with closing(Run(memory, self.protocol, self.runtimes, scenario)) as run:
+            run.start(has_shadows=has_shadows)
+            memory["collects_features"] = collects_features
+            memory["is_single_stepping"] = on_step is not None
+            memory["stop_event_count"], memory["stop_height"] = min(stop_event_count, NEVER), NEVER
+            return summarize_run(run, self._advance(run, on_step))
+
+    def resume(self, scenario: Scenario, checkpoint_heights: Collection[int]) -> RunResult:
+        """Return what `run` would, starting from the latest checkpoint that fits `scenario`.
+
+        It saves a checkpoint when the first node finalizes each of `checkpoint_heights`.
+        """
+        if not all(runtime.supports_snapshots for runtime in self.runtimes.values()):
+            return self.run(scenario)
+        memory, checkpoints = self._memory, self._checkpoints
+        with closing(Run(memory, self.protocol, self.runtimes, scenario)) as run:
+            while checkpoints and not checkpoints[-1].is_usable_for(run):
+                checkpoints.pop()
+            if checkpoints:
+                checkpoints[-1].restore(run)
+            else:
+                run.start(has_shadows=False)
+            memory["stop_event_count"] = NEVER
+            while True:
+                reached = memory["highest_height"]
+                memory["stop_height"] = min((h for h in checkpoint_heights if h > reached), default=NEVER)
+                reason = self._advance(run, None)
+                if reason != state.STOPPED:
+                    return summarize_run(run, reason)
+                checkpoints.append(Checkpoint(run))
+
+    def _advance(self, run: Run, on_step: Callable[[Step], None] | None) -> int:
+        memory = self._memory
+        first_event = memory["event_count"]
+        reason = state.INTERRUPTED
+        while reason == state.INTERRUPTED:
+            reason = kernel.run_kernel(memory.state)
+            if on_step is not None and (step := read_step(run)) is not None:
+                on_step(step)
+            run.serve_requests()
+        self.executed_event_count += memory["event_count"] - first_event
+        return reason
+
+
+def create_simulator(protocol: Protocol, builds: Mapping[str, Build]) -> Simulator:
+    """Load `builds`, by client name. A corrupt one raises InputError."""
+    return Simulator(
+        protocol, {name: load_runtime(build, daemon=protocol.daemon) for name, build in builds.items()}
+    )

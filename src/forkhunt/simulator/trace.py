@@ -1,0 +1,45 @@
+"""The steps of a run, regenerated on demand."""
+
+import ctypes
+from typing import NamedTuple
+
+from forkhunt.model import abi
+from forkhunt.simulator import state
+from forkhunt.simulator.run import Run
+
+
+class Step(NamedTuple):
+    """One call of a client. Records are (kind, argument, payload), as in spec/abi.md.
+
+    `outputs` ends where a crash cut the batch. `event_count` is the run's total after this step.
+    """
+
+    index: int
+    event_count: int
+    time_ms: int
+    node: int
+    client: str
+    inputs: list[tuple[int, int, bytes]]
+    outputs: list[tuple[int, int, bytes]]
+    has_crashed: bool
+    log: bytes
+
+
+def read_step(run: Run) -> Step | None:
+    """Return the step that a single-stepping kernel just made, before its requests are served."""
+    memory = run.memory
+    node = memory["last_node"]
+    if node == state.NONE:
+        return None
+    row = memory.nodes[node]
+    return Step(
+        index=memory["step_count"] - 1,
+        event_count=memory["event_count"],
+        time_ms=memory["now"],
+        node=node,
+        client=run.client_names[row["client"]],
+        inputs=abi.decode_records(memory.scratch[8 : 8 + memory["inbox_length"]].tobytes()),
+        outputs=abi.decode_records(ctypes.string_at(int(row["outbox_address"]), int(row["outbox_length"]))),
+        has_crashed=bool(row["status"] == state.DOWN),
+        log=run.instances[node].read_log(),
+    )

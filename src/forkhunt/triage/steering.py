@@ -1,0 +1,49 @@
+"""Steers the search away from known causes, so that a frequent bug neither hides nor starves others."""
+
+from collections import Counter
+from collections.abc import Sequence
+from random import Random
+from typing import Final
+
+from forkhunt.model.finding import Cause
+from forkhunt.model.protocol import Protocol
+from forkhunt.model.scenario import Scenario
+from forkhunt.triage.triggers import describe_scenario, match_trigger, remove_rules
+
+# A trigger is removed only while it yields hits: a broad one would otherwise block other bugs.
+_PRIOR_HITS, _PRIOR_RUNS = 1, 2
+_TOLERATED_HIT_RATE: Final = 0.03
+
+
+class Steering:
+    """Learns, within one work unit, how often each known trigger leads to its divergence."""
+
+    def __init__(self, random: Random, protocol: Protocol, known: Sequence[Cause]) -> None:
+        self._random, self._protocol = random, protocol
+        self._known = [cause for cause in known if cause.trigger]
+        self._run_counts: Counter[str] = Counter()
+        self._hit_counts: Counter[str] = Counter()
+
+    def note_hit(self, cause: Cause) -> None:
+        """Count a duplicate of `cause`."""
+        self._hit_counts[cause.signature] += 1
+
+    def steer_scenario(self, scenario: Scenario) -> Scenario | None:
+        """Return `scenario` without most known triggers, or None if its header is one."""
+        if not self._known:
+            return scenario
+        features = describe_scenario(self._protocol, scenario)
+        removed: list[int] = []
+        for cause in self._known:
+            indexes = match_trigger(cause.trigger, features)
+            if indexes is None:
+                continue
+            hit_count, run_count = self._hit_counts[cause.signature], self._run_counts[cause.signature]
+            hit_rate = (hit_count + _PRIOR_HITS / (1 + run_count)) / (run_count + _PRIOR_RUNS)
+            if self._random.random() * hit_rate < _TOLERATED_HIT_RATE:
+                self._run_counts[cause.signature] += 1
+            elif indexes:
+                removed += indexes
+            else:
+                return None
+        return remove_rules(scenario, removed) if removed else scenario

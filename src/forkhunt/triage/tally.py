@@ -1,0 +1,99 @@
+"""Accumulates the runs of one work unit into its result."""
+
+from collections import Counter
+from collections.abc import Iterator, Sequence
+
+from msgspec import structs
+
+from forkhunt.model.finding import Cause, Report, ReportKind, Reproduction
+from forkhunt.model.scenario import Scenario, get_action
+from forkhunt.model.scenario_codec import encode_scenario
+from forkhunt.model.work import Duplicate, ExploreResult, Statistics
+from forkhunt.simulator.result import RunResult
+from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage.duplicates import explain_divergence
+from forkhunt.triage.reproduction import create_reproduction
+
+
+def list_reports(scenario: Scenario, result: RunResult) -> Iterator[tuple[ReportKind, str, str | None, str]]:
+    """Yield the (kind, key, client, message) of everything notable in `result` but its divergences."""
+    for failure in result.failures:
+        key = f"{failure.client}: {failure.message.partition(chr(10))[0]}"
+        yield (
+            "client_failure",
+            key,
+            failure.client,
+            f"node {failure.node} at {failure.time_ms} ms: {failure.message}",
+        )
+    for report in result.contradictions[:1]:
+        message = f"node {report.node} finalized two values at height {report.height}"
+        yield "self_contradiction", report.client, report.client, message
+    # After a fork, nodes are expected to stop.
+    if result.ending in ("lag", "stall") and not result.divergences:
+        lowest = min(result.finalized_heights.values(), default=0)
+        clients = sorted(
+            {scenario.clients[node] for node, height in result.finalized_heights.items() if height == lowest}
+        )
+        client = clients[0] if len(clients) == 1 else None
+        message = (
+            f"nodes of {', '.join(clients) or 'no client'} stopped at height {lowest} of {scenario.heights}"
+        )
+        yield "lag" if result.ending == "lag" else "stall", client or "several clients", client, message
+
+
+class Tally:
+    """Counts runs, keeps one report of each kind and key, and sorts hits into duplicates and candidates."""
+
+    def __init__(self, simulator: Simulator, known: Sequence[Cause]) -> None:
+        self._simulator, self._known = simulator, known
+        self.counts: Counter[str] = Counter()
+        self._node_counts: Counter[int] = Counter()
+        self._fired_counts: Counter[str] = Counter()
+        self._compared_counts: Counter[str] = Counter()
+        self._reports: dict[tuple[str, str], Report] = {}
+        self.duplicates: dict[str, Duplicate] = {}
+        self.candidates: list[Reproduction] = []
+
+    def add_run(self, scenario: Scenario, result: RunResult, *, is_unique: bool) -> list[Cause]:
+        """Count one run. Return the known causes that it hit."""
+        counts = self.counts
+        counts["scenario_count"] += 1
+        counts["unique_scenario_count"] += is_unique
+        counts["delivery_count"] += result.delivery_count
+        counts["event_count"] += result.event_count
+        counts["height_count"] += max(result.finalized_heights.values(), default=0)
+        self._node_counts[len(scenario.clients)] += 1
+        self._fired_counts.update([get_action(scenario.rules[index]) for index in sorted(result.fired_rules)])
+        self._compared_counts.update(result.compared_counts)
+        for kind, key, client, message in list_reports(scenario, result):
+            counts[f"{kind}_count"] += 1
+            if (kind, key) not in self._reports:
+                self._reports[kind, key] = Report(kind, key, client, message, encode_scenario(scenario))
+        hit_causes = []
+        for divergence in result.divergences:
+            cause = explain_divergence(self._simulator, scenario, divergence, self._known).cause
+            if cause is None:
+                self.candidates.append(create_reproduction(scenario, result, divergence))
+                continue
+            hit_causes.append(cause)
+            duplicate = self.duplicates.get(cause.signature)
+            duplicate = duplicate or Duplicate(
+                cause.signature, 0, create_reproduction(scenario, result, divergence)
+            )
+            self.duplicates[cause.signature] = structs.replace(duplicate, hit_count=duplicate.hit_count + 1)
+        return hit_causes
+
+    def create_result(self) -> ExploreResult:
+        """Return everything counted so far."""
+        statistics = Statistics(
+            node_count_histogram=dict(sorted(self._node_counts.items())),
+            fired_counts=dict(sorted(self._fired_counts.items())),
+            compared_counts=dict(self._compared_counts),
+        )
+        counts = {name: count for name, count in self.counts.items() if name in Statistics.__struct_fields__}
+        return ExploreResult(
+            structs.replace(statistics, **counts),
+            candidates=tuple(self.candidates),
+            duplicates=tuple(self.duplicates.values()),
+            reports=tuple(self._reports.values()),
+        )

@@ -1,0 +1,78 @@
+"""Triggers: the scenario features that a cause needs, and their removal.
+
+A trigger is a tuple of strings. Each is either one header feature, or the features that one rule
+must have together, so that removing the rules that match is a narrow experiment.
+"""
+
+from collections.abc import Sequence
+from functools import lru_cache
+from typing import Final
+
+from msgspec import structs
+
+from forkhunt.model.protocol import PayloadFeatures, Protocol
+from forkhunt.model.scenario import Crash, Scenario, Submit
+
+_HEADER_PREFIX: Final = "genesis: "
+_SEPARATOR: Final = " & "
+_CRASH: Final = frozenset({"crash"})
+_TRANSACTION: Final = frozenset({"transaction"})
+_LARGE_NODE_COUNTS: Final = (16, 32)
+
+
+def describe_scenario(protocol: Protocol, scenario: Scenario) -> PayloadFeatures:
+    """Return the features of `scenario`. Network faults have none: they are interchangeable."""
+    header, payload_features = protocol.describe_payloads(scenario)
+    by_rule = dict(payload_features)
+    for index, rule in enumerate(scenario.rules):
+        if isinstance(rule, Crash):
+            by_rule[index] = _CRASH
+        elif isinstance(rule, Submit):
+            by_rule[index] = by_rule.get(index, _TRANSACTION) | _TRANSACTION
+    sizes = {f"more than {count} nodes" for count in _LARGE_NODE_COUNTS if len(scenario.clients) > count}
+    return PayloadFeatures(header | sizes, by_rule)
+
+
+def create_trigger(features: PayloadFeatures) -> tuple[str, ...]:
+    """Return the trigger of a minimized scenario, all of whose features are needed."""
+    rule_sets = {found for found in features.by_rule.values() if found}
+    # A rule that matches the larger set also matches its subsets.
+    parts = {
+        _SEPARATOR.join(sorted(found)) for found in rule_sets if not any(found < other for other in rule_sets)
+    }
+    return tuple(sorted(parts | {_HEADER_PREFIX + feature for feature in features.header}))
+
+
+@lru_cache(maxsize=1024)
+def _parse_trigger(trigger: tuple[str, ...]) -> tuple[frozenset[str], list[frozenset[str]]]:
+    header = frozenset(
+        part.removeprefix(_HEADER_PREFIX) for part in trigger if part.startswith(_HEADER_PREFIX)
+    )
+    return header, [
+        frozenset(part.split(_SEPARATOR)) for part in trigger if not part.startswith(_HEADER_PREFIX)
+    ]
+
+
+def match_trigger(trigger: tuple[str, ...], features: PayloadFeatures) -> list[int] | None:
+    """Return the fewest rules whose removal takes `trigger` away, or None if it is absent.
+
+    The list is empty for a trigger that involves no rule.
+    """
+    header, rule_sets = _parse_trigger(trigger)
+    if not header <= features.header:
+        return None
+    fewest: list[int] = []
+    for needed in rule_sets:
+        indexes = [index for index, found in features.by_rule.items() if needed <= found]
+        if not indexes:
+            return None
+        fewest = indexes if not fewest or len(indexes) < len(fewest) else fewest
+    return fewest
+
+
+def remove_rules(scenario: Scenario, indexes: Sequence[int]) -> Scenario:
+    """Return `scenario` without the rules at `indexes`."""
+    removed = set(indexes)
+    return structs.replace(
+        scenario, rules=tuple(rule for index, rule in enumerate(scenario.rules) if index not in removed)
+    )
