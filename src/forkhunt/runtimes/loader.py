@@ -1,13 +1,19 @@
 """Choose the runtime that hosts a build."""
 
 from forkhunt.model.build import Build
+from forkhunt.model.daemon import Daemon
 from forkhunt.model.errors import InputError
 from forkhunt.runtimes.interface import Runtime
 from forkhunt.runtimes.wasm.runtime import WasmRuntime
 
 
-def load_runtime(build: Build, *, instrumented: bool = False) -> Runtime:
+def load_runtime(build: Build, *, instrumented: bool = False, daemon: Daemon | None = None) -> Runtime:
     """Load `build`, with edge coverage if `instrumented`. Keep the result: it pools instances."""
     if build.runtime == "wasm":
         return WasmRuntime(build, instrumented=instrumented)
-    raise InputError(f"build {build.path} needs the {build.runtime!r} runtime, which is not available")
+    if daemon is None:
+        raise InputError(f"build {build.path} is native, but the protocol has no daemon interface")
+    # Imported here so that WebAssembly campaigns do not pay for its libraries at each start.
+    from forkhunt.runtimes.native.runtime import NativeRuntime
+
+    return NativeRuntime(build, daemon)

@@ -1,0 +1,62 @@
+"""What the native runtime needs to know about a protocol's daemons (docs/native.md)."""
+
+from abc import ABC, abstractmethod
+from typing import Literal, NamedTuple
+
+
+class Address(NamedTuple):
+    """An IPv4 address in dotted form, and a port."""
+
+    host: str
+    port: int
+
+
+class Launch(NamedTuple):
+    """How to start one node. `files` are read-only, by absolute path; `addresses` are by node index."""
+
+    arguments: list[str]
+    files: dict[str, bytes]
+    directories: list[str]
+    addresses: list[Address]
+
+
+class Daemon(ABC):
+    """Translates between ABI records and a daemon's ordinary I/O. Every method is a pure function.
+
+    Over UDP a datagram is one message, and the handshake and the frames are unused.
+    """
+
+    transport: Literal["tcp", "udp"] = "tcp"
+    # How many bytes a node writes before the first frame of a connection that it opens.
+    handshake_size: int = 0
+
+    @abstractmethod
+    def create_launch(self, index: int, genesis: bytes) -> Launch:
+        """Describe the process of node `index`, given the payload of its START record."""
+
+    @abstractmethod
+    def get_file_path(self, number: int) -> str:
+        """Return the absolute path of the file with an ABI `number`."""
+
+    @abstractmethod
+    def get_file_number(self, path: str) -> int | None:
+        """Invert `get_file_path`. None denies the creation of `path`."""
+
+    @abstractmethod
+    def encode_handshake(self, sender: int | None) -> bytes:
+        """Return what node `sender`, or a user for None, writes first on a connection."""
+
+    @abstractmethod
+    def encode_frame(self, message: bytes) -> bytes:
+        """Return `message` as it appears in a stream."""
+
+    @abstractmethod
+    def split_frames(self, data: bytes) -> tuple[list[bytes], bytes]:
+        """Return the complete messages at the start of `data`, and the remaining bytes."""
+
+    @abstractmethod
+    def parse_report(self, line: bytes) -> tuple[int, bytes] | None:
+        """Return the kind and payload of the FINALIZE or STATE record for a line of standard output.
+
+        None sends the line to the log. ValueError means that the line is a malformed report.
+        """

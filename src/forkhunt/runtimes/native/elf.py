@@ -1,0 +1,92 @@
+"""Reads what the loader and the packer need from an ELF file."""
+
+import io
+from typing import Final, NamedTuple
+
+from elftools.common.exceptions import ELFError
+from elftools.elf.constants import SH_FLAGS
+from elftools.elf.dynamic import DynamicSection
+from elftools.elf.elffile import ELFFile
+
+from forkhunt.model.errors import InputError
+
+ELF_MAGIC: Final = b"\x7fELF"
+
+
+class Segment(NamedTuple):
+    """A PT_LOAD entry. `protection` has the bits of mmap."""
+
+    address: int
+    offset: int
+    file_size: int
+    memory_size: int
+    protection: int
+
+
+class Elf(NamedTuple):
+    """`code_ranges` are the (start, end) file offsets of the executable sections."""
+
+    is_relocatable: bool
+    entry: int
+    header_offset: int
+    header_count: int
+    segments: list[Segment]
+    code_ranges: list[tuple[int, int]]
+    interpreter: str | None
+    libraries: list[str]
+    search_paths: list[str]
+
+
+def parse_elf(content: bytes, name: str) -> Elf:
+    """Parse an executable or a shared library. `name` is for error messages."""
+    try:
+        file = ELFFile(io.BytesIO(content))
+        if file["e_machine"] != "EM_X86_64" or file.elfclass != 64:
+            raise InputError(f"{name} is for {file['e_machine']}, expected 64-bit EM_X86_64")
+        elf = _read_tables(file)
+    except (ELFError, ValueError, OverflowError) as error:
+        raise InputError(f"{name} is not a valid ELF file: {error}") from error
+    if not elf.segments:
+        raise InputError(f"{name} has no loadable segments")
+    if not elf.code_ranges and any(segment.protection & 4 for segment in elf.segments):
+        raise InputError(f"{name} has no section headers, so its instructions cannot be located")
+    if any(segment.offset + segment.file_size > len(content) for segment in elf.segments):
+        raise InputError(f"{name} is truncated at {len(content)} bytes")
+    return elf
+
+
+def _read_tables(file: ELFFile) -> Elf:
+    sections = list(file.iter_sections())
+    tags = [tag for section in sections if isinstance(section, DynamicSection) for tag in section.iter_tags()]
+    interpreter = next(file.iter_segments("PT_INTERP"), None)
+
+    def get_strings(attribute: str) -> list[str]:
+        return [getattr(tag, attribute) for tag in tags if hasattr(tag, attribute)]
+
+    return Elf(
+        is_relocatable=file["e_type"] == "ET_DYN",
+        entry=file["e_entry"],
+        header_offset=file["e_phoff"],
+        header_count=file["e_phnum"],
+        segments=[
+            Segment(
+                entry["p_vaddr"],
+                entry["p_offset"],
+                entry["p_filesz"],
+                entry["p_memsz"],
+                # PF_X and PF_R are swapped relative to PROT_EXEC and PROT_READ.
+                entry["p_flags"] >> 2 & 1 | entry["p_flags"] & 2 | (entry["p_flags"] & 1) << 2,
+            )
+            for entry in file.iter_segments("PT_LOAD")
+        ],
+        code_ranges=[
+            (section["sh_offset"], section["sh_offset"] + section["sh_size"])
+            for section in sections
+            if section["sh_flags"] & SH_FLAGS.SHF_EXECINSTR
+        ],
+        interpreter=None if interpreter is None else interpreter.data().rstrip(b"\0").decode(),
+        libraries=get_strings("needed"),
+        search_paths=[
+            path for text in get_strings("runpath") + get_strings("rpath") for path in text.split(":")
+        ],
+    )

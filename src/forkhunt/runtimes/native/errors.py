@@ -1,0 +1,21 @@
+"""Exception types that say who is at fault."""
+
+
+class ClientError(Exception):
+    """The client crashed, exited or exceeded a limit. The message is equal for equal causes."""
+
+
+class DeniedCallError(Exception):
+    """The current system call is unsupported with these arguments, which the message names."""
+
+
+class SystemCallError(Exception):
+    """The current system call returns the error `code` to the client."""
+
+    def __init__(self, code: int) -> None:
+        super().__init__(code)
+        self.code = code
+
+
+class SandboxError(Exception):
+    """The host cannot run the client. This is never reported as the client's failure."""

@@ -1,0 +1,63 @@
+"""A loaded build: the stub and the build's files in one sealed memory file that all instances map."""
+
+import fcntl
+import mmap
+import os
+import weakref
+from typing import NamedTuple
+
+from forkhunt.model.errors import InputError
+from forkhunt.runtimes.native.archive import EXECUTABLE_PATH, unpack_build
+from forkhunt.runtimes.native.elf import ELF_MAGIC, Elf, parse_elf
+from forkhunt.runtimes.native.processor import replace_instructions
+from forkhunt.runtimes.native.stub import PAGE_SIZE, build_stub
+
+
+class ImageFile(NamedTuple):
+    """`offset` locates `content` in the memory file."""
+
+    offset: int
+    content: memoryview
+    elf: Elf | None
+
+
+class Image:
+    """`files` is by path in the client's file system."""
+
+    def __init__(self, build: bytes, name: str) -> None:
+        data = bytearray(build_stub())
+        entries = {}
+        for path, content in unpack_build(build, name).items():
+            offset = len(data)
+            data += content + bytes(-len(content) % PAGE_SIZE)
+            elf = None
+            if path == EXECUTABLE_PATH or content.startswith(ELF_MAGIC):
+                elf = parse_elf(content, name if path == EXECUTABLE_PATH else f"{path} in {name}")
+                for start, end in elf.code_ranges:
+                    code = replace_instructions(content[start:end])
+                    data[offset + start : offset + start + len(code)] = code
+            entries[path] = offset, len(content), elf
+
+        self.descriptor = os.memfd_create("forkhunt-image", os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
+        weakref.finalize(self, os.close, self.descriptor)
+        with os.fdopen(self.descriptor, "wb", closefd=False) as file:
+            file.write(data)
+        fcntl.fcntl(self.descriptor, fcntl.F_ADD_SEALS, fcntl.F_SEAL_WRITE | fcntl.F_SEAL_SHRINK)
+        view = memoryview(mmap.mmap(self.descriptor, len(data), mmap.MAP_PRIVATE, mmap.PROT_READ))
+        self.files = {
+            path: ImageFile(offset, view[offset : offset + size], elf)
+            for path, (offset, size, elf) in entries.items()
+        }
+        interpreter = self.get_program(EXECUTABLE_PATH)[1].interpreter
+        if interpreter is not None and (interpreter not in entries or entries[interpreter][2] is None):
+            raise InputError(
+                f"{name} is dynamically linked and does not contain its loader {interpreter}; "
+                "pack it with `forkhunt clients pack`"
+            )
+
+    def get_program(self, path: str) -> tuple[int, Elf]:
+        """Return the offset and tables of the executable or its interpreter."""
+        offset, _, elf = self.files[path]
+        if elf is None:
+            raise KeyError(path)
+        return offset, elf

@@ -1,0 +1,158 @@
+"""Clocks, sleeps, and the counters that descriptors expose: timerfd and eventfd."""
+
+import errno
+import os
+from select import POLLIN, POLLOUT
+from typing import Final
+
+from forkhunt.runtimes.native.errors import SystemCallError
+from forkhunt.runtimes.native.linux.arguments import read_timespec, to_int32
+from forkhunt.runtimes.native.linux.descriptions import Description, DescriptorTable, get_creation_flags
+from forkhunt.runtimes.native.sandbox import Sandbox
+from forkhunt.runtimes.native.scheduler import SECOND_NS, Scheduler
+from forkhunt.runtimes.native.stub import CLOCK_COUNT, WALL_CLOCK_MASK
+
+_ABSOLUTE_TIME: Final = 1
+# Linux's default. It also bounds how often a thread that sleeps in a loop runs.
+_TIMER_SLACK_NS: Final = 50_000
+
+
+class _Counter(Description):
+    """Readable while `count` is above zero."""
+
+    def __init__(self, flags: int, count: int, is_semaphore: bool = False) -> None:
+        super().__init__(get_creation_flags(flags))
+        self.count = count
+        self._is_semaphore = is_semaphore
+
+    def get_events(self) -> int:
+        return POLLIN if self.count else 0
+
+    def read(self, size: int) -> bytes | None:
+        if size < 8:
+            raise SystemCallError(errno.EINVAL)
+        if not self.count:
+            return None
+        value = 1 if self._is_semaphore else self.count
+        self.count -= value
+        return value.to_bytes(8, "little")
+
+
+class _EventCounter(_Counter):
+    def get_events(self) -> int:
+        return super().get_events() | POLLOUT
+
+    def write(self, data: bytes) -> int:
+        count = self.count + int.from_bytes(data, "little")
+        if len(data) != 8 or count >= (1 << 64) - 1:
+            raise SystemCallError(errno.EINVAL)
+        self.count = count
+        self.notify()
+        return 8
+
+
+class _Timer(_Counter):
+    def __init__(self, scheduler: Scheduler, clock: int, flags: int) -> None:
+        super().__init__(flags, 0)
+        self._scheduler = scheduler
+        self.clock = clock
+        self.interval_ns = 0
+
+    def get_remaining_time(self) -> int:
+        deadline_ns = self._scheduler.deadlines.get(self._expire)
+        return 0 if deadline_ns is None else max(1, deadline_ns - self._scheduler.get_time())
+
+    def start(self, deadline_ns: int) -> None:
+        self._scheduler.deadlines[self._expire] = deadline_ns
+
+    def close(self) -> None:
+        self.count = 0
+        self._scheduler.deadlines.pop(self._expire, None)
+
+    def _expire(self) -> None:
+        deadline_ns = self._scheduler.deadlines.pop(self._expire)
+        expiry_count = 1
+        if self.interval_ns:
+            expiry_count += (self._scheduler.get_time() - deadline_ns) // self.interval_ns
+            self.start(max(deadline_ns + expiry_count * self.interval_ns, deadline_ns + _TIMER_SLACK_NS))
+        self.count += expiry_count
+        self.notify()
+
+
+class Clocks:
+    """CPU-time clocks read as the monotonic clock. A wall-clock deadline is converted when it is set."""
+
+    def __init__(self, sandbox: Sandbox, scheduler: Scheduler, descriptors: DescriptorTable) -> None:
+        self._sandbox = sandbox
+        self._scheduler = scheduler
+        self._descriptors = descriptors
+
+    def _read_clock(self, clock: int) -> int:
+        clock = to_int32(clock)
+        if clock >= CLOCK_COUNT:
+            raise SystemCallError(errno.EINVAL)
+        is_wall_clock = clock >= 0 and WALL_CLOCK_MASK >> clock & 1
+        return self._scheduler.get_time() + (self._scheduler.get_wall_offset() if is_wall_clock else 0)
+
+    def _get_deadline(self, clock: int, flags: int, time_ns: int) -> int:
+        return (
+            self._scheduler.get_time() + time_ns - (self._read_clock(clock) if flags & _ABSOLUTE_TIME else 0)
+        )
+
+    def sys_clock_gettime(self, clock: int, address: int, *_: int) -> int:
+        self._sandbox.write_words(address, *divmod(self._read_clock(clock), SECOND_NS))
+        return 0
+
+    def sys_clock_getres(self, _clock: int, address: int, *_: int) -> int:
+        self._sandbox.write_words(address, 0, 1)
+        return 0
+
+    def sys_gettimeofday(self, address: int, zone_address: int, *_: int) -> int:
+        self._sandbox.write_words(address, *divmod(self._read_clock(0) // 1000, 1_000_000))
+        self._sandbox.write_words(zone_address, 0)
+        return 0
+
+    def sys_time(self, address: int, *_: int) -> int:
+        seconds = self._read_clock(0) // SECOND_NS
+        self._sandbox.write_words(address, seconds)
+        return seconds
+
+    def sys_clock_nanosleep(
+        self, clock: int, flags: int, address: int, remaining_address: int, *_: int
+    ) -> None:
+        deadline_ns = self._get_deadline(clock, flags, read_timespec(self._sandbox, address))
+
+        def store_remaining_time() -> None:
+            remaining_ns = deadline_ns - self._scheduler.get_time()
+            if remaining_ns >= 0 and not flags & _ABSOLUTE_TIME:
+                self._sandbox.write_words(remaining_address, *divmod(remaining_ns, SECOND_NS))
+
+        self._scheduler.block(store_remaining_time, (), deadline_ns + _TIMER_SLACK_NS)
+
+    def sys_nanosleep(self, address: int, remaining_address: int, *_: int) -> None:
+        self.sys_clock_nanosleep(1, 0, address, remaining_address)
+
+    def sys_eventfd2(self, count: int, flags: int, *_: int) -> int:
+        return self._descriptors.add(_EventCounter(flags, count & 0xFFFFFFFF, bool(flags & os.EFD_SEMAPHORE)))
+
+    def sys_eventfd(self, count: int, *_: int) -> int:
+        return self.sys_eventfd2(count, 0)
+
+    def sys_timerfd_create(self, clock: int, flags: int, *_: int) -> int:
+        return self._descriptors.add(_Timer(self._scheduler, clock, flags))
+
+    def sys_timerfd_gettime(self, number: int, address: int, *_: int) -> int:
+        timer = self._descriptors.get_typed(number, _Timer, errno.EINVAL)
+        words = *divmod(timer.interval_ns, SECOND_NS), *divmod(timer.get_remaining_time(), SECOND_NS)
+        self._sandbox.write_words(address, *words)
+        return 0
+
+    def sys_timerfd_settime(self, number: int, flags: int, address: int, old_address: int, *_: int) -> int:
+        timer = self._descriptors.get_typed(number, _Timer, errno.EINVAL)
+        interval_ns, time_ns = (read_timespec(self._sandbox, address + offset) for offset in (0, 16))
+        self.sys_timerfd_gettime(number, old_address)
+        timer.close()
+        timer.interval_ns = interval_ns
+        if time_ns:
+            timer.start(self._get_deadline(timer.clock, flags, time_ns))
+        return 0

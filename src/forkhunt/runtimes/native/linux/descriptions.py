@@ -1,0 +1,120 @@
+"""Open file descriptions, and the table that numbers them."""
+
+import errno
+import os
+import stat
+from collections.abc import Callable
+from select import POLLIN, POLLOUT
+from typing import Final, TypeVar
+
+from forkhunt.runtimes.native.call_buffer import Slot
+from forkhunt.runtimes.native.errors import SystemCallError
+from forkhunt.runtimes.native.sandbox import Sandbox
+from forkhunt.runtimes.native.scheduler import WaitQueue
+from forkhunt.runtimes.native.stub import SLOT_COUNT
+
+DESCRIPTOR_LIMIT: Final = 4096
+
+
+class Description:
+    """Anything that a descriptor refers to. `watchers` are called after each change of its state."""
+
+    file_type = stat.S_IFIFO
+
+    def __init__(self, flags: int = 0) -> None:
+        self.flags = flags
+        self.reference_count = 0
+        self.waiters: WaitQueue = []
+        self.watchers: list[Callable[[], None]] = []
+        self.slot: Slot | None = None
+        self.receive_timeout_ns = 0
+
+    def get_events(self) -> int:
+        """Return the poll events that hold now."""
+        return POLLIN | POLLOUT
+
+    def read(self, size: int) -> bytes | None:
+        """Consume up to `size` bytes, or return None if that would block."""
+        raise SystemCallError(errno.EINVAL)
+
+    def write(self, data: bytes) -> int | None:
+        """Return how many bytes were accepted, or None if that would block."""
+        raise SystemCallError(errno.EINVAL)
+
+    def discard(self, size: int) -> None:
+        """Consume `size` bytes that the stub has already served from `slot`."""
+
+    def update_slot(self) -> None:
+        """Tell the stub which calls it may answer. By default it answers none."""
+
+    def close(self) -> None:
+        """React to the closing of the last descriptor."""
+
+    def notify(self) -> None:
+        """Announce a change of state."""
+        self.update_slot()
+        while self.waiters:
+            self.waiters[0].wake()
+        for watcher in self.watchers:
+            watcher()
+
+
+DescriptionType = TypeVar("DescriptionType", bound=Description)
+
+
+class DescriptorTable:
+    """`entries` maps each open descriptor to its description."""
+
+    def __init__(self, sandbox: Sandbox) -> None:
+        self._sandbox = sandbox
+        self.entries: dict[int, Description] = {}
+        # No number below this is free.
+        self._lowest_free = 0
+
+    def get(self, number: int) -> Description:
+        """Return the description, or fail the call with EBADF."""
+        try:
+            return self.entries[number & 0xFFFFFFFF]
+        except KeyError:
+            raise SystemCallError(errno.EBADF) from None
+
+    def get_typed(self, number: int, expected: type[DescriptionType], error_code: int) -> DescriptionType:
+        """Return the description, or fail the call with `error_code` if it has another type."""
+        description = self.get(number)
+        if not isinstance(description, expected):
+            raise SystemCallError(error_code)
+        return description
+
+    def add(self, description: Description, minimum: int = 0) -> int:
+        """Return a new descriptor: the lowest free one from `minimum`."""
+        number = max(minimum, self._lowest_free)
+        while number in self.entries:
+            number += 1
+        if number >= DESCRIPTOR_LIMIT:
+            raise SystemCallError(errno.EMFILE)
+        if minimum <= self._lowest_free:
+            self._lowest_free = number + 1
+        self.entries[number] = description
+        description.reference_count += 1
+        if description.slot is None and number < SLOT_COUNT:
+            description.slot = Slot(self._sandbox, number)
+            description.update_slot()
+        return number
+
+    def remove(self, number: int) -> None:
+        """Close a descriptor."""
+        description = self.get(number)
+        number &= 0xFFFFFFFF
+        del self.entries[number]
+        self._lowest_free = min(self._lowest_free, number)
+        if description.slot is not None and description.slot.number == number:
+            description.slot.update(None, may_write=False)
+            description.slot = None
+        description.reference_count -= 1
+        if not description.reference_count:
+            description.close()
+
+
+def get_creation_flags(flags: int) -> int:
+    """Return the status flags for the SOCK_, EFD_ or TFD_ flags of a new descriptor."""
+    return os.O_RDWR | flags & os.O_NONBLOCK

@@ -1,0 +1,134 @@
+"""The address space. The supervisor chooses every address, so layouts are equal on every host."""
+
+import errno
+import mmap
+from bisect import bisect_left, bisect_right
+from typing import Final
+
+from forkhunt.runtimes.native.confinement import IMAGE_DESCRIPTOR, MAP_FLAGS, MEMORY_LIMIT, HostCall
+from forkhunt.runtimes.native.errors import ClientError, DeniedCallError
+from forkhunt.runtimes.native.linux.descriptions import DescriptorTable
+from forkhunt.runtimes.native.linux.files import OpenFile
+from forkhunt.runtimes.native.sandbox import Sandbox
+from forkhunt.runtimes.native.stub import CLIENT_END, CLIENT_START, PAGE_SIZE
+
+READ_WRITE: Final = mmap.PROT_READ | mmap.PROT_WRITE
+_PROTECTION_MASK: Final = 7
+_MAP_FIXED, _MAP_32BIT, _MAP_FIXED_NOREPLACE = 0x10, 0x40, 0x100000
+_HEAP_START: Final = 0x6000_0000_0000
+
+
+def round_up(size: int) -> int:
+    """Round to a multiple of the page size."""
+    return size + PAGE_SIZE - 1 & -PAGE_SIZE
+
+
+def _is_client_range(start: int, end: int) -> bool:
+    return start % PAGE_SIZE == 0 and CLIENT_START <= start < end <= CLIENT_END
+
+
+class Memory:
+    """Tracks which ranges are mapped, and forwards changes to the host's kernel."""
+
+    def __init__(self, sandbox: Sandbox, descriptors: DescriptorTable) -> None:
+        self._sandbox = sandbox
+        self._descriptors = descriptors
+        # The sorted starts and ends of the mapped ranges: an odd insertion point is inside one.
+        self._bounds: list[int] = []
+        self._break = _HEAP_START
+
+    def _mark(self, start: int, end: int, is_mapped: bool) -> None:
+        first, last = bisect_left(self._bounds, start), bisect_right(self._bounds, end)
+        edges = (start, first), (end, last)
+        self._bounds[first:last] = [address for address, index in edges if index % 2 != is_mapped]
+
+    def _is_uniform(self, start: int, end: int, is_mapped: bool) -> bool:
+        index = bisect_right(self._bounds, start)
+        return (
+            _is_client_range(start, end)
+            and index % 2 == is_mapped
+            and index == bisect_left(self._bounds, end)
+        )
+
+    def find_free_range(self, size: int) -> int:
+        """Return the highest address at which `size` bytes fit."""
+        edges = [CLIENT_START, *self._bounds, CLIENT_END]
+        for index in range(len(edges) - 1, 0, -2):
+            if edges[index] - edges[index - 1] >= size:
+                return edges[index] - size
+        raise ClientError("exhausted its address space")
+
+    def _run(self, call: HostCall) -> None:
+        try:
+            self._sandbox.run_host_calls(call)
+        except OSError as error:
+            if error.errno == errno.ENOMEM:
+                raise ClientError(f"exceeded the limit of {MEMORY_LIMIT >> 20} MiB of memory") from None
+            raise
+
+    def map_range(self, start: int, end: int, protection: int, image_offset: int | None = None) -> None:
+        """Map zeros, or a private copy of the image from `image_offset`."""
+        if not _is_client_range(start, end):
+            raise ClientError("mapped memory outside of its address range")
+        source = (MAP_FLAGS | mmap.MAP_ANONYMOUS, -1, 0)
+        if image_offset is not None:
+            source = (MAP_FLAGS, IMAGE_DESCRIPTOR, image_offset)
+        self._run(("mmap", start, end - start, protection & _PROTECTION_MASK, *source))
+        self._mark(start, end, is_mapped=True)
+
+    def sys_mmap(self, address: int, size: int, protection: int, flags: int, number: int, offset: int) -> int:
+        if not 0 < size < CLIENT_END or offset % PAGE_SIZE or offset < 0:
+            return -errno.EINVAL
+        size = round_up(size)
+        if flags & _MAP_32BIT:
+            raise DeniedCallError("MAP_32BIT")
+        if not flags & _MAP_FIXED and not self._is_uniform(address, address + size, is_mapped=False):
+            if flags & _MAP_FIXED_NOREPLACE:
+                return -errno.EEXIST
+            address = self.find_free_range(size)
+        if flags & mmap.MAP_ANONYMOUS:
+            self.map_range(address, address + size, protection)
+            return address
+        image_offset = self._descriptors.get_typed(number, OpenFile, errno.ENODEV).file.image_offset
+        if image_offset is None:
+            raise DeniedCallError("a file that is not part of the build")
+        self.map_range(
+            address, address + size, protection, image_offset + min(offset, CLIENT_END + PAGE_SIZE)
+        )
+        return address
+
+    def sys_munmap(self, address: int, size: int, *_: int) -> int:
+        end = address + round_up(size)
+        if not _is_client_range(address, end):
+            return -errno.EINVAL
+        self._run(("munmap", address, size))
+        self._mark(address, end, is_mapped=False)
+        return 0
+
+    def sys_mprotect(self, address: int, size: int, protection: int, *_: int) -> int:
+        if size and not self._is_uniform(address, address + round_up(size), is_mapped=True):
+            return -errno.ENOMEM
+        if size:
+            self._run(("mprotect", address, size, protection & _PROTECTION_MASK))
+        return 0
+
+    def sys_madvise(self, address: int, size: int, advice: int, *_: int) -> int:
+        # Ignoring MADV_FREE keeps the content independent of the host's memory pressure.
+        if advice == mmap.MADV_DONTNEED and size:
+            if not self._is_uniform(address, address + round_up(size), is_mapped=True):
+                return -errno.ENOMEM
+            self._run(("madvise", address, size, advice))
+        return 0
+
+    def sys_brk(self, address: int, *_: int) -> int:
+        old_end, new_end = round_up(self._break), round_up(address)
+        if address < _HEAP_START or (
+            new_end > old_end and not self._is_uniform(old_end, new_end, is_mapped=False)
+        ):
+            return self._break
+        if new_end > old_end:
+            self.map_range(old_end, new_end, READ_WRITE)
+        elif new_end < old_end:
+            self.sys_munmap(new_end, old_end - new_end)
+        self._break = address
+        return address

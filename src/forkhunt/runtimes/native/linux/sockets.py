@@ -1,0 +1,283 @@
+"""TCP and UDP sockets over IPv4. Their far ends are objects of the supervisor, never host sockets."""
+
+import errno
+import socket
+import stat
+import struct
+import typing
+from collections import deque
+from select import POLLHUP, POLLIN, POLLOUT
+from typing import Final
+
+from forkhunt.model.daemon import Address
+from forkhunt.runtimes.native.errors import SystemCallError
+from forkhunt.runtimes.native.linux.arguments import Vectors, gather, limit_size, read_vectors, scatter
+from forkhunt.runtimes.native.linux.descriptions import DescriptorTable, get_creation_flags
+from forkhunt.runtimes.native.linux.streams import Sink, Stream
+from forkhunt.runtimes.native.linux.transfers import Transfers
+from forkhunt.runtimes.native.sandbox import Sandbox
+from forkhunt.runtimes.native.scheduler import SECOND_NS
+
+_UNSPECIFIED: Final = Address("0.0.0.0", 0)
+_FIRST_EPHEMERAL_PORT: Final = 32768
+_TYPE_MASK: Final = 0xF
+_MAX_DATAGRAM_SIZE: Final = 65507
+_BUFFER_SIZE: Final = 1 << 20
+
+
+class Network(typing.Protocol):
+    """Everything outside the process."""
+
+    def connect(self, address: Address) -> Sink | None:
+        """Return the receiver of a new TCP connection's bytes, or None to refuse it."""
+
+    def send_datagram(self, address: Address, data: bytes) -> None:
+        """Take one UDP datagram."""
+
+    def attach(self, bound: "Socket") -> None:
+        """Learn of a socket that now listens, or is bound for datagrams."""
+
+
+class Socket(Stream):
+    """A stream socket. `backlog` is set while it listens."""
+
+    file_type = stat.S_IFSOCK
+    socket_type = socket.SOCK_STREAM
+
+    def __init__(self, flags: int = 0, sink: Sink | None = None) -> None:
+        super().__init__(get_creation_flags(flags), sink)
+        self.local_address = _UNSPECIFIED
+        self.remote_address: Address | None = None
+        self.backlog: deque[Socket] | None = None
+
+    def get_events(self) -> int:
+        if self.sink is not None or self.peer is not None:
+            return Stream.get_events(self)
+        if self.backlog is None:
+            return POLLOUT | POLLHUP
+        return POLLIN if self.backlog else 0
+
+    def get_source(self) -> Address | None:
+        """Return the address that recvfrom reports for the next read."""
+        return None
+
+
+class DatagramSocket(Socket):
+    """A UDP socket."""
+
+    socket_type = socket.SOCK_DGRAM
+
+    def __init__(self, flags: int, network: Network) -> None:
+        super().__init__(flags)
+        self._network = network
+        self._datagrams: deque[tuple[Address, bytes]] = deque()
+
+    def receive_datagram(self, source: Address, data: bytes) -> None:
+        """Queue one datagram, unless the socket is connected to another address."""
+        if self.remote_address in (None, source):
+            self._datagrams.append((source, data))
+            self.notify()
+
+    def get_events(self) -> int:
+        return POLLOUT | (POLLIN if self._datagrams else 0)
+
+    def get_source(self) -> Address | None:
+        return self._datagrams[0][0] if self._datagrams else None
+
+    def peek(self, size: int) -> bytes | None:
+        return self._datagrams[0][1][:size] if self._datagrams else None
+
+    def read(self, size: int) -> bytes | None:
+        return self._datagrams.popleft()[1][:size] if self._datagrams else None
+
+    def write(self, data: bytes, destination: Address | None = None) -> int:
+        destination = destination or self.remote_address
+        if destination is None:
+            raise SystemCallError(errno.EDESTADDRREQ)
+        if len(data) > _MAX_DATAGRAM_SIZE:
+            raise SystemCallError(errno.EMSGSIZE)
+        self._network.send_datagram(destination, data)
+        return len(data)
+
+
+class Sockets:
+    """A connection succeeds or is refused at once. Options other than timeouts are accepted and ignored."""
+
+    def __init__(
+        self, sandbox: Sandbox, descriptors: DescriptorTable, transfers: Transfers, network: Network
+    ) -> None:
+        self._sandbox = sandbox
+        self._descriptors = descriptors
+        self._transfers = transfers
+        self._network = network
+        self._port_count = 0
+
+    def _get(self, number: int) -> Socket:
+        return self._descriptors.get_typed(number, Socket, errno.ENOTSOCK)
+
+    def _read_address(self, address: int) -> Address:
+        family, port, host = struct.unpack("<H2s4s", self._sandbox.read(address, 8))
+        if family != socket.AF_INET:
+            raise SystemCallError(errno.EAFNOSUPPORT)
+        return Address(socket.inet_ntoa(host), int.from_bytes(port, "big"))
+
+    def _store_address(self, value: Address | None, address: int, length_address: int) -> int:
+        if address:
+            data = b""
+            if value is not None:
+                data = b"\2\0" + value.port.to_bytes(2, "big") + socket.inet_aton(value.host) + bytes(8)
+            self._store_sized(data, address, length_address)
+        return 0
+
+    def _store_sized(self, data: bytes, address: int, length_address: int) -> None:
+        self._sandbox.write(address, data[: self._sandbox.read_uint32(length_address)])
+        self._sandbox.write_uint32(length_address, len(data))
+
+    def allocate_address(self, host: str) -> Address:
+        """Return `host` with an ephemeral port."""
+        self._port_count += 1
+        return Address(host, _FIRST_EPHEMERAL_PORT + self._port_count % _FIRST_EPHEMERAL_PORT)
+
+    def sys_socket(self, family: int, socket_type: int, protocol: int, *_: int) -> int:
+        if family != socket.AF_INET:
+            return -errno.EAFNOSUPPORT
+        if socket_type & _TYPE_MASK == socket.SOCK_STREAM and protocol in (0, socket.IPPROTO_TCP):
+            return self._descriptors.add(Socket(socket_type))
+        if socket_type & _TYPE_MASK == socket.SOCK_DGRAM and protocol in (0, socket.IPPROTO_UDP):
+            return self._descriptors.add(DatagramSocket(socket_type, self._network))
+        return -errno.EPROTONOSUPPORT
+
+    def sys_socketpair(self, family: int, socket_type: int, _protocol: int, address: int, *_: int) -> int:
+        if family != socket.AF_UNIX or socket_type & _TYPE_MASK != socket.SOCK_STREAM:
+            return -errno.EOPNOTSUPP
+        return self._transfers.add_pair(address, Socket(socket_type), Socket(socket_type))
+
+    def sys_bind(self, number: int, address: int, *_: int) -> int:
+        target = self._get(number)
+        local = self._read_address(address)
+        target.local_address = local if local.port else self.allocate_address(local.host)
+        if isinstance(target, DatagramSocket):
+            self._network.attach(target)
+        return 0
+
+    def sys_listen(self, number: int, *_: int) -> int:
+        target = self._get(number)
+        if isinstance(target, DatagramSocket) or target.remote_address is not None:
+            return -errno.EOPNOTSUPP
+        if target.backlog is None:
+            target.backlog = deque()
+            self._network.attach(target)
+        return 0
+
+    def sys_accept4(self, number: int, address: int, length_address: int, flags: int, *_: int) -> int | None:
+        listener = self._get(number)
+        backlog = listener.backlog
+        if backlog is None:
+            return -errno.EINVAL
+
+        def attempt() -> int | None:
+            if not backlog:
+                return None
+            self._store_address(backlog[0].remote_address, address, length_address)
+            backlog[0].flags = get_creation_flags(flags)
+            accepted_number = self._descriptors.add(backlog[0])
+            backlog.popleft()
+            return accepted_number
+
+        return self._transfers.complete(listener, attempt)
+
+    def sys_accept(self, number: int, address: int, length_address: int, *_: int) -> int | None:
+        return self.sys_accept4(number, address, length_address, 0)
+
+    def sys_connect(self, number: int, address: int, *_: int) -> int:
+        target = self._get(number)
+        remote = self._read_address(address)
+        if not isinstance(target, DatagramSocket):
+            if target.remote_address is not None or target.backlog is not None or target.peer is not None:
+                return -errno.EISCONN
+            target.sink = self._network.connect(remote)
+            if target.sink is None:
+                return -errno.ECONNREFUSED
+        if not target.local_address.port:
+            target.local_address = self.allocate_address(remote.host)
+        target.remote_address = remote
+        target.notify()
+        return 0
+
+    def sys_shutdown(self, number: int, direction: int, *_: int) -> int:
+        self._get(number).shut_down(direction != socket.SHUT_WR, direction != socket.SHUT_RD)
+        return 0
+
+    def sys_getsockname(self, number: int, address: int, length_address: int, *_: int) -> int:
+        return self._store_address(self._get(number).local_address, address, length_address)
+
+    def sys_getpeername(self, number: int, address: int, length_address: int, *_: int) -> int:
+        remote = self._get(number).remote_address
+        return -errno.ENOTCONN if remote is None else self._store_address(remote, address, length_address)
+
+    def sys_setsockopt(self, number: int, level: int, option: int, address: int, *_: int) -> int:
+        target = self._get(number)
+        if (level, option) == (socket.SOL_SOCKET, socket.SO_RCVTIMEO):
+            seconds, microseconds = self._sandbox.read_words(address, 2)
+            target.receive_timeout_ns = seconds * SECOND_NS + microseconds * 1000
+        return 0
+
+    def sys_getsockopt(
+        self, number: int, level: int, option: int, address: int, length_address: int, _: int
+    ) -> int:
+        values = {
+            socket.SO_TYPE: self._get(number).socket_type,
+            socket.SO_SNDBUF: _BUFFER_SIZE,
+            socket.SO_RCVBUF: _BUFFER_SIZE,
+        }
+        value = values.get(option, 0) if level == socket.SOL_SOCKET else 0
+        self._store_sized(value.to_bytes(4, "little"), address, length_address)
+        return 0
+
+    def _send(self, number: int, data: bytes, flags: int, name_address: int) -> int | None:
+        target = self._get(number)
+        if name_address and isinstance(target, DatagramSocket):
+            return target.write(data, self._read_address(name_address))
+        return self._transfers.send(target, data, not flags & socket.MSG_DONTWAIT)
+
+    def sys_sendto(
+        self, number: int, address: int, size: int, flags: int, name_address: int, _: int
+    ) -> int | None:
+        return self._send(number, self._sandbox.read(address, limit_size(size)), flags, name_address)
+
+    def sys_sendmsg(self, number: int, header_address: int, flags: int, *_: int) -> int | None:
+        name_address, _length, vector_address, vector_count = self._sandbox.read_words(header_address, 4)
+        data = gather(self._sandbox, read_vectors(self._sandbox, vector_address, vector_count))
+        return self._send(number, data, flags, name_address)
+
+    def _receive(
+        self, number: int, vectors: Vectors, flags: int, name_address: int, length_address: int
+    ) -> int | None:
+        target = self._get(number)
+        size = sum([size for _, size in vectors])
+        waits_for_all = flags & socket.MSG_WAITALL and not isinstance(target, DatagramSocket)
+
+        def attempt() -> int | None:
+            if waits_for_all and len(target.unread) < size and not target.is_input_closed:
+                return None
+            source = target.get_source()
+            data = target.peek(size) if flags & socket.MSG_PEEK else target.read(size)
+            if data is None:
+                return None
+            scatter(self._sandbox, vectors, data)
+            self._store_address(source, name_address, length_address)
+            return len(data)
+
+        return self._transfers.complete(target, attempt, not flags & socket.MSG_DONTWAIT)
+
+    def sys_recvfrom(
+        self, number: int, address: int, size: int, flags: int, name_address: int, length_address: int
+    ) -> int | None:
+        return self._receive(number, [(address, limit_size(size))], flags, name_address, length_address)
+
+    def sys_recvmsg(self, number: int, header_address: int, flags: int, *_: int) -> int | None:
+        name_address, _length, vector_address, vector_count = self._sandbox.read_words(header_address, 4)
+        # No control messages and no flags.
+        self._sandbox.write(header_address + 40, bytes(12))
+        vectors = read_vectors(self._sandbox, vector_address, vector_count)
+        return self._receive(number, vectors, flags, name_address, header_address + 8)

@@ -1,0 +1,166 @@
+"""The calls that work on any descriptor: read, write, duplicate, close and control."""
+
+import errno
+import fcntl
+import os
+import termios
+from collections.abc import Callable
+from typing import Final
+
+from forkhunt.runtimes.native.call_buffer import CORRUPTION_MESSAGE, drain_log
+from forkhunt.runtimes.native.errors import ClientError, DeniedCallError
+from forkhunt.runtimes.native.linux.arguments import Vectors, gather, limit_size, read_vectors, scatter
+from forkhunt.runtimes.native.linux.descriptions import DESCRIPTOR_LIMIT, Description, DescriptorTable
+from forkhunt.runtimes.native.linux.streams import PipeEnd, Stream, connect_streams
+from forkhunt.runtimes.native.sandbox import Sandbox
+from forkhunt.runtimes.native.scheduler import Scheduler
+
+_CHANGEABLE_FLAGS: Final = os.O_NONBLOCK | os.O_APPEND
+_LOCK_COMMANDS: Final = (fcntl.F_SETLK, fcntl.F_SETLKW, fcntl.F_OFD_SETLK, fcntl.F_OFD_SETLKW)
+
+
+class Transfers:
+    """Also gives the socket calls their blocking behaviour."""
+
+    def __init__(self, sandbox: Sandbox, scheduler: Scheduler, descriptors: DescriptorTable) -> None:
+        self._sandbox = sandbox
+        self._scheduler = scheduler
+        self._descriptors = descriptors
+
+    def replay_log(self) -> None:
+        """Apply the reads and writes that the stub has answered."""
+        entries = self._descriptors.entries
+        for number, read_size, data in drain_log(self._sandbox):
+            description = entries.get(number)
+            if not isinstance(description, Stream) or description.sink is None:
+                raise ClientError(CORRUPTION_MESSAGE)
+            if data:
+                description.sink(data)
+            else:
+                description.discard(read_size)
+
+    def complete(
+        self, description: Description, attempt: Callable[[], int | None], may_block: bool = True
+    ) -> int | None:
+        """Return the result of `attempt`, blocking on `description` while that is None."""
+        result = attempt()
+        if result is not None:
+            return result
+        if description.flags & os.O_NONBLOCK or not may_block:
+            return -errno.EAGAIN
+        timeout_ns = description.receive_timeout_ns
+        deadline_ns = self._scheduler.get_time() + timeout_ns if timeout_ns else None
+        self._scheduler.block(attempt, (description.waiters,), deadline_ns, -errno.EAGAIN, not timeout_ns)
+        return None
+
+    def send(self, description: Description, data: bytes, may_block: bool = True) -> int | None:
+        """Write `data`: all of it if the call blocks, or else as much as fits."""
+        if description.flags & os.O_ACCMODE == os.O_RDONLY:
+            return -errno.EBADF
+        is_blocking = may_block and not description.flags & os.O_NONBLOCK
+        written_size = 0
+
+        def attempt() -> int | None:
+            nonlocal written_size
+            size = description.write(data[written_size:])
+            if size is None:
+                return None
+            written_size += size
+            return None if is_blocking and written_size < len(data) else written_size
+
+        return self.complete(description, attempt, may_block)
+
+    def _receive(self, number: int, vectors: Vectors) -> int | None:
+        description = self._descriptors.get(number)
+        if description.flags & os.O_ACCMODE == os.O_WRONLY:
+            return -errno.EBADF
+
+        def attempt() -> int | None:
+            data = description.read(sum([size for _, size in vectors]))
+            if data is None:
+                return None
+            scatter(self._sandbox, vectors, data)
+            return len(data)
+
+        return self.complete(description, attempt)
+
+    def sys_read(self, number: int, address: int, size: int, *_: int) -> int | None:
+        return self._receive(number, [(address, limit_size(size))])
+
+    def sys_readv(self, number: int, address: int, count: int, *_: int) -> int | None:
+        return self._receive(number, read_vectors(self._sandbox, address, count))
+
+    def sys_write(self, number: int, address: int, size: int, *_: int) -> int | None:
+        return self.send(self._descriptors.get(number), self._sandbox.read(address, limit_size(size)))
+
+    def sys_writev(self, number: int, address: int, count: int, *_: int) -> int | None:
+        data = gather(self._sandbox, read_vectors(self._sandbox, address, count))
+        return self.send(self._descriptors.get(number), data)
+
+    def sys_close(self, number: int, *_: int) -> int:
+        self._descriptors.remove(number)
+        return 0
+
+    def sys_dup(self, number: int, *_: int) -> int:
+        return self._descriptors.add(self._descriptors.get(number))
+
+    def sys_dup2(self, number: int, target: int, *_: int) -> int:
+        description = self._descriptors.get(number)
+        if not 0 <= target < DESCRIPTOR_LIMIT:
+            return -errno.EBADF
+        if target == number:
+            return target
+        if target in self._descriptors.entries:
+            self._descriptors.remove(target)
+        return self._descriptors.add(description, target)
+
+    def sys_dup3(self, number: int, target: int, *_: int) -> int:
+        return -errno.EINVAL if target == number else self.sys_dup2(number, target)
+
+    def add_pair(self, address: int, first: Stream, second: Stream) -> int:
+        """Connect two streams, and store their new descriptors at `address`."""
+        connect_streams(first, second)
+        self._sandbox.write_uint32(address, self._descriptors.add(first))
+        self._sandbox.write_uint32(address + 4, self._descriptors.add(second))
+        return 0
+
+    def sys_pipe2(self, address: int, flags: int, *_: int) -> int:
+        flags &= os.O_NONBLOCK
+        return self.add_pair(address, PipeEnd(os.O_RDONLY | flags), PipeEnd(os.O_WRONLY | flags))
+
+    def sys_pipe(self, address: int, *_: int) -> int:
+        return self.sys_pipe2(address, 0)
+
+    def sys_fcntl(self, number: int, command: int, argument: int, *_: int) -> int:
+        description = self._descriptors.get(number)
+        if command in (fcntl.F_DUPFD, fcntl.F_DUPFD_CLOEXEC):
+            return self._descriptors.add(description, argument)
+        if command == fcntl.F_GETFL:
+            return description.flags
+        if command == fcntl.F_SETFL:
+            return self._set_flags(description, _CHANGEABLE_FLAGS, argument)
+        # Without exec and other processes, close-on-exec flags and locks have no effect.
+        if command in (fcntl.F_GETFD, fcntl.F_SETFD, *_LOCK_COMMANDS):
+            return 0
+        raise DeniedCallError(f"command {command}")
+
+    def sys_ioctl(self, number: int, request: int, address: int, *_: int) -> int:
+        description = self._descriptors.get(number)
+        if request == termios.FIONBIO:
+            flags = os.O_NONBLOCK if self._sandbox.read_uint32(address) else 0
+            return self._set_flags(description, os.O_NONBLOCK, flags)
+        if request == termios.FIONREAD and isinstance(description, Stream):
+            self._sandbox.write_uint32(address, len(description.unread))
+            return 0
+        if request in (termios.FIOCLEX, termios.FIONCLEX):
+            return 0
+        # Requests of type 'T' are those of terminals, and no descriptor is one.
+        if request >> 8 & 0xFF == ord("T"):
+            return -errno.ENOTTY
+        raise DeniedCallError(f"request {request & 0xFFFFFFFF:#x}")
+
+    @staticmethod
+    def _set_flags(description: Description, mask: int, flags: int) -> int:
+        description.flags = description.flags & ~mask | flags & mask
+        description.update_slot()
+        return 0

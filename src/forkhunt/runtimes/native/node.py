@@ -1,0 +1,99 @@
+"""One native node: turns inbox records into a process's inputs, and its effects into outbox records."""
+
+from collections import defaultdict
+from typing import Final
+
+from forkhunt.model import abi
+from forkhunt.model.daemon import Daemon
+from forkhunt.runtimes.native.console import Console
+from forkhunt.runtimes.native.image import Image
+from forkhunt.runtimes.native.linux.files import DiskFile, File
+from forkhunt.runtimes.native.outbox import Outbox
+from forkhunt.runtimes.native.peers import Peers
+from forkhunt.runtimes.native.process import Process
+from forkhunt.runtimes.native.sandbox import Sandbox
+from forkhunt.runtimes.native.scheduler import MILLISECOND_NS
+from forkhunt.runtimes.native.stub import CLOCK_NS, WALL_OFFSET_NS
+
+# The one ABI timer, for the process's earliest deadline. Protocols leave the high ids to clients.
+DEADLINE_TIMER: Final = abi.TIMER_COUNT - 1
+_MAX_DELAY_MS: Final = 1 << 40
+
+
+class Node:
+    """The process starts at the START record."""
+
+    def __init__(self, image: Image, daemon: Daemon, seed: int) -> None:
+        self._image = image
+        self._daemon = daemon
+        self._seed = seed
+        self._outbox = Outbox()
+        self.console = Console(daemon, self._outbox)
+        self._saved_files: defaultdict[int, bytearray] = defaultdict(bytearray)
+        self._sandbox: Sandbox | None = None
+        self._running: tuple[Sandbox, Process, Peers] | None = None
+        # When the kernel's timer expires, in milliseconds of the monotonic clock.
+        self._timer_ms: int | None = None
+
+    def step(self, inbox: bytes, monotonic_ns: int, wall_ns: int) -> bytes:
+        """Return the outbox for `inbox`, or raise ClientError."""
+        self.console.step_log_size = 0
+        for kind, argument, payload in abi.decode_records(inbox):
+            if self._running is None:
+                if kind == abi.FILE:
+                    self._saved_files[argument] += payload
+                elif kind == abi.START:
+                    self._start(argument, payload)
+            elif kind == abi.MESSAGE:
+                self._running[2].deliver(argument, payload)
+            elif kind == abi.SUBMIT:
+                self._running[2].deliver(None, payload)
+            elif kind == abi.TIMER:
+                self._timer_ms = None
+        if self._running is None:
+            return b""
+        sandbox, process, _ = self._running
+        # Calls and short sleeps take time, so the process's clock can be slightly ahead.
+        sandbox.words[CLOCK_NS] = max(sandbox.words[CLOCK_NS], monotonic_ns)
+        sandbox.words[WALL_OFFSET_NS] = wall_ns - monotonic_ns
+        # The kernel's timers cannot be shorter than this, so earlier deadlines expire in this step.
+        process.run(monotonic_ns + MILLISECOND_NS - 1)
+        self._update_timer(min(process.scheduler.deadlines.values(), default=None), monotonic_ns)
+        return self._outbox.take()
+
+    def _update_timer(self, deadline_ns: int | None, monotonic_ns: int) -> None:
+        timer_ms = None if deadline_ns is None else deadline_ns // MILLISECOND_NS
+        if timer_ms == self._timer_ms:
+            return
+        self._timer_ms = timer_ms
+        if timer_ms is None:
+            self._outbox.add_record(abi.CANCEL_TIMER, DEADLINE_TIMER)
+        else:
+            delay_ms = min(timer_ms - monotonic_ns // MILLISECOND_NS, _MAX_DELAY_MS)
+            self._outbox.add_record(abi.SET_TIMER, DEADLINE_TIMER, delay_ms.to_bytes(8, "little"))
+
+    def _start(self, index: int, genesis: bytes) -> None:
+        launch = self._daemon.create_launch(index, genesis)
+        peers = Peers(self._daemon, launch.addresses, index, self._outbox)
+        sandbox = self._sandbox = Sandbox(self._image.descriptor)
+        process = Process(sandbox, self._image, self._seed, peers, self._create_file)
+        for path in launch.directories:
+            process.add_directory(path)
+        for path, content in launch.files.items():
+            process.file_system.add_file(path, File(content))
+        for number, saved in self._saved_files.items():
+            process.file_system.add_file(
+                self._daemon.get_file_path(number), DiskFile(number, saved, self._outbox)
+            )
+        process.start(launch.arguments, self.console.write_output, self.console.write_log)
+        self._running = sandbox, process, peers
+
+    def _create_file(self, path: str) -> DiskFile | None:
+        number = self._daemon.get_file_number(path)
+        return None if number is None else DiskFile(number, bytearray(), self._outbox)
+
+    def stop(self) -> None:
+        """Kill the process, if there is one."""
+        if self._sandbox is not None:
+            self._sandbox.close()
+        self._sandbox = self._running = None

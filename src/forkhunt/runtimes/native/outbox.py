@@ -1,0 +1,71 @@
+"""Collects the records of one step."""
+
+import struct
+from typing import Final
+
+from forkhunt.model import abi
+from forkhunt.runtimes.native.errors import ClientError
+
+_WRITE_CHUNK_SIZE: Final = abi.PAYLOAD_CAPACITY - 8
+
+
+class Outbox:
+    """Turns one message that was written to every peer back into a broadcast.
+
+    Rules then count a native client's sends as they count a WebAssembly client's. A send is never
+    moved across a file operation or a finalization, so crashes cut the same histories.
+    """
+
+    def __init__(self) -> None:
+        self.peers: frozenset[int] = frozenset()
+        self._records: list[bytes] = []
+        self._receivers: dict[bytes, list[int]] = {}
+        self._size = 0
+
+    def _count(self, payload_size: int) -> None:
+        self._size += payload_size + 16
+        if self._size > abi.OUTBOX_CAPACITY:
+            raise ClientError(f"invalid outbox: one step's output exceeds {abi.OUTBOX_CAPACITY} bytes")
+
+    def _append(self, kind: int, argument: int, payload: bytes) -> None:
+        self._count(len(payload))
+        self._records.append(abi.encode_record(kind, argument, payload))
+
+    def send(self, peer: int, message: bytes) -> None:
+        """Queue `message` for node `peer`."""
+        receivers = self._receivers.get(message)
+        if receivers is None:
+            self._count(len(message))
+            self._receivers[message] = [peer]
+        else:
+            receivers.append(peer)
+
+    def _flush_sends(self) -> None:
+        for message, receivers in self._receivers.items():
+            self._size -= len(message) + 16
+            broadcast_count, remainder = divmod(len(receivers), len(self.peers) or 1)
+            if not remainder and sorted(receivers) == sorted([*self.peers] * broadcast_count):
+                receivers = [abi.BROADCAST] * broadcast_count
+            for receiver in receivers:
+                self._append(abi.SEND, receiver, message)
+        self._receivers.clear()
+
+    def add_record(self, kind: int, argument: int = 0, payload: bytes = b"") -> None:
+        """Append any record other than SEND."""
+        if self._receivers and kind != abi.STATE:
+            self._flush_sends()
+        self._append(kind, argument, payload)
+
+    def write_file(self, number: int, offset: int, data: bytes) -> None:
+        """Append the WRITE records for `data`."""
+        for start in range(0, len(data), _WRITE_CHUNK_SIZE):
+            chunk = data[start : start + _WRITE_CHUNK_SIZE]
+            self.add_record(abi.WRITE, number, struct.pack("<Q", offset + start) + chunk)
+
+    def take(self) -> bytes:
+        """Return and clear the records."""
+        self._flush_sends()
+        records = b"".join(self._records)
+        self._records.clear()
+        self._size = 0
+        return records

@@ -1,0 +1,82 @@
+"""The processor that every client sees: x86-64-v2 with AES, whatever the host is.
+
+Instructions whose result depends on the host are replaced when a build is loaded. Having the kernel
+trap them instead costs two VM exits at each context switch, and covers only two of them.
+"""
+
+import re
+from collections.abc import Iterator
+from enum import IntEnum
+from typing import Final
+
+from iced_x86 import Decoder, Instruction, Mnemonic
+
+from forkhunt.runtimes.native.stub import RAX, RBX, RCX, RDX
+
+# CPUID leaf 1, EDX. Linux also passes it as AT_HWCAP.
+BASE_FEATURES: Final = 0x078BFBFF
+
+
+class Trap(IntEnum):
+    """The byte after `int3` in a replaced instruction. Each is an invalid opcode, so never real code."""
+
+    CPUID = 0x06
+    RDTSC = 0x07
+    RDTSCP = 0x0E
+    XGETBV = 0x16
+    PAUSE = 0x17
+
+
+_UNDEFINED: Final = b"\x0f\x0b"
+_REPLACEMENTS: Final = {getattr(Mnemonic, trap.name): bytes([0xCC, trap]) for trap in Trap} | {
+    # CPUID reports these as absent.
+    Mnemonic.RDRAND: _UNDEFINED,
+    Mnemonic.RDSEED: _UNDEFINED,
+    Mnemonic.RDPID: _UNDEFINED,
+}
+_CANDIDATES: Final = re.compile(rb"\x0f(?:[\xa2\x31]|\x01[\xf9\xd0]|\xc7[\xf0-\xff])|\xf3\x90")
+# A decoder that starts at a wrong offset falls into step with the real code within a few instructions.
+_WINDOW_SIZE: Final = 256
+
+_CPUID: Final = {
+    0: (7, 0x68747541, 0x444D4163, 0x69746E65),  # "AuthenticAMD"
+    1: (0x600F20, 0x800, 0x02982203, BASE_FEATURES),
+    0x80000000: (0x80000006, 0, 0, 0),
+    0x80000001: (0, 0, 1, 0x28100800),
+    # Cache sizes, from which glibc chooses how to copy memory.
+    0x80000005: (0, 0, 0x40020140, 0x40020140),
+    0x80000006: (0, 0, 0x02008140, 0x00808140),
+}
+
+
+def _find_instructions(code: bytes) -> Iterator[Instruction]:
+    for match in _CANDIDATES.finditer(code):
+        start = max(0, match.start() - _WINDOW_SIZE)
+        window = list(Decoder(64, code[start : match.start() + _WINDOW_SIZE], ip=start))
+        index = next(index for index, entry in enumerate(window) if entry.next_ip > match.start())
+        # Assembly libraries keep tables between their functions, and those rarely decode cleanly.
+        is_data = all(any(entry.is_invalid for entry in side) for side in (window[:index], window[index:-1]))
+        if window[index].mnemonic in _REPLACEMENTS and not is_data:
+            yield window[index]
+
+
+def replace_instructions(code: bytes) -> bytearray:
+    """Return the executable section `code` without instructions that reveal the host."""
+    result = bytearray(code)
+    for instruction in _find_instructions(code):
+        replacement = _REPLACEMENTS[instruction.mnemonic]
+        result[instruction.ip : instruction.next_ip] = replacement.ljust(instruction.len, b"\x90")
+    return result
+
+
+def emulate_instruction(trap: Trap, registers: memoryview, now_ns: int) -> None:
+    """Write the results of the replaced instruction to `registers`."""
+    if trap is Trap.CPUID:
+        values = _CPUID.get(registers[RAX] & 0xFFFFFFFF, (0, 0, 0, 0))
+        registers[RAX], registers[RBX], registers[RCX], registers[RDX] = values
+    elif trap is Trap.XGETBV:
+        registers[RAX], registers[RDX] = 3, 0
+    elif trap is not Trap.PAUSE:
+        registers[RAX], registers[RDX] = now_ns & 0xFFFFFFFF, now_ns >> 32
+        if trap is Trap.RDTSCP:
+            registers[RCX] = 0

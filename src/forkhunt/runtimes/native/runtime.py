@@ -1,0 +1,107 @@
+"""The native runtime behind the event kernel's interface."""
+
+import ctypes
+import hashlib
+import platform
+import resource
+from typing import Any, Final
+
+import cffi
+import numpy as np
+from numpy.typing import NDArray
+
+from forkhunt.model.abi import INBOX_CAPACITY
+from forkhunt.model.build import Build
+from forkhunt.model.daemon import Daemon
+from forkhunt.model.errors import InputError
+from forkhunt.runtimes.interface import STEP_FAILED
+from forkhunt.runtimes.native.errors import ClientError
+from forkhunt.runtimes.native.image import Image
+from forkhunt.runtimes.native.node import Node
+
+# Unlike ctypes, cffi returns a defined value when a callback is interrupted before its first line.
+_FFI: Final = cffi.FFI()
+_STEP_TYPE: Final = _FFI.typeof("int64_t(*)(int64_t, int64_t, int64_t, int64_t, char **)")
+
+
+class NativeInstance:
+    """Implements `Instance`. An error of the host or the harness is raised, not blamed on the client."""
+
+    context = 0
+
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self._inbox = np.empty(INBOX_CAPACITY, np.uint8)
+        self.inbox_address = self._inbox.ctypes.data
+        self._outbox: Any = None
+        self._failure = ""
+        self._error: BaseException | None = None
+        self._callback = _FFI.callback(_STEP_TYPE, self._step, STEP_FAILED, self._store_error)
+        self.step_address = int(_FFI.cast("intptr_t", self._callback))
+
+    def _step(self, _context: int, length: int, monotonic_ns: int, wall_ns: int, outbox_pointer: Any) -> int:
+        if self._failure:
+            return STEP_FAILED
+        try:
+            records = self._node.step(ctypes.string_at(self.inbox_address, length), monotonic_ns, wall_ns)
+        except ClientError as error:
+            self._failure = "\n".join(
+                [str(error), *(f"log: {line}" for line in self._node.console.get_excerpt())]
+            )
+            self._node.stop()
+            return STEP_FAILED
+        outbox_pointer[0] = self._outbox = _FFI.from_buffer(records)
+        return len(records)
+
+    def _store_error(self, _type: type, error: BaseException, traceback: Any) -> None:
+        self._error = error.with_traceback(traceback)
+
+    def _raise_error(self) -> None:
+        error, self._error = self._error, None
+        if error is not None:
+            raise error
+
+    def get_failure(self) -> str:
+        self._raise_error()
+        return self._failure
+
+    def read_log(self) -> bytes:
+        return self._node.console.take_log()
+
+    def collect_edges(self, edge_map: NDArray[np.uint8]) -> None:
+        """Native builds are not instrumented."""
+
+    def save(self) -> object:
+        raise NotImplementedError("native instances have no snapshots; check supports_snapshots")
+
+    def stop(self) -> None:
+        self._node.stop()
+        self._callback = None
+        self._raise_error()
+
+
+class NativeRuntime:
+    """Implements `Runtime`. An instance's process dies with the thread that ran its first step."""
+
+    supports_snapshots = False
+
+    def __init__(self, build: Build, daemon: Daemon) -> None:
+        if (host := (platform.system(), platform.machine())) != ("Linux", "x86_64"):
+            raise InputError(f"native build {build.path} needs Linux on x86_64, not {' on '.join(host)}")
+        try:
+            content = build.path.read_bytes()
+        except OSError as error:
+            raise InputError(f"build {build.path} cannot be read: {error.strerror}") from error
+        if (digest := hashlib.sha256(content).hexdigest()) != build.digest:
+            raise InputError(f"build {build.path} has SHA-256 {digest}, expected {build.digest}")
+        self._image = Image(content, f"build {build.path}")
+        self._daemon = daemon
+        # Each instance holds three descriptors, and a run can have several hundred instances.
+        _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+
+    def start(self, seed: int) -> NativeInstance:
+        return NativeInstance(Node(self._image, self._daemon, seed))
+
+    def restore(self, snapshot: object) -> NativeInstance:
+        raise NotImplementedError("native instances have no snapshots; check supports_snapshots")

@@ -1,0 +1,164 @@
+"""A client's threads and clock. All its threads take turns on the sandbox's one kernel thread."""
+
+import errno
+from collections.abc import Callable, Sequence
+from random import Random
+from typing import Final, NamedTuple
+
+from forkhunt.runtimes.native.errors import SystemCallError
+from forkhunt.runtimes.native.sandbox import Sandbox
+from forkhunt.runtimes.native.stub import CLOCK_NS, FS_BASE, WALL_OFFSET_NS
+
+PROCESS_ID: Final = 1000
+SECOND_NS: Final = 1_000_000_000
+MILLISECOND_NS: Final = 1_000_000
+
+# Each instance draws one mean time slice, in calls. Short slices find races between adjacent calls,
+# and long ones let a thread run far ahead of the others.
+_MEAN_TIME_SLICES: Final = (3, 12, 50, 200)
+
+WaitQueue = list["Thread"]
+
+
+class Wait(NamedTuple):
+    """A blocked call. `attempt` returns its result, or None if it must block again."""
+
+    attempt: Callable[[], int | None] | None
+    queues: Sequence[WaitQueue]
+    deadline_ns: int | None
+    timeout_result: int
+    is_restartable: bool
+
+
+class Thread:
+    """`frame` and `fs_base` are stale while the thread is the scheduler's `current` one."""
+
+    def __init__(self, scheduler: "Scheduler", thread_id: int, frame: bytes, fs_base: int) -> None:
+        self.scheduler = scheduler
+        self.id = thread_id
+        self.frame = frame
+        self.fs_base = fs_base
+        self.wait: Wait | None = None
+        self.is_blocked = False
+        # Set by a waker that decides the outcome of `wait`.
+        self.result: int | None = None
+        self.clear_id_address = 0
+        self.signal_mask = 0
+        self.pending_signals = 0
+        self.alternate_stack = (0, 0)
+        # The frames that running signal handlers interrupted, by the address of their ucontext.
+        self.interrupted_frames: dict[int, bytes] = {}
+
+    def wake(self, result: int | None = None) -> None:
+        """Make a blocked thread runnable. Without a `result`, it attempts its call again."""
+        wait = self.wait
+        if wait is None or not self.is_blocked:
+            return
+        self.is_blocked = False
+        self.result = result
+        for queue in wait.queues:
+            queue.remove(self)
+        if wait.deadline_ns is not None:
+            del self.scheduler.deadlines[self.wake]
+        self.scheduler.runnable.append(self)
+
+
+class Scheduler:
+    """`deadlines` maps a callback to the time at which it runs. The callback removes its entry."""
+
+    def __init__(self, sandbox: Sandbox, random: Random) -> None:
+        self._sandbox = sandbox
+        self._words = sandbox.words
+        self._random = random.random
+        self._time_slice_rate = 1 / random.choice(_MEAN_TIME_SLICES)
+        self._draw_exponential = random.expovariate
+        self.current = Thread(self, PROCESS_ID, b"", 0)
+        self.threads = {PROCESS_ID: self.current}
+        self.runnable = [self.current]
+        self.deadlines: dict[Callable[[], None], int] = {}
+
+    def get_time(self) -> int:
+        """Return the monotonic clock in nanoseconds."""
+        return self._words[CLOCK_NS]
+
+    def get_wall_offset(self) -> int:
+        """Return the wall clock minus the monotonic clock."""
+        return self._words[WALL_OFFSET_NS]
+
+    def advance_time(self, duration_ns: int) -> None:
+        """Move both clocks forward."""
+        self._words[CLOCK_NS] += duration_ns
+
+    def draw_time_slice(self) -> int:
+        """Return how many more calls the current thread makes before it is preempted."""
+        return int(self._draw_exponential(self._time_slice_rate))
+
+    def block(
+        self,
+        attempt: Callable[[], int | None] | None,
+        queues: Sequence[WaitQueue] = (),
+        deadline_ns: int | None = None,
+        timeout_result: int = 0,
+        is_restartable: bool = False,
+    ) -> None:
+        """Suspend the current thread until one of `queues` is woken, or until `deadline_ns`."""
+        self._suspend(self.current, Wait(attempt, queues, deadline_ns, timeout_result, is_restartable))
+
+    def yield_thread(self, result: int) -> None:
+        """Let another runnable thread go first. The current call then returns `result`."""
+        self.block(None)
+        self.current.wake(result)
+
+    def _suspend(self, thread: Thread, wait: Wait) -> None:
+        thread.wait = wait
+        thread.is_blocked = True
+        for queue in wait.queues:
+            queue.append(thread)
+        if wait.deadline_ns is not None:
+            self.deadlines[thread.wake] = wait.deadline_ns
+
+    def finish_wait(self, thread: Thread, wait: Wait) -> int | None:
+        """Return the result of a woken thread's call, or block it again and return None."""
+        result = thread.result
+        if result is None and wait.attempt is not None:
+            try:
+                result = wait.attempt()
+            except SystemCallError as error:
+                result = -error.code
+        if result is None:
+            if wait.deadline_ns is not None and wait.deadline_ns <= self._words[CLOCK_NS]:
+                result = wait.timeout_result
+            elif thread.pending_signals & ~thread.signal_mask:
+                result = -errno.EINTR
+            else:
+                self._suspend(thread, wait)
+                return None
+        thread.wait = None
+        return result
+
+    def expire_deadlines(self) -> None:
+        """Run the callbacks that are due."""
+        now_ns = self._words[CLOCK_NS]
+        for callback in [callback for callback, time_ns in self.deadlines.items() if time_ns <= now_ns]:
+            callback()
+
+    def pick_thread(self, horizon_ns: int) -> Thread | None:
+        """Take a random runnable thread. If there is none, skip to a deadline up to `horizon_ns`."""
+        runnable = self.runnable
+        while self.deadlines:
+            deadline_ns = min(self.deadlines.values())
+            if deadline_ns > self._words[CLOCK_NS]:
+                if runnable or deadline_ns > horizon_ns:
+                    break
+                self._words[CLOCK_NS] = deadline_ns
+            self.expire_deadlines()
+        return runnable.pop(int(self._random() * len(runnable))) if runnable else None
+
+    def switch_thread(self, thread: Thread) -> None:
+        """Swap the registers of the current thread for those of `thread`."""
+        frame = self._sandbox.frame
+        self.current.frame = bytes(frame)
+        self.current.fs_base = self._words[FS_BASE]
+        frame[:] = thread.frame
+        self._words[FS_BASE] = thread.fs_base
+        self.current = thread

@@ -1,0 +1,273 @@
+"""The only code of ours inside a client's process: one page that is both an executable and a vDSO.
+
+Seccomp turns each of the client's system calls into SIGSYS. The stub's handler runs on a stack in
+memory that it shares with the supervisor, so the signal frame exposes every register. It waits until
+the supervisor has edited that frame, or replaced it with another thread's, and returns into it.
+
+That round trip costs two context switches, so the stub itself answers clock reads, and the socket
+reads and writes that the supervisor has prepared (call_buffer.py).
+"""
+
+import struct
+from functools import cache
+from typing import Final
+
+from llvmlite import binding
+
+PAGE_SIZE: Final = 4096
+STUB_ADDRESS: Final = 0x10000
+SHARED_ADDRESS: Final = 0x20000
+SHARED_SIZE: Final = 0x30000
+CLIENT_START: Final = 0x100000
+CLIENT_END: Final = 0x7FFF_0000_0000
+# No kernel implements this number. Seccomp reports it to the supervisor.
+NOTIFY_CALL: Final = 1023
+
+# Offsets in the stub's page. Seccomp lets system calls through only below VDSO_OFFSET.
+ENTRY_OFFSET: Final = 0x200
+HANDLER_OFFSET: Final = 0x280
+VDSO_OFFSET: Final = 0x800
+
+# Indexes of the 64-bit words at the start of the shared memory.
+CLIENT_TURN: Final = 0  # 1 from the supervisor's reply until the stub's next notification.
+FRAME_ADDRESS: Final = 1
+FS_BASE: Final = 2
+HOST_CALL_COUNT: Final = 3
+CLOCK_NS: Final = 4
+WALL_OFFSET_NS: Final = 5
+TIME_SLICE: Final = 6  # How many more calls the stub may answer by itself.
+LOG_LENGTH: Final = 7
+
+# Offsets in the shared memory.
+HOST_CALLS_OFFSET: Final = 0x100
+SETUP_DATA_OFFSET: Final = 0x1000
+SIGNAL_STACK_OFFSET: Final = 0x8000
+SIGNAL_STACK_SIZE: Final = 0x8000
+SLOTS_OFFSET: Final = 0x10000
+LOG_OFFSET: Final = 0x20000
+LOG_CAPACITY: Final = 0x10000
+
+# One slot for each low descriptor: may read, may write, then the range of its unread bytes in the slot.
+SLOT_HEADER: Final = struct.Struct("<??xxHH")
+SLOT_SIZE: Final = 256
+SLOT_COUNT: Final = 256
+# A descriptor, then the length of the written bytes that follow, or minus the length of a read.
+LOG_HEADER: Final = struct.Struct("<Ii")
+# A number and six arguments. The stub replaces the number with the result.
+HOST_CALL: Final = struct.Struct("<7q")
+
+# Offsets from the start of struct ucontext. The siginfo follows it.
+REGISTERS_OFFSET: Final = 40
+SIGNAL_INFO_OFFSET: Final = 304
+_REGISTER_NAMES: Final = "r8 r9 r10 r11 r12 r13 r14 r15 rdi rsi rbp rbx rdx rax rcx rsp rip flags".split()  # noqa: SIM905
+REGISTER_COUNT: Final = len(_REGISTER_NAMES)
+R8, R9, R10, R11, R12, R13, R14, R15, RDI, RSI, RBP, RBX, RDX, RAX, RCX, RSP, RIP, FLAGS = range(
+    REGISTER_COUNT
+)
+
+CLOCK_READ_NS: Final = 50
+# CLOCK_REALTIME and CLOCK_REALTIME_COARSE.
+WALL_CLOCK_MASK: Final = 1 << 0 | 1 << 5
+CLOCK_COUNT: Final = 8
+
+
+def _word(index: int) -> str:
+    return f"qword ptr [{SHARED_ADDRESS + 8 * index}]"
+
+
+def _saved(register: str) -> str:
+    """Address a register of the client in the ucontext at rsp."""
+    return f"qword ptr [rsp + {REGISTERS_OFFSET + 8 * _REGISTER_NAMES.index(register)}]"
+
+
+_SOURCE: Final = f"""
+.intel_syntax noprefix
+.org {ENTRY_OFFSET}
+    mov eax, 9                      # mmap standard input: read and write, shared and fixed
+    mov edi, {SHARED_ADDRESS}
+    mov esi, {SHARED_SIZE}
+    mov edx, 3
+    mov r10d, 0x11
+    xor r8d, r8d
+    xor r9d, r9d
+    syscall
+    jmp run_host_calls
+
+.org {HANDLER_OFFSET}
+    mov {_word(FRAME_ADDRESS)}, rdx
+    mov rsp, rdx
+    cmp edi, 31                     # SIGSYS
+    jne notify
+    cmp {_word(TIME_SLICE)}, 0
+    jle notify
+    mov r12, {_saved("rdi")}        # the descriptor
+    cmp r12, {SLOT_COUNT}
+    jae notify
+    imul ebx, r12d, {SLOT_SIZE}
+    add ebx, {SHARED_ADDRESS + SLOTS_OFFSET}
+    mov r13, {_word(LOG_LENGTH)}
+    cmp r13, {LOG_CAPACITY // 2}
+    jae notify
+    mov rcx, {_saved("rdx")}        # the size
+    mov rax, {_saved("rax")}
+    cmp rax, 1                      # read is 0 and write is 1
+    jb read_slot
+    je log_write
+    cmp {_saved("r8")}, 0           # an address
+    jne notify
+    test {_saved("r10")}, ~0x4040   # flags other than MSG_NOSIGNAL and MSG_DONTWAIT
+    jnz notify
+    cmp rax, 44                     # sendto
+    je log_write
+    cmp rax, 45                     # recvfrom
+    jne notify
+read_slot:
+    cmp byte ptr [rbx], 0
+    je notify
+    movzx esi, word ptr [rbx + 4]
+    movzx edx, word ptr [rbx + 6]
+    mov rax, -11                    # EAGAIN
+    sub edx, esi
+    jz answer
+    cmp rcx, rdx
+    cmova rcx, rdx
+    add [rbx + 4], cx
+    add rsi, rbx
+    mov rdi, {_saved("rsi")}
+    mov edx, ecx
+    neg edx
+    add {_word(LOG_LENGTH)}, {LOG_HEADER.size}
+    jmp copy
+log_write:
+    cmp byte ptr [rbx + 1], 0
+    je notify
+    cmp rcx, {LOG_CAPACITY // 2 - LOG_HEADER.size}
+    ja notify
+    mov rsi, {_saved("rsi")}
+    lea rdi, [r13 + {SHARED_ADDRESS + LOG_OFFSET + LOG_HEADER.size}]
+    mov edx, ecx
+    lea rax, [rcx + {LOG_HEADER.size}]
+    add {_word(LOG_LENGTH)}, rax
+copy:
+    mov [r13 + {SHARED_ADDRESS + LOG_OFFSET}], r12d
+    mov [r13 + {SHARED_ADDRESS + LOG_OFFSET + 4}], edx
+    mov rax, rcx
+    rep movsb
+answer:
+    mov {_saved("rax")}, rax
+    dec {_word(TIME_SLICE)}
+    jmp return
+
+notify:
+    mov {_word(CLIENT_TURN)}, 0
+    mov eax, {NOTIFY_CALL}
+    syscall
+    test rax, rax
+    jnz trap                        # the supervisor is gone
+    cmp {_word(HOST_CALL_COUNT)}, 0
+    jne run_host_calls
+    mov rsp, {_word(FRAME_ADDRESS)}
+    test rsp, rsp
+    jz trap                         # after the setup, to obtain the first frame
+    mov rax, {_word(FS_BASE)}
+    wrfsbase rax
+return:
+    mov eax, 15                     # rt_sigreturn
+    syscall
+trap:
+    ud2
+
+run_host_calls:
+    mov ebx, {SHARED_ADDRESS + HOST_CALLS_OFFSET}
+next_host_call:
+    mov rax, [rbx]
+    mov rdi, [rbx + 8]
+    mov rsi, [rbx + 16]
+    mov rdx, [rbx + 24]
+    mov r10, [rbx + 32]
+    mov r8, [rbx + 40]
+    mov r9, [rbx + 48]
+    syscall
+    mov [rbx], rax
+    test rax, rax
+    js notify
+    add rbx, {HOST_CALL.size}
+    dec {_word(HOST_CALL_COUNT)}
+    jnz next_host_call
+    jmp notify
+
+.org {VDSO_OFFSET}                  # int clock_gettime(clockid_t, struct timespec *)
+    cmp edi, {CLOCK_COUNT}
+    jae call_clock_gettime
+    cmp {_word(TIME_SLICE)}, 0      # so that a loop over the clock cannot starve other threads
+    jle call_clock_gettime
+    dec {_word(TIME_SLICE)}
+    add {_word(CLOCK_NS)}, {CLOCK_READ_NS}
+    mov rax, {_word(CLOCK_NS)}
+    mov ecx, {WALL_CLOCK_MASK}
+    bt ecx, edi
+    jnc store_time
+    add rax, {_word(WALL_OFFSET_NS)}
+store_time:
+    xor edx, edx
+    mov ecx, 1000000000
+    div rcx
+    mov [rsi], rax
+    mov [rsi + 8], rdx
+    xor eax, eax
+    ret
+call_clock_gettime:
+    mov eax, 228
+    syscall
+    ret
+"""
+
+
+def _assemble(source: str) -> bytes:
+    binding.initialize_native_target()
+    binding.initialize_native_asmprinter()
+    binding.initialize_native_asmparser()
+    module = binding.parse_assembly("\n".join(f'module asm "{line}"' for line in source.splitlines()))
+    machine = binding.Target.from_triple("x86_64-unknown-linux-gnu").create_target_machine()
+    object_file = binding.ObjectFileRef.from_data(machine.emit_object(module))
+    return b"".join(section.data() for section in object_file.sections() if section.is_text())
+
+
+def _encode_headers() -> bytes:
+    """Return ELF headers with one loaded segment and one dynamic symbol."""
+    offsets = 176, 288, 312, 360, 368, 396
+    dynamic, hash_table, symbols, versions, definitions, strings = (
+        STUB_ADDRESS + offset for offset in offsets
+    )
+    # DT_HASH, DT_STRTAB, DT_SYMTAB, DT_SYMENT, DT_VERSYM, DT_VERDEF and DT_NULL
+    tags = {
+        4: hash_table,
+        5: strings,
+        6: symbols,
+        11: 24,
+        0x6FFFFFF0: versions,
+        0x6FFFFFFC: definitions,
+        0: 0,
+    }
+    segment = struct.Struct("<IIQQQQQQ")
+    return b"".join(
+        [
+            b"\x7fELF\x02\x01\x01".ljust(16, b"\0"),
+            struct.pack("<HHIQQQI6H", 2, 62, 1, STUB_ADDRESS + ENTRY_OFFSET, 64, 0, 0, 64, 56, 2, 0, 0, 0),
+            segment.pack(1, 5, 0, STUB_ADDRESS, STUB_ADDRESS, PAGE_SIZE, PAGE_SIZE, PAGE_SIZE),  # PT_LOAD
+            segment.pack(2, 4, dynamic - STUB_ADDRESS, dynamic, dynamic, 112, 112, 8),  # PT_DYNAMIC
+            *(struct.pack("<QQ", *tag) for tag in tags.items()),
+            struct.pack("<5I4x", 1, 2, 1, 0, 0),  # one bucket that holds symbol 1
+            struct.pack("<24xIBxHQQ", 1, 0x12, 1, STUB_ADDRESS + VDSO_OFFSET, 0),  # a global function
+            struct.pack("<HH4x", 0, 2),  # symbol 1 has version 2,
+            struct.pack("<4H5I", 1, 0, 2, 1, 0x3AE75F6, 20, 0, 22, 0),  # which is LINUX_2.6
+            b"\0__vdso_clock_gettime\0LINUX_2.6\0",
+        ]
+    )
+
+
+@cache
+def build_stub() -> bytes:
+    """Return the stub as an ELF file of one page."""
+    code = _assemble(_SOURCE)[ENTRY_OFFSET:]
+    return (_encode_headers().ljust(ENTRY_OFFSET, b"\0") + code).ljust(PAGE_SIZE, b"\0")
