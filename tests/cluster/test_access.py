@@ -1,0 +1,108 @@
+"""Certificates, roles and request limits."""
+
+import ssl
+
+import msgspec
+import pytest
+from cluster_harness import TIMEOUT_S
+
+from forkhunt.cluster import api, serving
+from forkhunt.cluster.certificates import issue_certificate
+from forkhunt.cluster.client import ClusterClient, send_request
+from forkhunt.cluster.errors import RequestError
+from forkhunt.cluster.launcher import initialize_cluster
+from forkhunt.model.errors import UnavailableError
+
+BUILD_PATH = f"/v1/builds/{'0' * 64}"
+ADMIN_REQUESTS = [
+    ("POST", "/v1/campaigns"),
+    ("POST", "/v1/campaigns/x/stop"),
+    ("POST", "/v1/campaigns/x/scenarios"),
+    ("POST", "/v1/decisions"),
+    ("PUT", BUILD_PATH),
+]
+STORAGE_WRITES = [("POST", "/v1/exchange"), ("PUT", BUILD_PATH), ("PUT", "/v1/checkpoint")]
+
+
+def get_error_status(cluster, node, identity, method, path, body=b"") -> int:
+    with pytest.raises(RequestError) as error:
+        cluster.send_request(node, identity, method, path, body)
+    return error.value.status
+
+
+def test_roles(cluster):
+    forbidden = {
+        ("coordinator-0", "reader"): [
+            *ADMIN_REQUESTS,
+            ("POST", "/v1/work/poll"),
+            ("POST", "/v1/work/results"),
+        ],
+        ("coordinator-0", "worker"): [*ADMIN_REQUESTS, ("GET", "/v1/findings")],
+        ("storage-0", "reader"): [*STORAGE_WRITES, ("POST", "/v1/pull"), ("POST", "/v1/entries")],
+        ("storage-0", "worker"): [*STORAGE_WRITES, ("POST", "/v1/pull")],
+        ("storage-0", "admin"): STORAGE_WRITES,
+    }
+    for (node, identity), requests in forbidden.items():
+        for method, path in requests:
+            assert get_error_status(cluster, node, identity, method, path) == 403, (node, identity, path)
+
+
+def test_peer_without_a_certificate_of_this_cluster_gets_nothing(cluster, tmp_path):
+    authority = cluster.config.get_identity_path("ca")
+    foreign = initialize_cluster(tmp_path / "other").create_tls_context("admin")
+    foreign.load_verify_locations(authority)
+    for tls in (ssl.create_default_context(cafile=authority), foreign):
+        for node, name in (("coordinator-0", "coordinator"), ("storage-0", "storage-0")):
+            with pytest.raises(UnavailableError):
+                send_request(tls, cluster.addresses[node], name, "GET", "/unknown", None, TIMEOUT_S)
+
+
+def test_one_storage_node_cannot_pass_for_another(cluster):
+    tls = cluster.config.create_tls_context("admin")
+    with pytest.raises(UnavailableError, match="mismatch"):
+        send_request(tls, cluster.addresses["storage-0"], "storage-1", "POST", "/v1/pull", b"", TIMEOUT_S)
+
+
+def test_limited_reader_sees_only_its_client(cluster, worker):
+    campaign = worker.save_finding("bug")
+    [finding] = cluster.list_finding_ids()
+    for client in ("alpha", "beta"):
+        issue_certificate(cluster.directory / "tls", f"{client}-team", "reader", client)
+    suspected, other = ClusterClient(cluster.config, "alpha-team"), ClusterClient(cluster.config, "beta-team")
+
+    assert [item.id for item in suspected.list_findings()] == [finding]
+    assert list(other.list_findings()) == []
+    with pytest.raises(RequestError, match="does not exist"):
+        other.get_finding(finding)
+    for verdict in (other.get_verdict(campaign), other.get_campaign(campaign).verdict):
+        assert (verdict.verdict, verdict.findings) == ("blocked", [])
+
+
+def test_invalid_requests_change_nothing(cluster):
+    reference = {"digest": "0" * 64, "runtime": "wasm"}
+    build_set = {"protocol": "fake", "protocol_version": 1, "builds": {"a": reference, "b": reference}}
+    for expected_status, method, path, body in [
+        (400, "POST", "/v1/campaigns", b"[" * 100_000),
+        (400, "POST", "/v1/campaigns", msgspec.json.encode({"build_set": build_set, "sed": 1})),
+        (400, "POST", "/v1/campaigns", msgspec.json.encode({"build_set": {**build_set, "builds": {}}})),
+        (404, "POST", "/v1/campaigns", msgspec.json.encode({"build_set": build_set})),
+        (413, "POST", "/v1/campaigns", bytes(api.MAX_BODY_SIZE + 1)),
+        (400, "PUT", BUILD_PATH, b"another digest"),
+        (400, "GET", "/v1/findings?limit=0", None),
+        (404, "GET", "/v1/gate/campaign-0", None),
+    ]:
+        assert get_error_status(cluster, "coordinator-0", "admin", method, path, body) == expected_status, (
+            path
+        )
+    assert cluster.admin.list_campaigns() == []
+
+
+def test_rate_limit_applies_to_each_identity(cluster, monkeypatch):
+    monkeypatch.setattr(serving, "REQUESTS_PER_SECOND", 0)
+    monkeypatch.setattr(serving, "REQUEST_BURST", 2)
+    reader = cluster.connect_client("coordinator-0", "reader")
+    for _ in range(2):
+        reader.get_health()
+    with pytest.raises(UnavailableError, match="requests a second"):
+        reader.get_health()
+    cluster.connect_client("coordinator-0", "worker").get_health()

@@ -1,0 +1,85 @@
+"""Which worker gets which task, and with which inputs."""
+
+from collections import Counter
+
+import fake_engine
+import msgspec
+from cluster_harness import ScriptedWorker
+
+from forkhunt.cluster import tasks
+from forkhunt.cluster.coordinator import fleet
+from forkhunt.cluster.worker.executor import JobRunner
+from forkhunt.cluster.worker.jobs import FeedUpdate, Job
+from forkhunt.model.work import CorpusEntry, ExploreResult, RecheckResult, SearchOptions, Statistics
+
+
+def test_one_analysis_of_a_split_runs_first_and_a_backlog_stops_exploration(cluster, worker):
+    cluster.start_campaign()
+    worker.complete_unit(worker.take_task(tasks.ExploreTask), *"abcdefghi")
+    assert Counter(map(tasks.get_kind, worker.poll_tasks(4))) == {"analyze": 1}
+
+
+def test_confirmation_avoids_the_machine_that_found_the_divergence(cluster, worker, monkeypatch):
+    monkeypatch.setattr(fleet, "MIN_POLL_INTERVAL_S", 0.1)
+    monkeypatch.setattr(fleet, "MISSED_POLL_LIMIT", 10_000)
+    cluster.start_campaign(scenario_limit=4)
+    worker.complete_unit(worker.take_task(tasks.ExploreTask), "bug")
+    worker.complete_analysis(worker.take_task(tasks.AnalyzeTask), "bug")
+    neighbor, remote = ScriptedWorker(cluster, "machine/2"), ScriptedWorker(cluster, "remote/1")
+    remote.poll_tasks(0)
+    assert worker.poll_tasks() == neighbor.poll_tasks() == []
+    assert [tasks.get_kind(task) for task in remote.poll_tasks(2)] == ["confirm", "confirm"]
+
+
+def test_new_builds_are_rechecked_first_and_inherit_the_corpus_but_no_cause(cluster, worker):
+    first = worker.save_finding("bug")
+    cluster.admin.submit_scenarios(first, [b"scenario"])
+    corpus = (CorpusEntry(b"a", (1, 2)), CorpusEntry(b"covered", (2,)), CorpusEntry(b"b", (2, 3)))
+    worker.submit_outcome(
+        worker.take_task(tasks.ScenarioTask), tasks.Explored(ExploreResult(Statistics(), corpus))
+    )
+
+    cluster.start_campaign()
+    [recheck] = worker.poll_tasks(2)
+    worker.submit_outcome(recheck, tasks.Rechecked(RecheckResult(Statistics())))
+    unit = worker.take_task(tasks.ExploreTask)
+    assert (sum(unit.corpus.lengths.values()), unit.known.lengths) == (2, {})
+
+
+def test_unit_gets_exactly_its_snapshots_without_retracted_causes(tmp_path, monkeypatch):
+    requests = []
+    monkeypatch.setattr(fake_engine.FakeEngine, "explore", lambda _, request: requests.append(request))
+    builds = fake_engine.write_builds(tmp_path, fake_engine.Behavior())
+    runner = JobRunner(fake_engine.FACTORY)
+
+    def run_unit(corpus_lengths, corpus_items, known_items):
+        corpus, known = tasks.Snapshot("corpus", corpus_lengths), tasks.Snapshot("known", {1: 4})
+        task = tasks.ExploreTask(
+            id="",
+            build_set="",
+            campaign="",
+            seed=0,
+            first_part=len(requests),
+            part_count=1,
+            event_budget=1,
+            scenario_limit=None,
+            options=SearchOptions(),
+            corpus=corpus,
+            known=known,
+        )
+        updates = [
+            FeedUpdate(snapshot, {key: [*map(msgspec.msgpack.encode, part)] for key, part in items.items()})
+            for snapshot, items in ((corpus, corpus_items), (known, known_items))
+        ]
+        files = {name: (build.digest, build.runtime, str(build.path)) for name, build in builds.items()}
+        runner.run_job(Job(task, "fake", files, [], 0, *updates))
+        return requests[-1]
+
+    a, b, c = (CorpusEntry(name, ()) for name in (b"a", b"b", b"c"))
+    real, flaky = fake_engine.create_cause("real"), fake_engine.create_cause("flaky")
+    known = [tasks.KnownCause(*item) for item in (("1", real), ("2", flaky), ("3", real), ("2", None))]
+    first = run_unit({9: 1, 5: 2}, {9: [c], 5: [a, b]}, {1: known})
+    older = run_unit({5: 1}, {}, {})
+    assert (first.corpus, older.corpus) == ((a, b, c), (a,))
+    assert first.known == older.known == (real,)
+    assert first.seed != older.seed
