@@ -160,7 +160,7 @@ def test_minimized_bundle_replays_and_explains(run_text, run_json, simulated):
     assert run_json("replay b.bundle --minimized")["reproduced_count"] == 1
     assert run_json("replay b.bundle")["trace_digest"] == simulated["trace_digest"]
     output = run_text("explain b.bundle")
-    for expected in ("Divergence at height 1", "bb" * 16 + "  right", "First deviation", "Input: start"):
+    for expected in ("Divergence at height 1", "bb" * 32 + "  right", "First deviation", "Input: start"):
         assert expected in output
     assert len(output.splitlines()) <= 24
 

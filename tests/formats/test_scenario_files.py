@@ -95,6 +95,7 @@ def test_equivalent_spellings_give_an_equal_scenario(scenario_path, text):
     [
         ("version = 1", "version = 2\nfuture = 1", ":1: version: version 2 is not supported"),
         ('protocol = "nerova"', "", "protocol: expected the name of a protocol"),
+        ('"rust"', '" rust"', r":3: clients\[1\]: a client name has .* got ' rust'"),
         ("10, 9]", "9]", ":4: stakes: expected 4 stakes"),
         ("10, 10, 10, 9", "0, 0, 0, 0", "stakes: the sum must be"),
         ("10, 10, 10, 9", f"{1 << 63}, {1 << 63}, 0, 0", "stakes: the sum must be"),

@@ -105,7 +105,8 @@ def _find_problem(result: RunResult, scenario: Scenario, protocol: Protocol) -> 
         difference = protocol.describe_value_difference(
             (left.value, left.detail), (right.value, right.detail)
         )
-        return f"{'/'.join(left.clients)} and {'/'.join(right.clients)} differ at {height=}: {difference}"
+        sides = " and ".join("/".join(side.clients) for side in (left, right))
+        return f"{sides} differ at height {height}: {difference}"
     if result.ending != "finished":
         node, height = min(result.finalized_heights.items(), key=lambda item: item[1])
         return f"node {node} ({scenario.clients[node]}) finalized {height} of {scenario.heights} heights"

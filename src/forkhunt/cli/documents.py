@@ -9,11 +9,12 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, Final
 
-from forkhunt.model.documents import FieldError, KeyPath
+from forkhunt.model.documents import FieldError, KeyPath, convert_value
 from forkhunt.model.errors import InputError
 
 MAX_NESTING_DEPTH: Final = 32
 
+_MAX_QUOTE_LENGTH: Final = 100
 _NESTING_MESSAGE: Final = f"values are nested deeper than the limit of {MAX_NESTING_DEPTH} levels"
 _KEY_PART: Final = r"""(?:[\w-]++|"[^"\n]*+"|'[^'\n]*+')"""
 _DOTTED_KEY: Final = rf"{_KEY_PART}(?:[ \t]*\.[ \t]*{_KEY_PART})*+"
@@ -28,7 +29,8 @@ def open_document(path: Path, max_size: int) -> Iterator[dict[str, Any]]:
     text = ""
     try:
         text = _read_text(path, max_size)
-        yield _parse_text(text)
+        # No TOML document starts with a brace.
+        yield _parse_text(text, is_json=path.suffix.lower() == ".json" or text.lstrip().startswith("{"))
     except InputError as error:
         line_number = _find_line_number(text, error.path) if isinstance(error, FieldError) else None
         location = f"{path}:{line_number}" if line_number else str(path)
@@ -49,21 +51,25 @@ def _read_text(path: Path, max_size: int) -> str:
     return text
 
 
-def _parse_text(text: str) -> dict[str, Any]:
-    # No TOML document starts with a brace.
-    is_json = text.lstrip().startswith("{")
+def _parse_text(text: str, *, is_json: bool) -> dict[str, Any]:
     if not is_json and _DEEP_KEY.search(text):
         raise InputError(_NESTING_MESSAGE)
     try:
-        document: dict[str, Any] = (
-            json.loads(text, object_pairs_hook=_create_object) if is_json else tomllib.loads(text)
-        )
+        document = json.loads(text, object_pairs_hook=_create_object) if is_json else tomllib.loads(text)
     except RecursionError:
         raise InputError(_NESTING_MESSAGE) from None
     except ValueError as error:
-        raise InputError(f"invalid {'JSON' if is_json else 'TOML'}: {error}") from None
+        raise InputError(
+            f"invalid {'JSON' if is_json else 'TOML'}: {error}{_quote_line(text, error)}"
+        ) from None
     _validate_depth(document, MAX_NESTING_DEPTH)
-    return document
+    return dict(convert_value(document, dict))
+
+
+def _quote_line(text: str, error: ValueError) -> str:
+    """Quote the line that `error` names, in ASCII so that a typographic quote or space shows."""
+    position = re.search(r"line (\d+),? column \d+(\)| \(char \d+\))$", str(error))
+    return ": " + ascii(text.split("\n")[int(position[1]) - 1][:_MAX_QUOTE_LENGTH]) if position else ""
 
 
 def _create_object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:

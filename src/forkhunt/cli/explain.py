@@ -36,7 +36,7 @@ def run_explain(bundle_path: BundleArgument, as_json: JsonOption = False) -> Non
     )
     sections.append(_format_scenario_summary(scenario, is_minimized=bundle.minimized is not None))
     if divergence:
-        sections.append(_format_deviation(deviation))
+        sections.append(_format_deviation(deviation, is_minimized=bundle.minimized is not None))
     report = bundle.report
     output = convert_result(result, divergence) | {
         "finding_id": bundle.finding_id,
@@ -104,7 +104,7 @@ def _find_deviation(
     return deviation._asdict() | {"steps": steps}
 
 
-def _format_deviation(deviation: dict[str, Any] | None) -> list[str]:
+def _format_deviation(deviation: dict[str, Any] | None, *, is_minimized: bool) -> list[str]:
     if deviation is None:
         return [
             "No deviation: given equal inputs, all builds produced equal outputs, so they may share the bug."
@@ -119,10 +119,8 @@ def _format_deviation(deviation: dict[str, Any] | None) -> list[str]:
         :_MAX_INPUT_LINES
     ]
     if deviation["steps"]:
-        event_count = deviation["steps"][-1]["event_count"]
-        lines.append(
-            f"  Replay options to inspect it: --log {deviation['node']} --stop-at {event_count} --trace -"
-        )
+        options = f"--log {deviation['node']} --stop-at {deviation['steps'][-1]['event_count']} --trace -"
+        lines.append(f"  To inspect it: forkhunt replay BUNDLE {'--minimized ' * is_minimized}{options}")
     return lines
 
 

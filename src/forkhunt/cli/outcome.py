@@ -2,12 +2,15 @@
 
 from collections.abc import Iterable, Sequence
 from itertools import groupby
-from typing import Any
+from os.path import commonprefix
+from typing import Any, Final
 
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario
 from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.result import RunResult
+
+_SHOWN_VALUE_SIZE: Final = 32
 
 
 def convert_result(result: RunResult, divergence: Divergence | None = None) -> dict[str, Any]:
@@ -67,13 +70,21 @@ def format_divergence(divergence: Divergence, protocol: Protocol) -> list[str]:
     """Return the lines that say who finalized what."""
     first = divergence.sides[0]
     lines = [f"Divergence at height {divergence.height}:"]
-    for side in divergence.sides:
-        lines.append(f"  {side.value[:16].hex()}  {', '.join(side.clients)}: {format_nodes(side.nodes)}")
+    values = _abbreviate_values([side.value for side in divergence.sides])
+    for side, value in zip(divergence.sides, values, strict=True):
+        lines.append(f"  {value}  {', '.join(side.clients)}: {format_nodes(side.nodes)}")
     differences = {
         protocol.describe_value_difference((first.value, first.detail), (side.value, side.detail))
         for side in divergence.sides[1:]
     }
     return [*lines, f"  Difference: {'; '.join(sorted(differences))}"]
+
+
+def _abbreviate_values(values: Sequence[bytes]) -> list[str]:
+    """Return `values` in hexadecimal, with long ones cut to the part where they first differ."""
+    start = len(commonprefix(values)) // _SHOWN_VALUE_SIZE * _SHOWN_VALUE_SIZE
+    end = start + _SHOWN_VALUE_SIZE
+    return ["..." * (start > 0) + value[start:end].hex() + "..." * (len(value) > end) for value in values]
 
 
 def format_failures(result: RunResult) -> list[str]:

@@ -6,7 +6,7 @@ from typing import Annotated, Any, Final
 from msgspec import Meta, structs
 
 from forkhunt.model.build import RuntimeName
-from forkhunt.model.documents import FieldError, convert_value, fold_case
+from forkhunt.model.documents import FieldError, KeyPath, convert_value, fold_case, validate_version
 from forkhunt.model.errors import InputError
 from forkhunt.model.finding import ReportKind
 from forkhunt.model.scenario import MAX_HEIGHTS, MAX_NODES, Record
@@ -18,8 +18,8 @@ MAX_BUILD_SIZE: Final = 1 << 28
 MIN_NODES: Final = 4
 MAX_SEED: Final = (1 << 63) - 1
 MAX_DURATION_S: Final = 365 * 86_400
-CLIENT_NAME: Final = re.compile(r"[a-z0-9][a-z0-9._+-]{0,63}")
 
+_CLIENT_NAME: Final = re.compile(r"[a-z0-9][a-z0-9._+-]{0,63}")
 _UNIT_SECONDS: Final = {"d": 86_400, "h": 3600, "m": 60, "s": 1}
 _DURATION_TERM: Final = re.compile(
     r"(\d{1,12}(?:\.\d{1,9})?)\s*(d(?:ays?)?|h(?:ours?|rs?)?|m(?:inutes?|ins?)?|s(?:econds?|ecs?)?)\s*"
@@ -83,12 +83,16 @@ def format_duration(seconds: float) -> str:
     return f"{seconds / _UNIT_SECONDS[unit]:.12g}{unit}"
 
 
+def validate_client_name(name: str, path: KeyPath) -> None:
+    """Raise `FieldError` unless the lower-case `name`, found at `path`, can name a client."""
+    if not _CLIENT_NAME.fullmatch(name):
+        raise FieldError(path, f"a client name has 1 to 64 ASCII letters, digits and ._+-; got {name!a}")
+
+
 def convert_campaign(document: object) -> Campaign:
     """Return the validated campaign in a parsed file. Equivalent spellings give equal campaigns."""
     table: dict[str, Any] = fold_case(convert_value(document, dict[str, Any]), Campaign)
-    version = table.get("version", CAMPAIGN_VERSION)
-    if version != CAMPAIGN_VERSION:
-        raise FieldError(("version",), f"version {version!r} is not supported; expected {CAMPAIGN_VERSION}")
+    validate_version(table.get("version", CAMPAIGN_VERSION), CAMPAIGN_VERSION)
     if "builds" in table:
         table["builds"] = _convert_builds(table["builds"])
     campaign: Campaign = convert_value(table, Campaign)
@@ -107,8 +111,7 @@ def _convert_builds(value: object) -> dict[str, BuildFile]:
     builds: dict[str, BuildFile] = {}
     for name, table in convert_value(value, dict[str, Any], ("builds",)).items():
         path = ("builds", name)
-        if not CLIENT_NAME.fullmatch(name.lower()):
-            raise FieldError(path, "a client name has 1 to 64 letters, digits and characters from ._+-")
+        validate_client_name(name.lower(), path)
         if name.lower() in builds:
             raise FieldError(path, "the client name occurs twice, in different letter case")
         builds[name.lower()] = convert_value(fold_case(table, BuildFile, path), BuildFile, path)

@@ -48,6 +48,15 @@ def convert_value(value: object, value_type: Any, path: KeyPath = ()) -> Any:
         raise create_field_error(error, path) from None
 
 
+def validate_version(version: object, expected: int) -> None:
+    """Raise `FieldError` unless a document's `version` is `expected`.
+
+    Call it before conversion: another version can have other keys, and its number is the better error.
+    """
+    if convert_value(version, int, ("version",)) != expected:
+        raise FieldError(("version",), f"version {version} is not supported; expected {expected}")
+
+
 def fold_case(value: Any, value_type: Any, path: KeyPath = ()) -> Any:
     """Respell the keys, tags and enumerated values in `value` in the letter case of `value_type`."""
     return _fold_case(value, _get_type_info(value_type), path)

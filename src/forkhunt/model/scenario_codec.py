@@ -6,11 +6,18 @@ from typing import Any, Final
 import msgspec
 from msgspec import Struct, structs
 
-from forkhunt.model.documents import convert_value, create_field_error, fold_case, match_case
+from forkhunt.model.campaign import validate_client_name
+from forkhunt.model.documents import (
+    convert_value,
+    create_field_error,
+    fold_case,
+    match_case,
+    validate_version,
+)
 from forkhunt.model.errors import InputError
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import OUTPUT_TYPES, SCENARIO_VERSION, Crash, Forge, Rule, Scenario, Submit
-from forkhunt.model.scenario_validation import validate_scenario, validate_version
+from forkhunt.model.scenario_validation import validate_scenario
 from forkhunt.model.toml_writer import format_pairs
 
 _ENCODER: Final = msgspec.json.Encoder(order="deterministic")
@@ -37,8 +44,7 @@ def decode_scenario(data: bytes, protocol: Protocol) -> Scenario:
 def convert_scenario(document: object, protocol: Protocol) -> Scenario:
     """Return the validated scenario in a parsed file. Keys and names can have any letter case."""
     table = fold_case(convert_value(document, dict[str, Any]), Scenario)
-    # Another version can have other keys, and then its number is the more useful error.
-    validate_version(table.get("version", SCENARIO_VERSION))
+    validate_version(table.get("version", SCENARIO_VERSION), SCENARIO_VERSION)
     scenario: Scenario = convert_value(table, Scenario)
     scenario = structs.replace(
         scenario,
@@ -47,6 +53,8 @@ def convert_scenario(document: object, protocol: Protocol) -> Scenario:
         genesis=fold_case(scenario.genesis, protocol.genesis_type, ("genesis",)),
         rules=tuple(_fold_rule_case(rule, index, protocol) for index, rule in enumerate(scenario.rules)),
     )
+    for node, name in enumerate(scenario.clients):
+        validate_client_name(name, ("clients", node))
     validate_scenario(scenario, protocol)
     return _convert_payloads(scenario, protocol)
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Collection
 
-from forkhunt.model.documents import FieldError, KeyPath
+from forkhunt.model.documents import FieldError, KeyPath, validate_version
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import (
     MAX_UINT64,
@@ -19,15 +19,9 @@ from forkhunt.model.scenario import (
 )
 
 
-def validate_version(version: object) -> None:
-    """Raise `FieldError` unless this release reads scenarios of `version`."""
-    if version != SCENARIO_VERSION:
-        raise FieldError(("version",), f"version {version!r} is not supported; expected {SCENARIO_VERSION}")
-
-
 def validate_scenario(scenario: Scenario, protocol: Protocol) -> None:
     """Raise `FieldError` for the first field that contradicts another field or `protocol`."""
-    validate_version(scenario.version)
+    validate_version(scenario.version, SCENARIO_VERSION)
     if scenario.protocol != protocol.name:
         raise FieldError(("protocol",), f"expected {protocol.name!r}, got {scenario.protocol!r}")
     node_count = len(scenario.clients)
