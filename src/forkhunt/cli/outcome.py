@@ -1,8 +1,7 @@
 """The outcome of one simulated run, as JSON and as text."""
 
 from collections.abc import Iterable, Sequence
-from itertools import groupby
-from os.path import commonprefix
+from itertools import groupby, zip_longest
 from typing import Any, Final
 
 from forkhunt.model.protocol import Protocol
@@ -82,7 +81,8 @@ def format_divergence(divergence: Divergence, protocol: Protocol) -> list[str]:
 
 def _abbreviate_values(values: Sequence[bytes]) -> list[str]:
     """Return `values` in hexadecimal, with long ones cut to the part where they first differ."""
-    start = len(commonprefix(values)) // _SHOWN_VALUE_SIZE * _SHOWN_VALUE_SIZE
+    offset = next((index for index, column in enumerate(zip_longest(*values)) if len(set(column)) > 1), 0)
+    start = offset - offset % _SHOWN_VALUE_SIZE
     end = start + _SHOWN_VALUE_SIZE
     return ["..." * (start > 0) + value[start:end].hex() + "..." * (len(value) > end) for value in values]
 

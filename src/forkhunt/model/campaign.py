@@ -19,7 +19,7 @@ MIN_NODES: Final = 4
 MAX_SEED: Final = (1 << 63) - 1
 MAX_DURATION_S: Final = 365 * 86_400
 
-_CLIENT_NAME: Final = re.compile(r"[a-z0-9][a-z0-9._+-]{0,63}")
+CLIENT_NAME: Final = re.compile(r"[a-z0-9][a-z0-9._+-]{0,63}")
 _UNIT_SECONDS: Final = {"d": 86_400, "h": 3600, "m": 60, "s": 1}
 _DURATION_TERM: Final = re.compile(
     r"(\d{1,12}(?:\.\d{1,9})?)\s*(d(?:ays?)?|h(?:ours?|rs?)?|m(?:inutes?|ins?)?|s(?:econds?|ecs?)?)\s*"
@@ -85,7 +85,7 @@ def format_duration(seconds: float) -> str:
 
 def validate_client_name(name: str, path: KeyPath) -> None:
     """Raise `FieldError` unless the lower-case `name`, found at `path`, can name a client."""
-    if not _CLIENT_NAME.fullmatch(name):
+    if not CLIENT_NAME.fullmatch(name):
         raise FieldError(path, f"a client name has 1 to 64 ASCII letters, digits and ._+-; got {name!a}")
 
 
