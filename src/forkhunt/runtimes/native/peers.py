@@ -1,8 +1,11 @@
 """A node's peers, as its sockets see them. The event kernel carries messages; connections end here."""
 
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import lru_cache
 from typing import Final
+
+from msgspec import Struct
 
 from forkhunt.model.abi import PAYLOAD_CAPACITY
 from forkhunt.model.daemon import Address, Daemon
@@ -17,11 +20,32 @@ _FIRST_SOURCE_PORT: Final = 61000
 _MAX_FRAME_SIZE: Final = 4 * PAYLOAD_CAPACITY
 
 
+class _FrameReader(Struct, gc=False):
+    """Turns what a node writes on one connection into sends. It starts after `skipped_size` bytes."""
+
+    peer: int
+    skipped_size: int
+    split_frames: Callable[[bytes], tuple[list[bytes], bytes]]
+    outbox: Outbox
+    rest: bytes = b""
+
+    def take_bytes(self, data: bytes) -> None:
+        if self.skipped_size:
+            data, self.skipped_size = data[self.skipped_size :], max(0, self.skipped_size - len(data))
+        messages, self.rest = self.split_frames(self.rest + data)
+        for message in messages:
+            self.outbox.send(self.peer, message)
+        if len(self.rest) > _MAX_FRAME_SIZE:
+            raise ClientError(f"wrote a frame of more than {_MAX_FRAME_SIZE} bytes")
+
+
 class Peers:
     """Implements `Network`. A peer connects when its first message arrives, and again after a close."""
 
     def __init__(self, daemon: Daemon, addresses: Sequence[Address], index: int, outbox: Outbox) -> None:
         self._daemon = daemon
+        # A broadcast writes the same bytes to each connection.
+        self._split_frames = lru_cache(maxsize=2)(daemon.split_frames)
         self._addresses = addresses
         self._own_address = addresses[index]
         self._indexes = {address: peer for peer, address in enumerate(addresses)}
@@ -33,22 +57,9 @@ class Peers:
         self._early_messages: deque[tuple[int | None, bytes]] = deque()
 
     def _create_sink(self, peer: int | None, skipped_size: int) -> Sink:
-        split_frames, send = self._daemon.split_frames, self._outbox.send
-        rest = b""
-
-        def take_bytes(data: bytes) -> None:
-            nonlocal rest, skipped_size
-            if peer is None:
-                return
-            if skipped_size:
-                data, skipped_size = data[skipped_size:], max(0, skipped_size - len(data))
-            messages, rest = split_frames(rest + data)
-            for message in messages:
-                send(peer, message)
-            if len(rest) > _MAX_FRAME_SIZE:
-                raise ClientError(f"wrote a frame of more than {_MAX_FRAME_SIZE} bytes")
-
-        return take_bytes
+        if peer is None:
+            return lambda _data: None
+        return _FrameReader(peer, skipped_size, self._split_frames, self._outbox).take_bytes
 
     def connect(self, address: Address) -> Sink | None:
         peer = self._indexes.get(address)

@@ -5,6 +5,7 @@ import errno
 import os
 import signal
 import stat
+import struct
 from collections.abc import Callable, Sequence
 from functools import cache
 from random import Random
@@ -28,35 +29,37 @@ from forkhunt.runtimes.native.linux.threads import YIELD_NS, Threads
 from forkhunt.runtimes.native.linux.transfers import Transfers
 from forkhunt.runtimes.native.processor import Trap, emulate_instruction
 from forkhunt.runtimes.native.sandbox import BUSY_LOOP_MESSAGE, Sandbox
-from forkhunt.runtimes.native.scheduler import Scheduler, Thread
+from forkhunt.runtimes.native.scheduler import MAX_TIME_SLICE, Scheduler, Thread
 from forkhunt.runtimes.native.stub import (
     CLOCK_NS,
     LOG_LENGTH,
-    R8,
-    R9,
-    R10,
     RAX,
-    RDI,
-    RDX,
+    REGISTERS_OFFSET,
     RIP,
-    RSI,
     SIGNAL_INFO_OFFSET,
     TIME_SLICE,
 )
 
 # Calls in one step, those that the stub answers included.
 STEP_CALL_LIMIT: Final = 200_000
-# The time slice of a thread that runs alone. The supervisor checks deadlines and limits after it.
-_MAX_TIME_SLICE: Final = 256
-_CPU_CHECK_INTERVAL: Final = 32
+_CHECK_INTERVAL: Final = 64
 _CALL_NS: Final = 200
 _SYSCALL_SIZE: Final = 2
 # Each instance draws one. With 0, other threads run during a sync only if the time slice ends.
 _SYNC_LATENCIES_NS: Final = (0, 0, 10_000, 100_000)
+# Never preemption points: allocators make them under spin locks whose loops have no call and no `pause`.
+_ALLOCATOR_CALLS: Final = frozenset(
+    CALL_NUMBERS[name]
+    for name in ("mmap", "munmap", "mremap", "mprotect", "madvise", "brk", "sched_getaffinity")
+)
 _SIGSYS: Final = int(signal.SIGSYS)
 _TRAPS: Final = {bytes([trap]): trap for trap in Trap}
 
 Handler = Callable[[int, int, int, int, int, int], int | None]
+
+
+# The registers of a call, in the order of struct sigcontext.
+_unpack_call: Final = struct.Struct("<3q40x2q16x2q").unpack_from
 
 
 @cache
@@ -109,10 +112,10 @@ class Process:
         self._handlers = _CONSTANT_HANDLERS | {
             number: getattr(component, name)
             for component in components
-            for number, name in _list_handlers(type(component))
+            for number, name in _list_handlers(type(component))  # type: ignore[arg-type]
         }
 
-        self._remaining_call_count = 0
+        self._call_count = self._next_check_count = 0
 
     def add_directory(self, path: str) -> None:
         """Create the empty directory `path`."""
@@ -139,7 +142,7 @@ class Process:
     def run(self, horizon_ns: int) -> None:
         """Run until every thread is blocked beyond `horizon_ns`."""
         scheduler, registers = self.scheduler, self._sandbox.registers
-        self._remaining_call_count = STEP_CALL_LIMIT
+        self._call_count, self._next_check_count = 0, _CHECK_INTERVAL
         self._sandbox.reset_cpu_time()
         while (thread := scheduler.pick_thread(horizon_ns)) is not None:
             wait, result = thread.wait, None
@@ -156,14 +159,9 @@ class Process:
 
     def _run_thread(self, thread: Thread) -> None:
         """Run the current thread until it blocks, exits or is preempted."""
-        sandbox, scheduler, handlers = self._sandbox, self.scheduler, self._handlers
-        words, frame, registers, runnable = (
-            sandbox.words,
-            sandbox.frame,
-            sandbox.registers,
-            scheduler.runnable,
-        )
-        time_slice = min(scheduler.draw_time_slice(), _MAX_TIME_SLICE) if runnable else _MAX_TIME_SLICE
+        sandbox, scheduler = self._sandbox, self.scheduler
+        words, frame, runnable = sandbox.words, sandbox.frame, scheduler.runnable
+        time_slice = scheduler.draw_time_slice() if runnable else MAX_TIME_SLICE
         while True:
             if thread.pending_signals:
                 self._signals.deliver_pending(thread)
@@ -171,46 +169,43 @@ class Process:
             sandbox.resume()
             if words[LOG_LENGTH]:
                 self._transfers.replay_log()
-            unused_count = words[TIME_SLICE]
-            self._count_calls(1 + max(0, time_slice - unused_count))
             words[CLOCK_NS] += _CALL_NS
+            unused_count = words[TIME_SLICE]
+            self._call_count += 1 + (time_slice - unused_count if unused_count < time_slice else 0)
+            if self._call_count >= self._next_check_count:
+                self._check_progress()
 
             if frame[SIGNAL_INFO_OFFSET] == _SIGSYS:
-                number = registers[RAX]
+                r8, r9, r10, rdi, rsi, rdx, number = _unpack_call(frame, REGISTERS_OFFSET)
                 try:
-                    result = handlers.get(number, _deny_call)(
-                        registers[RDI],
-                        registers[RSI],
-                        registers[RDX],
-                        registers[R10],
-                        registers[R8],
-                        registers[R9],
-                    )
+                    result = self._handlers.get(number, _deny_call)(rdi, rsi, rdx, r10, r8, r9)
                 except SystemCallError as error:
                     result = -error.code
                 except DeniedCallError as error:
-                    detail = f" ({error})" if error.args else ""
-                    raise ClientError(
-                        f"denied system call: {CALL_NAMES.get(number, number)}{detail}"
-                    ) from None
+                    name, detail = CALL_NAMES.get(number, number), f" ({error})" if error.args else ""
+                    raise ClientError(f"denied system call: {name}{detail}") from None
                 if result is None:
                     return
-                registers[RAX] = result
+                sandbox.registers[RAX] = result
+                if number in _ALLOCATOR_CALLS:
+                    time_slice = min(max(0, unused_count), MAX_TIME_SLICE)
+                    continue
             elif self._handle_trap(thread):
                 unused_count = 0
 
             # Time slices are memoryless, so a new one is drawn after each call that reaches here.
-            time_slice = min(scheduler.draw_time_slice(), _MAX_TIME_SLICE) if runnable else _MAX_TIME_SLICE
+            time_slice = scheduler.draw_time_slice() if runnable else MAX_TIME_SLICE
             if unused_count <= 0 or not time_slice:
                 runnable.append(thread)
                 return
 
-    def _count_calls(self, count: int) -> None:
-        self._remaining_call_count -= count
-        if self._remaining_call_count < 0:
+    def _check_progress(self) -> None:
+        """Keep a thread that never blocks from stopping the other threads or the run."""
+        if self._call_count > STEP_CALL_LIMIT:
             raise ClientError(BUSY_LOOP_MESSAGE)
-        if self._remaining_call_count % _CPU_CHECK_INTERVAL < count:
-            self._sandbox.check_cpu_time()
+        self._next_check_count = self._call_count + _CHECK_INTERVAL
+        self._sandbox.check_cpu_time()
+        self.scheduler.expire_deadlines()
 
     def _handle_trap(self, thread: Thread) -> bool:
         """Emulate a replaced instruction or pass on a fault. Return whether the thread is spinning."""

@@ -4,25 +4,26 @@ import contextlib
 import errno
 import mmap
 import os
-import select
 import signal
 import socket
 import struct
 import subprocess
 import time
-from collections.abc import Sequence
 from fcntl import ioctl
+from select import POLLIN, poll
 from typing import Final
 
 from forkhunt.runtimes.native import stub
 from forkhunt.runtimes.native.call_names import CALL_NUMBERS
 from forkhunt.runtimes.native.confinement import (
     IMAGE_DESCRIPTOR,
+    MEMORY_LIMIT,
     SETUP_CALLS,
     SETUP_DATA,
     HostCall,
 )
 from forkhunt.runtimes.native.errors import ClientError, SandboxError, SystemCallError
+from forkhunt.runtimes.native.stub import CLIENT_TURN
 
 STEP_CPU_SECONDS: Final = 3.0
 BUSY_LOOP_MESSAGE: Final = "busy loop: a step exceeded its limit of calls or CPU time"
@@ -41,11 +42,13 @@ class Sandbox:
     """`registers`, `frame` and `words` are views of memory that the client can write: never trusted."""
 
     def __init__(self, image_descriptor: int) -> None:
+        self._host_calls: list[str] = []
         with contextlib.ExitStack() as resources:
             try:
                 self._spawn(image_descriptor, resources)
                 self.reset_cpu_time()
                 self._wait_for_notification()
+                self._finish_host_calls()
                 self.resume()
             except (OSError, ClientError) as error:
                 raise SandboxError(
@@ -64,7 +67,9 @@ class Sandbox:
             self.shared = mmap.mmap(shared_file.fileno(), stub.SHARED_SIZE)
             self.words = memoryview(self.shared).cast("q")
             self.shared[stub.SETUP_DATA_OFFSET : stub.SETUP_DATA_OFFSET + len(SETUP_DATA)] = SETUP_DATA
-            self._queue_host_calls(SETUP_CALLS)
+            for call in SETUP_CALLS:
+                self.queue_host_call(call)
+            self.words[stub.PAUSES_AFTER_CALLS] = 1
             self._child = subprocess.Popen(
                 ["forkhunt-client"],
                 executable=f"/proc/self/fd/{IMAGE_DESCRIPTOR}",
@@ -78,7 +83,8 @@ class Sandbox:
             child_socket.close()
             _, descriptors, _, _ = socket.recv_fds(own_socket, 1, 1, socket.MSG_CMSG_CLOEXEC)
         if not descriptors:
-            self._check_host_calls(SETUP_CALLS)
+            self._finish_host_calls()
+            raise ClientError("its stub did not start")
         self._listener = descriptors[0]
         resources.callback(os.close, self._listener)
         self._memory = os.open(f"/proc/{self._child.pid}/mem", os.O_RDWR)
@@ -86,30 +92,40 @@ class Sandbox:
         # Wakes each side on the other's core. Before Linux 6.6 the handover is slower but the same.
         with contextlib.suppress(OSError):
             ioctl(self._listener, _NOTIFY_SET_FLAGS, _SYNC_WAKE_UP)
-        self._poller = select.poll()
-        self._poller.register(self._listener, select.POLLIN)
+        poller = poll()
+        poller.register(self._listener, POLLIN)
+        self._poll = poller.poll
+        self._message = bytearray(_EMPTY_NOTIFICATION)
 
     def resume(self) -> None:
         """Run the process until it traps. Raise ClientError if it dies or stays in a busy loop."""
         words = self.words
-        words[stub.CLIENT_TURN] = 1
-        # SIGSTOP or a cgroup freeze can cancel a notification, which the kernel then repeats.
-        while words[stub.CLIENT_TURN]:
-            try:  # noqa: SIM105  # contextlib.suppress would add a tenth to the cost of a call
-                ioctl(self._listener, _NOTIFY_SEND, self._response)
+        words[CLIENT_TURN] = 1
+        while True:
+            try:  # noqa: SIM105  # contextlib.suppress is too slow for this path
+                ioctl(self._listener, _NOTIFY_SEND, self._message)
             except FileNotFoundError:
                 pass
             self._wait_for_notification()
+            if not words[CLIENT_TURN]:
+                break
+            # SIGSTOP or a cgroup freeze cancelled the notification, and the kernel has repeated it.
+            self.check_cpu_time()
+        if self._host_calls:
+            self._finish_host_calls()
 
     def _wait_for_notification(self) -> None:
+        message = self._message
         while True:
-            events = self._poller.poll(_POLL_TIMEOUT_MS)
-            if events and events[0][1] & select.POLLIN:
+            events = self._poll(_POLL_TIMEOUT_MS)
+            if events and events[0][1] & POLLIN:
+                message[:] = _EMPTY_NOTIFICATION
                 try:
-                    notification = ioctl(self._listener, _NOTIFY_RECEIVE, _EMPTY_NOTIFICATION)
+                    ioctl(self._listener, _NOTIFY_RECEIVE, message)
                 except (FileNotFoundError, InterruptedError):
                     continue
-                self._response = notification[:8] + _SUCCESS_RESPONSE
+                # A response starts with the notification's id.
+                message[8:24] = _SUCCESS_RESPONSE
                 return
             self._check_alive()
             self.check_cpu_time()
@@ -134,27 +150,34 @@ class Sandbox:
         # The encoding of clock_getcpuclockid.
         return time.clock_gettime(~self._child.pid << 3 | 2)
 
-    def run_host_calls(self, *calls: HostCall) -> None:
-        """Make real system calls in the process, and raise OSError at the first that fails."""
-        self._queue_host_calls(calls)
-        self.resume()
-        if self.words[stub.HOST_CALL_COUNT]:
-            self._check_host_calls(calls)
+    def queue_host_call(self, call: HostCall) -> None:
+        """Have the process make a real system call before its next instruction."""
+        if len(self._host_calls) == stub.HOST_CALL_CAPACITY:
+            self.flush_host_calls()
+        name, *arguments = call
+        offset = stub.HOST_CALLS_OFFSET + len(self._host_calls) * stub.HOST_CALL.size
+        stub.HOST_CALL.pack_into(
+            self.shared, offset, CALL_NUMBERS[name], *arguments, *[0] * (6 - len(arguments))
+        )
+        self._host_calls.append(name)
+        self.words[stub.HOST_CALL_COUNT] = len(self._host_calls)
 
-    def _queue_host_calls(self, calls: Sequence[HostCall]) -> None:
-        for index, (name, *arguments) in enumerate(calls):
-            offset = stub.HOST_CALLS_OFFSET + index * stub.HOST_CALL.size
-            padding = [0] * (6 - len(arguments))
-            stub.HOST_CALL.pack_into(self.shared, offset, CALL_NUMBERS[name], *arguments, *padding)
-        self.words[stub.HOST_CALL_COUNT] = len(calls)
+    def flush_host_calls(self) -> None:
+        """Make the queued calls now, without running the client."""
+        if self._host_calls:
+            self.words[stub.PAUSES_AFTER_CALLS] = 1
+            self.resume()
 
-    def _check_host_calls(self, calls: Sequence[HostCall]) -> None:
-        self.words[stub.HOST_CALL_COUNT] = 0
-        for index, (name, *_) in enumerate(calls):
-            result = self.words[(stub.HOST_CALLS_OFFSET + index * stub.HOST_CALL.size) // 8]
-            if result < 0:
-                raise OSError(-result, f"{name}: {errno.errorcode.get(-result)}")
-        raise ClientError("the sandbox's stub did not finish its calls")
+    def _finish_host_calls(self) -> None:
+        names, self._host_calls = self._host_calls, []
+        self.words[stub.PAUSES_AFTER_CALLS] = 0
+        index = len(names) - self.words[stub.HOST_CALL_COUNT]
+        if not 0 <= index < len(names):
+            return
+        code = -self.words[(stub.HOST_CALLS_OFFSET + index * stub.HOST_CALL.size) // 8]
+        if code == errno.ENOMEM:
+            raise ClientError(f"out of memory: the limit is {MEMORY_LIMIT} bytes")
+        raise ClientError(f"the host refused {names[index]} with {errno.errorcode.get(code)}")
 
     def read(self, address: int, size: int) -> bytes:
         """Return client memory. The caller bounds `size`."""

@@ -3,7 +3,9 @@
 import errno
 from collections.abc import Callable, Sequence
 from random import Random
-from typing import Final, NamedTuple
+from typing import Final
+
+from msgspec import Struct
 
 from forkhunt.runtimes.native.errors import SystemCallError
 from forkhunt.runtimes.native.sandbox import Sandbox
@@ -15,12 +17,29 @@ MILLISECOND_NS: Final = 1_000_000
 
 # Each instance draws one mean time slice, in calls. Short slices find races between adjacent calls,
 # and long ones let a thread run far ahead of the others.
-_MEAN_TIME_SLICES: Final = (3, 12, 50, 200)
+_MEAN_TIME_SLICES: Final = (3, 12, 50, 50, 400, 400, 400, 400)
+
+# Also the time slice of a thread that runs alone.
+MAX_TIME_SLICE: Final = 256
+_QUANTILE_COUNT: Final = 1024
+
+
+def _list_quantiles(mean: int) -> list[int]:
+    """Tabulate a geometric distribution without `log`, whose last bit depends on the host's library."""
+    quantiles: list[int] = []
+    tail = 1.0
+    for length in range(MAX_TIME_SLICE):
+        tail *= mean / (mean + 1)
+        quantiles += [length] * (round((1 - tail) * _QUANTILE_COUNT) - len(quantiles))
+    return quantiles + [MAX_TIME_SLICE] * (_QUANTILE_COUNT - len(quantiles))
+
+
+_TIME_SLICE_TABLES: Final = [_list_quantiles(mean) for mean in _MEAN_TIME_SLICES]
 
 WaitQueue = list["Thread"]
 
 
-class Wait(NamedTuple):
+class Wait(Struct, frozen=True):
     """A blocked call. `attempt` returns its result, or None if it must block again."""
 
     attempt: Callable[[], int | None] | None
@@ -70,8 +89,7 @@ class Scheduler:
         self._sandbox = sandbox
         self._words = sandbox.words
         self._random = random.random
-        self._time_slice_rate = 1 / random.choice(_MEAN_TIME_SLICES)
-        self._draw_exponential = random.expovariate
+        self._time_slices = random.choice(_TIME_SLICE_TABLES)
         self.current = Thread(self, PROCESS_ID, b"", 0)
         self.threads = {PROCESS_ID: self.current}
         self.runnable = [self.current]
@@ -91,7 +109,7 @@ class Scheduler:
 
     def draw_time_slice(self) -> int:
         """Return how many more calls the current thread makes before it is preempted."""
-        return int(self._draw_exponential(self._time_slice_rate))
+        return self._time_slices[int(self._random() * _QUANTILE_COUNT)]
 
     def block(
         self,

@@ -37,6 +37,7 @@ CLOCK_NS: Final = 4
 WALL_OFFSET_NS: Final = 5
 TIME_SLICE: Final = 6  # How many more calls the stub may answer by itself.
 LOG_LENGTH: Final = 7
+PAUSES_AFTER_CALLS: Final = 8  # 0 to run the client right after the host calls.
 
 # Offsets in the shared memory.
 HOST_CALLS_OFFSET: Final = 0x100
@@ -54,6 +55,7 @@ SLOT_COUNT: Final = 256
 # A descriptor, then the length of the written bytes that follow, or minus the length of a read.
 LOG_HEADER: Final = struct.Struct("<Ii")
 # A number and six arguments. The stub replaces the number with the result.
+HOST_CALL_CAPACITY: Final = 32
 HOST_CALL: Final = struct.Struct("<7q")
 
 # Offsets from the start of struct ucontext. The siginfo follows it.
@@ -113,6 +115,13 @@ _SOURCE: Final = f"""
     cmp rax, 1                      # read is 0 and write is 1
     jb read_slot
     je log_write
+    cmp rax, 54                     # setsockopt, which matters only for SO_RCVTIMEO
+    jne check_socket_call
+    xor eax, eax
+    cmp ecx, 20
+    jne answer
+    jmp notify
+check_socket_call:
     cmp {_saved("r8")}, 0           # an address
     jne notify
     test {_saved("r10")}, ~0x4040   # flags other than MSG_NOSIGNAL and MSG_DONTWAIT
@@ -166,6 +175,7 @@ notify:
     jnz trap                        # the supervisor is gone
     cmp {_word(HOST_CALL_COUNT)}, 0
     jne run_host_calls
+resume:
     mov rsp, {_word(FRAME_ADDRESS)}
     test rsp, rsp
     jz trap                         # after the setup, to obtain the first frame
@@ -194,7 +204,9 @@ next_host_call:
     add rbx, {HOST_CALL.size}
     dec {_word(HOST_CALL_COUNT)}
     jnz next_host_call
-    jmp notify
+    cmp {_word(PAUSES_AFTER_CALLS)}, 0
+    jne notify
+    jmp resume
 
 .org {VDSO_OFFSET}                  # int clock_gettime(clockid_t, struct timespec *)
     cmp edi, {CLOCK_COUNT}

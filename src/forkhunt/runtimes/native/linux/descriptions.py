@@ -2,10 +2,10 @@
 
 import errno
 import os
-import stat
-from collections.abc import Callable
 from select import POLLIN, POLLOUT
 from typing import Final, TypeVar
+
+from msgspec import Struct
 
 from forkhunt.runtimes.native.call_buffer import Slot
 from forkhunt.runtimes.native.errors import SystemCallError
@@ -17,15 +17,15 @@ DESCRIPTOR_LIMIT: Final = 4096
 
 
 class Description:
-    """Anything that a descriptor refers to. `watchers` are called after each change of its state."""
+    """Anything that a descriptor refers to. A 64-node run has 8,000 of these, so they are kept small."""
 
-    file_type = stat.S_IFIFO
+    __slots__ = ("flags", "receive_timeout_ns", "reference_count", "slot", "waiters", "watches")
 
     def __init__(self, flags: int = 0) -> None:
         self.flags = flags
         self.reference_count = 0
         self.waiters: WaitQueue = []
-        self.watchers: list[Callable[[], None]] = []
+        self.watches: tuple[Watch, ...] = ()
         self.slot: Slot | None = None
         self.receive_timeout_ns = 0
 
@@ -41,9 +41,6 @@ class Description:
         """Return how many bytes were accepted, or None if that would block."""
         raise SystemCallError(errno.EINVAL)
 
-    def discard(self, size: int) -> None:
-        """Consume `size` bytes that the stub has already served from `slot`."""
-
     def update_slot(self) -> None:
         """Tell the stub which calls it may answer. By default it answers none."""
 
@@ -55,8 +52,20 @@ class Description:
         self.update_slot()
         while self.waiters:
             self.waiters[0].wake()
-        for watcher in self.watchers:
-            watcher()
+        for watch in self.watches:
+            watch.ready[watch] = None
+            while watch.waiters:
+                watch.waiters[0].wake()
+
+
+class Watch(Struct, eq=False):
+    """One description in one epoll set, with that set's `ready` watches and `waiters`."""
+
+    description: Description
+    ready: dict["Watch", None]
+    waiters: WaitQueue
+    mask: int = 0
+    data: int = 0
 
 
 DescriptionType = TypeVar("DescriptionType", bound=Description)

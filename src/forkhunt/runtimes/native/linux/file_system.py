@@ -13,6 +13,7 @@ from forkhunt.runtimes.native.errors import DeniedCallError, SystemCallError
 from forkhunt.runtimes.native.linux.arguments import gather, limit_size, read_vectors, to_int32
 from forkhunt.runtimes.native.linux.descriptions import DescriptorTable
 from forkhunt.runtimes.native.linux.files import DiskFile, File, OpenFile
+from forkhunt.runtimes.native.linux.sockets import Socket
 from forkhunt.runtimes.native.linux.system import USER_ID
 from forkhunt.runtimes.native.sandbox import Sandbox
 from forkhunt.runtimes.native.scheduler import Scheduler
@@ -163,7 +164,9 @@ class FileSystem:
         description = self._descriptors.get(number)
         if isinstance(description, OpenFile):
             return self._store_path_status(address, description.path)
-        return self._store_status(address, 0, description.file_type, 0)
+        return self._store_status(
+            address, 0, stat.S_IFSOCK if isinstance(description, Socket) else stat.S_IFIFO, 0
+        )
 
     def sys_newfstatat(self, directory: int, path_address: int, address: int, *_: int) -> int:
         if to_int32(directory) != _AT_FDCWD and not self._sandbox.read_string(path_address):
@@ -213,7 +216,7 @@ class FileSystem:
 
     def sys_getdents64(self, number: int, address: int, size: int, *_: int) -> int:
         description = self._get_file(number)
-        if description.file_type != stat.S_IFDIR:
+        if description.file.file_type != stat.S_IFDIR:
             return -errno.ENOTDIR
         paths = [path for path in self._files if path != "/" and posixpath.dirname(path) == description.path]
         entries = b""

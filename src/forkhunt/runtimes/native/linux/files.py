@@ -93,7 +93,6 @@ class OpenFile(Description):
         super().__init__(flags)
         self.path = path
         self.file = file
-        self.file_type = file.file_type
         self.position = 0
 
     def read(self, size: int) -> bytes:

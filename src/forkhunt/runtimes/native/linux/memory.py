@@ -5,7 +5,7 @@ import mmap
 from bisect import bisect_left, bisect_right
 from typing import Final
 
-from forkhunt.runtimes.native.confinement import IMAGE_DESCRIPTOR, MAP_FLAGS, MEMORY_LIMIT, HostCall
+from forkhunt.runtimes.native.confinement import IMAGE_DESCRIPTOR, MAP_FLAGS
 from forkhunt.runtimes.native.errors import ClientError, DeniedCallError
 from forkhunt.runtimes.native.linux.descriptions import DescriptorTable
 from forkhunt.runtimes.native.linux.files import OpenFile
@@ -58,14 +58,6 @@ class Memory:
                 return edges[index] - size
         raise ClientError("exhausted its address space")
 
-    def _run(self, call: HostCall) -> None:
-        try:
-            self._sandbox.run_host_calls(call)
-        except OSError as error:
-            if error.errno == errno.ENOMEM:
-                raise ClientError(f"exceeded the limit of {MEMORY_LIMIT >> 20} MiB of memory") from None
-            raise
-
     def map_range(self, start: int, end: int, protection: int, image_offset: int | None = None) -> None:
         """Map zeros, or a private copy of the image from `image_offset`."""
         if not _is_client_range(start, end):
@@ -73,7 +65,7 @@ class Memory:
         source = (MAP_FLAGS | mmap.MAP_ANONYMOUS, -1, 0)
         if image_offset is not None:
             source = (MAP_FLAGS, IMAGE_DESCRIPTOR, image_offset)
-        self._run(("mmap", start, end - start, protection & _PROTECTION_MASK, *source))
+        self._sandbox.queue_host_call(("mmap", start, end - start, protection & _PROTECTION_MASK, *source))
         self._mark(start, end, is_mapped=True)
 
     def sys_mmap(self, address: int, size: int, protection: int, flags: int, number: int, offset: int) -> int:
@@ -101,7 +93,7 @@ class Memory:
         end = address + round_up(size)
         if not _is_client_range(address, end):
             return -errno.EINVAL
-        self._run(("munmap", address, size))
+        self._sandbox.queue_host_call(("munmap", address, size))
         self._mark(address, end, is_mapped=False)
         return 0
 
@@ -109,7 +101,7 @@ class Memory:
         if size and not self._is_uniform(address, address + round_up(size), is_mapped=True):
             return -errno.ENOMEM
         if size:
-            self._run(("mprotect", address, size, protection & _PROTECTION_MASK))
+            self._sandbox.queue_host_call(("mprotect", address, size, protection & _PROTECTION_MASK))
         return 0
 
     def sys_madvise(self, address: int, size: int, advice: int, *_: int) -> int:
@@ -117,7 +109,7 @@ class Memory:
         if advice == mmap.MADV_DONTNEED and size:
             if not self._is_uniform(address, address + round_up(size), is_mapped=True):
                 return -errno.ENOMEM
-            self._run(("madvise", address, size, advice))
+            self._sandbox.queue_host_call(("madvise", address, size, advice))
         return 0
 
     def sys_brk(self, address: int, *_: int) -> int:

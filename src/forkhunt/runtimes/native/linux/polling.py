@@ -9,7 +9,7 @@ from typing import Final
 
 from forkhunt.runtimes.native.errors import DeniedCallError
 from forkhunt.runtimes.native.linux.arguments import read_timespec, to_int32
-from forkhunt.runtimes.native.linux.descriptions import DESCRIPTOR_LIMIT, Description, DescriptorTable
+from forkhunt.runtimes.native.linux.descriptions import DESCRIPTOR_LIMIT, Description, DescriptorTable, Watch
 from forkhunt.runtimes.native.linux.files import OpenFile
 from forkhunt.runtimes.native.sandbox import Sandbox
 from forkhunt.runtimes.native.scheduler import MILLISECOND_NS, SECOND_NS, Scheduler, WaitQueue
@@ -22,30 +22,13 @@ _ALWAYS_REPORTED: Final = POLLERR | POLLHUP
 _SELECT_EVENTS: Final = (POLLIN | _ALWAYS_REPORTED, POLLOUT | POLLERR, 0)
 
 
-class _Watch:
-    """One description in one epoll set."""
-
-    __slots__ = ("data", "description", "epoll", "mask")
-
-    def __init__(self, epoll: "Epoll", description: Description) -> None:
-        self.epoll = epoll
-        self.description = description
-        self.mask = 0
-        self.data = 0
-
-    def check(self) -> None:
-        if self.description.get_events() & self.mask:
-            self.epoll.ready[self] = None
-            self.epoll.notify()
-
-
 class Epoll(Description):
     """`ready` is an ordered set of the watches that may have events."""
 
     def __init__(self) -> None:
         super().__init__(os.O_RDWR)
-        self.watches: dict[tuple[int, Description], _Watch] = {}
-        self.ready: dict[_Watch, None] = {}
+        self.members: dict[tuple[int, Description], Watch] = {}
+        self.ready: dict[Watch, None] = {}
 
     def get_events(self) -> int:
         return POLLIN if any(watch.description.get_events() & watch.mask for watch in self.ready) else 0
@@ -106,24 +89,26 @@ class Polling:
         if isinstance(description, Epoll):
             raise DeniedCallError("an epoll set inside another")
         key = number, description
-        watch = epoll.watches.get(key)
+        watch = epoll.members.get(key)
         if operation == _ADD:
             if watch is not None:
                 return -errno.EEXIST
-            watch = epoll.watches[key] = _Watch(epoll, description)
-            description.watchers.append(watch.check)
+            watch = epoll.members[key] = Watch(description, epoll.ready, epoll.waiters)
+            description.watches += (watch,)
         elif watch is None:
             return -errno.ENOENT
         elif operation == _DELETE:
-            del epoll.watches[key]
+            del epoll.members[key]
             epoll.ready.pop(watch, None)
-            description.watchers.remove(watch.check)
+            description.watches = tuple(other for other in description.watches if other is not watch)
             return 0
         elif operation != _MODIFY:
             return -errno.EINVAL
         mask, watch.data = _EPOLL_EVENT.unpack(self._sandbox.read(address, _EPOLL_EVENT.size))
         watch.mask = mask | _ALWAYS_REPORTED
-        watch.check()
+        if description.get_events() & watch.mask:
+            epoll.ready[watch] = None
+            epoll.notify()
         return 0
 
     def _wait_for_epoll(self, number: int, address: int, capacity: int, timeout_ns: int | None) -> int | None:

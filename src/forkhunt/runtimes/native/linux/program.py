@@ -35,6 +35,7 @@ def _map_segments(sandbox: Sandbox, memory: Memory, image_offset: int, elf: Elf)
             )
             start = round_up(file_end)
             if segment.memory_size > segment.file_size:
+                sandbox.flush_host_calls()
                 sandbox.write(file_end, bytes(start - file_end))
         if end > start:
             memory.map_range(start, end, segment.protection)
@@ -81,6 +82,7 @@ def load_program(
     words = [count, *addresses[:count], 0, *addresses[count:], 0, *chain.from_iterable(auxiliary.items())]
     words += [0] * (len(words) % 2)
     stack_address = data_address - 8 * len(words)
+    sandbox.flush_host_calls()
     sandbox.write(
         stack_address, struct.pack(f"<{len(words)}Q", *(word & (1 << 64) - 1 for word in words)) + data
     )

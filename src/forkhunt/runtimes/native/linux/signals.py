@@ -182,6 +182,7 @@ class Signals:
         struct.pack_into("<3q", frame, 16, base, 0, size)
         struct.pack_into("<q", frame, _FPU_POINTER_OFFSET, address + _FPU_OFFSET)
         struct.pack_into("<qi4xi4xq", frame, _MASK_OFFSET, thread.signal_mask, number, code, detail)
+        sandbox.flush_host_calls()
         try:
             sandbox.write(address - 8, struct.pack("<q", action.restorer) + frame)
         except SystemCallError:

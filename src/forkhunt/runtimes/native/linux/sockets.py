@@ -2,7 +2,6 @@
 
 import errno
 import socket
-import stat
 import struct
 import typing
 from collections import deque
@@ -41,7 +40,7 @@ class Network(typing.Protocol):
 class Socket(Stream):
     """A stream socket. `backlog` is set while it listens."""
 
-    file_type = stat.S_IFSOCK
+    __slots__ = ("backlog", "local_address", "remote_address")
     socket_type = socket.SOCK_STREAM
 
     def __init__(self, flags: int = 0, sink: Sink | None = None) -> None:
@@ -51,6 +50,8 @@ class Socket(Stream):
         self.backlog: deque[Socket] | None = None
 
     def get_events(self) -> int:
+        if self.sink is not None and not self.is_input_closed:
+            return POLLIN | POLLOUT if self.unread else POLLOUT
         if self.sink is not None or self.peer is not None:
             return Stream.get_events(self)
         if self.backlog is None:

@@ -19,6 +19,8 @@ Sink = Callable[[bytes], None]
 class Stream(Description):
     """Writes go to `peer`, a stream of the same process, or to `sink`, which never blocks."""
 
+    __slots__ = ("is_input_closed", "is_output_closed", "peer", "sink", "unread")
+
     def __init__(self, flags: int, sink: Sink | None = None) -> None:
         super().__init__(flags)
         self.sink = sink
@@ -52,14 +54,11 @@ class Stream(Description):
         data = self.peek(size)
         if data:
             was_full = self._get_free_size(self) < _ATOMIC_WRITE_SIZE
-            self.discard(size)
+            del self.unread[:size]
             self.update_slot()
             if was_full and self.peer is not None:
                 self.peer.notify()
         return data
-
-    def discard(self, size: int) -> None:
-        del self.unread[:size]
 
     def write(self, data: bytes) -> int | None:
         if self.is_output_closed:

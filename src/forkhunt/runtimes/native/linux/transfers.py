@@ -7,14 +7,15 @@ import termios
 from collections.abc import Callable
 from typing import Final
 
-from forkhunt.runtimes.native.call_buffer import CORRUPTION_MESSAGE, drain_log
 from forkhunt.runtimes.native.errors import ClientError, DeniedCallError
 from forkhunt.runtimes.native.linux.arguments import Vectors, gather, limit_size, read_vectors, scatter
 from forkhunt.runtimes.native.linux.descriptions import DESCRIPTOR_LIMIT, Description, DescriptorTable
 from forkhunt.runtimes.native.linux.streams import PipeEnd, Stream, connect_streams
 from forkhunt.runtimes.native.sandbox import Sandbox
 from forkhunt.runtimes.native.scheduler import Scheduler
+from forkhunt.runtimes.native.stub import LOG_CAPACITY, LOG_HEADER, LOG_LENGTH, LOG_OFFSET
 
+_unpack_log_header: Final = LOG_HEADER.unpack_from
 _CHANGEABLE_FLAGS: Final = os.O_NONBLOCK | os.O_APPEND
 _LOCK_COMMANDS: Final = (fcntl.F_SETLK, fcntl.F_SETLKW, fcntl.F_OFD_SETLK, fcntl.F_OFD_SETLKW)
 
@@ -29,15 +30,21 @@ class Transfers:
 
     def replay_log(self) -> None:
         """Apply the reads and writes that the stub has answered."""
-        entries = self._descriptors.entries
-        for number, read_size, data in drain_log(self._sandbox):
-            description = entries.get(number)
-            if not isinstance(description, Stream) or description.sink is None:
-                raise ClientError(CORRUPTION_MESSAGE)
-            if data:
-                description.sink(data)
+        entries, words = self._descriptors.entries, self._sandbox.words
+        log = self._sandbox.shared[LOG_OFFSET : LOG_OFFSET + min(words[LOG_LENGTH], LOG_CAPACITY)]
+        words[LOG_LENGTH] = offset = 0
+        last_offset = len(log) - LOG_HEADER.size
+        while offset <= last_offset:
+            number, length = _unpack_log_header(log, offset)
+            offset += 8
+            stream = entries.get(number)
+            if not isinstance(stream, Stream) or stream.sink is None:
+                raise ClientError("overwrote the memory that it shares with the supervisor")
+            if length > 0:
+                stream.sink(log[offset : offset + length])
+                offset += length
             else:
-                description.discard(read_size)
+                del stream.unread[:-length]
 
     def complete(
         self, description: Description, attempt: Callable[[], int | None], may_block: bool = True
