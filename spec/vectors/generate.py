@@ -12,6 +12,7 @@ from forkhunt.model.scenario import EPOCH_MS
 from forkhunt.model.scenario import MAX_UINT64 as MAX
 from forkhunt.protocols.nerova import codec
 from forkhunt.protocols.nerova.codec import Block, Blocks, Certificate, Commit, Proposal, Vote
+from forkhunt.protocols.nerova.faults import VARINT_FIELDS, Overflow, Overlong, apply_fault
 from forkhunt.protocols.nerova.hashing import compute_hash
 from forkhunt.protocols.nerova.ledger_codec import (
     BOND,
@@ -20,9 +21,7 @@ from forkhunt.protocols.nerova.ledger_codec import (
     UNBOND,
     WireStep,
     WireTransaction,
-    encode_fields,
     encode_wire_transaction,
-    join_fields,
 )
 from forkhunt.protocols.nerova.validators import choose_proposer
 
@@ -104,17 +103,9 @@ def generate_transaction_cases() -> Cases:
         )
     for kind in (0, 5, 127):
         yield f"kind-{kind}", encode_wire_transaction(replace(base, steps=(WireStep(kind, b"b"),))), False
-    fields = encode_fields(base)
-    for index, (name, encoding) in enumerate(fields):
-        if name not in ("content", "expiry", "kind"):
-            overlong = encoding[:-1] + bytes([encoding[-1] | 0x80, 0])
-            overflowing = codec.encode_varint(codec.Reader(encoding).read_varint() + (1 << 64))
-            for fault, varint in (("overlong", overlong), ("overflowing", overflowing)):
-                yield (
-                    f"{fault}-{name}",
-                    join_fields([*fields[:index], (name, varint), *fields[index + 1 :]]),
-                    False,
-                )
+    for field in VARINT_FIELDS:
+        yield f"overlong-{field}", apply_fault(Overlong(field), base), False
+        yield f"overflowing-{field}", apply_fault(Overflow(field), base), False
 
 
 def generate_block_cases() -> Cases:

@@ -185,7 +185,8 @@ def encode_uint64(value: int) -> bytes:
 
 def encode_bytes(data: bytes) -> bytes:
     """Prefix `data` with its length."""
-    return encode_varint(len(data)) + data
+    size = len(data)
+    return (_SHORT_VARINTS[size] if size < 0x80 else encode_varint(size)) + data
 
 
 def encode_list(items: Sequence[bytes]) -> bytes:

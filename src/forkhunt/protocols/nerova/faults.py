@@ -6,7 +6,12 @@ from msgspec import Meta
 
 from forkhunt.model.scenario import Count, Record
 from forkhunt.protocols.nerova.codec import Reader, encode_varint
-from forkhunt.protocols.nerova.ledger_codec import Fields, join_fields
+from forkhunt.protocols.nerova.ledger_codec import (
+    WireTransaction,
+    encode_fields,
+    encode_wire_transaction,
+    list_field_names,
+)
 
 Byte = Annotated[int, Meta(ge=0, le=255)]
 Size = Annotated[int, Meta(ge=1, le=2048)]
@@ -68,9 +73,11 @@ class Raw(BaseFault, frozen=True):
 Fault = Trailing | Truncate | Overlong | Overflow | Tag | Edit | Raw
 
 
-def apply_fault(fault: Fault, fields: Fields) -> bytes:
-    """Return the encoding of `fields` with `fault`."""
-    data = join_fields(fields)
+def apply_fault(fault: Fault, transaction: WireTransaction) -> bytes:
+    """Return the encoding of `transaction` with `fault`."""
+    if isinstance(fault, Overlong | Overflow | Tag):
+        return _replace_field(fault, transaction)
+    data = encode_wire_transaction(transaction)
     match fault:
         case Trailing(size, byte):
             return data + bytes([byte]) * size
@@ -82,22 +89,25 @@ def apply_fault(fault: Fault, fields: Fields) -> bytes:
             return bytes(edited)
         case Raw(text):
             return bytes.fromhex(text)
-        case _:
-            return _replace_field(fault, fields)
 
 
-def _replace_field(fault: Overlong | Overflow | Tag, fields: Fields) -> bytes:
-    name = "kind" if isinstance(fault, Tag) else fault.field
-    indexes = [index for index, field in enumerate(fields) if field[0] == name]
-    if not indexes:
-        return join_fields(fields)
-    index = indexes[-1]
-    encoding = fields[index][1]
+def _replace_field(fault: Overlong | Overflow | Tag, transaction: WireTransaction) -> bytes:
+    fields = encode_fields(transaction)
+    faulty_name = "kind" if isinstance(fault, Tag) else fault.field
+    for index, name in reversed(list(enumerate(list_field_names(transaction)))):
+        if name == faulty_name and fields[index]:
+            reader = Reader(fields[index])
+            varint = _encode_faulty_varint(fault, reader.read_varint())
+            fields[index] = varint + fields[index][reader.offset :]
+            break
+    return b"".join(fields)
+
+
+def _encode_faulty_varint(fault: Overlong | Overflow | Tag, value: int) -> bytes:
     match fault:
         case Overlong(_, size):
-            encoding = encoding[:-1] + bytes([encoding[-1] | 0x80]) + b"\x80" * (size - 1) + b"\x00"
+            return bytes(byte | 0x80 for byte in encode_varint(value)) + b"\x80" * (size - 1) + b"\x00"
         case Overflow(_, bit):
-            encoding = encode_varint(Reader(encoding).read_varint() + (1 << bit))
+            return encode_varint(value + (1 << bit))
         case Tag(byte):
-            encoding = bytes([byte])
-    return join_fields(fields[:index]) + encoding + join_fields(fields[index + 1 :])
+            return bytes([byte])

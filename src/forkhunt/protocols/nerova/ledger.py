@@ -165,8 +165,9 @@ class Ledger:
         return self.accounts.copy(), self.queue, self.pool
 
     def restore_checkpoint(self, checkpoint: Checkpoint) -> None:
-        """Undo everything since `checkpoint`, which cannot be used again."""
-        self.accounts, self.queue, self.pool = checkpoint
+        """Undo everything since `checkpoint`."""
+        accounts, self.queue, self.pool = checkpoint
+        self.accounts = accounts.copy()
 
     def get_balance(self, address: bytes) -> int:
         """Return the balance, or 0 without an account."""

@@ -30,8 +30,6 @@ _pack_account = struct.Struct("<QQ").pack
 
 # Address to (balance, nonce).
 Accounts = dict[bytes, tuple[int, int]]
-# A transaction as (field name, encoding) pairs, so that a fault can replace one field.
-Fields = list[tuple[str, bytes]]
 
 
 class WireGenesis(Struct, frozen=True):
@@ -83,44 +81,45 @@ def encode_wire_genesis(genesis: WireGenesis) -> bytes:
     )
 
 
-def encode_fields(transaction: WireTransaction) -> Fields:
-    """Encode each field of `transaction`, without enforcing ranges. A length has its field's name."""
+def encode_fields(transaction: WireTransaction) -> list[bytes]:
+    """Encode each field of `transaction`, without enforcing ranges."""
     fields = [
-        ("sender", encode_varint(len(transaction.sender))),
-        ("content", transaction.sender),
-        ("nonce", encode_varint(transaction.nonce)),
-        ("fee", encode_varint(transaction.fee)),
-        ("expiry", encode_uint64(transaction.expiry)),
-        ("memo", encode_varint(len(transaction.memo))),
-        ("content", transaction.memo),
-        ("steps", encode_varint(len(transaction.steps))),
+        encode_bytes(transaction.sender),
+        encode_varint(transaction.nonce),
+        encode_varint(transaction.fee),
+        encode_uint64(transaction.expiry),
+        encode_bytes(transaction.memo),
+        encode_varint(len(transaction.steps)),
     ]
     for step in transaction.steps:
-        fields.append(("kind", encode_varint(step.kind)))
-        if step.kind != UNBOND:
-            fields += ("target", encode_varint(len(step.target))), ("content", step.target)
-        if step.kind != CLOSE:
-            fields.append(("amount", encode_varint(step.amount)))
+        fields += (
+            encode_varint(step.kind),
+            b"" if step.kind == UNBOND else encode_bytes(step.target),
+            b"" if step.kind == CLOSE else encode_varint(step.amount),
+        )
     return fields
 
 
-def join_fields(fields: Fields) -> bytes:
-    """Concatenate the encodings."""
-    return b"".join([encoding for _, encoding in fields])
+def list_field_names(transaction: WireTransaction) -> list[str]:
+    """Name the items of `encode_fields`. A field that a step lacks is empty there."""
+    names = ["sender", "nonce", "fee", "expiry", "memo", "steps"]
+    return names + ["kind", "target", "amount"] * len(transaction.steps)
 
 
 def encode_wire_transaction(transaction: WireTransaction) -> bytes:
     """Encode `transaction`, without enforcing ranges."""
-    return join_fields(encode_fields(transaction))
+    return b"".join(encode_fields(transaction))
 
 
 def is_within_ranges(transaction: WireTransaction) -> bool:
     """Tell whether every length is in range, which is cheaper than decoding the encoding."""
+    for step in transaction.steps:
+        if step.kind != UNBOND and not 0 < len(step.target) <= MAX_ADDRESS_SIZE:
+            return False
     return (
         0 < len(transaction.sender) <= MAX_ADDRESS_SIZE
         and len(transaction.memo) <= MAX_MEMO_SIZE
         and 0 < len(transaction.steps) <= MAX_STEPS
-        and all(0 < len(step.target) <= MAX_ADDRESS_SIZE for step in transaction.steps if step.kind != UNBOND)
     )
 
 

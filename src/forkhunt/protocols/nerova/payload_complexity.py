@@ -30,9 +30,13 @@ PREFERRED_BALANCES: Final[tuple[Quantity, ...]] = (DEFAULT_BALANCE, 1000, 0)
 PREFERRED_REWARDS: Final[tuple[Quantity, ...]] = (0, 1003)
 PREFERRED_GENESIS_NONCES: Final[tuple[Quantity, ...]] = (0, 1)
 
+STAKE_LIMITS: Final = (1 << 10, *STAKE_MAGNITUDES)
+
 _CLASS_STARTS: Final = (2, *MAGNITUDES)
 # Outweighs any quantity, so that a simpler kind of step wins whatever amount it needs.
 _STRUCTURE_WEIGHT: Final = 100
+# A setting that affects every node outweighs the settings of a few accounts.
+_EVERY_NODE_WEIGHT: Final = 1000
 
 
 def list_smaller_constants(value: int, margin: int = 0) -> list[Quantity]:
@@ -120,10 +124,10 @@ def _rank_genesis(genesis: Genesis) -> int:
         (genesis.chain_id != 0)
         + (genesis.proposer_seed != 0)
         + len(genesis.proposers)
-        + _rank_quantity(genesis.block_reward, PREFERRED_REWARDS)
+        + _EVERY_NODE_WEIGHT * _rank_quantity(genesis.block_reward, PREFERRED_REWARDS)
         + (genesis.max_validators != DEFAULT_GENESIS.max_validators)
         + ADDRESS_STYLES.index(genesis.address_style)
-        + _rank_quantity(genesis.node_balance, PREFERRED_BALANCES)
+        + _EVERY_NODE_WEIGHT * _rank_quantity(genesis.node_balance, PREFERRED_BALANCES)
         + abs(genesis.account_count - DEFAULT_GENESIS.account_count)
         + sum(account_ranks)
     )
@@ -137,9 +141,10 @@ def measure_complexity(scenario: Scenario) -> tuple[int, ...]:
         step_count,
         # Steps in transactions of their own are simpler: they then depend on no shared transaction.
         step_count - len(submits),
-        bisect_right(STAKE_MAGNITUDES, sum(scenario.stakes)),
+        bisect_right(STAKE_LIMITS, sum(scenario.stakes)),
         sum(_rank_transaction(rule.transaction) for rule in submits),
         _rank_genesis(get_genesis(scenario)),
-        sum(get_target_height(rule) for rule in submits),
+        # The divergence must keep its height, so transactions move toward the last block.
+        sum(max(0, scenario.heights - get_target_height(rule)) for rule in submits),
         sum(rule.at != create_trigger(get_target_height(rule), rule.node) for rule in submits),
     )

@@ -9,6 +9,8 @@ from functools import cache, lru_cache
 from itertools import pairwise
 from typing import Final
 
+from msgspec.structs import replace
+
 from forkhunt.model.protocol import PayloadFeatures
 from forkhunt.model.scenario import EPOCH_MS, MAX_NODES, MAX_UINT64, Scenario
 from forkhunt.protocols.nerova.addresses import parse_address
@@ -34,7 +36,8 @@ from forkhunt.protocols.nerova.validators import choose_powers
 MAGNITUDES: Final = (1 << 7, 1 << 31, 1 << 32, 1 << 53, 1 << 63, MAX_UINT64)
 # Totals are multiplied by 3 or 2 in quorum checks, so their last class starts lower.
 STAKE_MAGNITUDES: Final = (1 << 29, 1 << 61)
-BALANCE_MAGNITUDES: Final = MAGNITUDES[1:-1]
+# Balances and rewards add up over a run, so the genesis value that a bug needs varies more.
+GENESIS_MAGNITUDES: Final = (1 << 31, 1 << 53)
 # These fail a step whatever the state, so their size is incidental.
 FAILING_AMOUNTS: Final = ("balance+1", "headroom+1", "stake+1")
 MANY_ACCOUNTS: Final = 64
@@ -47,7 +50,7 @@ _NEAR_EXPIRY_START_MS: Final = EPOCH_MS - 1
 
 def describe_payloads(scenario: Scenario) -> PayloadFeatures:
     """Return the features of the genesis and of each `Submit` rule."""
-    genesis = get_genesis(scenario)
+    genesis = replace(get_genesis(scenario), proposers=())
     indexes = list(find_submits(scenario))
     blocks = predict_run(scenario).blocks
     describer = _Describer(resolve_genesis(genesis, scenario.stakes))
@@ -89,7 +92,7 @@ def _describe_genesis(genesis: Genesis, stakes: tuple[int, ...]) -> frozenset[st
     if wire.block_reward:
         features += (
             "block reward",
-            *_describe_magnitude("block reward", wire.block_reward, BALANCE_MAGNITUDES),
+            *_describe_magnitude("block reward", wire.block_reward, GENESIS_MAGNITUDES),
         )
         if len(set(choose_powers(wire.addresses, stakes, wire.max_validators)) - {0}) > 1:
             features.append("rewards to unequal powers")
@@ -98,8 +101,8 @@ def _describe_genesis(genesis: Genesis, stakes: tuple[int, ...]) -> frozenset[st
     if not all(address in wire.accounts for address in wire.addresses):
         features.append("node without account")
     for balance, nonce in set(wire.accounts.values()):
-        features += _describe_magnitude("genesis balance", balance, BALANCE_MAGNITUDES)
-        features += _describe_magnitude("genesis nonce", nonce, BALANCE_MAGNITUDES)
+        features += _describe_magnitude("genesis balance", balance, GENESIS_MAGNITUDES)
+        features += _describe_magnitude("genesis nonce", nonce, GENESIS_MAGNITUDES)
         if balance == 0:
             features.append("empty genesis account")
     return frozenset(features)
@@ -158,7 +161,7 @@ class _Describer:
             *self._describe_history("sender was closed", sender, self.close_heights),
             *self._describe_history("sender was created", sender, self.creation_heights),
         ]
-        if outcome.account is None:
+        if sender not in outcome.accounts:
             features.append("unknown sender")
         if sender in self.node_addresses and all(step.kind != UNBOND for step in outcome.wire.steps):
             features.append("sender is a node")
@@ -223,16 +226,16 @@ class _Describer:
 def _describe_envelope(outcome: Outcome) -> list[str]:
     """Name every failed check, not only the first, because a client can get their order wrong."""
     wire = outcome.wire
-    balance, next_nonce = outcome.account or NEW_ACCOUNT
+    balance, next_nonce = outcome.accounts.get(wire.sender, NEW_ACCOUNT)
     features = []
     if wire.nonce != next_nonce:
         features.append("nonce too low" if wire.nonce < next_nonce else "nonce too high")
-        features += _describe_magnitude("nonce error", abs(wire.nonce - next_nonce), BALANCE_MAGNITUDES)
+        features += _describe_magnitude("nonce error", abs(wire.nonce - next_nonce), MAGNITUDES[1:-1])
     elif wire.nonce == MAX_UINT64:
         features.append("nonce exhausted")
     if wire.fee:
         features += "fee", *_describe_quantity("fee", outcome.transaction.fee, wire.fee)
-        if outcome.account and wire.fee >= balance:
+        if wire.sender in outcome.accounts and wire.fee >= balance:
             features.append("fee unpaid" if wire.fee > balance else "fee: no balance left")
         if wire.fee <= balance and outcome.pool + wire.fee > MAX_UINT64:
             features.append("pool saturates")

@@ -13,7 +13,7 @@ from forkhunt.protocols.nerova.ledger_codec import MAX_STEPS
 from forkhunt.protocols.nerova.quantities import shift_quantity
 from forkhunt.protocols.nerova.sampling import choose_item, sample_constant, sample_memo_size
 from forkhunt.protocols.nerova.swarm import Swarm
-from forkhunt.protocols.nerova.transaction_generation import generate_transactions, limit_byzantine_power
+from forkhunt.protocols.nerova.transaction_generation import limit_byzantine_power, list_entry_nodes
 from forkhunt.protocols.nerova.transaction_types import (
     STEP_CODES,
     Step,
@@ -21,7 +21,7 @@ from forkhunt.protocols.nerova.transaction_types import (
     create_submit,
     find_submits,
     get_target_height,
-    replace_rule,
+    splice_rules,
 )
 
 
@@ -34,15 +34,11 @@ def mutate_payloads(random: Random, scenario: Scenario) -> Scenario:
         mutant = replace(scenario, genesis=limit_byzantine_weight(scenario, genesis))
     elif submits:
         index = choose_item(random, list(submits))
-        mutant = replace_rule(scenario, index, *_mutate_submit(random, scenario, submits[index]))
+        mutant = splice_rules(scenario, index, *_mutate_submit(random, scenario, submits[index]))
     else:
-        additions = generate_transactions(random, replace(scenario, byzantine=()))
-        honest = next((node for node in range(len(scenario.stakes)) if node not in scenario.byzantine), 0)
-        rules = [
-            create_submit(get_target_height(rule), honest, rule.transaction)
-            for rule in additions[:3]
-            if isinstance(rule, Submit)
-        ]
+        node = choose_item(random, list_entry_nodes(scenario))
+        swarm, height = Swarm(random, scenario), random.randint(1, scenario.heights)
+        rules = [create_submit(height, node, swarm.generate_transaction()) for _ in range(3)]
         mutant = replace(scenario, rules=(*scenario.rules, *rules))
     return limit_byzantine_power(mutant)
 
@@ -52,7 +48,8 @@ def _mutate_submit(random: Random, scenario: Scenario, rule: Submit) -> list[Sub
     transaction: Transaction = rule.transaction
     swarm = Swarm(random, scenario)
     swarm.record_transaction(transaction)
-    swarm.rates["recent address"] = 0.6
+    swarm.rates["recent address"] = 1.0
+    swarm.active.add("recent address")
     draw = random.random()
     if draw < 0.5:
         return [replace(rule, transaction=_mutate_transaction(swarm, transaction))]

@@ -1,20 +1,19 @@
 """Simpler variants of a scenario's payloads, which lead the hits of one bug to one normal form.
 
-The minimizer starts over after each success. So variants that usually succeed (resets to defaults)
-come first, and those that usually fail (smaller magnitudes) last.
+Variants that usually succeed (resets to defaults) come first, and those that usually fail (smaller
+magnitudes) last. The passes may propose anything: only variants of lower complexity get out.
 """
 
 from collections.abc import Callable, Iterator
-from itertools import chain
 from typing import Final, TypeVar
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from forkhunt.model.scenario import MAX_UINT64, Scenario, Submit
-from forkhunt.protocols.nerova.addresses import ADDRESS_STYLES
+from forkhunt.model.scenario import MAX_UINT64, Scenario
+from forkhunt.protocols.nerova.addresses import ADDRESS_STYLES, resolve_address
 from forkhunt.protocols.nerova.faults import Edit, Overflow, Overlong, Raw, Tag, Trailing, Truncate
-from forkhunt.protocols.nerova.genesis import DEFAULT_GENESIS, Account, Genesis, get_genesis
+from forkhunt.protocols.nerova.genesis import DEFAULT_GENESIS, Account, Genesis, get_genesis, resolve_genesis
 from forkhunt.protocols.nerova.ledger import Result
 from forkhunt.protocols.nerova.ledger_codec import MAX_MEMO_SIZE
 from forkhunt.protocols.nerova.payload_complexity import (
@@ -23,16 +22,18 @@ from forkhunt.protocols.nerova.payload_complexity import (
     PREFERRED_GENESIS_NONCES,
     PREFERRED_NONCES,
     PREFERRED_REWARDS,
+    STAKE_LIMITS,
     count_steps,
     get_class_start,
     list_smaller_constants,
     measure_complexity,
     rank_address,
 )
-from forkhunt.protocols.nerova.payload_features import FAILING_AMOUNTS, MANY_ACCOUNTS, STAKE_MAGNITUDES
+from forkhunt.protocols.nerova.payload_features import FAILING_AMOUNTS, GENESIS_MAGNITUDES, MANY_ACCOUNTS
 from forkhunt.protocols.nerova.payload_mutation import rewrite_addresses
 from forkhunt.protocols.nerova.prediction import FUTURE_MS, Outcome, predict_run
-from forkhunt.protocols.nerova.quantities import Quantity, evaluate_quantity
+from forkhunt.protocols.nerova.quantities import Quantity, evaluate_quantity, format_constant
+from forkhunt.protocols.nerova.transaction_generation import list_entry_nodes
 from forkhunt.protocols.nerova.transaction_types import (
     DEFAULT_STEP,
     DEFAULT_TRANSACTION,
@@ -41,7 +42,7 @@ from forkhunt.protocols.nerova.transaction_types import (
     create_submit,
     find_submits,
     get_target_height,
-    replace_rule,
+    splice_rules,
 )
 
 Payload = TypeVar("Payload", bound=Struct)
@@ -50,6 +51,7 @@ TransactionPass = Callable[[Outcome], Iterator[Transaction]]
 _ENVELOPE_FIELDS: Final = ("nonce", "fee", "expiry", "memo_size", "memo_byte", "fault")
 _PLAIN_ADDRESSES: Final = tuple(f"account:{number}" for number in range(DEFAULT_GENESIS.account_count))
 _FAILING_STEP: Final = Step(amount="balance+1")
+_SMALL_STAKE: Final = 10
 # Keeps an amount below a balance of the same class, so that it does not become the whole balance.
 _AMOUNT_MARGIN: Final = 1 << 20
 # A bug that needs more steps than this needs volume, and rearranging them would only cost runs.
@@ -69,8 +71,10 @@ def simplify_payloads(scenario: Scenario) -> Iterator[Scenario]:
 def _generate_variants(scenario: Scenario) -> Iterator[Scenario]:
     genesis = get_genesis(scenario)
     yield from (replace(scenario, genesis=variant) for variant in _reset_genesis(genesis))
+    yield from _reset_all_transactions(scenario)
     yield from _apply_pass(scenario, _drop_steps)
     yield from _apply_pass(scenario, _reset_envelope)
+    yield from _fold_history_into_genesis(scenario)
     yield from _replace_addresses(scenario)
     yield from _move_value_to_reward(scenario)
     yield from _apply_pass(scenario, _reset_steps)
@@ -86,7 +90,7 @@ def _apply_pass(scenario: Scenario, generate_variants: TransactionPass) -> Itera
     ):
         for transaction in generate_variants(outcome):
             if transaction != rule.transaction:
-                yield replace_rule(scenario, index, replace(rule, transaction=transaction))
+                yield splice_rules(scenario, index, replace(rule, transaction=transaction))
 
 
 def _reset_fields(payload: Payload, default: Payload, names: tuple[str, ...]) -> Iterator[Payload]:
@@ -136,8 +140,19 @@ def _shrink_account(account: Account) -> Iterator[Account]:
 
 
 def _list_genesis_values(quantity: Quantity, preferred: tuple[Quantity, ...]) -> list[Quantity]:
-    # Genesis values have no class below 2^31, so the top of the lowest would gain nothing.
-    return [*preferred, *list_smaller_constants(evaluate_quantity(quantity, "genesis value"))[1:]]
+    value = evaluate_quantity(quantity, "genesis value")
+    return [*preferred, *(format_constant(start - 1) for start in GENESIS_MAGNITUDES if start <= value)]
+
+
+def _reset_all_transactions(scenario: Scenario) -> Iterator[Scenario]:
+    """Make all transactions alike in one run, for a bug that only needs many transactions or steps."""
+    submits = find_submits(scenario)
+    for step in (None, DEFAULT_STEP, Step("bond", "node:0")) if len(submits) > 2 else ():
+        rules = list(scenario.rules)
+        for index, rule in submits.items():
+            steps = (replace(step, count=max(1, count_steps(rule.transaction))),) if step else (DEFAULT_STEP,)
+            rules[index] = replace(rule, transaction=Transaction(steps=steps, forged=rule.transaction.forged))
+        yield replace(scenario, rules=tuple(rules))
 
 
 def _drop_steps(outcome: Outcome) -> Iterator[Transaction]:
@@ -167,12 +182,48 @@ def _choose_plain_address(*excluded: str) -> str:
     return next((address for address in _PLAIN_ADDRESSES if address not in excluded), _PLAIN_ADDRESSES[-1])
 
 
+def _list_addresses(transactions: list[Transaction]) -> list[str]:
+    targets = (
+        step.target for transaction in transactions for step in transaction.steps if step.kind != "unbond"
+    )
+    return list(dict.fromkeys([*(transaction.sender for transaction in transactions), *targets]))
+
+
+def _fold_history_into_genesis(scenario: Scenario) -> Iterator[Scenario]:
+    """Replace the earlier transactions and the rewards with the accounts that they produce.
+
+    There are many ways to make an account rich or absent, and usually only the result matters.
+    """
+    indexes, prediction, genesis = list(find_submits(scenario)), predict_run(scenario), get_genesis(scenario)
+    if not 0 < len(indexes) <= _MAX_REARRANGED_STEPS:
+        return
+    outcomes = [outcome for block in prediction.blocks for outcome in block.outcomes]
+    for count in reversed(range(len(outcomes) + 1)):
+        kept = outcomes[count:]
+        accounts = kept[0].accounts if kept else prediction.final_accounts
+        # Without a transaction, only the block reward can expose the accounts.
+        block_reward = 0 if kept else genesis.block_reward
+        base = replace(
+            genesis, accounts=(), node_balance=DEFAULT_GENESIS.node_balance, block_reward=block_reward
+        )
+        base_accounts = resolve_genesis(base, scenario.stakes).accounts
+        overrides = []
+        for address in _list_addresses([outcome.transaction for outcome in kept or outcomes]):
+            key = resolve_address(address, genesis.address_style, len(scenario.stakes))
+            if key in accounts and accounts[key] != base_accounts.get(key):
+                balance, nonce = accounts[key]
+                overrides.append(Account(address, format_constant(balance), format_constant(nonce)))
+            elif key not in accounts and key in base_accounts:
+                overrides.append(Account(address, exists=False))
+        removed = {indexes[outcome.position] for outcome in outcomes[:count]}
+        rules = tuple(rule for index, rule in enumerate(scenario.rules) if index not in removed)
+        yield replace(scenario, genesis=replace(base, accounts=tuple(overrides)), rules=rules)
+
+
 def _replace_addresses(scenario: Scenario) -> Iterator[Scenario]:
     """Replace a special address everywhere at once, which keeps the relations between its uses."""
     transactions: list[Transaction] = [rule.transaction for rule in find_submits(scenario).values()]
-    used = [account.address for account in get_genesis(scenario).accounts]
-    for transaction in transactions:
-        used += transaction.sender, *(step.target for step in transaction.steps if step.kind != "unbond")
+    used = [*(account.address for account in get_genesis(scenario).accounts), *_list_addresses(transactions)]
     validators = {
         step.target for transaction in transactions for step in transaction.steps if step.kind == "bond"
     }
@@ -202,15 +253,20 @@ def _move_value_to_reward(scenario: Scenario) -> Iterator[Scenario]:
             rules[index] = replace(rule, transaction=replace(rule.transaction, fee=0))
     if pool != block_reward:
         yield replace(scenario, genesis=replace(genesis, block_reward=pool), rules=tuple(rules))
-    total_stake = sum(scenario.stakes)
-    for limit in STAKE_MAGNITUDES:
-        if total_stake >= limit:
-            divisor = total_stake // (limit - len(scenario.stakes)) + 1
-            smaller = replace(scenario, stakes=tuple(-(-stake // divisor) for stake in scenario.stakes))
-            yield smaller
-            if block_reward:
-                larger_reward = min(MAX_UINT64, block_reward * divisor)
-                yield replace(smaller, genesis=replace(genesis, block_reward=larger_reward))
+    total_stake, node_count = sum(scenario.stakes), len(scenario.stakes)
+    if block_reward and total_stake >= STAKE_LIMITS[0]:
+        larger_reward = min(MAX_UINT64, block_reward * max(scenario.stakes))
+        divisor = max(scenario.stakes) // _SMALL_STAKE + 1
+        for stakes in ((_SMALL_STAKE,) * node_count, _divide_stakes(scenario.stakes, divisor)):
+            yield replace(scenario, stakes=stakes, genesis=replace(genesis, block_reward=larger_reward))
+    for limit in STAKE_LIMITS[1:]:
+        yield replace(
+            scenario, stakes=_divide_stakes(scenario.stakes, total_stake // (limit - node_count) + 1)
+        )
+
+
+def _divide_stakes(stakes: tuple[int, ...], divisor: int) -> tuple[int, ...]:
+    return tuple(-(-stake // divisor) for stake in stakes)
 
 
 def _reset_steps(outcome: Outcome) -> Iterator[Transaction]:
@@ -270,32 +326,29 @@ def _shrink_values(outcome: Outcome) -> Iterator[Transaction]:
 
 
 def _rearrange_submits(scenario: Scenario) -> Iterator[Scenario]:
-    """Give each step its own transaction, and move each transaction into the previous one's block."""
+    """Give each step its own transaction, and move each transaction into the next one's block."""
     submits = find_submits(scenario)
     if sum(count_steps(rule.transaction) for rule in submits.values()) > _MAX_REARRANGED_STEPS:
         return
-    previous: Submit | None = None
-    for index, rule in submits.items():
+    for (index, rule), following in zip(submits.items(), [*list(submits.values())[1:], None], strict=False):
         transaction: Transaction = rule.transaction
-        steps = list(chain.from_iterable([replace(step, count=1)] * step.count for step in transaction.steps))
+        steps = [replace(step, count=1) for step in transaction.steps for _ in range(step.count)]
         if len(steps) > 1:
             parts = (replace(rule, transaction=replace(transaction, steps=(step,))) for step in steps)
-            yield replace_rule(scenario, index, *parts)
+            yield splice_rules(scenario, index, *parts)
         if not transaction.forged:
-            if previous is not None:
-                yield replace_rule(scenario, index, replace(previous, transaction=transaction))
-            yield replace_rule(
+            if following is not None:
+                yield splice_rules(scenario, index, replace(following, transaction=transaction))
+            yield splice_rules(
                 scenario, index, create_submit(get_target_height(rule), rule.node, transaction)
             )
-        previous = rule
 
 
 def _submit_forged_transactions(scenario: Scenario) -> Iterator[Scenario]:
     """Try a node of each client, because only a faulty mempool admits a malformed transaction."""
-    honest_nodes = [node for node in range(len(scenario.clients)) if node not in scenario.byzantine]
-    entry_nodes = {scenario.clients[node]: node for node in reversed(honest_nodes)}
+    entry_nodes = {scenario.clients[node]: node for node in reversed(list_entry_nodes(scenario))}
     for index, rule in find_submits(scenario).items():
         if rule.transaction.forged:
             transaction = replace(rule.transaction, forged=False)
             for node in entry_nodes.values():
-                yield replace_rule(scenario, index, create_submit(get_target_height(rule), node, transaction))
+                yield splice_rules(scenario, index, create_submit(get_target_height(rule), node, transaction))

@@ -7,9 +7,11 @@ executes the same bytes with other results, which is a valid test too.
 
 from collections.abc import Iterable, Iterator
 from functools import lru_cache, partial
+from operator import attrgetter
 from typing import Final
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from forkhunt.model.scenario import EPOCH_MS, MAX_UINT64, Match, Scenario, Skew, Submit
 from forkhunt.protocols.nerova.addresses import resolve_address
@@ -25,9 +27,8 @@ from forkhunt.protocols.nerova.ledger_codec import (
     WireStep,
     WireTransaction,
     decode_wire_transaction,
-    encode_fields,
+    encode_wire_transaction,
     is_within_ranges,
-    join_fields,
 )
 from forkhunt.protocols.nerova.quantities import evaluate_quantity
 from forkhunt.protocols.nerova.transaction_types import (
@@ -44,6 +45,7 @@ from forkhunt.protocols.nerova.validators import choose_proposer
 # Later than any clock that one `Skew` can produce, and still within an i64 of nanoseconds.
 FUTURE_MS: Final = 4_000_000_000_000
 _START: Final = Match()
+_get_step = attrgetter("step")
 
 
 class StepTrace(Struct, frozen=True):
@@ -67,8 +69,8 @@ class Outcome(Struct):
     transaction: Transaction
     wire: WireTransaction
     data: bytes
-    # The sender's account and the pool, before the transaction.
-    account: tuple[int, int] | None
+    # The state before the transaction.
+    accounts: Accounts
     pool: int
     result: Result
     # One for each step that started.
@@ -99,13 +101,16 @@ class Prediction(Struct, frozen=True):
     blocks: list[BlockTrace]
     # By position.
     outcomes: list[Outcome]
+    final_accounts: Accounts
 
 
 def predict_run(scenario: Scenario) -> Prediction:
     """Return the prediction for `scenario`. It is cached, so the caller must not change it."""
     submits = tuple(find_submits(scenario).values())
     skews = tuple([rule for rule in scenario.rules if type(rule) is Skew and rule.at == _START])
-    return _predict_blocks(get_genesis(scenario), scenario.stakes, scenario.heights, submits, skews)
+    # Who proposes hardly affects the values, so choosing proposers later need not repeat the work.
+    genesis = replace(get_genesis(scenario), proposers=())
+    return _predict_blocks(genesis, scenario.stakes, scenario.heights, submits, skews)
 
 
 @lru_cache(maxsize=64)
@@ -125,7 +130,7 @@ def _predict_blocks(
     while pending or predictor.ledger.queue or predictor.mempool:
         blocks.append(predictor.predict_block(pending.pop(len(blocks) + 1, [])))
     outcomes = [outcome for block in blocks for outcome in block.outcomes]
-    return Prediction(blocks, sorted(outcomes, key=lambda outcome: outcome.position))
+    return Prediction(blocks, sorted(outcomes, key=attrgetter("position")), predictor.ledger.accounts)
 
 
 class _Predictor:
@@ -142,10 +147,12 @@ class _Predictor:
         ledger, genesis = self.ledger, self.ledger.genesis
         proposer = choose_proposer(genesis.proposer_seed, ledger.powers, ledger.height + 1, 0)
         clock = EPOCH_MS + FIRST_BLOCK_MS + BLOCK_INTERVAL_MS * ledger.height
-        clock += sum(skew.offset_ms for skew in self.skews if proposer in skew.nodes)
+        for skew in self.skews:
+            clock += skew.offset_ms * (proposer in skew.nodes)
         parent_timestamp = ledger.timestamp
         ledger.begin_block(min(max(clock, parent_timestamp + 1), parent_timestamp + MAX_TIMESTAMP_STEP_MS))
-        outcomes = self._fill_block(self.mempool + arrivals, parent_timestamp)
+        candidates = self.mempool + arrivals
+        outcomes = self._fill_block(candidates, parent_timestamp) if candidates else []
         queue_size = len(ledger.queue)
         ledger.end_block(genesis.addresses[proposer], range(self.node_count))
         is_clamped = ledger.timestamp != clock
@@ -163,7 +170,7 @@ class _Predictor:
                 self.mempool.append((position, transaction))
                 continue
             checkpoint = ledger.create_checkpoint()
-            outcome = self._resolve_transaction(position, transaction)
+            outcome = self._resolve_transaction(position, transaction, checkpoint[0])
             if transaction.fault or not is_within_ranges(outcome.wire):
                 try:
                     decoded = decode_wire_transaction(outcome.data)
@@ -171,7 +178,6 @@ class _Predictor:
                     outcome.malformation = str(error)
                 else:
                     ledger.restore_checkpoint(checkpoint)
-                    checkpoint = ledger.create_checkpoint()
                     self._reapply_transaction(outcome, decoded)
             if not transaction.forged:
                 outcome.is_included = _is_admitted(outcome, parent_accounts, parent_timestamp, included)
@@ -182,32 +188,35 @@ class _Predictor:
             outcomes.append(outcome)
         return outcomes
 
-    def _resolve_transaction(self, position: int, transaction: Transaction) -> Outcome:
+    def _resolve_transaction(self, position: int, transaction: Transaction, accounts: Accounts) -> Outcome:
         """Evaluate `transaction` while applying it, so that each step sees the effects of the last."""
         ledger = self.ledger
         sender = resolve_address(transaction.sender, self.style, self.node_count)
-        account, pool = ledger.accounts.get(sender), ledger.pool
-        balance, next_nonce = account or NEW_ACCOUNT
-        nonce = evaluate_quantity(transaction.nonce, "nonce", {"next": next_nonce}.get)
-        fee = evaluate_quantity(
-            transaction.fee, "fee", {"balance": balance, "headroom": MAX_UINT64 - pool}.get
-        )
-        times = {"future": FUTURE_MS, "epoch": EPOCH_MS, "block": ledger.timestamp}
-        expiry = evaluate_quantity(transaction.expiry, "expiry", times.get)
+        pool = ledger.pool
+        balance, nonce = accounts.get(sender, NEW_ACCOUNT)
+        fee, expiry = 0, FUTURE_MS
+        if transaction.nonce != "next":
+            nonce = evaluate_quantity(transaction.nonce, "nonce", {"next": nonce}.get)
+        if transaction.fee != 0:
+            fee = evaluate_quantity(
+                transaction.fee, "fee", {"balance": balance, "headroom": MAX_UINT64 - pool}.get
+            )
+        if transaction.expiry != "future":
+            times = {"future": FUTURE_MS, "epoch": EPOCH_MS, "block": ledger.timestamp}
+            expiry = evaluate_quantity(transaction.expiry, "expiry", times.get)
         traces: list[StepTrace] = []
-        steps = (self._resolve_step(sender, step) for step in transaction.steps for _ in range(step.count))
+        steps = self._resolve_steps(sender, transaction.steps)
         result = ledger.apply_transaction(
             sender, nonce, fee, expiry, self._trace_steps(sender, steps, traces)
         )
-        memo = bytes([transaction.memo_byte]) * transaction.memo_size
-        wire = WireTransaction(sender, nonce, fee, expiry, memo, (*[trace.step for trace in traces], *steps))
-        fields = encode_fields(wire)
-        data = apply_fault(transaction.fault, fields) if transaction.fault else join_fields(fields)
-        return Outcome(position, transaction, wire, data, account, pool, result, traces)
+        memo = bytes((transaction.memo_byte,)) * transaction.memo_size
+        wire = WireTransaction(sender, nonce, fee, expiry, memo, (*map(_get_step, traces), *steps))
+        data = apply_fault(transaction.fault, wire) if transaction.fault else encode_wire_transaction(wire)
+        return Outcome(position, transaction, wire, data, accounts, pool, result, traces)
 
     def _reapply_transaction(self, outcome: Outcome, wire: WireTransaction) -> None:
         """Apply the transaction that a fault has turned the intended one into."""
-        outcome.wire, outcome.account, outcome.traces = wire, self.ledger.accounts.get(wire.sender), []
+        outcome.wire, outcome.traces = wire, []
         steps = self._trace_steps(wire.sender, wire.steps, outcome.traces)
         outcome.result = self.ledger.apply_transaction(wire.sender, wire.nonce, wire.fee, wire.expiry, steps)
 
@@ -217,26 +226,30 @@ class _Predictor:
         ledger = self.ledger
         for step in steps:
             target = ledger.accounts.get(step.target)
-            stake_limit = self._get_stake_limit(sender, step.kind)
+            stake_limit = 0
+            if step.kind == BOND:
+                stake_limit = ledger.get_bond_headroom()
+            elif step.kind == UNBOND:
+                stake_limit = self._get_free_stake(sender)
             traces.append(
                 StepTrace(step, ledger.get_balance(sender), target[0] if target else None, stake_limit)
             )
             yield step
 
-    def _get_stake_limit(self, sender: bytes, kind: int) -> int:
-        if kind == BOND:
-            return self.ledger.get_bond_headroom()
-        if kind == UNBOND and sender in self.ledger.node_indexes:
-            return self.ledger.get_free_stake(self.ledger.node_indexes[sender])
-        return 0
+    def _get_free_stake(self, address: bytes) -> int:
+        node = self.ledger.node_indexes.get(address)
+        return 0 if node is None else self.ledger.get_free_stake(node)
 
-    def _resolve_step(self, sender: bytes, step: Step) -> WireStep:
-        kind = STEP_CODES[step.kind]
-        target = b"" if kind == UNBOND else resolve_address(step.target, self.style, self.node_count)
-        if kind == CLOSE:
-            return WireStep(kind, target)
-        look_up_base = partial(self._look_up_amount, sender, kind, target)
-        return WireStep(kind, target, evaluate_quantity(step.amount, "amount", look_up_base))
+    def _resolve_steps(self, sender: bytes, steps: tuple[Step, ...]) -> Iterator[WireStep]:
+        for step in steps:
+            kind = STEP_CODES[step.kind]
+            target = b"" if kind == UNBOND else resolve_address(step.target, self.style, self.node_count)
+            look_up_base = (
+                partial(self._look_up_amount, sender, kind, target) if type(step.amount) is str else None
+            )
+            for _ in range(step.count):
+                amount = 0 if kind == CLOSE else evaluate_quantity(step.amount, "amount", look_up_base)
+                yield WireStep(kind, target, amount)
 
     def _look_up_amount(self, sender: bytes, kind: int, target: bytes, base: str) -> int | None:
         ledger = self.ledger
@@ -248,7 +261,7 @@ class _Predictor:
             case "headroom":
                 return MAX_UINT64 - ledger.get_balance(target or sender)
             case "stake":
-                return self._get_stake_limit(sender, UNBOND)
+                return self._get_free_stake(sender)
             case "total":
                 return sum(ledger.stakes)
             case "tie" | "top" | "cutoff":

@@ -80,7 +80,7 @@ def format_expression(base: str, offset: int) -> str:
 
 def format_constant(value: int) -> Quantity:
     """Write a large value that is near a power of two as an expression, which is easier to read."""
-    if value >= 1 << 30:
+    if value >= 1 << 28:
         for exponent in (value.bit_length() - 1, value.bit_length()):
             base, base_value = ("max", MAX_UINT64) if exponent == 64 else (f"2^{exponent}", 1 << exponent)
             if abs(value - base_value) <= 1 << 20:

@@ -78,15 +78,20 @@ def sample_memo_size(random: Random) -> int:
 def sample_fault(random: Random) -> Fault:
     """Return an encoding fault."""
     field = choose_item(random, VARINT_FIELDS)
-    faults: tuple[Fault, ...] = (
-        Trailing(choose_item(random, (1, 1, 1, 2, 8, 300)), sample_byte(random)),
-        Truncate(choose_item(random, (1, 1, 2, random.randint(1, 40)))),
-        Overlong(field),
-        Overlong(field, random.randint(1, 10)),
-        Overflow(field, choose_item(random, (64, 64, 65, 69, 70, 77))),
-        Overflow(field, choose_item(random, (0, 8, 16, 31, 32, 32, 63))),
-        Tag(choose_item(random, (0, 5, 0x81, 0xFF, random.getrandbits(8)))),
-        Edit(random.getrandbits(8), choose_item(random, (1, 0x80, 0xFF, 1 << random.getrandbits(3)))),
-        Raw(random.randbytes(choose_item(random, (0, 1, 40, 1024))).hex()),
-    )
-    return choose_item(random, faults)
+    match random.randrange(9):
+        case 0:
+            return Trailing(choose_item(random, (1, 1, 1, 2, 8, 300)), sample_byte(random))
+        case 1:
+            return Truncate(choose_item(random, (1, 1, 2, random.randint(1, 40))))
+        case 2 | 3:
+            return Overlong(field, choose_item(random, (1, random.randint(1, 10))))
+        case 4:
+            return Overflow(field, choose_item(random, (64, 64, 65, 69, 70, 77)))
+        case 5:
+            return Overflow(field, choose_item(random, (0, 8, 16, 31, 32, 32, 63)))
+        case 6:
+            return Tag(choose_item(random, (0, 5, 0x81, 0xFF, random.getrandbits(8))))
+        case 7:
+            mask = choose_item(random, (1, 0x80, 0xFF, 1 << random.getrandbits(3)))
+            return Edit(random.getrandbits(8), mask)
+    return Raw(random.randbytes(choose_item(random, (0, 1, 40, 1024))).hex())

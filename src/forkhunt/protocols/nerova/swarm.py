@@ -28,18 +28,18 @@ from forkhunt.protocols.nerova.transaction_types import (
     Transaction,
 )
 
-# The share of its opportunities that an enabled feature takes, at most. The share is low for a
+# The share of the transactions that use an enabled feature, at most. The share is low for a
 # feature that makes a transaction fail before its steps run.
 _FEATURE_RATES: Final = {
     "several steps": 0.8,
     "failing last step": 0.4,
-    "zero amount": 0.4,
+    "zero amount": 0.6,
     "any amount": 0.5,
     "relative amount": 0.7,
-    "node holder": 0.7,
-    "new address": 0.5,
-    "odd address": 0.25,
-    "recent address": 0.8,
+    "node holder": 1.0,
+    "new address": 0.8,
+    "odd address": 0.4,
+    "recent address": 1.0,
     "fee": 0.9,
     "any fee": 0.3,
     "memo": 0.6,
@@ -74,9 +74,11 @@ class Swarm:
         self.has_exact_timestamps = has_exact_timestamps
         density = choose_item(random, (0.2, 0.4, 0.4, 0.7))
         self.rates = {
-            feature: rate * (0.3 + 0.7 * random.random()) if random.random() < density else 0.0
+            feature: rate * (0.3 + 0.7 * random.random())
             for feature, rate in _FEATURE_RATES.items()
+            if random.random() < density
         }
+        self.active = self._draw_features()
         self.kinds: list[StepKind] = []
         for kind, probability in _KIND_PROBABILITIES.items():
             if random.random() < probability:
@@ -105,32 +107,34 @@ class Swarm:
         chosen = self.random.sample(ranks, choose_item(self.random, (2, 3, 4, 8)))
         return [f"node:{ranking[rank % self.node_count]}" for rank in chosen]
 
-    def draw_feature(self, feature: str) -> bool:
-        """Tell whether to use `feature` this time."""
-        return self.random.random() < self.rates[feature]
+    def _draw_features(self) -> set[str]:
+        """Choose the enabled features that the next transaction uses."""
+        draw = self.random.random
+        return {feature for feature, rate in self.rates.items() if draw() < rate}
 
     def generate_transaction(self, forged: bool = False) -> Transaction:
         """Return the next transaction. A forged one is likelier to be one that a mempool rejects."""
         random = self.random
-        if self.history and self.draw_feature("repeated transaction"):
+        self.active = self._draw_features()
+        if self.history and "repeated transaction" in self.active:
             # A nonce of 0 is also the next one of an account that was closed and created again.
             earlier = choose_item(random, self.history[-3:])
             return replace(earlier, nonce=choose_item(random, (earlier.nonce, "next-1", 0)), forged=forged)
         kinds = [choose_item(random, self.kinds)]
-        if self.draw_feature("several steps"):
+        if "several steps" in self.active:
             kinds += random.choices(self.kinds, k=choose_item(random, (1, 1, 1, 2, 2, 3, 5, MAX_STEPS - 1)))
             # A step after a close fails, which is the job of another feature.
             kinds[:-1] = ["transfer" if kind == "close" else kind for kind in kinds[:-1]]
         sender = self.choose_sender("unbond" in kinds)
         steps = [self.generate_step(kind) for kind in kinds]
-        if self.draw_feature("failing last step"):
+        if "failing last step" in self.active:
             steps[MAX_STEPS - 1 :] = [self._generate_failing_step(sender)]
         else:
             self._track_accounts(sender, steps)
-        has_memo = self.draw_feature("memo")
+        has_memo = "memo" in self.active
         transaction = Transaction(
             sender,
-            self.generate_nonce() if self.draw_feature("wrong nonce") else "next",
+            self.generate_nonce() if "wrong nonce" in self.active else "next",
             self.generate_fee(),
             self.generate_expiry(),
             sample_memo_size(random) if has_memo else 0,
@@ -141,7 +145,7 @@ class Swarm:
         self.record_transaction(transaction)
         if forged and random.random() < 0.25:
             return self._make_stale(transaction)
-        if random.random() < (0.5 if forged else self.rates["malformed"]):
+        if "malformed" in self.active or (forged and random.random() < 0.5):
             return self.make_malformed(transaction)
         return transaction
 
@@ -161,13 +165,14 @@ class Swarm:
     def choose_address(self) -> str:
         """Return an address, which need not have an account."""
         random = self.random
-        if self.recent_addresses and self.draw_feature("recent address"):
+        # Each address of a transaction draws again, so that its sender and targets differ in kind.
+        if self.recent_addresses and "recent address" in self.active and random.random() < 0.6:
             return choose_item(random, self.recent_addresses)
-        if self.draw_feature("node holder"):
+        if "node holder" in self.active and random.random() < 0.6:
             return choose_item(random, self.nodes)
-        if self.draw_feature("new address"):
+        if "new address" in self.active and random.random() < 0.6:
             return f"new:{choose_zipf_index(random, 3)}"
-        if self.draw_feature("odd address"):
+        if "odd address" in self.active and random.random() < 0.6:
             return self._generate_odd_address()
         if self.unusual_holders and random.random() < 0.3:
             return choose_item(random, self.unusual_holders)
@@ -182,7 +187,7 @@ class Swarm:
 
     def choose_sender(self, needs_stake: bool) -> str:
         """Return an address that probably can send."""
-        if self.draw_feature("wrong sender"):
+        if "wrong sender" in self.active:
             return self.choose_address()
         for _ in range(6):
             sender = choose_item(self.random, self.nodes) if needs_stake else self.choose_address()
@@ -218,11 +223,11 @@ class Swarm:
     def generate_amount(self, kind: StepKind) -> Quantity:
         """Return an amount for a step of `kind`."""
         random = self.random
-        if self.draw_feature("zero amount"):
+        if "zero amount" in self.active and random.random() < 0.6:
             return 0
-        if self.draw_feature("relative amount") or (kind in STAKE_KINDS and random.random() < 0.4):
+        if "relative amount" in self.active or (kind in STAKE_KINDS and random.random() < 0.4):
             return sample_relative(random, _AMOUNT_BASES[kind])
-        if self.draw_feature("any amount"):
+        if "any amount" in self.active:
             return sample_constant(random)
         if kind == "unbond":
             return 1 if random.random() < 0.5 else "stake/3"
@@ -236,23 +241,23 @@ class Swarm:
     def generate_fee(self) -> Quantity:
         """Return a fee."""
         random = self.random
-        if self.draw_feature("any fee"):
+        if "any fee" in self.active:
             relative_fee = sample_relative(random, ("balance", "balance", "balance/2", "headroom"))
             return choose_item(random, (relative_fee, sample_constant(random)))
-        return sample_small_value(random) if self.draw_feature("fee") else 0
+        return sample_small_value(random) if "fee" in self.active else 0
 
     def generate_expiry(self) -> Quantity:
         """Return an expiry."""
         random = self.random
         if self.has_exact_timestamps and random.random() < 0.5:
             return sample_relative(random, ("block",))
-        if self.draw_feature("near expiry"):
+        if "near expiry" in self.active:
             # Between the parent's timestamp and the block's, or from there to a late execution.
             offset_ms = (
                 -random.randint(0, 150) if random.random() < 0.3 else int(10 * 2000 ** random.random())
             )
             return format_expression("block", offset_ms)
-        return sample_constant(random) if self.draw_feature("any expiry") else "future"
+        return sample_constant(random) if "any expiry" in self.active else "future"
 
     def _make_stale(self, transaction: Transaction) -> Transaction:
         """Fail one check that precedes the steps, or two, which tests their order."""

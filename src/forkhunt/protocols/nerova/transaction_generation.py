@@ -6,6 +6,7 @@ from typing import Final
 
 from msgspec.structs import replace
 
+from forkhunt.model.groups import get_honest_nodes
 from forkhunt.model.scenario import Match, Rule, Scenario, Skew, Submit
 from forkhunt.protocols.nerova.codec import MAX_BLOCK_TRANSACTIONS, MAX_TIMESTAMP_STEP_MS
 from forkhunt.protocols.nerova.genesis import get_initial_weights
@@ -108,10 +109,14 @@ def _involve_every_node(swarm: Swarm, batches: Batches, height: int) -> None:
         batches[height].append(Transaction(sender, steps=(own_step,)))
 
 
+def list_entry_nodes(scenario: Scenario) -> list[int]:
+    """Return the nodes that transactions are handed to: the honest ones, if there are any."""
+    return list(get_honest_nodes(scenario)) or [0]
+
+
 def _create_submits(random: Random, scenario: Scenario, batches: Batches) -> list[Submit]:
-    nodes = [node for node in range(len(scenario.stakes)) if node not in scenario.byzantine] or [0]
     # One node's transactions keep their order; several nodes exercise more mempools.
-    entry_nodes = random.choices(nodes, k=choose_item(random, (1, 1, 8)))
+    entry_nodes = random.choices(list_entry_nodes(scenario), k=choose_item(random, (1, 1, 8)))
     is_early = random.random() < 0.15
     submits = []
     for height, batch in sorted(batches.items()):

@@ -69,7 +69,7 @@ def find_submits(scenario: Scenario) -> dict[int, Submit]:
     return {index: rule for index, rule in enumerate(scenario.rules) if type(rule) is Submit}
 
 
-def replace_rule(scenario: Scenario, index: int, *rules: Rule) -> Scenario:
+def splice_rules(scenario: Scenario, index: int, *rules: Rule) -> Scenario:
     """Return `scenario` with `rules` instead of rule `index`."""
     return replace(scenario, rules=(*scenario.rules[:index], *rules, *scenario.rules[index + 1 :]))
 
