@@ -90,11 +90,11 @@ def _describe_genesis(genesis: Genesis, stakes: tuple[int, ...]) -> frozenset[st
     if genesis.max_validators <= min(len(stakes), MAX_NODES - 1):
         features.append("capped validator set")
     if wire.block_reward:
-        features += (
-            "block reward",
-            *_describe_magnitude("block reward", wire.block_reward, GENESIS_MAGNITUDES),
-        )
-        if len(set(choose_powers(wire.addresses, stakes, wire.max_validators)) - {0}) > 1:
+        powers = set(choose_powers(wire.addresses, stakes, wire.max_validators)) - {0}
+        # Minimization trades power for reward, and only their product stays put.
+        product = wire.block_reward * max(powers)
+        features += "block reward", *_describe_magnitude("reward times power", product, GENESIS_MAGNITUDES)
+        if len(powers) > 1:
             features.append("rewards to unequal powers")
     if genesis.account_count > MANY_ACCOUNTS:
         features.append("many accounts")

@@ -11,7 +11,7 @@ from forkhunt.model.scenario import Match, Rule, Scenario, Skew, Submit
 from forkhunt.protocols.nerova.codec import MAX_BLOCK_TRANSACTIONS, MAX_TIMESTAMP_STEP_MS
 from forkhunt.protocols.nerova.genesis import get_initial_weights
 from forkhunt.protocols.nerova.ledger import MAX_QUEUE_SIZE
-from forkhunt.protocols.nerova.ledger_codec import MAX_STEPS
+from forkhunt.protocols.nerova.ledger_codec import MAX_MEMO_SIZE, MAX_STEPS
 from forkhunt.protocols.nerova.prediction import predict_run
 from forkhunt.protocols.nerova.sampling import choose_item, choose_zipf_index, sample_relative
 from forkhunt.protocols.nerova.swarm import Swarm
@@ -55,7 +55,7 @@ def generate_transactions(random: Random, scenario: Scenario) -> list[Rule]:
     for height in dict.fromkeys(forged_heights):
         batches[height] += [swarm.generate_transaction(forged=True) for _ in range(random.randint(1, 6))]
     if random.random() < _BULK_PROBABILITY:
-        add_bulk = choose_item(random, (_fill_block, _fill_queue, _fill_queue, _involve_every_node))
+        add_bulk = choose_item(random, (_fill_block, _fill_queue, _pay_many_accounts, _involve_every_node))
         add_bulk(swarm, batches, choose_item(random, heights))
     rules += _create_submits(random, scenario, batches)
     return list(limit_byzantine_power(replace(scenario, rules=tuple(rules))).rules)
@@ -73,6 +73,17 @@ def _fill_block(swarm: Swarm, batches: Batches, height: int) -> None:
     batch = batches[height]
     count = MAX_BLOCK_TRANSACTIONS + swarm.random.randint(-1, 4)
     batch += [swarm.generate_transaction() for _ in range(count - len(batch))]
+    if swarm.random.random() < 0.3:
+        batch[:] = [replace(transaction, memo_size=MAX_MEMO_SIZE) for transaction in batch]
+
+
+def _pay_many_accounts(swarm: Swarm, batches: Batches, height: int) -> None:
+    """Touch more accounts than a small cache or table holds, between the block's other transactions."""
+    random, batch = swarm.random, batches[height]
+    sender, position = swarm.choose_sender(needs_stake=False), random.randint(0, len(batch))
+    for first_number in range(0, choose_item(random, (16, 32, 64, 128)) + 1, MAX_STEPS):
+        steps = tuple(Step(target=f"new:{first_number + offset}") for offset in range(MAX_STEPS))
+        batch.insert(position, Transaction(sender, steps=steps))
 
 
 def _fill_queue(swarm: Swarm, batches: Batches, height: int) -> None:

@@ -19,9 +19,9 @@ STEP_CODES: Final[dict[StepKind, int]] = {
 }
 STAKE_KINDS: Final[tuple[StepKind, ...]] = ("bond", "unbond")
 
-# When blocks are proposed in a run without faults.
+# When blocks are proposed in a run without faults, as measured on the default network.
 FIRST_BLOCK_MS: Final = 105
-BLOCK_INTERVAL_MS: Final = 250
+BLOCK_INTERVAL_MS: Final = 232
 
 
 class Step(Record, frozen=True):
