@@ -64,6 +64,12 @@ class Reader:
                 break
         return value
 
+    def read_signed(self) -> int:
+        start = self.offset
+        value = self.read_unsigned()
+        sign_bit = 1 << 7 * (self.offset - start) - 1
+        return (value ^ sign_bit) - sign_bit
+
     def read_sized(self) -> bytes:
         length = self.read_unsigned()
         self.offset += length

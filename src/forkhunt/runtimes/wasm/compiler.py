@@ -10,16 +10,16 @@ from pathlib import Path
 from typing import Final, NamedTuple
 
 import msgspec
-import platformdirs
 import wasmtime
 from llvmlite import binding as llvm
 
 from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
 from forkhunt.runtimes import interface
+from forkhunt.runtimes.cache import get_cache_directory
 from forkhunt.runtimes.wasm import layout
 from forkhunt.runtimes.wasm.binary import HEADER
-from forkhunt.runtimes.wasm.rewriter import rewrite_module
+from forkhunt.runtimes.wasm.rewriter import ModuleInfo, rewrite_module
 
 _MODULE_SIZE_LIMIT: Final = 1 << 28
 # These are nondeterministic, hold state that a snapshot would miss, or are unknown to the decoder.
@@ -38,14 +38,11 @@ _DISABLED_FEATURES: Final = (
 )
 
 
-class ModuleInfo(msgspec.Struct, frozen=True):
-    """What is cached beside the machine code. Sizes are in bytes."""
+class _CacheEntry(msgspec.Struct):
+    """What is cached beside the machine code. The checksum covers `info` and the code."""
 
-    code_digest: str
-    initial_memory_size: int
-    maximum_memory_size: int
-    mutable_global_count: int
-    edge_count: int
+    info: ModuleInfo
+    checksum: str
 
 
 class CompiledModule(NamedTuple):
@@ -62,7 +59,8 @@ def _get_thread_pool_owner() -> int:
     return os.getpid()
 
 
-def _create_engine(*, multi_memory: bool = True, parallel: bool = False) -> wasmtime.Engine:
+def create_engine(*, multi_memory: bool = True, parallel: bool = False) -> wasmtime.Engine:
+    """Return a deterministic engine. The arguments do not affect the machine code."""
     config = wasmtime.Config()
     for feature in _DISABLED_FEATURES:
         setattr(config, feature, False)
@@ -78,7 +76,7 @@ def _create_engine(*, multi_memory: bool = True, parallel: bool = False) -> wasm
 
 @cache
 def _get_engine() -> wasmtime.Engine:
-    return _create_engine()
+    return create_engine()
 
 
 @cache
@@ -104,35 +102,39 @@ def _read_build(build: Build) -> bytes:
     return content
 
 
+def _compute_checksum(info: ModuleInfo, code_path: Path) -> str:
+    with code_path.open("rb") as file:
+        return hashlib.file_digest(file, lambda: hashlib.sha256(msgspec.json.encode(info))).hexdigest()
+
+
 def _compile_build(build: Build, code_path: Path, *, instrumented: bool) -> None:
     content = _read_build(build)
     parallel = _get_thread_pool_owner() == os.getpid()
     try:
         # With one memory allowed, no instruction of the client can address the control memory.
-        wasmtime.Module.validate(_create_engine(multi_memory=False, parallel=parallel), content)
-        rewritten = rewrite_module(content, instrumented=instrumented)
-        machine_code = wasmtime.Module(_create_engine(parallel=parallel), rewritten.content).serialize()
+        wasmtime.Module.validate(create_engine(multi_memory=False, parallel=parallel), content)
+        rewritten, info = rewrite_module(content, instrumented=instrumented)
+        machine_code = wasmtime.Module(create_engine(parallel=parallel), rewritten).serialize()
     except wasmtime.WasmtimeError as error:
         raise InputError(f"it is corrupt or unsupported: {describe_error(error)}") from None
-    info = ModuleInfo(hashlib.sha256(machine_code).hexdigest(), *rewritten[1:])
     # The lock makes the temporary name exclusive. A rename leaves the old file intact for those that map it.
     temporary_path = code_path.with_suffix(".tmp")
     temporary_path.write_bytes(machine_code)
     temporary_path.replace(code_path)
-    code_path.with_suffix(".json").write_bytes(msgspec.json.encode(info))
+    entry = _CacheEntry(info, _compute_checksum(info, code_path))
+    code_path.with_suffix(".json").write_bytes(msgspec.json.encode(entry))
 
 
 def _load_cached(code_path: Path) -> CompiledModule | None:
     """Return None if the entry is absent or damaged: wasmtime would run damaged machine code."""
     try:
-        info = msgspec.json.decode(code_path.with_suffix(".json").read_bytes(), type=ModuleInfo)
-        with code_path.open("rb") as file:
-            if hashlib.file_digest(file, "sha256").hexdigest() != info.code_digest:
-                return None
-    except (FileNotFoundError, msgspec.DecodeError):
+        entry = msgspec.json.decode(code_path.with_suffix(".json").read_bytes(), type=_CacheEntry)
+        if entry.checksum != _compute_checksum(entry.info, code_path):
+            return None
+    except (FileNotFoundError, ValueError):
         return None
     engine = _get_engine()
-    return CompiledModule(engine, wasmtime.Module.deserialize_file(engine, str(code_path)), info)
+    return CompiledModule(engine, wasmtime.Module.deserialize_file(engine, str(code_path)), entry.info)
 
 
 def describe_error(error: Exception) -> str:
@@ -142,12 +144,10 @@ def describe_error(error: Exception) -> str:
 
 def load_module(build: Build, *, instrumented: bool) -> CompiledModule:
     """Return the compiled `build`. Of the processes that miss the cache together, one compiles."""
-    directory = Path(os.environ.get("FORKHUNT_CACHE_DIR") or platformdirs.user_cache_dir("forkhunt")) / "wasm"
     key = hashlib.sha256(f"{build.digest} {instrumented} {_compute_compiler_digest()}".encode()).hexdigest()
-    code_path = directory / f"{key}.cwasm"
+    code_path = get_cache_directory("wasm") / f"{key}.cwasm"
     if compiled := _load_cached(code_path):
         return compiled
-    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     with code_path.with_suffix(".lock").open("wb") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         if compiled := _load_cached(code_path):

@@ -41,6 +41,7 @@ def _enter_client(context: int, function_field: int, monotonic_ns: int, wall_ns:
     store_int64(context + layout.MONOTONIC_NS, max(monotonic_ns, load_int64(context + layout.MONOTONIC_NS)))
     store_int64(context + layout.WALL_NS, wall_ns)
     store_int64(context + layout.HOST_FUEL, layout.FUEL_LIMIT)
+    store_int64(context + layout.GROWTH_WAS_REFUSED, 0)
     store_int64(context + layout.LOG_STEP_START, load_int64(context + layout.LOG_WRITE_COUNT))
     return call_export(context, function_field)
 

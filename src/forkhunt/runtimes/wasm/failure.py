@@ -2,7 +2,7 @@
 
 import ctypes
 import re
-from typing import Final
+from typing import Final, NamedTuple
 
 import wasmtime
 from wasmtime import _ffi as ffi
@@ -15,6 +15,9 @@ from forkhunt.runtimes.wasm.symbols import is_runtime_function
 
 _FRAME_LIMIT: Final = 32
 _LINE_LIMIT: Final = 300
+_BACKTRACE_LINE: Final = re.compile(r"^ *\d+: +0x[0-9a-f]+ - [^!\n]*!(.*)$", re.MULTILINE)
+# These parts of a Rust name change with every rebuild.
+_RUST_HASH: Final = re.compile(r"::h[0-9a-f]{16}$|\[[0-9a-f]{8,16}\]")
 _PANIC_LINE: Final = re.compile(r"panic|fatal error")
 # These lines name no function, as the one that happens to reach a limit says nothing of the cause.
 _FIXED_LINES: Final = {
@@ -27,6 +30,11 @@ _LIMIT_TRAPS: Final[dict[wasmtime.TrapCode | None, int]] = {
     wasmtime.TrapCode.OUT_OF_FUEL: layout.OUT_OF_FUEL,
     wasmtime.TrapCode.STACK_OVERFLOW: layout.STACK_EXHAUSTED,
 }
+
+
+class _Frame(NamedTuple):
+    name: str
+    is_runtime: bool
 
 
 def _make_printable(text: str) -> str:
@@ -44,7 +52,19 @@ def _take_trap(slot: Slot) -> wasmtime.Trap | None:
     return wasmtime.Trap._from_ptr(ctypes.cast(trap, ctypes.POINTER(ffi.wasm_trap_t))) if trap else None
 
 
-def _describe_cause(slot: Slot, trap_code: wasmtime.TrapCode | None, function_names: list[str]) -> str:
+def _list_frames(trap: wasmtime.Trap) -> list[_Frame]:
+    """Return the innermost frames. Only wasmtime's message has their demangled names."""
+    symbols = [frame.func_name or f"function {frame.func_index}" for frame in trap.frames]
+    names = _BACKTRACE_LINE.findall(trap.message)
+    if len(names) != len(symbols):  # A name contains a line break.
+        names = symbols
+    return [
+        _Frame(_make_printable(_RUST_HASH.sub("", name)), is_runtime_function(symbol))
+        for name, symbol in zip(names[:_FRAME_LIMIT], symbols, strict=False)
+    ]
+
+
+def _describe_cause(slot: Slot, trap_code: wasmtime.TrapCode | None, frames: list[_Frame]) -> str:
     failure = _LIMIT_TRAPS.get(trap_code, slot.get_field(layout.FAILURE))
     if failure == layout.HOST_OUT_OF_MEMORY:
         raise MemoryError("the operating system refused to grow a client's memory")
@@ -56,20 +76,17 @@ def _describe_cause(slot: Slot, trap_code: wasmtime.TrapCode | None, function_na
         cause = f"exit with code {slot.get_field(layout.EXIT_CODE)}"
     else:
         cause = f"trap: {trap_code.name.lower().replace('_', ' ') if trap_code else 'unknown'}"
-    return next((f"{cause} in {name}" for name in function_names if not is_runtime_function(name)), cause)
+    return next((f"{cause} in {frame.name}" for frame in frames if not frame.is_runtime), cause)
 
 
 def take_failure(slot: Slot) -> str:
     """Describe the slot's failure and free its trap, so a slot's failure can be taken only once."""
     trap = _take_trap(slot)
-    function_names = [
-        _make_printable(frame.func_name or f"function {frame.func_index}")
-        for frame in (trap.frames if trap else [])[:_FRAME_LIMIT]
-    ]
-    lines = [_describe_cause(slot, trap.trap_code if trap else None, function_names)]
+    frames = _list_frames(trap) if trap else []
+    lines = [_describe_cause(slot, trap.trap_code if trap else None, frames)]
     log = slot.read_log(slot.get_field(layout.LOG_STEP_START)).decode(errors="replace")
     if log_lines := log.strip().splitlines():
         # Go prints its goroutines after the panic message.
         message = next(filter(_PANIC_LINE.match, log_lines), log_lines[-1])
         lines.append(f"log: {_make_printable(message)}")
-    return "\n".join(lines + [f"  at {name}" for name in function_names])
+    return "\n".join(lines + [f"  at {frame.name}" for frame in frames])

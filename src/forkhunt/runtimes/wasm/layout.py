@@ -47,6 +47,7 @@ TRAP: Final = 184
 ERROR: Final = 192
 MAXIMUM_MEMORY_SIZE: Final = 200
 SCRATCH: Final = 208
+RESET_COUNT: Final = 216
 
 # Fields of the client, which snapshots hold. They end at the offset in STATE_END, after the globals.
 STATE_START: Final = 256
@@ -72,7 +73,7 @@ ZERO_PAGE: Final = 1 << 17
 # Takes the kernel's records when the client has no valid inbox.
 SPARE_INBOX: Final = ZERO_PAGE + WASM_PAGE_SIZE
 _HOST_PAGE_LIMIT: Final = MEMORY_LIMIT // 4096
-# A uint32 for each host page: for how many consecutive resets its private copy was unchanged.
+# A uint32 for each host page: how many consecutive samples found its private copy unchanged.
 IDLE_COUNTS: Final = SPARE_INBOX + INBOX_CAPACITY
 PAGEMAP_ENTRIES: Final = IDLE_COUNTS + 4 * _HOST_PAGE_LIMIT
 CONTROL_SIZE: Final = PAGEMAP_ENTRIES + 8 * _HOST_PAGE_LIMIT

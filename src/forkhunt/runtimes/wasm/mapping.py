@@ -34,8 +34,8 @@ def get_pagemap_descriptor() -> int:
     except OSError:
         return NO_PAGEMAP
     # An emulated kernel can report every page as absent, which would leave written pages in place.
-    resident_page = id(descriptor) // mmap.PAGESIZE
-    if any(os.pread(descriptor, 8, 8 * resident_page)):
+    resident_value = ctypes.c_int64(1)
+    if any(os.pread(descriptor, 8, 8 * (ctypes.addressof(resident_value) // mmap.PAGESIZE))):
         return descriptor
     os.close(descriptor)
     return NO_PAGEMAP

@@ -24,9 +24,10 @@ from forkhunt.runtimes.wasm.layout import LINE_SIZE
 
 # A reset returns the pages that are this far past the image to the operating system.
 RETAINED_GROWTH: Final = 8 << 20
-# A private copy is dropped after this many resets find it unchanged: by then, comparing it has cost about
-# as much as the page fault that would bring it back.
-_IDLE_LIMIT: Final = 32
+# Overwriting a page is faster than comparing it, so only every _SAMPLE_INTERVAL-th reset looks for private
+# copies that runs no longer change. One is dropped after _IDLE_LIMIT such samples in a row.
+_SAMPLE_INTERVAL: Final = 8
+_IDLE_LIMIT: Final = 2
 _PROT_NONE: Final = 0
 _PROT_READ_WRITE: Final = mmap.PROT_READ | mmap.PROT_WRITE
 _MADV_DONTNEED: Final = mmap.MADV_DONTNEED
@@ -103,13 +104,32 @@ def get_reference_page(context: int, offset: int) -> int:
 
 
 @compile_function
-def _reset_page(page: int, reference: int, page_size: int) -> bool:
-    """Return whether the page had changed."""
+def _is_page_idle(context: int, page_index: int, page_size: int) -> bool:
+    """Compare a private page with its reference, and return whether its copy should be dropped."""
+    page = load_int64(context + layout.MEMORY_BASE) + page_index * page_size
+    reference = get_reference_page(context, page_index * page_size)
+    counter = context + layout.IDLE_COUNTS + 4 * page_index
+    idle_count = load_uint32(counter) + 1
     for start in range(0, page_size, LINE_SIZE):
         if not is_line_equal(page + start, reference + start):
-            copy_memory(page + start, reference + start, page_size - start)
-            return True
-    return False
+            idle_count = 0
+            break
+    store_uint32(counter, idle_count)
+    # Powers of two back off from a page that each run overwrites with the content that it had.
+    return idle_count >= _IDLE_LIMIT and idle_count & (idle_count - 1) == 0
+
+
+@compile_function
+def _drop_range(context: int, start: int, end: int) -> bool:
+    return _call_on_range(context, layout.MADVISE_ADDRESS, start, end, _MADV_DONTNEED)
+
+
+@compile_function
+def _rewrite_range(context: int, start: int, end: int) -> None:
+    base = load_int64(context + layout.MEMORY_BASE)
+    split = min(max(start, load_int64(context + layout.IMAGE_SIZE)), end)
+    copy_memory(base + start, load_int64(context + layout.IMAGE_BASE) + start, split - start)
+    zero_range(base + split, end - split)
 
 
 @compile_function
@@ -117,22 +137,21 @@ def reset_memory(context: int, pagemap_descriptor: int) -> None:
     """Make the whole memory equal to the image, followed by zeros. The logical size covers the image."""
     size = load_int64(context + layout.MEMORY_SIZE)
     retained_size = load_int64(context + layout.IMAGE_SIZE) + RETAINED_GROWTH
-    if size > retained_size and _call_on_range(
-        context, layout.MADVISE_ADDRESS, retained_size, size, _MADV_DONTNEED
-    ):
+    if size > retained_size and _drop_range(context, retained_size, size):
         size = retained_size
-    base = load_int64(context + layout.MEMORY_BASE)
     page_size = load_int64(context + layout.HOST_PAGE_SIZE)
     read_pagemap(context, pagemap_descriptor, size // page_size)
+    reset_count = load_int64(context + layout.RESET_COUNT) + 1
+    store_int64(context + layout.RESET_COUNT, reset_count)
+    is_sampled = reset_count % _SAMPLE_INTERVAL == 0
+    # Adjacent pages are rewritten together.
+    run_start = 0
     for page_index in range(size // page_size):
-        if not is_page_private(context, page_index):
-            continue
-        offset = page_index * page_size
-        counter = context + layout.IDLE_COUNTS + 4 * page_index
-        idle_count = load_uint32(counter) + 1
-        if _reset_page(base + offset, get_reference_page(context, offset), page_size):
-            idle_count = 0
-        elif idle_count == _IDLE_LIMIT:
-            _call_on_range(context, layout.MADVISE_ADDRESS, offset, offset + page_size, _MADV_DONTNEED)
-            idle_count = 0
-        store_uint32(counter, idle_count)
+        start, end = page_index * page_size, (page_index + 1) * page_size
+        if not is_page_private(context, page_index) or (
+            is_sampled and _is_page_idle(context, page_index, page_size) and _drop_range(context, start, end)
+        ):
+            if run_start < start:
+                _rewrite_range(context, run_start, start)
+            run_start = end
+    _rewrite_range(context, run_start, size)

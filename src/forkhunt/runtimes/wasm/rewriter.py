@@ -5,6 +5,7 @@ stack in units that are equal on every host; and it exports functions that save 
 Everything is appended, so the client's indexes and names stay valid.
 """
 
+import operator
 from typing import Final, NamedTuple
 
 from forkhunt.model.errors import InputError
@@ -16,6 +17,14 @@ from forkhunt.runtimes.wasm.decoder import skip_instruction
 from forkhunt.runtimes.wasm.symbols import is_runtime_function
 
 _TABLE_ELEMENT_LIMIT: Final = 1 << 20
+_PASSIVE_SEGMENT: Final = 1
+_SEGMENT_WITH_MEMORY_INDEX: Final = 2
+# A constant expression can also read an imported global, but the ABI allows none.
+_CONSTANT_OPERATORS: Final = {
+    code.I32_ADD: operator.add,
+    code.I32_SUB: operator.sub,
+    code.I32_MUL: operator.mul,
+}
 _I32: Final = bytes([binary.I32])
 _PROCEDURE: Final = FunctionType(b"", b"")
 _INBOX_TYPE: Final = FunctionType(b"", _I32)
@@ -31,10 +40,9 @@ _LOADS_AND_STORES: Final = {
 }
 
 
-class RewrittenModule(NamedTuple):
-    """A module with the exports in `layout`, and the original's memory limits in bytes."""
+class ModuleInfo(NamedTuple):
+    """What the host needs to know of a rewritten module. The sizes are the original's limits, in bytes."""
 
-    content: bytes
     initial_memory_size: int
     maximum_memory_size: int
     mutable_global_count: int
@@ -73,6 +81,24 @@ def _read_global(reader: Reader) -> _Global:
         reader.offset = skip_instruction(reader.data, reader.offset)
     reader.read_byte()
     return result
+
+
+def _read_segment_end(reader: Reader) -> int:
+    """Return the address after a data segment, or 0 if it is passive."""
+    mode = reader.read_unsigned()
+    if mode == _PASSIVE_SEGMENT:
+        reader.read_sized()
+        return 0
+    if mode == _SEGMENT_WITH_MEMORY_INDEX:
+        reader.read_unsigned()
+    stack = []
+    while (opcode := reader.read_byte()) != code.END:
+        if opcode == code.I32_CONST:
+            stack.append(reader.read_signed())
+        else:
+            right = stack.pop()
+            stack[-1] = _CONSTANT_OPERATORS[opcode](stack[-1], right) % (1 << 32)
+    return stack[0] % (1 << 32) + len(reader.read_sized())
 
 
 def _read_memory_limits(section: bytes) -> tuple[int, int]:
@@ -197,7 +223,7 @@ def _rewrite_code(module: _Module, operands: dict[int, int], *, instrumented: bo
     return edge_count if instrumented else 0
 
 
-def rewrite_module(content: bytes, *, instrumented: bool) -> RewrittenModule:
+def rewrite_module(content: bytes, *, instrumented: bool) -> tuple[bytes, ModuleInfo]:
     """Rewrite the validated module `content`. Raise InputError if it does not follow the ABI."""
     module = _Module(content)
     if ("memory", binary.MEMORY_KIND) not in module.exports:
@@ -205,6 +231,9 @@ def rewrite_module(content: bytes, *, instrumented: bool) -> RewrittenModule:
     step_function = module.find_function("forkhunt_step", _STEP_TYPE)
     boot_functions = _list_boot_functions(module)
     initial_size, maximum_size = _read_memory_limits(module.sections[Section.MEMORY])
+    # wasmtime would check the segments against the fixed size only.
+    if max(binary.read_vector(module.sections[Section.DATA], _read_segment_end), default=0) > initial_size:
+        raise InputError(f"a data segment is out of bounds of the initial {initial_size} bytes of memory")
     saves, loads = _encode_global_copies(module.globals)
     stack_global = len(module.globals)
     grow_table = _count_tables(module.sections[Section.TABLE])
@@ -242,6 +271,5 @@ def rewrite_module(content: bytes, *, instrumented: bool) -> RewrittenModule:
     module.export_function("boot", _INBOX_TYPE, list(map(encode_entry, boot_functions)))
     module.export_function("save_globals", _PROCEDURE, saves)
     module.export_function("load_globals", _PROCEDURE, loads)
-    return RewrittenModule(
-        binary.encode_module(module.sections), initial_size, maximum_size, len(saves), edge_count
-    )
+    info = ModuleInfo(initial_size, maximum_size, len(saves), edge_count)
+    return binary.encode_module(module.sections), info

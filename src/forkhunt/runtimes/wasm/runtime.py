@@ -22,6 +22,7 @@ from forkhunt.runtimes.wasm.state import KEEP_RANDOMNESS, apply_patch, capture_p
 # so that seeds with equal low bits differ.
 BOOT_VARIANT_COUNT: Final = 1021
 _BOOT_CACHE_LIMIT: Final = 64 << 20
+_PATCH_BUFFER_SIZE: Final = 2 << 20
 # Negative, unlike any seed, so that no instance draws the bytes of its own boot again.
 _FIRST_BOOT_KEY: Final = -(1 << 63)
 
@@ -88,7 +89,7 @@ class WasmRuntime:
         except InputError as error:
             raise InputError(f"cannot load build {build.path}: {error}") from None
         self.step_address = get_callback_address(run_step)
-        self._patch_buffer = np.empty(1 << 16, np.uint8)
+        self._patch_buffer = np.empty(_PATCH_BUFFER_SIZE, np.uint8)
 
         # The image is the memory after one boot, so that the patches of all boots are small.
         failure = self._boot_slot(booted_slot, 0)
@@ -115,13 +116,15 @@ class WasmRuntime:
 
     def capture_snapshot(self, slot: Slot, failure: str, pagemap_descriptor: int) -> Snapshot:
         """Return the state of `slot`, whose failure has been taken."""
-        while True:
-            buffer = self._patch_buffer
-            length = capture_patch(slot.context, pagemap_descriptor, buffer.ctypes.data, len(buffer))
-            if length <= len(buffer):
-                break
-            self._patch_buffer = np.empty(2 * length, np.uint8)
-        patch = buffer[:length].copy()
+        buffer = self._patch_buffer
+        length = capture_patch(slot.context, pagemap_descriptor, buffer.ctypes.data, len(buffer))
+        if length <= len(buffer):
+            patch = buffer[:length].copy()
+        else:
+            patch = np.empty(length, np.uint8)
+            capture_patch(slot.context, pagemap_descriptor, patch.ctypes.data, length)
+        if slot.get_field(layout.FAILURE) == layout.HOST_OUT_OF_MEMORY:
+            raise MemoryError("the operating system refused the memory to save a client")
         inbox_offset = slot.get_field(layout.INBOX_OFFSET)
         return Snapshot(self._image, patch, patch.ctypes.data, length, inbox_offset, failure)
 

@@ -32,7 +32,7 @@ class Slot:
         try:
             exports: Any = wasmtime.Instance(store, compiled.module, functions).exports(store)
         except wasmtime.Trap as trap:
-            raise InputError(f"a segment is out of bounds: {describe_error(trap)}") from None
+            raise InputError(f"an element segment is out of bounds: {describe_error(trap)}") from None
         exports[layout.GROW_TABLE_EXPORT].set(store, 0, grow)
         self.context = get_address(exports[layout.CONTROL_EXPORT].data_ptr(store))
         self.memory_base = get_address(exports[layout.MEMORY_EXPORT].data_ptr(store))
@@ -50,7 +50,7 @@ class Slot:
             layout.MEMORY_BASE: self.memory_base,
             layout.SET_FUEL_ADDRESS: get_address(ffi.dll.wasmtime_context_set_fuel),
             layout.CALL_ADDRESS: get_address(ffi.dll.wasmtime_func_call_unchecked),
-            layout.NEW_TRAP_ADDRESS: get_address(ffi.dll.wasmtime_trap_new),
+            layout.NEW_TRAP_ADDRESS: get_address(ffi.dll.wasmtime_trap_new_code),
             layout.MPROTECT_ADDRESS: get_address(LIBC.mprotect),
             layout.MADVISE_ADDRESS: get_address(LIBC.madvise),
             layout.PREAD_ADDRESS: get_address(LIBC.pread),

@@ -3,21 +3,22 @@
 import re
 from typing import Final
 
-# Go's linker writes "/" and other punctuation as "_". Rust names are mangled or demangled, by toolchain.
 _RUNTIME_NAME: Final = re.compile(
     r"""
-    (runtime|syscall|sync|reflect|os|fmt|time|go|type_?)\. | (internal|runtime|sync|crypto|math|go)_\w+\.
-    | (wasm_|_rt0_|gcWriteBarrier|callRet$|memeqbody$|cmpbody$|memchr$)
-    | (_ZN|_R[A-Za-z0-9_]*?)(4core(3fmt|9panicking|6option13|6result13)|5alloc(5alloc|7raw_vec)|8dlmalloc)
-    | <?(core::(fmt|panicking|option::\w+_failed|result::\w+_failed)|alloc::(alloc|raw_vec)|dlmalloc)
-    | (_ZN|_R[A-Za-z0-9_]*?)?(3std(9panicking|7process|3sys)|7___rustc) | std::(panicking|process|sys)
-    | __ | (rust_begin_unwind|rust_panic|abort|_?[Ee]xit|sbrk|strlen)$
-    | (dl)?(malloc|calloc|realloc|free)$ | mem(cpy|move|set|cmp)$
+    # Go, whose linker writes "/" and other punctuation as "_".
+    (runtime|syscall|sync|reflect|os|fmt|time|slices|sort|type_)\. | (internal|runtime|sync|crypto|math)_\w+\.
+    | wasm_pc_f_loop | _rt0_ | (gcWriteBarrier|callRet|memeqbody|cmpbody)$
+    # Rust's crates, in the legacy and the v0 mangling.
+    | (_ZN|_R(?>\w*?Cs[A-Za-z0-9]*_))(4core|5alloc|3std|7___rustc|8dlmalloc|9hashbrown)
+    | (rust_begin_unwind|rust_panic)$
+    # C, and helpers of LLVM.
+    | __ | compiler_rt\. | (abort|_?[Ee]xit|sbrk|strlen|mem(cpy|move|set|cmp|chr))$
+    | (dl)?(malloc|calloc|realloc|free)$
     """,
     re.VERBOSE,
 )
 
 
 def is_runtime_function(name: str) -> bool:
-    """Return whether `name` is an allocator, scheduler, panic handler or similar."""
+    """Return whether `name` is an allocator, scheduler, hash table, panic handler or similar."""
     return _RUNTIME_NAME.match(name) is not None

@@ -2,6 +2,8 @@
 
 from typing import Final
 
+from wasmtime import TrapCode
+
 from forkhunt.runtimes.pointers import (
     call_function,
     compile_function,
@@ -64,6 +66,7 @@ _VALUE_SIZE: Final = 16
 _INT64_MAX: Final = (1 << 63) - 1
 # Host calls have a fuel budget of their own: this much for each call, and one unit for each byte.
 _CALL_FUEL: Final = 100
+_TRAP_CODE: Final = TrapCode.UNREACHABLE.value
 
 # SplitMix64's constants, as signed integers.
 _GAMMA: Final = 0x9E3779B97F4A7C15 - (1 << 64)
@@ -86,7 +89,7 @@ def get_expected_type(name: str, declared_type: FunctionType) -> FunctionType:
 
 
 @compile_function
-def mix_bits(value: int) -> int:
+def _mix_bits(value: int) -> int:
     """Return the SplitMix64 output of the state `value`."""
     value = multiply_wrapping(value, _GAMMA)
     value = multiply_wrapping(value ^ shift_right_unsigned(value, 30), _FIRST_MULTIPLIER)
@@ -140,7 +143,7 @@ def _fill_random(context: int, offset: int, length: int) -> int:
     word_count = load_int64(context + layout.RANDOM_WORD_COUNT)
     for start in range(0, length, 8):
         word_count += 1
-        store_int64(context + layout.SCRATCH, mix_bits(key ^ mix_bits(word_count)))
+        store_int64(context + layout.SCRATCH, _mix_bits(key ^ _mix_bits(word_count)))
         copy_memory(address + start, context + layout.SCRATCH, min(8, length - start))
     store_int64(context + layout.RANDOM_WORD_COUNT, word_count)
     return _SUCCESS
@@ -267,5 +270,5 @@ def answer_call(environment: int, _caller: int, values: int, _value_count: int) 
         store_int64(context + layout.FAILURE, layout.OUT_OF_FUEL)
     if load_int64(context + layout.FAILURE) == 0:
         return 0
-    # The trap's message is empty, as FAILURE holds the cause.
-    return call_function(load_int64(context + layout.NEW_TRAP_ADDRESS), context, 0, 0, 0, 0)
+    # FAILURE holds the cause. Only a trap with a code comes back to the caller as a trap, with its frames.
+    return call_function(load_int64(context + layout.NEW_TRAP_ADDRESS), _TRAP_CODE, 0, 0, 0, 0)
