@@ -1,4 +1,4 @@
-"""`forkhunt clients`: build the bundled clients, or check a build."""
+"""`forkhunt clients`: build the bundled clients, or pack or check a build."""
 
 import tempfile
 from pathlib import Path
@@ -13,6 +13,7 @@ from forkhunt.cli.output import JsonOption, print_progress, print_result
 from forkhunt.model.build import RuntimeName
 from forkhunt.model.scenario_codec import format_scenario
 from forkhunt.protocols import load_protocol
+from forkhunt.runtimes.atomic_file import write_atomically
 
 EXIT_CHECK_FAILED: Final = 1
 
@@ -55,6 +56,25 @@ def run_build(
     print_result(
         {"campaign": result.campaign_path, "builds": builds, "bugs": result.bugs}, "\n".join(lines), as_json
     )
+
+
+@app.command("pack")
+def run_pack(
+    executable: Annotated[Path, typer.Argument(exists=True, dir_okay=False, help="A Linux executable.")],
+    output: Annotated[Path, typer.Option("--output", metavar="BUILD", help="Receives the native build.")],
+    libraries: Annotated[
+        list[Path] | None,
+        typer.Option("--library", exists=True, dir_okay=False, help="A library to add. Repeatable."),
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Pack a dynamically linked executable with its loader and libraries into one build."""
+    # Imported here because no other command needs the ELF parser.
+    from forkhunt.runtimes.native.archive import pack_executable
+
+    write_atomically(output, pack_executable(executable, libraries or ()))
+    build = load_build(output)
+    print_result(build._asdict(), f"{build.digest[:16]}  {build.path}", as_json)
 
 
 @app.command("check")

@@ -19,7 +19,11 @@ from forkhunt.protocols import load_protocol
 MAX_CAMPAIGN_SIZE: Final = 1 << 20
 MAX_SCENARIO_SIZE: Final = 1 << 24
 
-_RUNTIMES_BY_MAGIC_NUMBER: Final[dict[bytes, RuntimeName]] = {b"\0asm": "wasm", b"\x7fELF": "native"}
+_RUNTIMES_BY_MAGIC_NUMBER: Final[dict[bytes, RuntimeName]] = {
+    b"\0asm": "wasm",
+    b"\x7fELF": "native",
+    b"PK\3\4": "native",
+}
 
 
 def load_campaign(path: Path) -> tuple[Campaign, dict[str, Build]]:

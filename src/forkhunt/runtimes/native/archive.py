@@ -29,7 +29,7 @@ def pack_executable(executable: Path, extra_libraries: Sequence[Path] = ()) -> b
 
     `extra_libraries` are those that it opens with dlopen, or that are in no standard directory.
     """
-    content = executable.read_bytes()
+    content = _read_file(executable)
     interpreter = parse_elf(content, str(executable)).interpreter
     if interpreter is None:
         return content
@@ -40,7 +40,7 @@ def pack_executable(executable: Path, extra_libraries: Sequence[Path] = ()) -> b
     with zipfile.ZipFile(output, "w") as archive:
         for path in pending:
             source = sources[path]
-            content = source.read_bytes()
+            content = _read_file(source)
             archive.writestr(zipfile.ZipInfo(path.lstrip("/")), content, zipfile.ZIP_DEFLATED)
             elf = parse_elf(content, str(source))
             for name in elf.libraries:
@@ -49,6 +49,13 @@ def pack_executable(executable: Path, extra_libraries: Sequence[Path] = ()) -> b
                     sources[library_path] = _find_library(name, source, elf.search_paths)
                     pending.append(library_path)
     return output.getvalue()
+
+
+def _read_file(path: Path) -> bytes:
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        raise InputError(f"{path} cannot be read: {error.strerror}") from error
 
 
 def _find_library(name: str, dependent: Path, search_paths: list[str]) -> Path:

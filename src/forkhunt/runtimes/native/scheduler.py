@@ -17,7 +17,7 @@ MILLISECOND_NS: Final = 1_000_000
 
 # Each instance draws one mean time slice, in calls. Short slices find races between adjacent calls,
 # and long ones let a thread run far ahead of the others.
-_MEAN_TIME_SLICES: Final = (3, 12, 50, 50, 400, 400, 400, 400)
+_MEAN_TIME_SLICES: Final = (3, 12, 50, 200)
 
 # Also the time slice of a thread that runs alone.
 MAX_TIME_SLICE: Final = 256
