@@ -81,7 +81,8 @@ def generate_byzzfuzz(generator: Generator, node_count: int) -> Scenario:
     random, protocol = generator.random, generator.protocol
     scenario = _generate_base(generator, node_count, has_byzantine=True)
     height = random.randint(1, scenario.heights)
-    steps = [Match(height, number, name) for number in range(3) for name in protocol.round_steps]
+    step_names = protocol.round_steps or protocol.message_types
+    steps = [Match(height, number, name) for number in range(3) for name in step_names]
     rules: list[Rule] = []
     for _ in range(random.randint(0, 2)):
         rules += _partition_messages(random.choice(steps), _flip_coins(generator, node_count), node_count)

@@ -4,10 +4,17 @@ import typing
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from random import Random
-from typing import Any, NamedTuple
+from typing import Any, Final, NamedTuple
 
 from forkhunt.model.daemon import Daemon
+from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Match, Nodes, Rule, Scenario
+
+
+# How two finalized values differ when the nodes decided differently, rather than executed differently.
+OTHER_DECISION: Final = "another block"
+# Joins the actual and the expected part of a difference. Differences that share a part are related.
+INSTEAD_OF: Final = " instead of "
 
 
 class HeaderLayout(NamedTuple):
@@ -56,87 +63,95 @@ class PayloadFeatures(NamedTuple):
 
 
 class Protocol(ABC):
-    """A protocol plug-in. Every method is a pure function of its arguments."""
+    """A protocol plug-in (docs/adding-a-protocol.md). Every method is a pure function of its arguments.
+
+    A plug-in sets the attributes that have no default, and implements the two abstract methods. The
+    other defaults describe a protocol without a genesis of its own, transactions or forgeries.
+    """
 
     name: str
-    # Rises whenever an existing scenario would encode or forge other bytes.
-    version: int
     # Names for the type codes in message headers. Codes are below 256.
     message_types: Mapping[str, int]
     header_layout: HeaderLayout
-    # The message types of one round, in order.
-    round_steps: tuple[str, ...]
+    # Rises whenever an existing scenario would encode or forge other bytes.
+    version: int = 1
+    # The message types of one round, in order. Empty means all of `message_types`.
+    round_steps: tuple[str, ...] = ()
     # The types of `Scenario.genesis`, `Submit.transaction` and `Forge.forgery`, for msgspec.
-    genesis_type: Any
-    transaction_type: Any
-    forgery_type: Any
+    genesis_type: Any = None
+    transaction_type: Any = None
+    forgery_type: Any = None
     # None if the protocol has no native clients.
     daemon: Daemon | None = None
+    # Whether correct clients produce equal bytes from equal inputs, which randomized timeouts rule out.
+    # Only then does triage attribute a divergence by feeding one node's inputs to the other builds.
+    has_comparable_outputs: bool = False
 
     @abstractmethod
     def get_fault_limit(self, total_weight: int) -> int:
         """Return the highest Byzantine weight that the protocol tolerates."""
 
     @abstractmethod
-    def get_initial_weights(self, scenario: Scenario) -> Sequence[int]:
-        """Return each node's voting power at height 1."""
-
-    @abstractmethod
     def encode_genesis(self, scenario: Scenario) -> bytes:
         """Return the payload of the START record."""
 
-    @abstractmethod
+    def get_initial_weights(self, scenario: Scenario) -> Sequence[int]:
+        """Return each node's voting power at height 1."""
+        return scenario.stakes
+
     def encode_transactions(self, scenario: Scenario) -> list[bytes]:
         """Return the transaction of each `Submit` rule, in rule order."""
+        raise InputError(f"protocol {self.name!r} has no transactions, so a rule cannot submit one")
 
-    @abstractmethod
     def create_adversary(self, scenario: Scenario, history: History) -> Adversary:
         """Return the function that builds this run's forged messages."""
+        raise InputError(f"protocol {self.name!r} has no forgeries, so a rule cannot forge messages")
 
-    @abstractmethod
     def describe_value_difference(self, expected: tuple[bytes, bytes], actual: tuple[bytes, bytes]) -> str:
         """Classify how two (finalized value, detail) pairs differ, without quoting either."""
+        return "another value"
 
-    @abstractmethod
     def describe_message(self, data: bytes) -> str:
         """Classify a message without its height, round, signer or values."""
+        type_field = data[self.header_layout.type_offset :][:1]
+        return next((name for name, code in self.message_types.items() if code in type_field), "junk")
 
-    @abstractmethod
     def generate_genesis(self, random: Random, scenario: Scenario) -> Any:
         """Return a genesis for the nodes of `scenario`."""
+        return None
 
-    @abstractmethod
     def generate_transactions(self, random: Random, scenario: Scenario) -> Scenario:
         """Return `scenario`, which has its genesis, with transactions."""
+        return scenario
 
-    @abstractmethod
     def generate_forgery(self, random: Random, scenario: Scenario) -> Scenario:
         """Return `scenario`, which has Byzantine nodes, with one more forgery."""
+        return scenario
 
-    @abstractmethod
     def generate_schedule(self, random: Random, scenario: Scenario) -> Scenario:
         """Return `scenario` with coordinated faults that aim at the protocol's quorum boundaries."""
+        return scenario
 
-    @abstractmethod
     def choose_leader(self, scenario: Scenario, height: int, round_number: int, nodes: Nodes) -> Scenario:
         """Return `scenario` with one of `nodes` leading that round, if the protocol allows a choice."""
+        return scenario
 
-    @abstractmethod
     def generate_small_mutation(self, random: Random, at: Match, receivers: Nodes) -> list[Rule]:
         """Return rules that send `receivers` the Byzantine messages `at`, with one field slightly off."""
+        return []
 
-    @abstractmethod
     def mutate_payloads(self, random: Random, scenario: Scenario) -> Scenario:
         """Return `scenario` with a small change to its genesis, transactions or forgeries."""
+        return scenario
 
-    @abstractmethod
     def simplify_payloads(self, scenario: Scenario) -> Iterator[Scenario]:
         """Yield variants with strictly simpler payloads, the largest simplifications first."""
+        return iter(())
 
-    @abstractmethod
     def describe_payloads(self, scenario: Scenario) -> PayloadFeatures:
         """Return the features from which triggers and signatures are built."""
+        return PayloadFeatures(frozenset(), {})
 
-    @abstractmethod
     def renumber_payloads(self, scenario: Scenario, new_indexes: Sequence[int]) -> Scenario:
         """Rewrite node references in payloads: node `i` becomes `new_indexes[i]`, several to one."""
+        return scenario

@@ -53,14 +53,14 @@ class Simulator:
     ) -> RunResult:
         """Run `scenario` from the start.
 
-        `has_shadows` also feeds each honest node's inputs to other builds, to find deviations; it
-        changes the trace digest. `on_step` streams the trace. The run stops early after the step
-        that reaches `stop_event_count`.
+        `has_shadows` also feeds each honest node's inputs to other builds, to find deviations, if the
+        protocol's outputs are comparable; it changes the trace digest. `on_step` streams the trace.
+        The run stops early after the step that reaches `stop_event_count`.
         """
         self._checkpoints.clear()
         memory = self._memory
         with closing(Run(memory, self.protocol, self.runtimes, scenario)) as run:
-            run.start(has_shadows=has_shadows)
+            run.start(has_shadows=has_shadows and self.protocol.has_comparable_outputs)
             memory["collects_features"] = collects_features
             memory["is_single_stepping"] = on_step is not None
             memory["stop_event_count"], memory["stop_height"] = min(stop_event_count, NEVER), NEVER

@@ -37,6 +37,7 @@ class Nerova(Protocol):
     transaction_type = transactions.Transaction
     forgery_type = Forgery
     daemon = NerovaDaemon()
+    has_comparable_outputs = True
 
     def get_fault_limit(self, total_weight: int) -> int:
         return (total_weight - 1) // 3
