@@ -56,7 +56,9 @@ def run_demo(
 
     show("\n== 3. A campaign on the fixed clients\n")
     fixed = run_release("fixed", (), demo.fixed_scenarios)
-    show(format_result(fixed))
+    fixed_count = sum(finding.status == "fixed" for finding in fixed.findings)
+    show(f"{fixed_count} of {len(fixed.findings)} findings are fixed.")
+    show(format_result(fixed._replace(findings=[item for item in fixed.findings if item.status != "fixed"])))
 
     verdicts = [result.status.verdict.verdict for result in (seeded, fixed)]
     passed = (
