@@ -1,6 +1,6 @@
 """Run one command of a client's recipe in the checkout, with the pinned toolchain.
 
-Usage: check_client.py CLIENT lint|test. It runs for that client of every protocol.
+Usage: check_client.py CLIENT lint|test. It runs for that client of every protocol that has the command.
 """
 
 import sys
@@ -14,7 +14,7 @@ def check_client(client_name: str, command_name: str) -> int:
     clients = [recipe.clients[client_name] for recipe in recipes if client_name in recipe.clients]
     if not clients:
         sys.exit(f"no recipe has the client {client_name!r}")
-    for client in clients:
+    for client in (client for client in clients if command_name in client.commands):
         directory = CLIENTS_DIRECTORY.parent / client.directory
         result = run_with_toolchain(client.toolchain, client.commands[command_name], directory, {}, print)
         print(result.stdout, end="")

@@ -1,0 +1,107 @@
+"""The plug-in's entry point."""
+
+from collections.abc import Iterator, Sequence
+from random import Random
+from typing import Final
+
+from msgspec import structs
+
+from forkhunt.model.protocol import HeaderLayout, PayloadFeatures, Protocol
+from forkhunt.model.scenario import Scenario, Submit, replace_rule
+from forkhunt.protocols.raft import commands, genesis
+from forkhunt.protocols.raft.episodes import Episode
+
+# A finalized value starts with its entry's term.
+_TERM_SIZE: Final = 8
+
+
+class Raft(Protocol):
+    """Raft with the `MessageType` codes that go.etcd.io/raft and the `raft` crate share."""
+
+    name = "raft"
+    message_types = {
+        "propose": 2,
+        "append": 3,
+        "append_response": 4,
+        "vote": 5,
+        "vote_response": 6,
+        "snapshot": 7,
+        "heartbeat": 8,
+        "heartbeat_response": 9,
+        "transfer_leader": 13,
+        "timeout_now": 14,
+        "pre_vote": 17,
+        "pre_vote_response": 18,
+    }
+    header_layout = HeaderLayout(type_offset=4, height_offset=5, round_offset=13)
+    round_steps = ("vote", "vote_response", "append", "append_response")
+    genesis_type = genesis.Genesis
+    transaction_type = commands.Command
+
+    def get_fault_limit(self, total_weight: int) -> int:
+        return 0
+
+    def get_initial_weights(self, scenario: Scenario) -> Sequence[int]:
+        # Any node can become a voter, so none may be Byzantine or lose synced data.
+        return (1,) * len(scenario.clients)
+
+    def encode_genesis(self, scenario: Scenario) -> bytes:
+        return genesis.encode_genesis(scenario)
+
+    def encode_transactions(self, scenario: Scenario) -> list[bytes]:
+        return [
+            commands.encode_command(rule.transaction, scenario, f"rules[{index}].transaction")
+            for index, rule in commands.list_submit_rules(scenario)
+        ]
+
+    def describe_value_difference(self, expected: tuple[bytes, bytes], actual: tuple[bytes, bytes]) -> str:
+        is_same_term = expected[0][:_TERM_SIZE] == actual[0][:_TERM_SIZE]
+        return "another entry of the same term" if is_same_term else "an entry of another term"
+
+    def generate_genesis(self, random: Random, scenario: Scenario) -> genesis.Genesis:
+        return genesis.generate_genesis(random, len(scenario.clients))
+
+    def generate_transactions(self, random: Random, scenario: Scenario) -> Scenario:
+        episode = Episode(random, scenario)
+        return episode.add_rules(episode.command_actions, random.randint(1, 4))
+
+    def generate_schedule(self, random: Random, scenario: Scenario) -> Scenario:
+        episode = Episode(random, scenario)
+        return episode.add_rules(episode.command_actions + episode.fault_actions, random.randint(1, 8))
+
+    def mutate_payloads(self, random: Random, scenario: Scenario) -> Scenario:
+        style, rules = random.randrange(4), commands.list_submit_rules(scenario)
+        if style == 0:
+            options = genesis.mutate_genesis(random, genesis.get_genesis(scenario))
+            return structs.replace(scenario, genesis=options)
+        if style == 1 and rules:
+            index, rule = random.choice(rules)
+            at = structs.replace(rule.at, height=max(1, (rule.at.height or 0) + random.choice((-1, 1))))
+            return replace_rule(scenario, index, structs.replace(rule, at=at))
+        episode = Episode(random, scenario)
+        return episode.add_rules(episode.command_actions + episode.fault_actions, 1)
+
+    def simplify_payloads(self, scenario: Scenario) -> Iterator[Scenario]:
+        for options in genesis.simplify_genesis(genesis.get_genesis(scenario)):
+            yield structs.replace(scenario, genesis=options)
+        for index, rule in commands.list_submit_rules(scenario):
+            for command in commands.simplify_command(rule.transaction):
+                yield replace_rule(scenario, index, structs.replace(rule, transaction=command))
+
+    def describe_payloads(self, scenario: Scenario) -> PayloadFeatures:
+        # Options shift the timing of every run, so minimization cannot tell whether a cause needs one.
+        by_rule = {
+            index: frozenset({type(rule.transaction).__name__.lower()})
+            for index, rule in commands.list_submit_rules(scenario)
+        }
+        return PayloadFeatures(frozenset(), by_rule)
+
+    def renumber_payloads(self, scenario: Scenario, new_indexes: Sequence[int]) -> Scenario:
+        rules = tuple(
+            structs.replace(rule, transaction=commands.renumber_command(rule.transaction, new_indexes))
+            if isinstance(rule, Submit)
+            else rule
+            for rule in scenario.rules
+        )
+        options = genesis.renumber_genesis(genesis.get_genesis(scenario), new_indexes)
+        return structs.replace(scenario, genesis=options, rules=rules)
