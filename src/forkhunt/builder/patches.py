@@ -9,6 +9,8 @@ from forkhunt.builder.toolchains import ProgressCallback, run_with_toolchain
 from forkhunt.model.errors import InputError
 
 ALL_BUGS: Final = "all"
+# These bugs are for the native runtime, so `ALL_BUGS` excludes them.
+NATIVE_BUG_PREFIX: Final = "native-"
 MAX_PATCH_SIZE: Final = 1 << 24
 
 _PATCH_SCRIPT: Final = 'patch -p1 --batch --forward --no-backup-if-mismatch --reject-file=- -i "$PATCH_FILE"'
@@ -26,7 +28,9 @@ def select_bugs(names: Iterable[str], recipe: Recipe) -> dict[str, Path]:
     selected = {name.casefold() for name in names}
     if unknown := selected - {ALL_BUGS, *map(str.casefold, available)}:
         raise InputError(f"unknown bug {min(unknown)!r}; expected {', '.join([*available, ALL_BUGS])}")
-    return {name: path for name, path in available.items() if selected & {ALL_BUGS, name.casefold()}}
+    if ALL_BUGS in selected:
+        selected |= {name.casefold() for name in available if not name.startswith(NATIVE_BUG_PREFIX)}
+    return {name: path for name, path in available.items() if name.casefold() in selected}
 
 
 def apply_patch(path: Path, root: Path, recipe: Recipe, report_progress: ProgressCallback) -> None:
