@@ -17,6 +17,7 @@ from fake_engine import Behavior
 from forkhunt.cluster import api, tasks
 from forkhunt.cluster.client import ClusterClient, send_request
 from forkhunt.cluster.config import Address, Cluster
+from forkhunt.cluster.coordinator import fleet
 from forkhunt.cluster.coordinator.server import serve_coordinator
 from forkhunt.cluster.launcher import initialize_cluster
 from forkhunt.cluster.storage.messages import PullReply, PullRequest
@@ -178,7 +179,9 @@ class ScriptedWorker:
         self._attempt_count = 0
 
     def poll_tasks(self, free_count: int = 1) -> list[tasks.Task]:
-        request = tasks.PollRequest(self._name, max(1, free_count), free_count, self._held)
+        request = tasks.PollRequest(
+            self._name, max(1, free_count), free_count, self._held, interval_s=fleet.MIN_POLL_INTERVAL_S
+        )
         reply = msgspec.json.decode(self._post("poll", request), type=tasks.PollReply)
         self._held += [assignment.task.id for assignment in reply.assignments]
         return [assignment.task for assignment in reply.assignments]

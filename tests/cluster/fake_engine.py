@@ -5,6 +5,7 @@ Select it with `--engine fake_engine:create_engine`, with this directory on PYTH
 
 import hashlib
 import os
+import signal
 import time
 import zlib
 from collections.abc import Mapping, Sequence
@@ -19,6 +20,8 @@ from forkhunt.model.errors import InputError
 from forkhunt.model.finding import Cause, Report, Reproduction
 
 FACTORY = "fake_engine:create_engine"
+# If set, a search hangs once the corpus has this many entries, so that its campaign cannot finish.
+HANG_VARIABLE = "FAKE_ENGINE_HANGING_CORPUS_LENGTH"
 MAGIC = b"\0asm"
 EVENTS_PER_SCENARIO = 100_000
 
@@ -78,6 +81,8 @@ class FakeEngine:
     def explore(self, request: work.ExploreRequest) -> work.ExploreResult:
         if self._behavior.defect == "crashes":
             os._exit(9)
+        if len(request.corpus) >= int(os.environ.get(HANG_VARIABLE, 1 << 30)):
+            signal.pause()
         count = min(
             request.event_budget // EVENTS_PER_SCENARIO, request.scenario_limit or request.event_budget
         )

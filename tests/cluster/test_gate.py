@@ -1,11 +1,17 @@
 """Verdicts and decisions, one step of a worker at a time."""
 
+import asyncio
+from types import SimpleNamespace
+
 import fake_engine
 import pytest
 from cluster_harness import ScriptedWorker, ThreadCluster, create_spec, get_codes
 from fake_engine import Behavior
 
 from forkhunt.cluster import api, tasks
+from forkhunt.cluster.coordinator import gate, records
+from forkhunt.cluster.coordinator.reducer import apply_record
+from forkhunt.cluster.coordinator.state import State
 from forkhunt.cluster.errors import RequestError
 from forkhunt.model.work import Analysis, Confirmation, Duplicate, ExploreResult, RecheckResult, Statistics
 
@@ -64,6 +70,22 @@ def test_one_failed_replay_rejects_the_finding_and_a_waiver_covers_no_later_hit(
     assert get_codes(cluster.admin.get_verdict(campaign)) == {"unconfirmed"}
 
 
+def test_clean_needs_a_read_that_began_after_the_close_was_known(tmp_path):
+    spec = create_spec(fake_engine.write_builds(tmp_path, Behavior()))
+    state = State()
+    apply_record(state, (1, 0), records.CampaignStarted("campaign", "builds", spec, "admin", 0.0))
+    state.campaigns["campaign"].statistics = fake_engine.create_statistics(10)
+    task = tasks.ScenarioTask(id="task", build_set="builds", campaign="campaign", scenarios=(2, 0))
+    # The first read overlaps both writes, and sees only the later one.
+    reads = [records.CampaignClosed("campaign", "stopped", 1.0), records.TaskAdded(task)]
+
+    async def synchronize() -> None:
+        apply_record(state, (1, 1), reads.pop(0))
+
+    verdict = asyncio.run(gate.read_verdict(SimpleNamespace(synchronize=synchronize), state, "campaign"))
+    assert get_codes(verdict) == {"work"}
+
+
 def test_stopping_a_dead_fleet_is_not_clean(cluster):
     verdict = cluster.admin.stop_campaign(cluster.start_campaign(duration_s=0.001)).verdict
     assert (verdict.verdict, get_codes(verdict)) == ("incomplete", {"minimum"})
@@ -81,15 +103,14 @@ def test_closed_campaign_is_rechecked_for_a_later_finding(cluster, worker):
     assert cluster.admin.get_verdict(campaign).verdict == "clean"
     worker.save_finding("bug")
     assert cluster.admin.get_verdict(campaign).verdict == "incomplete"
+    assert [finding.status for finding in cluster.admin.list_findings(campaign)] == ["pending"]
 
-    # A divergence near the finding leaves it open until that divergence is analyzed.
     other = fake_engine.create_reproduction(b"nearby", "other")
     recheck = worker.take_task(tasks.RecheckTask)
     assert len(recheck.reproductions) == 2
     worker.submit_outcome(recheck, tasks.Rechecked(RecheckResult(Statistics(), candidates=(other,))))
-    assert [finding.status for finding in cluster.admin.list_findings(campaign)] == ["pending"]
-    worker.complete_analysis(worker.take_task(tasks.AnalyzeTask), "other")
-    assert [finding.status for finding in cluster.admin.list_findings(campaign)] == ["fixed"]
+    assert [finding.status for finding in cluster.admin.list_findings(campaign)] == ["inconclusive"]
+    assert cluster.admin.get_verdict(campaign).verdict == "incomplete"
 
 
 def test_new_duplicate_reopens_a_recheck(cluster, worker):

@@ -76,7 +76,7 @@ def start_cluster(
             initialize_cluster(directory)
         local = LocalCluster(directory, get_core_count() if job_count is None else job_count, engine)
         local.start_nodes()
-        _print_statuses(local, _wait_until_ready(local), as_json)
+        _print_statuses(local, local.wait_until_ready(), as_json)
 
 
 @app.command("status")
@@ -124,7 +124,7 @@ def replace_storage_node(
             )
             output.print_progress(f"the old data is in {old_directory}")
         local.start_nodes([node])
-        _print_statuses(local, _wait_until_ready(local, STORAGE_COUNT), as_json)
+        _print_statuses(local, local.wait_until_ready(STORAGE_COUNT), as_json)
 
 
 @app.command("backup")
@@ -158,17 +158,6 @@ def restore_cluster(
     subject = restore_backup(backup, storage_directory)
     text = f"restored into {storage_directory}; no verdict is clean until an admin waives {subject}"
     output.print_result({"directory": storage_directory, "subject": subject}, text, as_json)
-
-
-def _wait_until_ready(local: LocalCluster, node_count: int | None = None) -> list[NodeStatus]:
-    def get_ready_statuses() -> list[NodeStatus]:
-        statuses = get_node_statuses(local.cluster, "admin")
-        for status in statuses[:node_count]:
-            if status.state != "ready":
-                raise UnavailableError(f"{status.name} is {status.state}")
-        return statuses
-
-    return local.call_when_available(get_ready_statuses)
 
 
 def _print_statuses(local: LocalCluster, statuses: list[NodeStatus], as_json: bool) -> None:

@@ -19,7 +19,7 @@ Digest = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
 RequestId = Annotated[str, Meta(pattern=r"^[0-9A-Za-z-]{1,64}\Z")]
 Justification = Annotated[str, Meta(pattern=r"\S", max_length=2000)]
 VerdictName = Literal["clean", "blocked", "incomplete", "unavailable"]
-FindingStatus = Literal["reproduces", "unconfirmed", "pending", "fixed"]
+FindingStatus = Literal["reproduces", "unconfirmed", "pending", "inconclusive", "fixed"]
 
 EXIT_CODES: Final[dict[VerdictName, int]] = {"clean": 0, "blocked": 1, "incomplete": 3, "unavailable": 4}
 

@@ -68,6 +68,8 @@ class Cluster:
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         context.verify_mode = ssl.CERT_REQUIRED
+        if is_server:
+            context.num_tickets = 0  # No client resumes a session.
         for path, load in (
             (self.get_identity_path("ca"), context.load_verify_locations),
             (self.get_identity_path(identity), context.load_cert_chain),

@@ -24,6 +24,7 @@ from forkhunt.cluster.config import (
     ConfigFile,
     validate_addresses,
 )
+from forkhunt.cluster.health import NodeStatus, get_node_statuses
 from forkhunt.cluster.worker.jobs import DEFAULT_ENGINE
 from forkhunt.model.errors import InputError, UnavailableError
 
@@ -35,7 +36,7 @@ COORDINATOR_COUNT: Final = 3
 WORKER_COUNT: Final = 2
 # Below the ephemeral range, where an outgoing connection could take the port of a stopped node.
 AUTOMATIC_PORTS: Final = range(10_000, 16_384)
-START_TIMEOUT_S: Final = 120.0
+START_TIMEOUT_S: Final = 300.0
 STOP_TIMEOUT_S: Final = 5.0
 MAX_RESTARTS_AFTER_ERRORS: Final = 3
 
@@ -157,6 +158,18 @@ class LocalCluster:
                 if time.monotonic() > deadline:
                     raise
                 time.sleep(0.1)
+
+    def wait_until_ready(self, server_count: int | None = None) -> list[NodeStatus]:
+        """Return the servers' states once the first `server_count` (by default, all) are ready."""
+
+        def get_ready_statuses() -> list[NodeStatus]:
+            statuses = get_node_statuses(self.cluster, "admin")
+            for status in statuses[:server_count]:
+                if status.state != "ready":
+                    raise UnavailableError(f"{status.name} is {status.state}")
+            return statuses
+
+        return self.call_when_available(get_ready_statuses)
 
     def stop_nodes(self, nodes: Sequence[Node] | None = None) -> list[str]:
         """Stop `nodes` (by default, all), and return the names of those that were running."""

@@ -1,6 +1,7 @@
 """Asynchronous requests from one node to another."""
 
 import asyncio
+import random
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from contextlib import asynccontextmanager
 from types import ModuleType
@@ -18,7 +19,8 @@ T = TypeVar("T")
 
 DEFAULT_TIMEOUT_S: Final = 3.0
 TRANSFER_TIMEOUT_S: Final = 30.0
-CONNECT_TIMEOUT_S: Final = 2.0
+# A TLS handshake costs a server as much as dozens of requests, so idle connections are kept.
+KEEPALIVE_S: Final = 1800.0
 MAX_SILENCE_S: Final = 60.0
 FIRST_RETRY_DELAY_S: Final = 0.02
 
@@ -37,7 +39,7 @@ class Peer:
         self, method: str, path: str, data: Any = None, timeout_s: float | None = None
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         """Yield a successful response. Without `timeout_s`, it can take any time while data arrives."""
-        timeout = aiohttp.ClientTimeout(timeout_s, connect=CONNECT_TIMEOUT_S, sock_read=MAX_SILENCE_S)
+        timeout = aiohttp.ClientTimeout(timeout_s, connect=MAX_SILENCE_S, sock_read=MAX_SILENCE_S)
         try:
             async with self._session.request(
                 method,
@@ -69,7 +71,9 @@ class Peer:
 
 def create_session(cluster: Cluster, identity: str) -> aiohttp.ClientSession:
     """Return a connection pool that authenticates as `identity`."""
-    connector = aiohttp.TCPConnector(ssl=cluster.create_tls_context(identity), limit=0)
+    connector = aiohttp.TCPConnector(
+        ssl=cluster.create_tls_context(identity), limit=0, keepalive_timeout=KEEPALIVE_S
+    )
     return aiohttp.ClientSession(connector=connector)
 
 
@@ -93,7 +97,7 @@ async def call_with_retries(call: Callable[[], Awaitable[T]], max_delay_s: float
         try:
             return await call()
         except UnavailableError:
-            await asyncio.sleep(delay_s)
+            await asyncio.sleep(delay_s * random.uniform(0.5, 1))
             delay_s = min(2 * delay_s, max_delay_s)
 
 

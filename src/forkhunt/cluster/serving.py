@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import gc
 import logging
 import signal
 import socket
@@ -136,6 +137,8 @@ def run_until_stopped(main: Coroutine[Any, Any, None]) -> None:
             await task
 
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    # A full collection stalls a coordinator for as long as it takes to visit its whole state.
+    gc.set_threshold(20_000, 20, 100)
     uvloop.run(run_main())
 
 

@@ -115,6 +115,8 @@ class PollRequest(Struct):
     held: Annotated[list[str], Meta(max_length=2 * MAX_EXECUTORS)]
     unreported_cpu_seconds: CpuSeconds = 0.0
     campaign: str | None = None
+    # The `interval_s` of the worker's previous reply. It waits no longer than that for work.
+    interval_s: Annotated[float, Meta(ge=0, le=600)] = 1.0
 
 
 class Assignment(Struct):

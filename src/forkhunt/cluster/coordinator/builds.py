@@ -43,7 +43,8 @@ class BuildCache:
         path = await self.fetch_build(digest)
         calls = [partial(_store_build, node, digest, path) for node in self._nodes]
         try:
-            await asyncio.wait_for(quorum.collect_majority(calls), SAVE_TIMEOUT_S)
+            async with asyncio.timeout(SAVE_TIMEOUT_S):
+                await quorum.collect_majority(calls)
         except TimeoutError:
             raise UnavailableError(f"no majority of storage nodes stored build {digest}") from None
 

@@ -33,7 +33,8 @@ class Fleet:
         if poll.worker in self.workers:
             self._remove_worker(poll.worker)
         self.workers[poll.worker] = poll
-        self._deadlines[poll.worker] = time.monotonic() + MISSED_POLL_LIMIT * self.poll_interval_s
+        interval_s = max(self.poll_interval_s, poll.interval_s)
+        self._deadlines[poll.worker] = time.monotonic() + MISSED_POLL_LIMIT * interval_s
         self._host_sizes[get_host(poll.worker)] += 1
         self.executor_count += poll.executor_count
         self.unreported_cpu_seconds += poll.unreported_cpu_seconds

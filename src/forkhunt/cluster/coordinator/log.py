@@ -99,7 +99,8 @@ class ReplicatedLog:
         self._waiters.add(waiter)
         self._has_waiters.set()
         try:
-            await asyncio.wait_for(waiter, timeout_s)
+            async with asyncio.timeout(timeout_s):
+                await waiter
         except TimeoutError:
             raise UnavailableError(f"no majority of storage nodes answered in {timeout_s:g} s") from None
         finally:
@@ -143,7 +144,8 @@ class ReplicatedLog:
                 else:
                     waiter.set_exception(UnavailableError(message))
             with suppress(TimeoutError):
-                await asyncio.wait_for(self._has_waiters.wait(), REFRESH_INTERVAL_S)
+                async with asyncio.timeout(REFRESH_INTERVAL_S):
+                    await self._has_waiters.wait()
 
     async def _run_round(self) -> None:
         own_length = self._length

@@ -54,18 +54,20 @@ class Scheduler:
             self._takeover_at = None
             self._last_pass_at = time.monotonic()
         self.fleet.register_poll(poll)
-        wait_s = self.fleet.poll_interval_s if poll.free_count else 0.0
+        interval_s = self.fleet.poll_interval_s
+        wait_s = min(interval_s, poll.interval_s) if poll.free_count else 0.0
         reply = asyncio.get_running_loop().create_future()
         waiter = self._waiters[poll.worker] = _Waiter(poll, time.monotonic() + wait_s, reply, poll.free_count)
         self._has_news.set()
         try:
-            assignments = await asyncio.wait_for(reply, wait_s + READ_TIMEOUT_S + 1)
+            async with asyncio.timeout(wait_s + READ_TIMEOUT_S + 1):
+                assignments = await reply
         except TimeoutError:
             raise UnavailableError("no majority of storage nodes answered") from None
         finally:
             if self._waiters.get(poll.worker) is waiter:
                 del self._waiters[poll.worker]
-        return PollReply(assignments, self.fleet.poll_interval_s)
+        return PollReply(assignments, interval_s)
 
     def request_pass(self) -> None:
         """Let waiting workers have the tasks that have just been added."""
@@ -81,7 +83,8 @@ class Scheduler:
             deadlines = [waiter.deadline for waiter in self._get_waiters()]
             with suppress(TimeoutError):
                 timeout_s = min(deadlines) - time.monotonic() if deadlines else None
-                await asyncio.wait_for(self._has_news.wait(), timeout_s)
+                async with asyncio.timeout(timeout_s):
+                    await self._has_news.wait()
             self._has_news.clear()
             if not self._get_waiters():
                 continue
@@ -126,7 +129,9 @@ class Scheduler:
         """After a failover, wait until the workers have had time to report the tasks that they hold."""
         if self._takeover_at is None:
             has_tasks = any(builds.get_tasks(ExploreTask) for builds in self._state.builds.values())
-            self._takeover_at = time.monotonic() + (2 * self.fleet.poll_interval_s if has_tasks else 0)
+            # The interval that the previous coordinator gave reflects the size of the whole fleet.
+            interval_s = max((poll.interval_s for poll in self.fleet.workers.values()), default=0.0)
+            self._takeover_at = time.monotonic() + (2 * interval_s if has_tasks else 0)
         return time.monotonic() >= self._takeover_at
 
     def _expire_workers(self) -> None:

@@ -147,9 +147,7 @@ def _get_finding_status(state: State, builds: BuildState, finding: str) -> Findi
     if finding not in builds.rechecks:
         return None  # It belongs to another protocol.
     candidates = builds.rechecks[finding].candidates
-    # Until its analysis says otherwise, a divergence near the finding may have the same cause.
-    if candidates is None or any(
-        builds.find_task(task) or task in builds.unreproduced for task in candidates
-    ):
+    if candidates is None:
         return "pending"
-    return "fixed"
+    # Another divergence near the finding can end the search early, or mask the finding's own.
+    return "inconclusive" if candidates else "fixed"

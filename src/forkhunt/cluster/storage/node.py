@@ -104,6 +104,9 @@ class StorageNode:
             for peer in self._peers:
                 group.create_task(self._repair_periodically(peer))
             while True:
+                if not (self.directory / DATABASE_NAME).exists():
+                    # SQLite would go on acknowledging writes to the deleted file.
+                    raise RuntimeError(f"{self.directory / DATABASE_NAME} was deleted; restart this node")
                 with _postpone_on_failure():
                     await self._repair_damage()
                 with _postpone_on_failure():

@@ -21,7 +21,7 @@ from forkhunt.cluster.worker.link import CoordinatorLink
 from forkhunt.cluster.worker.pool import ExecutorPool
 from forkhunt.model.work import Duplicate, ExploreResult
 
-MAX_POLL_RETRY_DELAY_S: Final = 0.5
+MAX_POLL_RETRY_DELAY_S: Final = 1.0
 FIRST_FAILURE_DELAY_S: Final = 0.05
 MAX_FAILURE_DOUBLINGS: Final = 9
 
@@ -65,7 +65,8 @@ class Agent:
                 if not self._count_free_executors():
                     self._has_capacity.clear()
                     with suppress(TimeoutError):
-                        await asyncio.wait_for(self._has_capacity.wait(), reply.interval_s)
+                        async with asyncio.timeout(reply.interval_s):
+                            await self._has_capacity.wait()
 
     def _count_free_executors(self) -> int:
         return max(0, self._pool.size - self._suspended_count - sum(self._demands.values()))
@@ -78,6 +79,7 @@ class Agent:
             held=list(self._demands),
             unreported_cpu_seconds=self._pool.get_unreported_cpu_seconds(),
             campaign=self._campaign,
+            interval_s=self._link.poll_interval_s,
         )
         return await self._link.send_poll(poll)
 

@@ -140,7 +140,12 @@ def serve_jobs(factory_path: str) -> None:
     runner = JobRunner(factory_path)
     while header := sys.stdin.buffer.read(FRAME_HEADER.size):
         job = msgspec.msgpack.decode(sys.stdin.buffer.read(*FRAME_HEADER.unpack(header)), type=Job)
-        replies.write(encode_frame(runner.run_job(job)))
+        outcome = runner.run_job(job)
+        try:
+            frame = encode_frame(outcome)
+        except (TypeError, OverflowError, UnicodeError) as error:
+            frame = encode_frame(tasks.Failed(f"the engine's result cannot be encoded: {error!a}"))
+        replies.write(frame)
         replies.flush()
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import random
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import lru_cache, partial
@@ -18,10 +19,10 @@ from forkhunt.model.errors import UnavailableError
 
 T = TypeVar("T")
 
-HEDGE_DELAY_S: Final = 1.0
+MAX_TIMEOUT_FACTOR: Final = 4
+DOWNLOAD_HEDGE_DELAY_S: Final = 30.0
 MAX_RETRY_DELAY_S: Final = 2.0
 POLL_MARGIN_S: Final = 3.0
-FAILBACK_INTERVAL_S: Final = 2.0
 CACHED_FEED_COUNT: Final = 16
 
 _logger = logging.getLogger(__name__)
@@ -44,6 +45,7 @@ class CoordinatorLink:
         self.poll_interval_s = 1.0
         self._coordinators = coordinators
         self._index = 0
+        self._failure_count = 0
         # Immutable data is read from any coordinator, which spreads the bulk of the traffic.
         self._read_index = hash(worker) % len(coordinators)
         self._store = BlobStore(directory / "builds")
@@ -53,20 +55,23 @@ class CoordinatorLink:
     async def send_poll(self, poll: PollRequest) -> PollReply:
         """Poll once. After an `UnavailableError`, the next poll goes to the next coordinator."""
         index = self._index
+        # With fixed timeouts, a fleet that connects at once abandons handshakes faster than they finish.
+        timeout_s = (2 * poll.interval_s + POLL_MARGIN_S) * min(1 + self._failure_count, MAX_TIMEOUT_FACTOR)
         try:
-            timeout_s = 1.5 * self.poll_interval_s + POLL_MARGIN_S
             reply = await self._coordinators[index].post("/v1/work/poll", poll, PollReply, timeout_s)
         except UnavailableError as error:
             _logger.warning("poll failed: %s", error)
             self._index = (index + 1) % len(self._coordinators)
+            self._failure_count += 1
             raise
+        self._failure_count = 0
         self.poll_interval_s = reply.interval_s
         return reply
 
     async def watch_preferred_coordinators(self) -> None:
         """Return to an earlier coordinator once it works again. Runs until cancelled."""
         while True:
-            await asyncio.sleep(FAILBACK_INTERVAL_S * self.poll_interval_s)
+            await asyncio.sleep(self.poll_interval_s * random.uniform(0.5, 1.5))
             for index in range(self._index):
                 with suppress(UnavailableError):
                     async with self._coordinators[index].open_request(
@@ -112,12 +117,15 @@ class CoordinatorLink:
         self._build_paths = {}
 
     async def _download_build(self, digest: str) -> None:
-        # A large transfer is slow by nature, so a hedge comes late.
-        await self._call(self._read_index, lambda peer: peer.download_blob(digest, self._store), 10.0)
+        await self._call(
+            self._read_index, lambda peer: peer.download_blob(digest, self._store), DOWNLOAD_HEDGE_DELAY_S
+        )
 
     async def _post(self, index: int, path: str, body: object, reply_type: type[T]) -> T:
         return await self._call(
-            index, lambda peer: peer.post(path, body, reply_type, TRANSFER_TIMEOUT_S), HEDGE_DELAY_S
+            index,
+            lambda peer: peer.post(path, body, reply_type, TRANSFER_TIMEOUT_S),
+            2 * self.poll_interval_s,
         )
 
     async def _call(self, index: int, call: Callable[[Peer], Awaitable[T]], hedge_delay_s: float) -> T:

@@ -1,0 +1,100 @@
+"""Writes the stored formats of this release: python tests/cluster/create_fixtures.py NEW_DIRECTORY
+
+Run it when a format gets a new version. Existing fixtures are never regenerated.
+"""
+
+import shutil
+import sys
+import tempfile
+from contextlib import closing
+from pathlib import Path
+
+import fake_engine
+import msgspec
+from cluster_harness import COORDINATORS, STORAGE_NODES, ScriptedWorker, ThreadCluster
+
+from forkhunt.cluster import api, tasks
+from forkhunt.cluster.backup import create_backup, restore_backup
+from forkhunt.cluster.coordinator import checkpoint, records
+from forkhunt.cluster.coordinator.reducer import apply_record
+from forkhunt.cluster.coordinator.state import State
+from forkhunt.cluster.storage.log_store import LogStore
+from forkhunt.cluster.storage.messages import Entry, covers_lengths
+from forkhunt.model import work
+from forkhunt.model.finding import Report
+
+
+def read_entries(directory: Path) -> list[Entry]:
+    with tempfile.TemporaryDirectory() as copy:
+        shutil.copy(directory / "log.sqlite", copy)
+        with closing(LogStore(Path(copy))) as store:
+            return store.read_page({})
+
+
+def replay_entries(entries: list[Entry]) -> State:
+    """Apply `entries` in the given order, as far as their dependencies allow."""
+    state, pending = State(), [(entry, records.decode_entry(entry)) for entry in entries]
+    while pending:
+        entry, envelope = next(
+            (entry, envelope)
+            for entry, envelope in pending
+            if state.applied.get(entry.stream, 0) == entry.index
+            and covers_lengths(state.applied, envelope.dependencies)
+        )
+        pending.remove((entry, envelope))
+        apply_record(state, (entry.stream, entry.index), envelope.record)
+        state.applied[entry.stream] = entry.index + 1
+    return state
+
+
+def write_every_record_type(cluster: ThreadCluster) -> None:
+    worker = ScriptedWorker(cluster)
+    worker.save_finding("a")
+    worker.save_finding("b")
+    first, second = cluster.list_finding_ids()
+    cluster.admin.make_decision(api.DecisionRequest("merge-1", "merge", first, "one cause", second))
+
+    campaign = cluster.start_campaign(scenario_limit=4)
+    recheck = worker.take_task(tasks.RecheckTask)
+    worker.submit_outcome(recheck, tasks.Failed("out of memory"))
+    for _ in range(2):
+        outcome = tasks.Rechecked(work.RecheckResult(work.Statistics()))
+        worker.submit_outcome(worker.take_task(tasks.RecheckTask), outcome)
+    result = work.ExploreResult(
+        fake_engine.create_statistics(4),
+        corpus=(work.CorpusEntry(b"scenario", (1, 2)),),
+        candidates=tuple(fake_engine.create_reproduction(b"scenario", bug) for bug in "cd"),
+        duplicates=(work.Duplicate("c", 2, fake_engine.create_reproduction(b"duplicate", "c")),),
+        reports=(Report("stall", "key", "alpha", "no progress", b"scenario"),),
+        audit_samples=(work.AuditSample(b"scenario", "digest", b"steps"),),
+    )
+    worker.submit_outcome(worker.take_task(tasks.ExploreTask), tasks.Explored(result))
+    worker.complete_analysis(worker.take_task(tasks.AnalyzeTask), "c")
+    worker.submit_outcome(worker.take_task(tasks.ConfirmTask), tasks.Confirmed((work.Confirmation(50, 0),)))
+    worker.submit_outcome(worker.take_task(tasks.AnalyzeTask), tasks.Analyzed(work.Analysis()))
+    cluster.admin.submit_scenarios(campaign, [b"submitted"])
+
+
+def create_fixtures(output_directory: Path, temporary_directory: Path) -> None:
+    with closing(ThreadCluster(temporary_directory / "cluster")) as cluster:
+        cluster.start_nodes(*STORAGE_NODES, *COORDINATORS)
+        cluster.wait_until_ready()
+        write_every_record_type(cluster)
+        create_backup(cluster.config, "admin", temporary_directory / "backup")
+        cluster.stop_nodes("storage-0")
+        cluster.erase_disk("storage-0")
+        restore_backup(temporary_directory / "backup", cluster.directory / "storage-0")
+        cluster.start_nodes("storage-0")
+        cluster.wait_until_ready()
+        cluster.stop_nodes("storage-1")
+        create_backup(cluster.config, "admin", output_directory)
+        shutil.copy(cluster.directory / "cluster.json", output_directory)
+    state = replay_entries(read_entries(output_directory))
+    (output_directory / "checkpoint").write_bytes(
+        checkpoint.compress_checkpoint(msgspec.msgpack.encode(state))
+    )
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as directory:
+        create_fixtures(Path(sys.argv[1]), Path(directory))

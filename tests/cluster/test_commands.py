@@ -1,0 +1,144 @@
+"""The commands, with each node in a process of its own."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import fake_engine
+import pytest
+from cluster_harness import TIMEOUT_S, wait_until
+from fake_engine import Behavior
+
+from forkhunt.cli.main import run_command
+from forkhunt.cluster.client import ClusterClient
+from forkhunt.cluster.config import Cluster
+from forkhunt.cluster.launcher import LocalCluster
+from forkhunt.triage.bundle import read_bundle
+
+ENGINE_OPTIONS = ["--jobs", "2", "--engine", fake_engine.FACTORY]
+
+
+@pytest.fixture(autouse=True)
+def isolate_cache(tmp_path, monkeypatch):
+    monkeypatch.setenv("FORKHUNT_CACHE_DIR", str(tmp_path / "cache"))
+
+
+@pytest.fixture
+def call_command(capsys):
+    def call(*arguments: object, expected_code: int = 0) -> dict:
+        exit_code = run_command([*map(str, arguments), "--json"])
+        captured = capsys.readouterr()
+        assert exit_code == expected_code, captured
+        return json.loads(captured.out)
+
+    return call
+
+
+def write_campaign(directory: Path, behavior: Behavior) -> Path:
+    builds = fake_engine.write_builds(directory, behavior)
+    tables = "".join(f'[builds.{name}]\npath = "{build.path.name}"\n' for name, build in builds.items())
+    path = directory / "campaign.toml"
+    path.write_text(f'version = 1\nprotocol = "nerova"\nscenarios = 40\n{tables}')
+    return path
+
+
+def find_descendants(process_id: int) -> set[int]:
+    paths = Path(f"/proc/{process_id}/task").glob("*/children")
+    children = {int(child) for path in paths for child in path.read_text().split()}
+    return children.union(*map(find_descendants, children))
+
+
+def test_run_survives_killed_nodes_and_resumes_after_ctrl_c(tmp_path):
+    campaign = write_campaign(tmp_path / "input", Behavior(bugs={"bug": 2}))
+    directory = tmp_path / "data"
+    command = [sys.executable, "-m", "forkhunt", "run", campaign, "--data-dir", directory, *ENGINE_OPTIONS]
+    command += ["--scenarios", "2500", "--json"]
+    with subprocess.Popen(command, env={**os.environ, fake_engine.HANG_VARIABLE: "25"}) as process:
+        try:
+            [bundle] = wait_until(lambda: list(directory.glob("bundles/*.bundle")))
+            local = LocalCluster(directory)
+            storage = local.get_nodes()[0]
+            killed_id = local.get_process_id(storage)
+            os.kill(killed_id, signal.SIGKILL)
+            wait_until(lambda: local.get_process_id(storage) not in (None, killed_id))
+            descendants = find_descendants(process.pid)
+        finally:
+            process.send_signal(signal.SIGINT)
+        assert process.wait(TIMEOUT_S) == 130
+    assert len(descendants) >= 10
+    assert [item for item in descendants if Path(f"/proc/{item}").exists()] == []
+
+    resumed = subprocess.run(command, stdout=subprocess.PIPE, timeout=2 * TIMEOUT_S)
+    report = json.loads(resumed.stdout)
+    assert (resumed.returncode, report["verdict"], report["scenario_count"]) == (1, "blocked", 2500)
+    assert (report["node_count_histogram"], report["lag_count"], report["stall_count"]) == (
+        {"16": 2500},
+        0,
+        0,
+    )
+    [finding] = report["findings"]
+    assert (finding["bundle"], finding["signature"], finding["height"]) == (str(bundle), "bug", 3)
+    assert read_bundle(bundle).finding_id == finding["id"]
+    assert report["cpu_seconds"] > 0
+    assert 0 < finding["first_hit_cpu_seconds"] < sum(report["cpu_seconds_by_kind"].values())
+
+
+def test_build_that_cannot_be_loaded_exits_with_2(tmp_path):
+    campaign = write_campaign(tmp_path, Behavior(defect="unloadable"))
+    command = [
+        sys.executable,
+        "-m",
+        "forkhunt",
+        "run",
+        campaign,
+        "--data-dir",
+        tmp_path / "data",
+        *ENGINE_OPTIONS,
+    ]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=2 * TIMEOUT_S)
+    assert result.returncode == 2
+    assert "build alpha is not a valid module" in result.stderr
+
+
+def test_long_running_cluster(tmp_path, call_command, monkeypatch):
+    directory = tmp_path / "data"
+    monkeypatch.setenv("FORKHUNT_CLUSTER", str(directory))
+    path = write_campaign(tmp_path / "input", Behavior(bugs={"a": 2, "b": 2}))
+    call_command("cluster", "init")
+    try:
+        assert {node["state"] for node in call_command("cluster", "up", *ENGINE_OPTIONS)["nodes"]} == {
+            "ready"
+        }
+        assert call_command("gate", path, expected_code=3)["verdict"] == "incomplete"
+        campaign = call_command("campaign", "start", path, "--seed", 1)["id"]
+        client = ClusterClient(Cluster(directory), "reader")
+        wait_until(lambda: client.get_campaign(campaign).is_settled)
+        assert call_command("gate", path, expected_code=1) == call_command("gate", campaign, expected_code=1)
+        assert [item["id"] for item in call_command("campaign", "list")["campaigns"]] == [campaign]
+        call_command("campaign", "stop", campaign, "--identity", "reader", expected_code=2)
+
+        first, second = (item["id"] for item in call_command("findings", "list")["findings"])
+        merge = call_command("findings", "merge", first, second, "--reason", "one cause")
+        assert call_command("findings", "show", first)["finding"]["merged_into"] == second
+        call_command("findings", "split", merge["id"], "--reason", "two causes")
+        call_command("findings", "waive", first, "--campaign", campaign, "--reason", "late", expected_code=2)
+        call_command("findings", "export", first, "--output", tmp_path / "first.bundle")
+        assert read_bundle(tmp_path / "first.bundle").finding_id == first
+
+        backup = call_command("cluster", "backup", tmp_path / "backup")
+        replaced = call_command("cluster", "replace", 1)["nodes"][1]
+        assert (replaced["record_count"], replaced["build_count"]) == (backup["record_count"], 2)
+        call_command("cluster", "restore", tmp_path / "backup", expected_code=2)
+    finally:
+        assert len(call_command("cluster", "down")["stopped"]) == 8
+    assert call_command("gate", campaign, expected_code=4)["verdict"] == "unavailable"
+    call_command("cluster", "status", expected_code=4)
+
+
+def test_gate_imports_no_slow_library():
+    code = "import sys, forkhunt.cli.main, forkhunt.cli.gate; print(*sys.modules)"
+    modules = subprocess.run([sys.executable, "-c", code], capture_output=True, text=True, check=True).stdout
+    assert {"aiohttp", "asyncio", "cryptography", "numba", "numpy", "rich"}.isdisjoint(modules.split())
