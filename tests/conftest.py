@@ -1,11 +1,15 @@
 """Fixtures that all test directories share."""
 
 from collections.abc import Callable, Iterable
+from functools import cache
 from pathlib import Path
 
 import pytest
 
 from forkhunt.builder import build
+from forkhunt.cli.files import load_campaign
+from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage.engine import LocalEngine, create_engine
 
 
 @pytest.fixture(scope="session")
@@ -28,3 +32,20 @@ def build_clients(tmp_path_factory: pytest.TempPathFactory) -> Callable[..., Pat
 def clean_builds(build_clients: Callable[..., Path]) -> Path:
     """Return a directory with the unpatched builds and campaign.toml. Tests must not modify it."""
     return build_clients()
+
+
+@pytest.fixture(scope="session")
+def load_engine() -> Callable[[Path], LocalEngine]:
+    """Return a function from a directory of builds to its engine, which it creates once."""
+
+    @cache
+    def load_directory(directory: Path) -> LocalEngine:
+        campaign, builds = load_campaign(directory / "campaign.toml")
+        return create_engine(campaign.protocol, builds)
+
+    return load_directory
+
+
+@pytest.fixture(scope="session")
+def clean_simulator(load_engine: Callable[[Path], LocalEngine], clean_builds: Path) -> Simulator:
+    return load_engine(clean_builds).simulator

@@ -29,6 +29,7 @@ class Cause(Record):
 
     `clients` are the suspected client names (empty: unattributed), `deviation` is how they first
     behaved differently on equal inputs, and `trigger` lists the scenario features that it needs.
+    In a fork the nodes decided differently; otherwise they executed one decision differently.
     """
 
     signature: str
@@ -36,6 +37,7 @@ class Cause(Record):
     clients: tuple[str, ...]
     deviation: str
     trigger: tuple[str, ...]
+    is_fork: bool = False
 
 
 class Report(Record):

@@ -10,7 +10,6 @@ from forkhunt.model.daemon import Daemon
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Match, Nodes, Rule, Scenario
 
-
 # How two finalized values differ when the nodes decided differently, rather than executed differently.
 OTHER_DECISION: Final = "another block"
 # Joins the actual and the expected part of a difference. Differences that share a part are related.

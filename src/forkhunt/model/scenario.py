@@ -1,9 +1,9 @@
 """The scenario: one joint input that fixes a whole run (docs/scenarios.md)."""
 
 from collections.abc import Iterable
-from typing import Annotated, Any, Final, Literal
+from typing import Annotated, Any, Final, Literal, dataclass_transform
 
-from msgspec import Meta, Struct, structs
+from msgspec import Meta, Struct, field, structs
 
 SCENARIO_VERSION: Final = 1
 MAX_NODES: Final = 64
@@ -23,6 +23,7 @@ Nodes = tuple[int, ...]
 DiskFault = Literal["lose", "tear", "keep", "wipe"]
 
 
+@dataclass_transform(frozen_default=True, field_specifiers=(field,))
 class Record(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     """Base of all stored data: immutable, hashable, and strict about unknown keys."""
 

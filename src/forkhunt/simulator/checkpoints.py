@@ -7,11 +7,10 @@ from typing import Final
 import numpy as np
 from msgspec import structs
 
-from forkhunt.simulator import state
 from forkhunt.simulator.run import Run, get_crashing_nodes
 
 # Runs are compared by rows, whose last three fields (address, rule index, end time) may differ.
-_COMPARED_FIELD_COUNT: Final = len(state.ROW) - 3
+_COMPARED_FIELD_COUNT: Final = -3
 
 
 def _count_early_rows(run: Run, height: int) -> int:

@@ -4,31 +4,26 @@ The comparison ignores timing: an output deviates only if some shadow of its nod
 A harmless early vote then does not mask the later, harmful one.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
 
 from forkhunt.model import abi
-from forkhunt.model.protocol import Protocol
+from forkhunt.model.protocol import INSTEAD_OF, OTHER_DECISION, Protocol
 from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.memory import KernelMemory, Table, read_payload
-from forkhunt.simulator.state import INPUT_TYPE_BASE
+from forkhunt.simulator.state import NONE
 
-_INPUT_NAMES: Final = {
-    INPUT_TYPE_BASE + abi.START: "start",
-    INPUT_TYPE_BASE + abi.TIMER: "timer",
-    INPUT_TYPE_BASE + abi.SUBMIT: "submit",
-}
-_MAX_DEVIATIONS_PER_NODE: Final = 4
 RESTART_SUFFIX: Final = " after a restart"
-_NO_EVIDENCE: Final = "finalizes without evidence"
+_VALUE_SIZE: Final = 8
 
 
 class Deviation(NamedTuple):
     """An output of `node` that `clients` produce and `other_clients` do not.
 
-    `behavior` names no node, height, round or value. `is_decisive` marks votes and finalizations.
+    `behavior` names no node, height, round or value. `is_decisive` marks what can cause a fork: a
+    vote for a value, or a decision.
     """
 
     node: int
@@ -40,64 +35,79 @@ class Deviation(NamedTuple):
     behavior: str
     is_decisive: bool
 
-    @property
-    def is_value_difference(self) -> bool:
-        """Whether the other clients finalized at the same input, but another value."""
-        return self.behavior.startswith("finalizes ") and not self.behavior.startswith(_NO_EVIDENCE)
+
+def _describe_finalization(protocol: Protocol, actual: np.void, shadow_outputs: Table) -> tuple[str, bool]:
+    payload = read_payload(actual)
+    own = decode_finalization(0, "", payload)
+    is_counterpart = (shadow_outputs["kind"] == abi.FINALIZE) & (shadow_outputs["height"] == own.height)
+    for record in shadow_outputs[is_counterpart][:1]:
+        other = decode_finalization(0, "", read_payload(record))
+        difference = protocol.describe_value_difference((other.value, other.detail), (own.value, own.detail))
+        # A decision at another time rests on other evidence, so it is no counterpart.
+        if difference != OTHER_DECISION or record["time"] == actual["time"]:
+            return f"finalizes {difference}", difference == OTHER_DECISION
+    # A timer or a late proposal only completes a decision that the round's last step made.
+    names = {
+        code: name for name, code in protocol.message_types.items() if name not in protocol.round_steps[:1]
+    }
+    default = "".join(protocol.round_steps[-1:]) or "a timer"
+    return f"finalizes without evidence on {names.get(int(actual['input_type']), default)}", True
 
 
-def describe_value_behavior(
-    protocol: Protocol, expected: tuple[bytes, bytes], actual: tuple[bytes, bytes]
-) -> str:
-    """Return the `Deviation.behavior` of finalizing the (value, detail) `actual`, not `expected`."""
-    return f"finalizes {protocol.describe_value_difference(expected, actual)}"
-
-
-def _describe_behavior(protocol: Protocol, actual: np.void, shadow_outputs: Table) -> str:
+def _describe_send(protocol: Protocol, actual: np.void, shadow_outputs: Table) -> tuple[str, bool]:
     is_counterpart = shadow_outputs["type"] == actual["type"]
-    # A finalization at another time rests on other evidence, so it is no counterpart.
-    for field in ("height", "round" if actual["kind"] == abi.SEND else "time"):
+    for field in ("height", "round_number"):
         is_counterpart &= shadow_outputs[field] == actual[field]
-    expected = read_payload(shadow_outputs[is_counterpart][0]) if is_counterpart.any() else None
-    if actual["kind"] == abi.SEND:
-        alternative = "none" if expected is None else protocol.describe_message(expected)
-        behavior = f"sends {protocol.describe_message(read_payload(actual))} instead of {alternative}"
-        return behavior + RESTART_SUFFIX * bool(actual["has_restarted"])
-    if expected is None:
-        input_names = _INPUT_NAMES | {code: name for name, code in protocol.message_types.items()}
-        return f"{_NO_EVIDENCE} on {input_names.get(int(actual['input_type']), 'junk')}"
-    left, right = (decode_finalization(0, "", payload) for payload in (expected, read_payload(actual)))
-    return describe_value_behavior(protocol, (left.value, left.detail), (right.value, right.detail))
+    counterparts = [
+        protocol.describe_message(read_payload(record)) for record in shadow_outputs[is_counterpart][:1]
+    ]
+    payload, layout = read_payload(actual), protocol.header_layout
+    behavior = f"sends {protocol.describe_message(payload)}{INSTEAD_OF}{''.join(counterparts) or 'nothing'}"
+    has_value = any(payload[layout.value_offset : layout.value_offset + _VALUE_SIZE])
+    return behavior + RESTART_SUFFIX * bool(actual["has_restarted"]), has_value and actual[
+        "type"
+    ] in layout.vote_types
+
+
+def _compare_node(
+    protocol: Protocol, names: Sequence[str], outputs: Table, shadows: Mapping[str, Table]
+) -> Iterator[Deviation]:
+    """Yield a node's deviations. A shadow is compared only until it goes its own way."""
+    produced = {name: set(shadow_outputs["digest"].tolist()) for name, shadow_outputs in shadows.items()}
+    leading_types = [protocol.message_types[name] for name in protocol.round_steps[:1]]
+    for index, digest in enumerate(outputs["digest"].tolist()):
+        dissenters = [name for name, digests in produced.items() if digest not in digests]
+        if not dissenters:
+            continue
+        record = outputs[index]
+        describe = _describe_send if record["kind"] == abi.SEND else _describe_finalization
+        behavior, is_decisive = describe(protocol, record, shadows[dissenters[0]])
+        clients = tuple(sorted({names[record["client"]], *produced}.difference(dissenters)))
+        node, time_ms, height, round_number = record[["node", "time", "height", "round_number"]].tolist()
+        yield Deviation(
+            node, time_ms, height, round_number, clients, tuple(dissenters), behavior, is_decisive
+        )
+        for name in dissenters:
+            if is_decisive or record["kind"] == abi.FINALIZE or record["type"] in leading_types:
+                del produced[name]
+            else:
+                produced[name].add(digest)
 
 
 def find_deviations(memory: KernelMemory, protocol: Protocol, names: Sequence[str]) -> tuple[Deviation, ...]:
-    """Return the first few deviations of each node, in time order. `names` are the client names."""
+    """Return the deviations of every node, in time order. `names` are the client names."""
     records = memory.get_records()
-    records = records[(records["kind"] == abi.SEND) | (records["kind"] == abi.FINALIZE)]
-    owners, digests = records["node"].copy(), records["digest"].copy()
+    is_output = (records["kind"] == abi.SEND) | (records["kind"] == abi.FINALIZE)
+    records = records[is_output & (records["input_type"] != NONE)]
+    records = records[np.argsort(records["node"], kind="stable")]
+    starts = np.searchsorted(records["node"], range(len(memory.nodes) + 1)).tolist()
+    clients = memory.nodes["client"].tolist()
     nodes = memory.nodes[: memory["instance_count"]][["first_shadow", "shadow_count"]].tolist()
-    deviations = []
+    deviations: list[Deviation] = []
     for node, (first_shadow, shadow_count) in enumerate(nodes):
-        shadows = range(first_shadow, first_shadow + shadow_count)
-        produced = {shadow: set(digests[owners == shadow].tolist()) for shadow in shadows}
-        found: dict[int, Deviation] = {}
-        for index in np.flatnonzero(owners == node).tolist() if shadow_count else ():
-            digest = int(digests[index])
-            dissenters = [shadow for shadow in shadows if digest not in produced[shadow]]
-            if not dissenters or digest in found:
-                continue
-            record = records[index]
-            shadow_names = {shadow: names[memory.nodes["client"][shadow]] for shadow in shadows}
-            other_clients = {shadow_names[shadow] for shadow in dissenters}
-            found[digest] = Deviation(
-                node,
-                *record[["time", "height", "round"]].tolist(),
-                tuple(sorted({names[record["client"]], *shadow_names.values()} - other_clients)),
-                tuple(sorted(other_clients)),
-                _describe_behavior(protocol, record, records[owners == dissenters[0]]),
-                record["kind"] == abi.FINALIZE or record["type"] in protocol.header_layout.vote_types,
-            )
-            if sum(deviation.is_decisive for deviation in found.values()) == _MAX_DEVIATIONS_PER_NODE:
-                break
-        deviations += found.values()
+        shadows = {
+            names[clients[shadow]]: records[starts[shadow] : starts[shadow + 1]]
+            for shadow in sorted(range(first_shadow, first_shadow + shadow_count), key=clients.__getitem__)
+        }
+        deviations += _compare_node(protocol, names, records[starts[node] : starts[node + 1]], shadows)
     return tuple(sorted(deviations, key=lambda deviation: deviation.time_ms))

@@ -1,7 +1,7 @@
 """The disk shim: rebuilds a node's files after a power loss."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from random import Random
 from typing import Final
 
@@ -22,6 +22,17 @@ def _apply_operation(content: bytearray, kind: int, payload: bytes) -> None:
         content[position : position + len(payload) - _POSITION_SIZE] = payload[_POSITION_SIZE:]
 
 
+def _tear_operations(operations: list[tuple[int, bytes]], random: Random) -> Iterator[tuple[int, bytes]]:
+    """Yield nothing, everything, or a prefix cut at a byte, however the bytes are split into writes."""
+    sizes = [len(payload) - _POSITION_SIZE if kind == abi.WRITE else 1 for kind, payload in operations]
+    remaining = int(sum(sizes) * (2 * random.random() - 0.5) + 0.5)
+    for (kind, payload), size in zip(operations, sizes, strict=True):
+        if remaining <= 0:
+            return
+        yield kind, payload[: _POSITION_SIZE + remaining]
+        remaining -= size
+
+
 def recover_files(
     files: dict[int, bytes], operations: Iterable[Operation], fault: DiskFault, seed: int
 ) -> dict[int, bytes]:
@@ -36,14 +47,7 @@ def recover_files(
                 _apply_operation(contents[file], *pending)
         else:
             unsynced[file].append((kind, payload))
-    for file, kept in unsynced.items() if fault != "lose" else ():
-        if fault == "tear":
-            random = Random(seed << 16 | file)
-            del kept[int(random.random() * (len(kept) + 1)) :]
-            if kept and kept[-1][0] == abi.WRITE and random.random() < 0.5:
-                payload = kept[-1][1]
-                length = _POSITION_SIZE + int(random.random() * (len(payload) - _POSITION_SIZE))
-                kept[-1] = abi.WRITE, payload[:length]
-        for pending in kept:
+    for file, later in unsynced.items() if fault != "lose" else ():
+        for pending in _tear_operations(later, Random(seed << 16 | file)) if fault == "tear" else later:
             _apply_operation(contents[file], *pending)
     return {file: bytes(content) for file, content in sorted(contents.items()) if content}

@@ -104,7 +104,7 @@ def store_record(state: State, node_index: int, kind: int, header: int, address:
     record.address = state.arena_address + state.arena_size
     record.node = node_index
     record.kind = kind
-    record.type = record.height = record.round = 0
+    record.type = record.height = record.round_number = 0
     record.time = state.now
     record.client = state.nodes[node_index].client
     record.has_restarted = state.nodes[node_index].has_restarted

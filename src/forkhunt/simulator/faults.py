@@ -116,7 +116,7 @@ def match_rows(
                 break
             if (
                 (row.type != output_type and (row.type != NONE or output_type >= FINALIZE_TYPE))
-                or (row.round != round_number and row.round != NONE)
+                or (row.round_number != round_number and row.round_number != NONE)
                 or state.now < row.time_ms
                 or not is_sender(row, node_index)
             ):

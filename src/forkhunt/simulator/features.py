@@ -29,7 +29,7 @@ def _compare(left: int, right: int) -> int:
 @compile_function
 def note_transition(state: State, node: Row, height: int, round_number: int, code: int) -> None:
     """Record the change from the node's current state to a reported one."""
-    movement = _compare(height, node.height) << 2 | min(max(round_number - node.round, 0), 2)
+    movement = _compare(height, node.height) << 2 | min(max(round_number - node.round_number, 0), 2)
     _add_feature(state, node, _TRANSITION, code << 16 | min(round_number, 2) << 4 | movement)
 
 
@@ -47,11 +47,11 @@ def note_send(state: State, node: Row, record: Row) -> None:
         value = load_int64(record.address + state.value_offset)
         finalized = load_int64(state.records[state.heights[record.height].record].address + abi.VALUE_OFFSET)
         relation = _NIL_VOTE if value == 0 else _SAME_VOTE if value == finalized else _OTHER_VOTE
-    _add_feature(state, node, _SEND, record.type << 4 | min(record.round, 3) << 2 | relation)
+    _add_feature(state, node, _SEND, record.type << 4 | min(record.round_number, 3) << 2 | relation)
 
 
 @compile_function
 def note_injected(state: State, node: Row, record: Row) -> None:
     """Record in which state a node met a forged, corrupt or duplicate message."""
-    position = _compare(record.height, node.height) << 2 | _compare(record.round, node.round)
+    position = _compare(record.height, node.height) << 2 | _compare(record.round_number, node.round_number)
     _add_feature(state, node, _RECEIVE, min(record.type, 15) << 4 | position)

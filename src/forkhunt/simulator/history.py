@@ -23,7 +23,7 @@ def read_message(record: np.void) -> Message:
     """Return the message in a SEND record."""
     sender = int(record["header"]) >> 16 & 0xFFFF
     return Message(
-        sender, int(record["type"]), int(record["height"]), int(record["round"]), read_payload(record)
+        sender, int(record["type"]), int(record["height"]), int(record["round_number"]), read_payload(record)
     )
 
 

@@ -48,8 +48,8 @@ from forkhunt.simulator.state import (
     State,
 )
 
-# A run ends when no honest node finalizes for this long after the last fault.
-STALL_TIMEOUT_MS: Final = 10_000
+# A run ends after this long, plus ten latencies, without a fault, a finalization or a new round.
+STALL_TIMEOUT_MS: Final = 8_000
 # Forked nodes often cannot continue, so a run with a conflict waits less, faults or not.
 CONFLICT_TIMEOUT_MS: Final = 2_000
 # The genesis record is the first of every run.
@@ -63,7 +63,7 @@ def start_node(state: State, node_index: int, context: int, inbox_address: int, 
     node = state.nodes[node_index]
     node.context, node.inbox_address, node.step_address = context, inbox_address, step_address
     node.status = RUNNING
-    node.round = node.state_code = 0
+    node.round_number = node.state_code = 0
     for timer in range(abi.TIMER_COUNT):
         node.timer_generations[timer] += 1
     if node_index < state.instance_count:
@@ -193,7 +193,8 @@ def _advance_time(state: State) -> None:
 def _get_deadline(state: State) -> int:
     if state.conflict_height < HEIGHT_CAPACITY:
         return int(state.progress_time + CONFLICT_TIMEOUT_MS)
-    return int(max(state.progress_time, state.quiet_time) + STALL_TIMEOUT_MS)
+    timeout_ms = STALL_TIMEOUT_MS + 10 * (state.latency_ms + state.jitter_ms + state.batch_ms)
+    return int(max(state.progress_time, state.quiet_time) + timeout_ms)
 
 
 @compile_function

@@ -23,6 +23,7 @@ from forkhunt.simulator.state import (
 # Bits of a partition row's `amount`: the directions that it cuts.
 INBOUND, OUTBOUND = 1, 2
 _OUT_OF_RANGE_HEIGHT = 1 << 40
+_MAX_ROUND_CHANGES = 16
 
 
 @compile_function
@@ -35,14 +36,14 @@ def store_message(state: State, sender: int, address: int, length: int) -> int:
         height = load_int64(address + state.height_offset)
         record.type = load_uint8(address + state.type_offset)
         record.height = height if 0 <= height < _OUT_OF_RANGE_HEIGHT else _OUT_OF_RANGE_HEIGHT
-        record.round = load_uint32(address + state.round_offset)
+        record.round_number = load_uint32(address + state.round_offset)
     return record_index
 
 
 @compile_function
 def _hash_position(state: State, record: Row) -> int:
     """Key jitter by position, not content: removing a transaction then changes no latency."""
-    return mix(mix(state.seed, record.height), record.round << 16 | record.node << 8 | record.type)
+    return mix(mix(state.seed, record.height), record.round_number << 16 | record.node << 8 | record.type)
 
 
 @compile_function
@@ -102,7 +103,12 @@ def send_message(state: State, sender: int, destination: int, address: int, leng
         return
     record = state.records[record_index]
     note_send(state, state.nodes[sender], record)
-    match_rows(state, sender, record.type, record.height, record.round, record_index)
+    if record.round_number > state.highest_round and state.round_change_count < _MAX_ROUND_CHANGES:
+        # A protocol can need several rounds to find a suitable leader, and that is not a stall.
+        state.highest_round = record.round_number
+        state.round_change_count += 1
+        state.quiet_time = max(state.quiet_time, state.now)
+    match_rows(state, sender, record.type, record.height, record.round_number, record_index)
     _match_partitions(state)
     position_hash = _hash_position(state, record)
     own_identity = state.nodes[sender].identity
@@ -116,6 +122,9 @@ def send_message(state: State, sender: int, destination: int, address: int, leng
 def inject_message(state: State, row_index: int, sender: int, address: int, length: int) -> None:
     """Send an adversary's message to the row's targets, with the minimum latency and in order."""
     record_index = store_message(state, sender, address, length)
+    if record_index == NONE:
+        return
+    state.records[record_index].input_type = NONE
     row = state.rows[row_index]
     for receiver in range(state.instance_count):
         if is_target(row, receiver):

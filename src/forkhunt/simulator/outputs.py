@@ -115,9 +115,10 @@ def _finalize(state: State, node_index: int, header: int, address: int) -> None:
         first.clients |= 1 << node.client
         if node.finalized_height < min(height, state.target_height):
             state.progress_time = state.now
+            state.highest_round = state.round_change_count = 0
             state.unfinished_count -= height >= state.target_height
     node.finalized_height = max(node.finalized_height, height)
-    match_rows(state, node_index, FINALIZE_TYPE, height, node.round, NONE)
+    match_rows(state, node_index, FINALIZE_TYPE, height, node.round_number, NONE)
 
 
 @compile_function
@@ -138,7 +139,7 @@ def _apply_record(state: State, node_index: int, header: int, address: int) -> N
     elif kind == abi.STATE:
         height, round_number, code = load_int64(address), load_uint32(address + 8), load_uint32(address + 12)
         note_transition(state, node, height, round_number, code)
-        node.height, node.round, node.state_code = height, round_number, code
+        node.height, node.round_number, node.state_code = height, round_number, code
     elif kind <= abi.CANCEL_TIMER:
         generation = (node.timer_generations[argument] + 1) & _GENERATION_MASK
         node.timer_generations[argument] = generation
@@ -148,7 +149,7 @@ def _apply_record(state: State, node_index: int, header: int, address: int) -> N
     else:
         store_disk_record(state, node_index, header, address)
         output_type = SYNC_TYPE if kind == abi.SYNC else WRITE_TYPE
-        match_rows(state, node_index, output_type, node.finalized_height + 1, node.round, NONE)
+        match_rows(state, node_index, output_type, node.finalized_height + 1, node.round_number, NONE)
 
 
 @compile_function

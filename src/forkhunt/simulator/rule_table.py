@@ -52,7 +52,7 @@ def is_timed(rule: Rule) -> bool:
     """Test whether a time, not an output, triggers `rule`."""
     at = rule.at
     needs_message = isinstance(rule, model.NetworkRule | model.InjectionRule)
-    return not needs_message and at.height is at.round is at.type is at.senders is None
+    return not needs_message and (at.height, at.round, at.type, at.senders) == (None,) * 4
 
 
 def _get_effect(rule: Rule, transaction: bytes) -> _Effect:

@@ -9,16 +9,19 @@ from forkhunt.simulator.network import store_message
 from forkhunt.simulator.outputs import get_record_size, store_disk_record, store_finalization
 from forkhunt.simulator.state import RUNNING, Row, State
 
+_BYTE_MASK, _SYNC_MASK = (1 << 26) - 1, (1 << 40) - 1
+
 
 @compile_function
 def _advance_progress(progress: int, address: int, finalized_height: int) -> int:
-    """Order outbox prefixes of different clients: by sends and new heights, then by later syncs."""
-    kind = load_int64(address) & 0xFFFF
+    """Order outbox prefixes of different clients: by sends and new heights, later syncs, later bytes."""
+    header = load_int64(address)
+    kind = header & 0xFFFF
     if kind == abi.SEND or (kind == abi.FINALIZE and load_int64(address + 8) > finalized_height):
-        return (progress | 0xFFFFF) + 1
+        return (progress | _SYNC_MASK) + 1
     if kind == abi.SYNC:
-        return (progress | 1) + 1
-    return progress | (kind == abi.WRITE)
+        return (progress | _BYTE_MASK) + 1
+    return progress + (header >> 32) - 8 if kind == abi.WRITE else progress
 
 
 @compile_function
@@ -41,4 +44,7 @@ def store_shadow_outputs(state: State, shadow_index: int, node: Row, finalized_h
             store_finalization(state, shadow_index, header, address + 8)
         elif abi.WRITE <= kind <= abi.SYNC and (node.status == RUNNING or progress <= limit):
             store_disk_record(state, shadow_index, header, address + 8)
+        elif kind == abi.WRITE and progress - limit < (header >> 32) - 8:
+            # One write of this client can be several of the node's.
+            store_disk_record(state, shadow_index, header - (progress - limit << 32), address + 8)
         offset += get_record_size(header)

@@ -51,20 +51,20 @@ NODE: Final = _define(
     """context inbox_address step_address outbox_address outbox_length
     status identity client is_honest keeps_disk first_shadow shadow_count
     paused_until skew_ms queue_head queue_tail is_ready has_restarted output_size
-    height round state_code finalized_height""",
+    height round_number state_code finalized_height""",
     ("timer_generations", np.int64, abi.TIMER_COUNT),
 )
 EVENT: Final = np.dtype(
     [("time", np.int64), ("next", np.int32), ("subject", np.int32), ("node", np.int32), ("kind", np.int32)]
 )
 # A stored input or output. `header` is the record header with which a node receives it.
-# `input_type` and `digest` are meaningful only in a run with shadows.
+# `input_type` is that of the input which caused it (NONE: injected). `digest` is set only with shadows.
 RECORD: Final = _define(
-    "header address node client has_restarted kind type height round time input_type digest"
+    "header address node client has_restarted kind type height round_number time input_type digest"
 )
 # A compiled rule. Node sets are two 64-bit masks. `end_time` is NONE until the row starts.
 ROW: Final = _define(
-    """height round type senders_low senders_high time_ms skip action targets_low targets_high
+    """height round_number type senders_low senders_high time_ms skip action targets_low targets_high
     duration_ms amount address rule_index end_time"""
 )
 REQUEST: Final = _define("kind subject detail")
@@ -74,7 +74,7 @@ HEIGHT: Final = _define("record clients")
 # Copied whole by a checkpoint.
 _SCALARS: Final = """now seed latency_ms jitter_ms batch_ms target_height instance_count
     type_offset height_offset round_offset value_offset header_size vote_types
-    progress_time quiet_time unfinished_count conflict_height highest_output_height highest_height
+    progress_time quiet_time highest_round round_change_count unfinished_count conflict_height highest_output_height highest_height
     digest step_count event_count delivery_count is_exhausted
     event_top free_event record_count arena_address arena_size ready_head ready_tail
     row_count timed_row_count partition_count matched_count request_count

@@ -14,7 +14,7 @@ class Step(NamedTuple):
     `outputs` ends where a crash cut the batch. `event_count` is the run's total after this step.
     """
 
-    index: int
+    step_index: int
     event_count: int
     time_ms: int
     node: int
@@ -33,7 +33,7 @@ def read_step(run: Run) -> Step | None:
         return None
     row = memory.nodes[node]
     return Step(
-        index=memory["step_count"] - 1,
+        step_index=memory["step_count"] - 1,
         event_count=memory["event_count"],
         time_ms=memory["now"],
         node=node,

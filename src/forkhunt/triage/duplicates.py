@@ -12,14 +12,8 @@ from forkhunt.model.finding import Cause
 from forkhunt.model.scenario import Scenario
 from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.triage.attribution import (
-    describe_sides,
-    get_symptoms,
-    group_deviations,
-    is_causal,
-    rank_deviations,
-    truncate_scenario,
-)
+from forkhunt.triage.attribution import group_deviations, is_causal, truncate_scenario
+from forkhunt.triage.symptoms import Symptom, are_related, find_symptom, list_symptoms
 from forkhunt.triage.triggers import describe_scenario, match_trigger, remove_rules
 
 
@@ -30,70 +24,59 @@ class Explanation(NamedTuple):
     remainder: Scenario
 
 
-def _is_still_diverging(simulator: Simulator, scenario: Scenario, divergence: Divergence) -> bool:
-    found = simulator.run(scenario).get_divergence(divergence.height)
-    protocol = simulator.protocol
-    return found is not None and get_symptoms(protocol, found) >= get_symptoms(protocol, divergence)
-
-
-def _explain_values(
-    simulator: Simulator, scenario: Scenario, divergence: Divergence, known: Sequence[Cause]
+def _explain_execution(
+    simulator: Simulator, scenario: Scenario, height: int, symptoms: Sequence[Symptom], known: Sequence[Cause]
 ) -> Explanation:
-    """Remove, one after another, the triggers of known causes that finalize this kind of value."""
-    sides = describe_sides(simulator.protocol, divergence)
-    features = describe_scenario(simulator.protocol, scenario)
-    # The most specific trigger first: its removal is the narrowest experiment.
-    for cause in sorted(known, key=lambda cause: -sum(map(len, cause.trigger))):
-        if not any(
-            behavior == cause.deviation and set(cause.clients) <= set(side.clients)
-            for side, behavior in sides
-        ):
+    """Remove, one after another, the triggers of known causes with this client and a related symptom."""
+    protocol = simulator.protocol
+    features = describe_scenario(protocol, scenario)
+    for cause in known:
+        related = (found for found in symptoms if are_related(found.difference, cause.deviation))
+        symptom = next((found for found in related if set(cause.clients) & set(found.side.clients)), None)
+        indexes = None if symptom is None else match_trigger(cause.trigger, features)
+        if symptom is None or indexes is None:
             continue
-        indexes = match_trigger(cause.trigger, features)
-        if indexes is None:
-            continue
-        if not indexes:
-            # No rule to remove, so test the converse: that the hit needs no payload either.
-            if _is_still_diverging(simulator, remove_rules(scenario, list(features.by_rule)), divergence):
-                return Explanation(cause, scenario)
-            continue
-        variant = remove_rules(scenario, indexes)
-        if not _is_still_diverging(simulator, variant, divergence):
+        # With no rule to remove, test the converse: that the hit needs no payload either.
+        variant = remove_rules(scenario, indexes or list(features.by_rule))
+        is_diverging = find_symptom(protocol, simulator.run(variant), height, symptom) is not None
+        if is_diverging != bool(indexes):
             return Explanation(cause, scenario)
-        scenario, features = variant, describe_scenario(simulator.protocol, variant)
+        if indexes:
+            scenario, features = variant, describe_scenario(protocol, variant)
     return Explanation(None, scenario)
 
 
-def _explain_behavior(
-    simulator: Simulator, scenario: Scenario, divergence: Divergence, known: Sequence[Cause]
-) -> Cause | None:
-    """Find a known deviation whose nodes, given another client, no longer cause the divergence."""
+def _explain_fork(
+    simulator: Simulator, scenario: Scenario, height: int, symptom: Symptom, known: Sequence[Cause]
+) -> Explanation:
+    """Find a known deviation whose nodes, given another client, no longer cause the fork."""
     features = describe_scenario(simulator.protocol, scenario)
-    symptoms = get_symptoms(simulator.protocol, divergence)
-    known = [
-        c for c in known if c.deviation not in symptoms and match_trigger(c.trigger, features) is not None
-    ]
-    if not known:
-        return None
-    deviations = simulator.run(scenario, has_shadows=True).deviations
-    for alike in group_deviations(rank_deviations(simulator.protocol, divergence, deviations)):
-        first = alike[0]
-        if first.is_value_difference and first.behavior in symptoms:
-            return None
-        for cause in known:
-            if (cause.clients, cause.deviation) == (first.clients, first.behavior):
-                if is_causal(simulator, scenario, divergence.height, alike):
-                    return cause
-                break
-    return None
+    known = [cause for cause in known if match_trigger(cause.trigger, features) is not None]
+    groups = group_deviations(simulator.run(scenario, has_shadows=True).deviations, height) if known else []
+    for alike in groups:
+        behavior = alike[0].clients, alike[0].behavior
+        cause = next((cause for cause in known if (cause.clients, cause.deviation) == behavior), None)
+        if cause is not None and is_causal(simulator, scenario, height, symptom, alike):
+            return Explanation(cause, scenario)
+    return Explanation(
+        None if groups else next((cause for cause in known if not cause.clients), None), scenario
+    )
 
 
 def explain_divergence(
     simulator: Simulator, scenario: Scenario, divergence: Divergence, known: Sequence[Cause]
 ) -> Explanation:
     """Test the `known` causes against one divergence of `scenario`."""
-    cause, remainder = _explain_values(
-        simulator, truncate_scenario(scenario, divergence.height), divergence, known
+    symptoms, height = list_symptoms(simulator.protocol, divergence), divergence.height
+    # The most specific trigger first: its removal is the narrowest experiment.
+    known = sorted(
+        (c for c in known if c.is_fork == symptoms[0].is_fork), key=lambda c: -sum(map(len, c.trigger))
     )
-    cause = cause or _explain_behavior(simulator, remainder, divergence, known)
+    truncated = truncate_scenario(scenario, height)
+    if not known:
+        return Explanation(None, scenario)
+    if symptoms[0].is_fork:
+        cause, remainder = _explain_fork(simulator, truncated, height, symptoms[0], known)
+    else:
+        cause, remainder = _explain_execution(simulator, truncated, height, symptoms, known)
     return Explanation(cause, structs.replace(remainder, heights=scenario.heights))

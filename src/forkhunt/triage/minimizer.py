@@ -16,9 +16,10 @@ from forkhunt.simulator.deviations import RESTART_SUFFIX
 from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.triage.attribution import describe_sides, find_causal_deviation
+from forkhunt.triage.attribution import find_causal_deviation
 from forkhunt.triage.merging import classify_nodes, merge_nodes
 from forkhunt.triage.simplification import simplify_header, simplify_rules
+from forkhunt.triage.symptoms import find_symptom, list_symptoms
 
 MAX_RUN_COUNT: Final = 3000
 # From this many events, checkpoints pay, and shadows cost too much.
@@ -40,15 +41,13 @@ class Minimizer:
         self._height = divergence.height
         self.run_count = 0
         self._rejected: set[int] = set()
-        side, self._symptom = describe_sides(self._protocol, divergence)[0]
-        self._suspects = set(side.clients)
-        # The (clients, behavior) that must stay, if the symptom alone does not identify the cause.
+        self._symptom = list_symptoms(self._protocol, divergence)[0]
+        # All forks look alike, so one must also keep this (clients, behavior) of its deviation.
         self._deviation: tuple[tuple[str, ...], str] | None = None
-        self._is_identified = False
+        self._needs_deviation = self._symptom.is_fork
 
     def minimize(self) -> None:
         """Apply every pass until none makes progress."""
-        self._identify_cause()
         self._remove_unfired_rules()
         self._remove_rule_classes()
         previous = None
@@ -71,17 +70,11 @@ class Minimizer:
         return self.result.event_count >= _LARGE_EVENT_COUNT
 
     def _identify_cause(self) -> None:
-        if not self._is_identified and not self._is_large():
-            self._is_identified = True
+        if self._needs_deviation and not self._is_large():
+            self._needs_deviation = False
             deviation = find_causal_deviation(self._simulator, self.scenario, self.divergence)
-            if deviation is not None and not deviation.is_value_difference:
+            if deviation is not None and deviation.is_decisive:
                 self._deviation = deviation.clients, deviation.behavior.removesuffix(RESTART_SUFFIX)
-
-    def _has_symptom(self, divergence: Divergence) -> bool:
-        return any(
-            behavior == self._symptom and (self._deviation or self._suspects.intersection(side.clients))
-            for side, behavior in describe_sides(self._protocol, divergence)
-        )
 
     def _has_deviation(self, scenario: Scenario) -> bool:
         return self._deviation is None or any(
@@ -103,16 +96,12 @@ class Minimizer:
         except InputError:
             # A merge can make a payload invalid, such as by overflowing a stake.
             return False
-        for divergence in result.divergences:
-            if (
-                divergence.height == self._height
-                and self._has_symptom(divergence)
-                and self._has_deviation(scenario)
-            ):
-                self.scenario, self.result, self.divergence = scenario, result, divergence
-                return True
-        self._rejected.add(hash(scenario))
-        return False
+        divergence = find_symptom(self._protocol, result, self._height, self._symptom)
+        if divergence is None or not self._has_deviation(scenario):
+            self._rejected.add(hash(scenario))
+            return False
+        self.scenario, self.result, self.divergence = scenario, result, divergence
+        return True
 
     def _filter_rules(self, is_kept: Callable[[Rule], bool]) -> Scenario:
         return structs.replace(self.scenario, rules=tuple(filter(is_kept, self.scenario.rules)))

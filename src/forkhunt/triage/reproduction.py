@@ -56,7 +56,7 @@ def _locate_difference(simulator: Simulator, scenario: Scenario, first: bytes, s
     found: list[Step] = []
     simulator.run(
         scenario,
-        on_step=lambda step: found.append(step) if step.index == offset // _STEP_DIGEST_SIZE else None,
+        on_step=lambda step: found.append(step) if step.step_index == offset // _STEP_DIGEST_SIZE else None,
     )
     return found[0] if found else None
 

@@ -2,6 +2,7 @@
 
 from typing import Final
 
+from forkhunt.model.protocol import INSTEAD_OF, OTHER_DECISION
 from forkhunt.protocols.nerova import codec
 from forkhunt.protocols.nerova.ledger import Result
 
@@ -25,10 +26,10 @@ def describe_value_difference(expected: tuple[bytes, bytes], actual: tuple[bytes
     """Name the first part in which two (finalized value, detail) pairs differ."""
     (expected_value, expected_detail), (actual_value, actual_detail) = expected, actual
     if expected_value[:_ID_SIZE] != actual_value[:_ID_SIZE]:
-        return "another block"
+        return OTHER_DECISION
     for codes in zip(actual_detail[_RESULTS_OFFSET:], expected_detail[_RESULTS_OFFSET:], strict=False):
         if codes[0] != codes[1]:
-            return "result {} instead of {}".format(*(_RESULT_NAMES.get(code, "unknown") for code in codes))
+            return INSTEAD_OF.join(f"result {_RESULT_NAMES.get(code, 'unknown')}" for code in codes)
     if len(actual_detail) != len(expected_detail):
         return "another number of results"
     for name, position in _SECTIONS.items():

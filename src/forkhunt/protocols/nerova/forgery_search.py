@@ -178,6 +178,7 @@ def describe_forgery(forgery: Forgery) -> frozenset[str]:
         case ForgedProposal():
             vote_lists["justification"] = forgery.justification if forgery.valid_round is not None else None
             features |= {"impersonated proposal"} if forgery.impersonates else set()
+            features |= {"forged valid round"} if forgery.valid_round is not None else set()
         case ForgedBlocks():
             vote_lists["catch-up certificate"] = forgery.certificate
             features |= {"forged catch-up"}

@@ -1,0 +1,93 @@
+"""Core-seconds until a strategy first hits each seeded bug, planted alone. A miss counts as the cap.
+
+Usage: python benchmarks/bugs_alone.py --bugs schedule --strategies guided,unguided,random,twins,byzzfuzz
+"""
+
+import argparse
+import itertools
+import json
+import multiprocessing
+import os
+import statistics
+import time
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from seeded_bugs import build_bugs, load_simulator, select_bugs
+
+from forkhunt.model.work import ExploreRequest, SearchOptions
+from forkhunt.triage.engine import LocalEngine
+
+UNIT_EVENT_COUNT = 1_000_000
+Times = dict[str, dict[str, list[float]]]
+
+
+def run_trial(trial: tuple[str, str, int, float]) -> tuple[str, str, float]:
+    """Search as one worker does, carrying the corpus from unit to unit."""
+    name, strategy, seed, cap = trial
+    engine = LocalEngine(load_simulator(name))
+    # Loading compiled code is no part of a strategy's cost.
+    engine.explore(ExploreRequest(seed=0, event_budget=1))
+    corpus, started = (), time.process_time()
+    for unit in itertools.count():
+        options = SearchOptions(strategy)
+        result = engine.explore(ExploreRequest(seed << 32 | unit, UNIT_EVENT_COUNT, None, 1, options, corpus))
+        corpus += result.corpus
+        elapsed = time.process_time() - started
+        if result.candidates or elapsed >= cap:
+            break
+    return name, strategy, min(elapsed, cap)
+
+
+def print_table(times: Times, cap: float) -> None:
+    strategies = list(next(iter(times.values())))
+    medians = {
+        name: {key: statistics.median(values) for key, values in row.items()} for name, row in times.items()
+    }
+    print(f"{'median core-seconds (misses)':40}", *(f"{strategy:>12}" for strategy in strategies))
+    for name, row in times.items():
+        print(f"{name:40}", *(f"{medians[name][key]:7.2f} ({row[key].count(cap):2})" for key in strategies))
+    means = {key: statistics.geometric_mean(row[key] for row in medians.values()) for key in strategies}
+    print(f"{'geometric mean':40}", *(f"{means[key]:7.2f}     " for key in strategies))
+    for key in strategies[1:]:
+        both = [
+            row[key] / row[strategies[0]]
+            for row in medians.values()
+            if max(row[key], row[strategies[0]]) < cap
+        ]
+        shared = (
+            f"{statistics.geometric_mean(both):.1f} on the {len(both)} bugs that both find"
+            if both
+            else "none shared"
+        )
+        print(f"{key} / {strategies[0]}: {means[key] / means[strategies[0]]:.1f}; {shared}")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--bugs", default="all")
+    parser.add_argument("--strategies", default="guided")
+    parser.add_argument("--trials", type=int, default=10)
+    parser.add_argument("--first-seed", type=int, default=1)
+    parser.add_argument("--cap", type=float, default=60.0)
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    parser.add_argument("--prebuilt", action="store_true", help="use the builds of an earlier invocation")
+    parser.add_argument("--output", type=Path, help="also write every trial's time to this JSON file")
+    arguments = parser.parse_args()
+    names, strategies = [bug.name for bug in select_bugs(arguments.bugs)], arguments.strategies.split(",")
+    with ThreadPoolExecutor(4) as builders:
+        list(builders.map(lambda name: build_bugs(name, [name]), [] if arguments.prebuilt else names))
+    seeds = range(arguments.first_seed, arguments.first_seed + arguments.trials)
+    times: Times = defaultdict(lambda: defaultdict(list))
+    trials = itertools.product(names, strategies, seeds, [arguments.cap])
+    with multiprocessing.get_context("spawn").Pool(arguments.jobs, maxtasksperchild=40) as pool:
+        for name, strategy, seconds in pool.imap(run_trial, trials):
+            times[name][strategy].append(seconds)
+    if arguments.output:
+        arguments.output.write_text(json.dumps(times))
+    print_table(times, arguments.cap)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,90 @@
+"""Promise 1, through the kernel: only different finalized values are a divergence."""
+
+import pytest
+from scripted_runtime import encode_finalization, encode_timer, run_script
+
+from forkhunt.model import abi
+from forkhunt.model.scenario import Crash, Match
+
+
+def run_chains(chains, *rules, weights=(), **fields):
+    """Node `i` finalizes each character of `chains[i]` at the next height, as soon as it starts."""
+
+    def script(item):
+        if item.kind == abi.START:
+            values = enumerate(chains[item.node], 1)
+            return [
+                encode_finalization(height, value.encode(), weights)
+                for height, value in values
+                if value != "-"
+            ]
+        return []
+
+    return run_script(script, *rules, node_count=len(chains), heights=max(map(len, chains)), **fields)[0]
+
+
+def list_splits(result):
+    return [(found.height, [side.nodes for side in found.sides]) for found in result.divergences]
+
+
+@pytest.mark.parametrize(("chains", "ending"), [(["ab", "ab"], "finished"), (["ab", "a", ""], "lag")])
+def test_agreement_and_lag_are_not_divergences(chains, ending):
+    result = run_chains(chains)
+    assert (result.ending, result.divergences) == (ending, ())
+
+
+def test_silence_is_a_stall():
+    result, _ = run_script(lambda _item: [])
+    assert (result.ending, result.divergences) == ("stall", ())
+
+
+def test_lagging_node_that_disagrees_is_caught():
+    def script(item):
+        if item.node == 2:
+            return [encode_timer(0, 5000)] if item.kind == abi.START else [encode_finalization(1, b"x")]
+        return [encode_finalization(height, b"a") for height in range(1, 6)]
+
+    result, _ = run_script(script, heights=5)
+    assert list_splits(result) == [(1, [(0, 1), (2,)])]
+    assert result.finalized_heights[2] == 1
+
+
+def test_node_that_disagrees_and_then_crashes_is_caught():
+    result = run_chains(
+        ["ab", "ab", "xb"], Crash(at=Match(1, type="finalize"), nodes=(2,), down_ms=3_600_000)
+    )
+    assert list_splits(result) == [(1, [(0, 1), (2,)])]
+    assert result.finalized_heights[2] == 1
+
+
+def test_nodes_that_still_agree_are_checked_further():
+    assert list_splits(run_chains(["abc", "abd", "xyz"])) == [(1, [(0, 1), (2,)]), (3, [(0,), (1,)])]
+
+
+def test_node_that_skips_heights_is_compared_later():
+    assert list_splits(run_chains(["abc", "--d"])) == [(3, [(0,), (1,)])]
+
+
+def test_byzantine_and_wiped_nodes_are_not_judged():
+    assert not run_chains(["a", "a", "a", "x"], byzantine=(3,)).divergences
+    assert not run_chains(
+        ["a", "a", "a", "x"], Crash(at=Match(time_ms=9), nodes=(3,), disk="wipe")
+    ).divergences
+
+
+@pytest.mark.parametrize(("byzantine_weight", "heights"), [(1, [1, 2]), (2, [1])])
+def test_divergences_count_until_byzantine_weight_reaches_a_third(byzantine_weight, heights):
+    result = run_chains(["ab", "ac", "xy", "ab"], weights=(2, 1, 1, byzantine_weight), byzantine=(3,))
+    assert [found.height for found in result.divergences] == heights
+
+
+def test_one_node_with_two_values_contradicts_itself():
+    result, _ = run_script(
+        lambda _item: [encode_finalization(1, b"a"), encode_finalization(1, b"b")], node_count=1
+    )
+    assert ([report.value for report in result.contradictions], result.divergences) == ([b"b"], ())
+
+
+def test_equal_values_with_other_weights_are_not_a_divergence():
+    result, _ = run_script(lambda item: [encode_finalization(1, b"a", (1, 1, item.node))])
+    assert not result.divergences
