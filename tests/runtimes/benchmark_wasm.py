@@ -19,7 +19,8 @@ from forkhunt.runtimes.pointers import call_function, compile_function, copy_mem
 
 NODE_COUNT = 32
 HEIGHT = 10
-REPEAT_COUNT = 41
+REPEAT_COUNT = 43
+BURST_LENGTH = 3
 
 
 @compile_function
@@ -40,7 +41,6 @@ def count_page_faults() -> int:
 
 def measure_run(runtime: Runtime, steps: NDArray[np.int64], expected_length: int) -> dict[str, float]:
     edge_map, outbox = np.full(EDGE_MAP_SIZE, 0, np.uint8), np.zeros(1, np.int64)
-    fault_count = count_page_faults()
     times = [time.perf_counter()]
     instances = [runtime.start(index) for index in range(NODE_COUNT)]
     times.append(time.perf_counter())
@@ -48,7 +48,6 @@ def measure_run(runtime: Runtime, steps: NDArray[np.int64], expected_length: int
     if replay_steps(steps, nodes, outbox.ctypes.data) != expected_length:
         raise RuntimeError("the replay differs from the recording")
     times.append(time.perf_counter())
-    fault_count = count_page_faults() - fault_count
     for instance in instances:
         instance.collect_edges(edge_map)
     times.append(time.perf_counter())
@@ -63,7 +62,6 @@ def measure_run(runtime: Runtime, steps: NDArray[np.int64], expected_length: int
         "start_stop_us": (start + stop) / NODE_COUNT,
         "collect_us": collect / NODE_COUNT,
         "save_us": save,
-        "page_faults": fault_count,
         "edges": np.count_nonzero(edge_map),
     }
 
@@ -75,14 +73,19 @@ def benchmark_build(path: Path) -> None:
     addresses = np.cumsum([inboxes.ctypes.data, *(len(step.inbox) for step in recording)])
     steps = np.array([(*step[:2], addresses[index], len(step.inbox)) for index, step in enumerate(recording)])
     expected_length = sum(len(step.outbox or b"") for step in recording)
+    for runtime in runtimes.values():
+        measure_run(runtime, steps, expected_length)
+    fault_count = count_page_faults()
     runs = [
         # A campaign uses one runtime throughout, so only the last of a few consecutive runs counts.
         {
-            name: [measure_run(runtime, steps, expected_length) for _ in range(3)][-1]
+            name: [measure_run(runtime, steps, expected_length) for _ in range(BURST_LENGTH)][-1]
             for name, runtime in runtimes.items()
         }
         for _ in range(REPEAT_COUNT)
     ]
+    start_count = REPEAT_COUNT * BURST_LENGTH * len(runtimes) * NODE_COUNT
+    print(path.name, f"page_faults_per_start={(count_page_faults() - fault_count) / start_count:.2f}")
     for name in runtimes:
         figures = [f"{key}={statistics.median(run[name][key] for run in runs):.1f}" for key in runs[0][name]]
         step_times = [run[name]["step_ns"] for run in runs]

@@ -87,7 +87,7 @@ def generate_dispatch_loop(generator: random.Random, outer_labels: list[str], de
 
 def generate_client(seed: int) -> bytes:
     generator = random.Random(seed)
-    loops = "".join(generate_dispatch_loop(generator, [], 2) for _ in range(2))
+    loops = "".join(generate_dispatch_loop(generator, ["$exit"], 2) for _ in range(2))
     return assemble_client(
         f"""(drop (call $mix (local.get $input))) (global.set $budget (i32.const 300))
         (block $exit {loops}) (i32.store (i32.const 60) (global.get $state))""",

@@ -27,7 +27,7 @@ RETAINED_GROWTH: Final = 8 << 20
 # Overwriting a page is faster than comparing it, so only every _SAMPLE_INTERVAL-th reset looks for private
 # copies that runs no longer change. One is dropped after _IDLE_LIMIT such samples in a row.
 _SAMPLE_INTERVAL: Final = 8
-_IDLE_LIMIT: Final = 2
+_IDLE_LIMIT: Final = 8
 _PROT_NONE: Final = 0
 _PROT_READ_WRITE: Final = mmap.PROT_READ | mmap.PROT_WRITE
 _MADV_DONTNEED: Final = mmap.MADV_DONTNEED
@@ -114,9 +114,8 @@ def _is_page_idle(context: int, page_index: int, page_size: int) -> bool:
         if not is_line_equal(page + start, reference + start):
             idle_count = 0
             break
-    store_uint32(counter, idle_count)
-    # Powers of two back off from a page that each run overwrites with the content that it had.
-    return idle_count >= _IDLE_LIMIT and idle_count & (idle_count - 1) == 0
+    store_uint32(counter, idle_count % _IDLE_LIMIT)
+    return idle_count == _IDLE_LIMIT
 
 
 @compile_function
