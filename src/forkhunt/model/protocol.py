@@ -108,7 +108,7 @@ class Protocol(ABC):
 
     def describe_value_difference(self, expected: tuple[bytes, bytes], actual: tuple[bytes, bytes]) -> str:
         """Classify how two (finalized value, detail) pairs differ, without quoting either."""
-        return "another value"
+        return OTHER_DECISION
 
     def describe_message(self, data: bytes) -> str:
         """Classify a message without its height, round, signer or values."""

@@ -8,7 +8,6 @@ use crate::node::Node;
 use crate::storage::{Storage, create_record};
 use crate::wire::decode_protobuf;
 
-const ENTRY_TYPE_FIELD: u32 = 1;
 const OUTGOING_VOTERS_FIELD: u32 = 3;
 
 impl raft::Storage for Storage {
@@ -43,11 +42,10 @@ pub fn create_raw_node(config: &Config, storage: Storage) -> RawNode<Storage> {
     RawNode::new(config, storage, vec![]).expect("config is valid")
 }
 
-/// Stops the node at a joint change, which the release would take for an ordinary entry.
+/// Stops the node at a joint membership, which the release would misread. A joint change fails to decode.
 pub fn step_message(raw: &mut RawNode<Storage>, message: Message) -> Result<()> {
-    let has_joint_change = is_joint(message.get_snapshot().get_metadata().get_conf_state())
-        || message.entries.iter().any(|entry| entry.get_unknown_fields().get(ENTRY_TYPE_FIELD).is_some());
-    assert!(!has_joint_change, "release 0.4 has no joint consensus");
+    let members = message.get_snapshot().get_metadata().get_conf_state();
+    assert!(!is_joint(members), "release 0.4 has no joint consensus");
     raw.step(message)
 }
 

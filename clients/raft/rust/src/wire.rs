@@ -47,7 +47,7 @@ pub fn encode_protobuf(message: &impl protobuf::Message) -> Vec<u8> {
 
 pub fn decode_protobuf<M: protobuf::Message>(data: &[u8]) -> M {
     let mut message = M::new();
-    message.merge_from_bytes(data).expect("data was encoded by an adapter or the plug-in");
+    message.merge_from_bytes(data).expect("data has only entry types that this release supports");
     message
 }
 

@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator, Sequence
 from random import Random
-from typing import Final
 
 from msgspec import structs
 
@@ -10,9 +9,6 @@ from forkhunt.model.protocol import HeaderLayout, PayloadFeatures, Protocol
 from forkhunt.model.scenario import Scenario, Submit, replace_rule
 from forkhunt.protocols.raft import commands, genesis
 from forkhunt.protocols.raft.episodes import Episode
-
-# A finalized value starts with its entry's term.
-_TERM_SIZE: Final = 8
 
 
 class Raft(Protocol):
@@ -53,10 +49,6 @@ class Raft(Protocol):
             commands.encode_command(rule.transaction, scenario, f"rules[{index}].transaction")
             for index, rule in commands.list_submit_rules(scenario)
         ]
-
-    def describe_value_difference(self, expected: tuple[bytes, bytes], actual: tuple[bytes, bytes]) -> str:
-        is_same_term = expected[0][:_TERM_SIZE] == actual[0][:_TERM_SIZE]
-        return "another entry of the same term" if is_same_term else "an entry of another term"
 
     def generate_genesis(self, random: Random, scenario: Scenario) -> genesis.Genesis:
         return genesis.generate_genesis(random, len(scenario.clients))
