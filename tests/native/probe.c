@@ -273,6 +273,25 @@ static void call_through_stub(void) {
     __asm__ volatile("jmp *%0" : : "r"(code), "a"(SYS_unlink), "D"(arguments[0]));
 }
 
+/* Makes the calls that the arguments number, with descriptors, pointers and extreme values mixed. */
+static void make_random_calls(void) {
+    long *buffer = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    int ends[2], call_count = 0;
+    unsigned seed;
+    getrandom(&seed, sizeof seed, 0), srand(seed);
+    open("/data/0", O_RDWR | O_CREAT, 0644), epoll_create1(0), timerfd_create(0, TFD_NONBLOCK);
+    eventfd(0, EFD_NONBLOCK), open_socket(SOCK_STREAM | SOCK_NONBLOCK, 7001, 0), pipe2(ends, O_NONBLOCK);
+    open_socket(SOCK_DGRAM | SOCK_NONBLOCK, 7000, 1);
+    long values[] = {0, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 64, 4096, -1, -100, 1L << 32, INT64_MAX, INT64_MIN};
+    while (arguments[call_count]) call_count++;
+    for (int round = 0; round < 300; round++) {
+        long a[6];
+        for (int index = 0; index < 8; index++) buffer[index] = rand() % 5 ? values[rand() % 19] : (long)buffer;
+        for (int index = 0; index < 6; index++) a[index] = rand() % 3 ? values[rand() % 19] : (long)buffer;
+        syscall(atoi(arguments[rand() % call_count]), a[0], a[1], a[2], a[3], a[4], a[5]);
+    }
+}
+
 static void make_call(void) { syscall(atoi(arguments[0]), 0, 0, 0, 0, 0, 0); }
 static void create_file(void) { open(arguments[0], O_WRONLY | O_CREAT, 0644); }
 static void loop_forever(void) { while (!flag) {} }
@@ -290,7 +309,7 @@ int main(int argument_count, char **all_arguments) {
     RUN(check_descriptors); RUN(check_signals); RUN(use_files); RUN(relay_stream); RUN(echo_datagrams);
     RUN(reach_host); RUN(call_through_stub); RUN(make_call); RUN(create_file); RUN(loop_forever);
     RUN(loop_with_calls); RUN(flood_output); RUN(exhaust_memory); RUN(dereference_null); RUN(use_rdrand);
-    RUN(fail_assertion);
+    RUN(fail_assertion); RUN(make_random_calls);
     fflush(stdout);
     /* An exit is a client failure, so only a run on the host's kernel, which has no /client, ends. */
     while (access("/client", F_OK) == 0) pause();

@@ -62,7 +62,7 @@ class Probe:
         self.step(*((abi.FILE, number, chunk) for number, chunk in files), (abi.START, 0, command.encode()))
 
     def step(self, *inputs: Record) -> list[Record]:
-        """Deliver `inputs`, then let time pass until the client sets no more timers."""
+        """Deliver `inputs`, then let time pass until the client sets no timer within a minute."""
         self.records = []
         while True:
             for kind, argument, payload in self._call(
@@ -74,7 +74,7 @@ class Probe:
                     self._deadline_ms = None
                 else:
                     self.records.append((kind, argument, payload))
-            if self._deadline_ms is None or self.failure:
+            if self._deadline_ms is None or self._deadline_ms > 60_000 or self.failure:
                 return self.records
             self.now_ms, self._deadline_ms = self._deadline_ms, None
             inputs = ((abi.TIMER, abi.TIMER_COUNT - 1, b""),)

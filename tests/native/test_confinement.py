@@ -6,6 +6,7 @@ import signal
 import socket
 import subprocess
 from pathlib import Path
+from random import Random
 
 import pytest
 
@@ -51,6 +52,16 @@ def test_failure_names_its_cause(start_probe, command, expected):
 def test_loop_without_calls_is_a_client_failure(start_probe, monkeypatch):
     monkeypatch.setattr(sandbox, "STEP_CPU_SECONDS", 0.2)
     assert start_probe("loop_forever").failure == sandbox.BUSY_LOOP_MESSAGE
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_arbitrary_arguments_never_break_the_supervisor(start_probe, seed):
+    handlers = start_probe("idle").instance._node._running[1]._handlers
+    numbers = Random(seed).sample(sorted(handlers), len(handlers))
+    for start in range(0, len(numbers), 2):
+        # An exception of the supervisor propagates from here.
+        probe = start_probe(f"make_random_calls {numbers[start - 1]} {numbers[start]}", seed=seed)
+        probe.instance.stop()
 
 
 def test_host_files_ports_and_processes_do_not_exist(start_probe, static_probe, tmp_path):

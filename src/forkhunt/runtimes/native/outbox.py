@@ -18,37 +18,36 @@ class Outbox:
 
     def __init__(self) -> None:
         self.peers: frozenset[int] = frozenset()
-        self._records: list[bytes] = []
+        self._records = bytearray()
         self._receivers: dict[bytes, list[int]] = {}
-        self._size = 0
-
-    def _count(self, payload_size: int) -> None:
-        self._size += payload_size + 16
-        if self._size > abi.OUTBOX_CAPACITY:
-            raise ClientError(f"invalid outbox: one step's output exceeds {abi.OUTBOX_CAPACITY} bytes")
+        self._queued_size = 0
 
     def _append(self, kind: int, argument: int, payload: bytes) -> None:
-        self._count(len(payload))
-        self._records.append(abi.encode_record(kind, argument, payload))
+        self._records += abi.encode_record(kind, argument, payload)
+        if len(self._records) > abi.OUTBOX_CAPACITY:
+            raise ClientError(f"invalid outbox: one step's output exceeds {abi.OUTBOX_CAPACITY} bytes")
 
     def send(self, peer: int, message: bytes) -> None:
         """Queue `message` for node `peer`."""
         receivers = self._receivers.get(message)
         if receivers is None:
-            self._count(len(message))
             self._receivers[message] = [peer]
+            self._queued_size += len(message)
         else:
             receivers.append(peer)
+        self._queued_size += abi.RECORD_HEADER.size
+        if self._queued_size > abi.OUTBOX_CAPACITY:
+            self._flush_sends()
 
     def _flush_sends(self) -> None:
         for message, receivers in self._receivers.items():
-            self._size -= len(message) + 16
             broadcast_count, remainder = divmod(len(receivers), len(self.peers) or 1)
             if not remainder and sorted(receivers) == sorted([*self.peers] * broadcast_count):
                 receivers = [abi.BROADCAST] * broadcast_count
             for receiver in receivers:
                 self._append(abi.SEND, receiver, message)
         self._receivers.clear()
+        self._queued_size = 0
 
     def add_record(self, kind: int, argument: int = 0, payload: bytes = b"") -> None:
         """Append any record other than SEND."""
@@ -65,7 +64,6 @@ class Outbox:
     def take(self) -> bytes:
         """Return and clear the records."""
         self._flush_sends()
-        records = b"".join(self._records)
+        records = bytes(self._records)
         self._records.clear()
-        self._size = 0
         return records

@@ -25,7 +25,7 @@ from forkhunt.runtimes.native.confinement import (
 from forkhunt.runtimes.native.errors import ClientError, SandboxError, SystemCallError
 from forkhunt.runtimes.native.stub import CLIENT_TURN
 
-STEP_CPU_SECONDS: Final = 3.0
+STEP_CPU_SECONDS: Final = 5.0
 BUSY_LOOP_MESSAGE: Final = "busy loop: a step exceeded its limit of calls or CPU time"
 _POLL_TIMEOUT_MS: Final = 100
 _MAX_PATH_LENGTH: Final = 4096
@@ -147,8 +147,8 @@ class Sandbox:
             raise ClientError(BUSY_LOOP_MESSAGE)
 
     def _read_cpu_time(self) -> float:
-        # The encoding of clock_getcpuclockid.
-        return time.clock_gettime(~self._child.pid << 3 | 2)
+        # The clock id is that of clock_getcpuclockid. Expensive calls burn the supervisor's time instead.
+        return time.clock_gettime(~self._child.pid << 3 | 2) + time.thread_time()
 
     def queue_host_call(self, call: HostCall) -> None:
         """Have the process make a real system call before its next instruction."""
