@@ -35,7 +35,7 @@ def run_explain(bundle_path: BundleArgument, as_json: JsonOption = False) -> Non
         format_divergence(divergence, protocol) if divergence else format_result(result, scenario, protocol)
     )
     sections.append(_format_scenario_summary(scenario, is_minimized=bundle.minimized is not None))
-    if divergence:
+    if divergence and protocol.has_comparable_outputs:
         sections.append(_format_deviation(deviation, is_minimized=bundle.minimized is not None))
     report = bundle.report
     output = convert_result(result, divergence) | {

@@ -5,16 +5,17 @@ correct while a third client voted wrongly, so the culprit is found by shadow re
 """
 
 import hashlib
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 from typing import Final
 
 from msgspec import structs
 
 from forkhunt.model.finding import Cause
-from forkhunt.model.scenario import Crash, Scenario
+from forkhunt.model.scenario import Scenario
 from forkhunt.simulator.deviations import Deviation
 from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage.substitution import find_forking_clients, replace_client
 from forkhunt.triage.symptoms import Symptom, find_symptom, list_symptoms
 from forkhunt.triage.triggers import create_trigger, describe_scenario
 
@@ -24,18 +25,6 @@ _MAX_SUBSTITUTIONS: Final = 6
 def truncate_scenario(scenario: Scenario, height: int) -> Scenario:
     """End the run soon after `height`. One more height keeps catch-up working as it did."""
     return structs.replace(scenario, heights=min(scenario.heights, height + 1))
-
-
-def replace_client(scenario: Scenario, nodes: Collection[int], client: str) -> Scenario:
-    """Return `scenario` with `nodes` running `client`, after their restarts too."""
-    rules = tuple(
-        structs.replace(rule, client=None)
-        if isinstance(rule, Crash) and set(rule.nodes) <= set(nodes)
-        else rule
-        for rule in scenario.rules
-    )
-    clients = tuple(client if node in nodes else name for node, name in enumerate(scenario.clients))
-    return structs.replace(scenario, clients=clients, rules=rules)
 
 
 def group_deviations(deviations: Iterable[Deviation], height: int) -> list[list[Deviation]]:
@@ -108,6 +97,9 @@ def derive_cause(simulator: Simulator, scenario: Scenario, divergence: Divergenc
     if not list_symptoms(simulator.protocol, divergence)[0].is_fork:
         symptom, names = _attribute_execution(simulator, scenario, divergence)
         clients, behavior, is_fork = tuple(sorted(names)), symptom.difference, False
+    elif not simulator.protocol.has_comparable_outputs:
+        clients = find_forking_clients(simulator, scenario)
+        behavior, is_fork = "forks" if clients else "agrees with itself here, but a mixed cluster forks", True
     elif deviation := find_causal_deviation(simulator, scenario, divergence):
         clients, behavior, is_fork = deviation.clients, deviation.behavior, True
     else:

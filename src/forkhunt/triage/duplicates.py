@@ -13,6 +13,7 @@ from forkhunt.model.scenario import Scenario
 from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.attribution import group_deviations, is_causal, truncate_scenario
+from forkhunt.triage.substitution import is_explained
 from forkhunt.triage.symptoms import Symptom, are_related, find_symptom, list_symptoms
 from forkhunt.triage.triggers import describe_scenario, match_trigger, remove_rules
 
@@ -50,6 +51,8 @@ def _explain_fork(
     simulator: Simulator, scenario: Scenario, height: int, symptom: Symptom, known: Sequence[Cause]
 ) -> Explanation:
     """Find a known deviation whose nodes, given another client, no longer cause the fork."""
+    if not simulator.protocol.has_comparable_outputs:
+        return Explanation(next((c for c in known if is_explained(simulator, scenario, c)), None), scenario)
     features = describe_scenario(simulator.protocol, scenario)
     known = [cause for cause in known if match_trigger(cause.trigger, features) is not None]
     groups = group_deviations(simulator.run(scenario, has_shadows=True).deviations, height) if known else []

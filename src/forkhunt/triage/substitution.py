@@ -1,0 +1,47 @@
+"""Attributes forks by substituting clients, for protocols whose outputs shadows cannot compare."""
+
+from collections.abc import Collection
+from typing import Final
+
+from msgspec import structs
+
+from forkhunt.model.finding import Cause
+from forkhunt.model.scenario import Crash, Scenario
+from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage.triggers import describe_scenario, match_trigger, remove_rules
+
+# Another client draws other timeouts, so one run without a fork shows little.
+_SEED_COUNT: Final = 32
+
+
+def replace_client(scenario: Scenario, nodes: Collection[int], client: str) -> Scenario:
+    """Return `scenario` with `nodes` running `client`, after their restarts too."""
+    rules = tuple(
+        structs.replace(rule, client=None)
+        if isinstance(rule, Crash) and set(rule.nodes) <= set(nodes)
+        else rule
+        for rule in scenario.rules
+    )
+    clients = tuple(client if node in nodes else name for node, name in enumerate(scenario.clients))
+    return structs.replace(scenario, clients=clients, rules=rules)
+
+
+def _is_forking_alone(simulator: Simulator, scenario: Scenario, client: str, seed_count: int) -> bool:
+    uniform = replace_client(scenario, range(len(scenario.clients)), client)
+    variants = (structs.replace(uniform, seed=scenario.seed ^ offset) for offset in range(seed_count))
+    return any(simulator.run(variant).divergences for variant in variants)
+
+
+def find_forking_clients(simulator: Simulator, scenario: Scenario) -> tuple[str, ...]:
+    """Return the clients that fork in `scenario` when every node runs them."""
+    names = simulator.client_names
+    return tuple(name for name in names if _is_forking_alone(simulator, scenario, name, _SEED_COUNT))
+
+
+def is_explained(simulator: Simulator, scenario: Scenario, cause: Cause) -> bool:
+    """Test whether the fork in `scenario` needs the trigger of `cause`, and spares the other clients."""
+    indexes = match_trigger(cause.trigger, describe_scenario(simulator.protocol, scenario))
+    if indexes is None or (indexes and simulator.run(remove_rules(scenario, indexes)).divergences):
+        return False
+    others = (name for name in simulator.client_names if name not in cause.clients)
+    return not any(_is_forking_alone(simulator, scenario, name, 1) for name in others)
