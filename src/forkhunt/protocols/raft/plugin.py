@@ -82,9 +82,11 @@ class Raft(Protocol):
 
     def describe_payloads(self, scenario: Scenario) -> PayloadFeatures:
         # Options shift the timing of every run, so minimization cannot tell whether a cause needs one.
+        # The same holds for proposals, which only shift log indexes.
         by_rule = {
             index: frozenset({type(rule.transaction).__name__.lower()})
             for index, rule in commands.list_submit_rules(scenario)
+            if not isinstance(rule.transaction, commands.Propose)
         }
         return PayloadFeatures(frozenset(), by_rule)
 
