@@ -3,8 +3,10 @@
 from abc import ABC, abstractmethod
 from typing import Literal, NamedTuple
 
+from msgspec import Struct
 
-class Address(NamedTuple):
+
+class Address(Struct, frozen=True, gc=False):
     """An IPv4 address in dotted form, and a port."""
 
     host: str

@@ -35,7 +35,7 @@ class NerovaDaemon(Daemon):
 
     def create_launch(self, index: int, genesis: bytes) -> Launch:
         addresses = [Address("127.0.0.1", _FIRST_PORT + node) for node in range(_count_nodes(genesis))]
-        peers = ",".join(f"{host}:{port}" for host, port in addresses)
+        peers = ",".join(f"{address.host}:{address.port}" for address in addresses)
         options = {
             "--index": str(index),
             "--genesis": _GENESIS_PATH,

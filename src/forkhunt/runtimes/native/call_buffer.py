@@ -4,9 +4,11 @@ A slot is a copy of a descriptor's state. The stub logs what it consumed and wro
 supervisor replays that log before it looks at anything else.
 """
 
+from mmap import mmap
 from typing import Final
 
-from forkhunt.runtimes.native.sandbox import Sandbox
+from msgspec import Struct
+
 from forkhunt.runtimes.native.stub import (
     SLOT_HEADER,
     SLOT_SIZE,
@@ -14,22 +16,19 @@ from forkhunt.runtimes.native.stub import (
 )
 
 _HEADER_SIZE: Final = SLOT_HEADER.size
+_pack_header: Final = SLOT_HEADER.pack
 
 
-class Slot:
-    """What the stub may do with one descriptor, whose number is below `SLOT_COUNT`."""
+class Slot(Struct, gc=False):
+    """What the stub may do with descriptor `number`, which is below `SLOT_COUNT`."""
 
-    __slots__ = ("_offset", "_shared", "number")
-
-    def __init__(self, sandbox: Sandbox, number: int) -> None:
-        self.number = number
-        self._shared = sandbox.shared
-        self._offset = SLOTS_OFFSET + number * SLOT_SIZE
+    shared: mmap
+    number: int
 
     def update(self, unread: bytearray | None, may_write: bool) -> None:
         """Let the stub serve `unread` and then EAGAIN. With None, reads reach the supervisor."""
+        offset = SLOTS_OFFSET + self.number * SLOT_SIZE
         if unread is None or (end := _HEADER_SIZE + len(unread)) > SLOT_SIZE:
-            SLOT_HEADER.pack_into(self._shared, self._offset, False, may_write, 0, 0)
+            self.shared[offset : offset + _HEADER_SIZE] = _pack_header(False, may_write, 0, 0)
         else:
-            content = SLOT_HEADER.pack(True, may_write, _HEADER_SIZE, end) + unread
-            self._shared[self._offset : self._offset + end] = content
+            self.shared[offset : offset + end] = _pack_header(True, may_write, _HEADER_SIZE, end) + unread

@@ -4,6 +4,7 @@ import ctypes
 import hashlib
 import platform
 import resource
+from pathlib import Path
 from typing import Any, Final
 
 import cffi
@@ -18,10 +19,19 @@ from forkhunt.runtimes.interface import STEP_FAILED
 from forkhunt.runtimes.native.errors import ClientError
 from forkhunt.runtimes.native.image import Image
 from forkhunt.runtimes.native.node import Node
+from forkhunt.runtimes.native.processor import REQUIRED_HOST_FLAGS
 
 # Unlike ctypes, cffi returns a defined value when a callback is interrupted before its first line.
 _FFI: Final = cffi.FFI()
 _STEP_TYPE: Final = _FFI.typeof("int64_t(*)(int64_t, int64_t, int64_t, int64_t, char **)")
+
+
+def _check_host(build: Build) -> None:
+    if (host := (platform.system(), platform.machine())) != ("Linux", "x86_64"):
+        raise InputError(f"native build {build.path} needs Linux on x86_64, not {' on '.join(host)}")
+    # Without this check, a missing instruction would look like a crash of the client.
+    if missing := sorted(REQUIRED_HOST_FLAGS - set(Path("/proc/cpuinfo").read_text().split())):
+        raise InputError(f"native build {build.path} needs the processor features {', '.join(missing)}")
 
 
 class NativeInstance:
@@ -86,8 +96,7 @@ class NativeRuntime:
     supports_snapshots = False
 
     def __init__(self, build: Build, daemon: Daemon) -> None:
-        if (host := (platform.system(), platform.machine())) != ("Linux", "x86_64"):
-            raise InputError(f"native build {build.path} needs Linux on x86_64, not {' on '.join(host)}")
+        _check_host(build)
         try:
             content = build.path.read_bytes()
         except OSError as error:

@@ -9,6 +9,7 @@ import socket
 import struct
 import subprocess
 import time
+import weakref
 from fcntl import ioctl
 from select import POLLIN, poll
 from typing import Final
@@ -54,7 +55,8 @@ class Sandbox:
                 raise SandboxError(
                     f"cannot start a native sandbox, which needs Linux 5.9 or later on x86-64: {error}"
                 ) from error
-            self._resources = resources.pop_all()
+            # Also runs if an exception makes the owner drop this object without `close`.
+            self._release = weakref.finalize(self, resources.pop_all().close)
         # The kernel builds every signal frame at the same address.
         frame_offset = self.words[stub.FRAME_ADDRESS] - stub.SHARED_ADDRESS
         self.frame = memoryview(self.shared)[frame_offset : stub.SIGNAL_STACK_OFFSET + stub.SIGNAL_STACK_SIZE]
@@ -227,7 +229,7 @@ class Sandbox:
 
     def close(self) -> None:
         """Kill the process and release its descriptors."""
-        self._resources.close()
+        self._release()
         for view in (self.registers, self.frame, self.words):
             view.release()
         self.shared.close()

@@ -89,9 +89,9 @@ class DescriptorTable:
 
     def get_typed(self, number: int, expected: type[DescriptionType], error_code: int) -> DescriptionType:
         """Return the description, or fail the call with `error_code` if it has another type."""
-        description = self.get(number)
+        description = self.entries.get(number & 0xFFFFFFFF)
         if not isinstance(description, expected):
-            raise SystemCallError(error_code)
+            raise SystemCallError(errno.EBADF if description is None else error_code)
         return description
 
     def add(self, description: Description, minimum: int = 0) -> int:
@@ -106,7 +106,7 @@ class DescriptorTable:
         self.entries[number] = description
         description.reference_count += 1
         if description.slot is None and number < SLOT_COUNT:
-            description.slot = Slot(self._sandbox, number)
+            description.slot = Slot(self._sandbox.shared, number)
             description.update_slot()
         return number
 

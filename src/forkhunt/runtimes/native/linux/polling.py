@@ -4,6 +4,7 @@ import errno
 import os
 import struct
 from collections.abc import Callable
+from functools import partial
 from select import EPOLLET, EPOLLONESHOT, POLLERR, POLLHUP, POLLIN, POLLNVAL, POLLOUT
 from typing import Final
 
@@ -27,7 +28,7 @@ class Epoll(Description):
 
     def __init__(self) -> None:
         super().__init__(os.O_RDWR)
-        self.members: dict[tuple[int, Description], Watch] = {}
+        self.members: dict[int, Watch] = {}
         self.ready: dict[Watch, None] = {}
 
     def get_events(self) -> int:
@@ -88,17 +89,19 @@ class Polling:
             return -errno.EPERM
         if isinstance(description, Epoll):
             raise DeniedCallError("an epoll set inside another")
-        key = number, description
-        watch = epoll.members.get(key)
+        watch = epoll.members.get(number)
+        # A closed descriptor's number can return for another description.
+        if watch is not None and watch.description is not description:
+            watch = None
         if operation == _ADD:
             if watch is not None:
                 return -errno.EEXIST
-            watch = epoll.members[key] = Watch(description, epoll.ready, epoll.waiters)
+            watch = epoll.members[number] = Watch(description, epoll.ready, epoll.waiters)
             description.watches += (watch,)
         elif watch is None:
             return -errno.ENOENT
         elif operation == _DELETE:
-            del epoll.members[key]
+            del epoll.members[number]
             epoll.ready.pop(watch, None)
             description.watches = tuple(other for other in description.watches if other is not watch)
             return 0
@@ -116,13 +119,14 @@ class Polling:
         if capacity <= 0:
             return -errno.EINVAL
 
-        def attempt() -> int | None:
-            if not epoll.ready or not (events := epoll.take_events(capacity)):
-                return None
-            self._sandbox.write(address, b"".join(events))
-            return len(events)
-
+        attempt = partial(self._store_events, epoll, address, capacity)
         return self._wait(attempt, [epoll.waiters], timeout_ns)
+
+    def _store_events(self, epoll: Epoll, address: int, capacity: int) -> int | None:
+        if not epoll.ready or not (events := epoll.take_events(capacity)):
+            return None
+        self._sandbox.write(address, b"".join(events))
+        return len(events)
 
     def sys_epoll_wait(
         self, number: int, address: int, capacity: int, timeout_ms: int, *_: int

@@ -24,6 +24,10 @@ _MAX_DATAGRAM_SIZE: Final = 65507
 _BUFFER_SIZE: Final = 1 << 20
 
 
+def _encode_address(address: Address) -> bytes:
+    return b"\2\0" + address.port.to_bytes(2, "big") + socket.inet_aton(address.host) + bytes(8)
+
+
 class Network(typing.Protocol):
     """Everything outside the process."""
 
@@ -124,10 +128,7 @@ class Sockets:
 
     def _store_address(self, value: Address | None, address: int, length_address: int) -> int:
         if address:
-            data = b""
-            if value is not None:
-                data = b"\2\0" + value.port.to_bytes(2, "big") + socket.inet_aton(value.host) + bytes(8)
-            self._store_sized(data, address, length_address)
+            self._store_sized(b"" if value is None else _encode_address(value), address, length_address)
         return 0
 
     def _store_sized(self, data: bytes, address: int, length_address: int) -> None:
