@@ -7,10 +7,10 @@ from typing import Annotated, Final
 import typer
 
 from forkhunt.builder.build import build_clients
-from forkhunt.builder.recipes import resolve_protocol_name
-from forkhunt.cli.files import load_build
+from forkhunt.cli.files import load_build, load_campaign
 from forkhunt.cli.output import JsonOption, print_progress, print_result
 from forkhunt.model.build import RuntimeName
+from forkhunt.model.errors import InputError
 from forkhunt.model.scenario_codec import format_scenario
 from forkhunt.protocols import load_protocol
 from forkhunt.runtimes.atomic_file import write_atomically
@@ -81,6 +81,10 @@ def run_pack(
 def run_check(
     build_path: Annotated[Path, typer.Argument(metavar="BUILD", help="A wasm module or a Linux executable.")],
     protocol: ProtocolOption = None,
+    campaign_path: Annotated[
+        Path | None,
+        typer.Option("--builds", metavar="CAMPAIGN", help="Compare with its builds, not the bundled ones."),
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Check that a build is ready for a campaign. Exits with 1, and says what to fix, if it is not."""
@@ -88,12 +92,17 @@ def run_check(
     from forkhunt.builder.conformance import check_build
 
     build = load_build(build_path)
-    protocol = resolve_protocol_name(protocol)
     with tempfile.TemporaryDirectory() as directory:
-        references = build_clients(
-            Path(directory), runtime=build.runtime, protocol=protocol, report_progress=print_progress
+        campaign_path = (
+            campaign_path
+            or build_clients(
+                Path(directory), runtime=build.runtime, protocol=protocol, report_progress=print_progress
+            ).campaign_path
         )
-        results = list(check_build(load_protocol(protocol), build, references.builds))
+        campaign, references = load_campaign(campaign_path)
+        if protocol is not None and protocol.lower() != campaign.protocol:
+            raise InputError(f"--protocol is {protocol!r}, but {campaign_path} has {campaign.protocol!r}")
+        results = list(check_build(load_protocol(campaign.protocol), build, references))
     checks, lines = [], []
     for result in results:
         scenario = format_scenario(result.scenario) if result.scenario else None
