@@ -56,7 +56,7 @@ def test_loop_without_calls_is_a_client_failure(start_probe, monkeypatch):
 
 @pytest.mark.parametrize("seed", range(4))
 def test_arbitrary_arguments_never_break_the_supervisor(start_probe, seed):
-    handlers = start_probe("idle").instance._node._running[1]._handlers
+    handlers = start_probe("idle").instance._node._running.process._handlers
     numbers = Random(seed).sample(sorted(handlers), len(handlers))
     for start in range(0, len(numbers), 2):
         # An exception of the supervisor propagates from here.

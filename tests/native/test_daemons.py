@@ -7,7 +7,8 @@ from contextlib import ExitStack
 import pytest
 from msgspec import structs
 
-from forkhunt.cli.files import load_campaign
+from forkhunt.builder.recipes import CLIENTS_DIRECTORY
+from forkhunt.cli.files import load_campaign, load_scenario
 from forkhunt.model import abi
 from forkhunt.model.scenario import SCENARIO_VERSION, Crash, Match, Partition, Scenario, Skew
 from forkhunt.protocols import load_protocol
@@ -107,6 +108,19 @@ def test_native_and_webassembly_builds_mix(daemons, clean_builds):
     result = create_simulator(PROTOCOL, builds).run(create_scenario(CLIENTS))
     assert_agreement(result)
     assert min(result.compared_counts.values()) >= 4
+
+
+def test_witnesses_of_the_native_bugs_diverge_only_on_patched_builds(build_clients, simulator):
+    witnesses = sorted(CLIENTS_DIRECTORY.glob("bugs/native-*/witness.toml"))
+    assert len(witnesses) == 3
+    directory = build_clients([path.parent.name for path in witnesses], runtime="native")
+    patched = create_simulator(PROTOCOL, load_campaign(directory / "campaign.toml")[1])
+    differences = []
+    for scenario in map(load_scenario, witnesses):
+        assert_agreement(simulator.run(scenario))
+        sides = [(side.value, side.detail) for side in patched.run(scenario).divergences[0].sides]
+        differences.append(PROTOCOL.describe_value_difference(*sides[:2]))
+    assert differences == ["different stakes", "different accounts", "different accounts"]
 
 
 def test_report_lines_become_records():

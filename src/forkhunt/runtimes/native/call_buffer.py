@@ -9,11 +9,7 @@ from typing import Final
 
 from msgspec import Struct
 
-from forkhunt.runtimes.native.stub import (
-    SLOT_HEADER,
-    SLOT_SIZE,
-    SLOTS_OFFSET,
-)
+from forkhunt.runtimes.native.stub import SLOT_HEADER, SLOT_SIZE, SLOTS_OFFSET
 
 _HEADER_SIZE: Final = SLOT_HEADER.size
 _pack_header: Final = SLOT_HEADER.pack

@@ -1,7 +1,7 @@
 """One native node: turns inbox records into a process's inputs, and its effects into outbox records."""
 
 from collections import defaultdict
-from typing import Final
+from typing import Final, NamedTuple
 
 from forkhunt.model import abi
 from forkhunt.model.daemon import Daemon
@@ -16,8 +16,14 @@ from forkhunt.runtimes.native.scheduler import MILLISECOND_NS
 from forkhunt.runtimes.native.stub import CLOCK_NS, WALL_OFFSET_NS
 
 # The one ABI timer, for the process's earliest deadline. Protocols leave the high ids to clients.
-DEADLINE_TIMER: Final = abi.TIMER_COUNT - 1
+_DEADLINE_TIMER: Final = abi.TIMER_COUNT - 1
 _MAX_DELAY_MS: Final = 1 << 40
+
+
+class _Running(NamedTuple):
+    sandbox: Sandbox
+    process: Process
+    peers: Peers
 
 
 class Node:
@@ -31,7 +37,7 @@ class Node:
         self.console = Console(daemon, self._outbox)
         self._saved_files: defaultdict[int, bytearray] = defaultdict(bytearray)
         self._sandbox: Sandbox | None = None
-        self._running: tuple[Sandbox, Process, Peers] | None = None
+        self._running: _Running | None = None
         # When the kernel's timer expires, in milliseconds of the monotonic clock.
         self._timer_ms: int | None = None
 
@@ -45,9 +51,9 @@ class Node:
                 elif kind == abi.START:
                     self._start(argument, payload)
             elif kind == abi.MESSAGE:
-                self._running[2].deliver(argument, payload)
+                self._running.peers.deliver(argument, payload)
             elif kind == abi.SUBMIT:
-                self._running[2].deliver(None, payload)
+                self._running.peers.deliver(None, payload)
             elif kind == abi.TIMER:
                 self._timer_ms = None
         if self._running is None:
@@ -67,10 +73,10 @@ class Node:
             return
         self._timer_ms = timer_ms
         if timer_ms is None:
-            self._outbox.add_record(abi.CANCEL_TIMER, DEADLINE_TIMER)
+            self._outbox.add_record(abi.CANCEL_TIMER, _DEADLINE_TIMER)
         else:
             delay_ms = min(timer_ms - monotonic_ns // MILLISECOND_NS, _MAX_DELAY_MS)
-            self._outbox.add_record(abi.SET_TIMER, DEADLINE_TIMER, delay_ms.to_bytes(8, "little"))
+            self._outbox.add_record(abi.SET_TIMER, _DEADLINE_TIMER, delay_ms.to_bytes(8, "little"))
 
     def _start(self, index: int, genesis: bytes) -> None:
         launch = self._daemon.create_launch(index, genesis)
@@ -86,7 +92,7 @@ class Node:
                 self._daemon.get_file_path(number), DiskFile(number, saved, self._outbox)
             )
         process.start(launch.arguments, self.console.write_output, self.console.write_log)
-        self._running = sandbox, process, peers
+        self._running = _Running(sandbox, process, peers)
 
     def _create_file(self, path: str) -> DiskFile | None:
         number = self._daemon.get_file_number(path)

@@ -33,7 +33,7 @@ class File:
         return bytes(self.content[offset : offset + size])
 
     def write(self, offset: int, data: bytes) -> None:
-        """Store `data`. Only devices that discard it get here."""
+        """Store `data`. A device discards it, and a read-only file cannot be opened for writing."""
 
     def truncate(self, length: int) -> None:
         """Cut or extend the content."""

@@ -83,8 +83,8 @@ class Signals:
         old_mask = thread.signal_mask
         if address:
             (mask,) = self._sandbox.read_words(address, 1)
-            masks = {signal.SIG_BLOCK: old_mask | mask, signal.SIG_UNBLOCK: old_mask & ~mask}
-            thread.signal_mask = masks.get(operation, mask) & ~_get_bit(signal.SIGKILL)  # type: ignore[call-overload]
+            masks: dict[int, int] = {signal.SIG_BLOCK: old_mask | mask, signal.SIG_UNBLOCK: old_mask & ~mask}
+            thread.signal_mask = masks.get(operation, mask) & ~_get_bit(signal.SIGKILL)
         self._sandbox.write_words(old_address, old_mask)
         return 0
 

@@ -106,7 +106,7 @@ class DatagramSocket(Socket):
 
 
 class Sockets:
-    """A connection succeeds or is refused at once. Options other than timeouts are accepted and ignored."""
+    """A connection succeeds or is refused at once. Options other than SO_RCVTIMEO are ignored."""
 
     def __init__(
         self, sandbox: Sandbox, descriptors: DescriptorTable, transfers: Transfers, network: Network
