@@ -1,0 +1,47 @@
+"""Published bugs of the raft crate show in the releases that have them, and not in those that fix them."""
+
+import pytest
+
+from forkhunt.builder.recipes import CLIENTS_DIRECTORY
+from forkhunt.cli.files import load_scenario
+from forkhunt.model.scenario_codec import decode_scenario
+from forkhunt.model.work import ExploreRequest, RecheckRequest, SearchOptions
+
+RELEASES = CLIENTS_DIRECTORY / "raft" / "releases"
+
+
+@pytest.fixture
+def load_release(build_clients, load_engine):
+    def load_patched(*names):
+        patches = [RELEASES / f"{name}.patch" for name in names]
+        return load_engine(build_clients(protocol="raft", patches=patches))
+
+    return load_patched
+
+
+def test_search_finds_the_missing_sync_that_0_6_0_fixes(load_release):
+    engine = load_release("raft-0.4.2")
+    options = SearchOptions(node_counts=(4,), node_count_weights=(1,))
+    request = ExploreRequest(
+        seed=1, event_budget=10**9, scenario_limit=3000, candidate_limit=1, options=options
+    )
+    candidate = engine.explore(request).candidates[0]
+    analysis = engine.analyze(candidate, ())
+
+    assert "go" not in analysis.cause.clients
+    assert "crash" in analysis.cause.trigger
+    # The fork disappears when the adapter ignores the library's must_sync flag.
+    synced = load_release("raft-0.4.2", "always-sync").simulator
+    assert synced.run(decode_scenario(analysis.minimized.scenario, synced.protocol)).divergences == ()
+    recheck = RecheckRequest(analysis.cause, (analysis.minimized.scenario,), seed=1, event_budget=300_000)
+    assert engine.recheck(recheck).reproduction is not None
+    fixed = load_release("raft-0.6.0").recheck(recheck)
+    assert (fixed.reproduction, fixed.candidates) == (None, ())
+
+
+@pytest.mark.parametrize(("release", "is_diverging"), [("raft-0.4.0", True), ("raft-0.4.2", False)])
+def test_transfer_with_unapplied_changes_forks_before_0_4_2(load_release, release, is_diverging):
+    result = load_release(release).simulator.run(load_scenario(RELEASES / "transfer.toml"))
+
+    assert bool(result.divergences) == is_diverging
+    assert is_diverging or result.ending == "finished"
