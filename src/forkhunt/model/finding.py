@@ -30,6 +30,7 @@ class Cause(Record):
     `clients` are the suspected client names (empty: unattributed), `deviation` is how they first
     behaved differently on equal inputs, and `trigger` lists the scenario features that it needs.
     In a fork the nodes decided differently; otherwise they executed one decision differently.
+    `is_sufficient` says that the trigger diverges in most contexts. One signature can have several triggers.
     """
 
     signature: str
@@ -38,6 +39,7 @@ class Cause(Record):
     deviation: str
     trigger: tuple[str, ...]
     is_fork: bool = False
+    is_sufficient: bool = False
 
 
 class Report(Record):

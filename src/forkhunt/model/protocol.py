@@ -115,6 +115,10 @@ class Protocol(ABC):
         type_field = data[self.header_layout.type_offset :][:1]
         return next((name for name, code in self.message_types.items() if code in type_field), "junk")
 
+    def describe_state(self, code: int) -> str:
+        """Name the part of a STATE code that restricts votes, such as a lock, or return ""."""
+        return ""
+
     def generate_genesis(self, random: Random, scenario: Scenario) -> Any:
         """Return a genesis for the nodes of `scenario`."""
         return None

@@ -102,13 +102,15 @@ class Analysis(Record):
     - `cause` alone: a duplicate of that known cause.
     - `report` alone: the candidate did not reproduce.
 
-    `candidates` are other divergences that the analysis uncovered.
+    `candidates` are other divergences that the analysis uncovered. `has_new_trigger` says that no
+    known cause recognizes hits of this form yet.
     """
 
     cause: Cause | None = None
     minimized: Reproduction | None = None
     report: Report | None = None
     candidates: tuple[Reproduction, ...] = ()
+    has_new_trigger: bool = False
 
 
 class Confirmation(Record):

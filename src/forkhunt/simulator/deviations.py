@@ -17,10 +17,11 @@ from forkhunt.simulator.state import NONE
 
 RESTART_SUFFIX: Final = " after a restart"
 _VALUE_SIZE: Final = 8
+_NEVER: Final = 1 << 62
 
 
 class Deviation(NamedTuple):
-    """An output of `node` that `clients` produce and `other_clients` do not.
+    """An output of `node`, which runs `client`, that `clients` produce and `other_clients` do not.
 
     `behavior` names no node, height, round or value. `is_decisive` marks what can cause a fork: a
     vote for a value, or a decision.
@@ -30,6 +31,7 @@ class Deviation(NamedTuple):
     time_ms: int
     height: int
     round: int
+    client: str
     clients: tuple[str, ...]
     other_clients: tuple[str, ...]
     behavior: str
@@ -54,38 +56,59 @@ def _describe_finalization(protocol: Protocol, actual: np.void, shadow_outputs: 
     return f"finalizes without evidence on {names.get(int(actual['input_type']), default)}", True
 
 
+def _is_decisive(protocol: Protocol, record: np.void) -> bool:
+    layout = protocol.header_layout
+    value = read_payload(record)[layout.value_offset : layout.value_offset + _VALUE_SIZE]
+    return bool(record["kind"] == abi.FINALIZE or (record["type"] in layout.vote_types and any(value)))
+
+
 def _describe_send(protocol: Protocol, actual: np.void, shadow_outputs: Table) -> tuple[str, bool]:
     is_counterpart = shadow_outputs["type"] == actual["type"]
     for field in ("height", "round_number"):
         is_counterpart &= shadow_outputs[field] == actual[field]
-    counterparts = [
-        protocol.describe_message(read_payload(record)) for record in shadow_outputs[is_counterpart][:1]
-    ]
-    payload, layout = read_payload(actual), protocol.header_layout
-    behavior = f"sends {protocol.describe_message(payload)}{INSTEAD_OF}{''.join(counterparts) or 'nothing'}"
-    has_value = any(payload[layout.value_offset : layout.value_offset + _VALUE_SIZE])
-    return behavior + RESTART_SUFFIX * bool(actual["has_restarted"]), has_value and actual[
-        "type"
-    ] in layout.vote_types
+    expected = shadow_outputs[is_counterpart][:1]
+    alternative = "".join(protocol.describe_message(read_payload(record)) for record in expected) or "nothing"
+    message, state = (
+        protocol.describe_message(read_payload(actual)),
+        protocol.describe_state(int(actual["state_code"])),
+    )
+    behavior = f"sends {message} {state}".rstrip() + INSTEAD_OF + alternative
+    return behavior + RESTART_SUFFIX * bool(actual["has_restarted"]), _is_decisive(protocol, actual)
+
+
+def _find_departure(protocol: Protocol, shadow_outputs: Table, digests: set[int]) -> int:
+    """Return the time from which a shadow acts on a vote or decision that its node never makes."""
+    for index, digest in enumerate(shadow_outputs["digest"].tolist()):
+        if digest not in digests and _is_decisive(protocol, shadow_outputs[index]):
+            return int(shadow_outputs["time"][index])
+    return _NEVER
 
 
 def _compare_node(
     protocol: Protocol, names: Sequence[str], outputs: Table, shadows: Mapping[str, Table]
 ) -> Iterator[Deviation]:
-    """Yield a node's deviations. A shadow is compared only until it goes its own way."""
+    """Yield a node's deviations. A shadow is compared only until one of the two goes its own way."""
+    digests = outputs["digest"].tolist()
     produced = {name: set(shadow_outputs["digest"].tolist()) for name, shadow_outputs in shadows.items()}
     leading_types = [protocol.message_types[name] for name in protocol.round_steps[:1]]
-    for index, digest in enumerate(outputs["digest"].tolist()):
-        dissenters = [name for name, digests in produced.items() if digest not in digests]
-        if not dissenters:
+    departures: dict[str, int] = {}
+    for index, digest in enumerate(digests):
+        if all(digest in shadow_digests for shadow_digests in produced.values()):
             continue
         record = outputs[index]
+        node, time_ms, height, round_number = record[["node", "time", "height", "round_number"]].tolist()
+        departures = departures or {
+            name: _find_departure(protocol, shadows[name], set(digests)) for name in shadows
+        }
+        produced = {name: found for name, found in produced.items() if departures[name] >= time_ms}
+        if not (dissenters := tuple(name for name, found in produced.items() if digest not in found)):
+            continue
         describe = _describe_send if record["kind"] == abi.SEND else _describe_finalization
         behavior, is_decisive = describe(protocol, record, shadows[dissenters[0]])
-        clients = tuple(sorted({names[record["client"]], *produced}.difference(dissenters)))
-        node, time_ms, height, round_number = record[["node", "time", "height", "round_number"]].tolist()
+        client = names[record["client"]]
+        clients = tuple(sorted({client, *produced}.difference(dissenters)))
         yield Deviation(
-            node, time_ms, height, round_number, clients, tuple(dissenters), behavior, is_decisive
+            node, time_ms, height, round_number, client, clients, dissenters, behavior, is_decisive
         )
         for name in dissenters:
             if is_decisive or record["kind"] == abi.FINALIZE or record["type"] in leading_types:

@@ -108,6 +108,7 @@ def store_record(state: State, node_index: int, kind: int, header: int, address:
     record.time = state.now
     record.client = state.nodes[node_index].client
     record.has_restarted = state.nodes[node_index].has_restarted
+    record.state_code = state.nodes[node_index].state_code
     record.input_type = state.input_type
     record.digest = hash_memory(address, length) if state.has_shadows else 0
     copy_memory(record.address, address, length)

@@ -12,6 +12,7 @@ from forkhunt.runtimes.interface import Runtime
 from forkhunt.runtimes.loader import load_runtime
 from forkhunt.simulator import kernel, state
 from forkhunt.simulator.checkpoints import Checkpoint
+from forkhunt.simulator.history import MessageHistory
 from forkhunt.simulator.memory import KernelMemory
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.run import NEVER, Run
@@ -89,6 +90,17 @@ class Simulator:
                 if reason != state.STOPPED:
                     return summarize_run(run, reason)
                 checkpoints.append(Checkpoint(run))
+
+    def list_leaders(self, scenario: Scenario, height: int) -> dict[int, int]:
+        """Run `scenario`, and return the node that opened each round of `height`, by round."""
+        self.run(scenario)
+        leaders: dict[int, int] = {}
+        for name in self.protocol.round_steps[:1]:
+            for message in MessageHistory(self._memory).find_messages(
+                self.protocol.message_types[name], height
+            ):
+                leaders.setdefault(message.round, message.sender)
+        return leaders
 
     def _advance(self, run: Run, on_step: Callable[[Step], None] | None) -> int:
         memory = self._memory

@@ -60,7 +60,7 @@ EVENT: Final = np.dtype(
 # A stored input or output. `header` is the record header with which a node receives it.
 # `input_type` is that of the input which caused it (NONE: injected). `digest` is set only with shadows.
 RECORD: Final = _define(
-    "header address node client has_restarted kind type height round_number time input_type digest"
+    "header address node client state_code has_restarted kind type height round_number time input_type digest"
 )
 # A compiled rule. Node sets are two 64-bit masks. `end_time` is NONE until the row starts.
 ROW: Final = _define(
@@ -74,7 +74,8 @@ HEIGHT: Final = _define("record clients")
 # Copied whole by a checkpoint.
 _SCALARS: Final = """now seed latency_ms jitter_ms batch_ms target_height instance_count
     type_offset height_offset round_offset value_offset header_size vote_types
-    progress_time quiet_time highest_round round_change_count unfinished_count conflict_height highest_output_height highest_height
+    progress_time quiet_time highest_round round_change_count
+    unfinished_count conflict_height highest_output_height highest_height
     digest step_count event_count delivery_count is_exhausted
     event_top free_event record_count arena_address arena_size ready_head ready_tail
     row_count timed_row_count partition_count matched_count request_count

@@ -11,6 +11,7 @@ from typing import Final
 from msgspec import structs
 
 from forkhunt.model.finding import Cause
+from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario
 from forkhunt.simulator.deviations import Deviation
 from forkhunt.simulator.oracle import Divergence
@@ -30,14 +31,17 @@ def truncate_scenario(scenario: Scenario, height: int) -> Scenario:
 def group_deviations(deviations: Iterable[Deviation], height: int) -> list[list[Deviation]]:
     """Group equal behaviors of equal clients up to `height`, the likeliest cause of a fork first."""
 
-    def compute_rank(deviation: Deviation) -> tuple[bool, ...]:
-        is_majority = len(deviation.clients) > len(deviation.other_clients)
-        return deviation.height != height, not deviation.is_decisive, is_majority
+    def compute_rank(deviation: Deviation) -> tuple[int, ...]:
+        return (
+            not deviation.is_decisive,
+            deviation.height != height,
+            len(deviation.clients) - len(deviation.other_clients),
+        )
 
-    groups: dict[tuple[tuple[str, ...], str], list[Deviation]] = {}
+    groups: dict[tuple[str, str], list[Deviation]] = {}
     for deviation in sorted(deviations, key=compute_rank):
         if deviation.height <= height:
-            groups.setdefault((deviation.clients, deviation.behavior), []).append(deviation)
+            groups.setdefault((deviation.client, deviation.behavior), []).append(deviation)
     return list(groups.values())
 
 
@@ -92,21 +96,28 @@ def _attribute_execution(
     return min(options, key=lambda option: len(option[1]))
 
 
-def derive_cause(simulator: Simulator, scenario: Scenario, divergence: Divergence) -> Cause:
-    """Return the cause of `divergence` in the minimized `scenario`."""
-    if not list_symptoms(simulator.protocol, divergence)[0].is_fork:
-        symptom, names = _attribute_execution(simulator, scenario, divergence)
-        clients, behavior, is_fork = tuple(sorted(names)), symptom.difference, False
-    elif not simulator.protocol.has_comparable_outputs:
-        clients = find_forking_clients(simulator, scenario)
-        behavior, is_fork = "forks" if clients else "agrees with itself here, but a mixed cluster forks", True
-    elif deviation := find_causal_deviation(simulator, scenario, divergence):
-        clients, behavior, is_fork = deviation.clients, deviation.behavior, True
-    else:
-        # All builds act alike here, so they share the bug, or the protocol itself is unsafe.
-        clients, behavior, is_fork = (), "forks", True
-    trigger = create_trigger(describe_scenario(simulator.protocol, scenario))
+def create_cause(
+    protocol: Protocol, scenario: Scenario, clients: tuple[str, ...], behavior: str, *, is_fork: bool
+) -> Cause:
+    """Return the cause whose trigger is everything that the minimized `scenario` has."""
+    trigger = create_trigger(describe_scenario(protocol, scenario))
     signature = hashlib.sha256(repr((clients, behavior, trigger)).encode()).hexdigest()[:16]
     summary = f"{' and '.join(clients) or 'every build'} {'' if is_fork else 'computes '}{behavior}"
     summary += f", given: {'; '.join(trigger)}" if trigger else ""
     return Cause(signature, summary, clients, behavior, trigger, is_fork)
+
+
+def derive_execution_cause(simulator: Simulator, scenario: Scenario, divergence: Divergence) -> Cause:
+    """Return the cause of a difference in execution in the minimized `scenario`."""
+    symptom, names = _attribute_execution(simulator, scenario, divergence)
+    return create_cause(simulator.protocol, scenario, tuple(sorted(names)), symptom.difference, is_fork=False)
+
+
+def derive_plain_fork_cause(simulator: Simulator, scenario: Scenario) -> Cause:
+    """Return the cause of a fork in which shadows show no deviation."""
+    if simulator.protocol.has_comparable_outputs:
+        # All builds act alike here, so they share the bug, or the protocol itself is unsafe.
+        return create_cause(simulator.protocol, scenario, (), "forks", is_fork=True)
+    clients = find_forking_clients(simulator, scenario)
+    behavior = "forks" if clients else "agrees with itself here, but a mixed cluster forks"
+    return create_cause(simulator.protocol, scenario, clients, behavior, is_fork=True)

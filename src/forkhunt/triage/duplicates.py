@@ -13,9 +13,10 @@ from forkhunt.model.scenario import Scenario
 from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.attribution import group_deviations, is_causal, truncate_scenario
+from forkhunt.triage.goals import find_same_deviation
 from forkhunt.triage.substitution import is_explained
 from forkhunt.triage.symptoms import Symptom, are_related, find_symptom, list_symptoms
-from forkhunt.triage.triggers import describe_scenario, match_trigger, remove_rules
+from forkhunt.triage.triggers import describe_scenario, list_unrelated_rules, match_trigger, remove_rules
 
 
 class Explanation(NamedTuple):
@@ -32,7 +33,12 @@ def _explain_execution(
     protocol = simulator.protocol
     features = describe_scenario(protocol, scenario)
     for cause in known:
-        related = (found for found in symptoms if are_related(found.difference, cause.deviation))
+        # A sufficient trigger has fired for certain, whatever symptom it has here.
+        related = (
+            found
+            for found in symptoms
+            if cause.is_sufficient or are_related(found.difference, cause.deviation)
+        )
         symptom = next((found for found in related if set(cause.clients) & set(found.side.clients)), None)
         indexes = None if symptom is None else match_trigger(cause.trigger, features)
         if symptom is None or indexes is None:
@@ -57,10 +63,15 @@ def _explain_fork(
     known = [cause for cause in known if match_trigger(cause.trigger, features) is not None]
     groups = group_deviations(simulator.run(scenario, has_shadows=True).deviations, height) if known else []
     for alike in groups:
-        behavior = alike[0].clients, alike[0].behavior
-        cause = next((cause for cause in known if (cause.clients, cause.deviation) == behavior), None)
-        if cause is not None and is_causal(simulator, scenario, height, symptom, alike):
-            return Explanation(cause, scenario)
+        causes = [c for c in known if (c.clients, c.deviation) == ((alike[0].client,), alike[0].behavior)]
+        if causes and is_causal(simulator, scenario, height, symptom, alike):
+            for cause in causes:
+                # A deviation that also needs other payloads or crashes has another cause.
+                variant = remove_rules(scenario, list_unrelated_rules(cause.trigger, features))
+                if variant == scenario or find_same_deviation(
+                    simulator.run(variant, has_shadows=True), alike[0]
+                ):
+                    return Explanation(cause, scenario)
     return Explanation(
         None if groups else next((cause for cause in known if not cause.clients), None), scenario
     )

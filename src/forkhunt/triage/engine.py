@@ -26,9 +26,8 @@ from forkhunt.model.work import (
 from forkhunt.protocols import load_protocol
 from forkhunt.simulator.simulator import Simulator, create_simulator
 from forkhunt.triage import reproduction as replays
-from forkhunt.triage.attribution import derive_cause
-from forkhunt.triage.duplicates import explain_divergence
-from forkhunt.triage.minimizer import Minimizer
+from forkhunt.triage.analysis import analyze_hit
+from forkhunt.triage.goals import Hit
 from forkhunt.triage.steering import Steering
 from forkhunt.triage.tally import Tally
 
@@ -37,6 +36,8 @@ _RUN_COST_EVENTS: Final = 1000
 # A node that fails can burn a whole step's fuel first.
 _FAILURE_COST_EVENTS: Final = 20_000
 _MAX_STEERING_ATTEMPTS: Final = 8
+# The share of full units that send one doubtful duplicate to analysis, which costs a fifth of a unit.
+_DOUBT_SHARE: Final = 0.3
 
 
 class LocalEngine:
@@ -77,6 +78,10 @@ class LocalEngine:
                 samples.append(
                     AuditSample(encode_scenario(scenario), result.trace_digest, result.step_digests)
                 )
+        if search.random.random() < _DOUBT_SHARE * (
+            1 - (budget - self._compute_cost(tally)) / request.event_budget
+        ):
+            tally.promote_doubtful_hit(search.random)
         return structs.replace(
             tally.create_result(), corpus=tuple(search.new_entries), audit_samples=tuple(samples)
         )
@@ -97,21 +102,7 @@ class LocalEngine:
         divergence = replays.find_divergence(result, candidate)
         if divergence is None or not replays.is_reproduced(result, candidate):
             return Analysis(report=replays.report_nondeterminism(simulator, candidate.scenario))
-        cause, remainder = explain_divergence(simulator, scenario, divergence, known)
-        if cause is not None:
-            return Analysis(cause)
-        if remainder != scenario:
-            # Start without the known triggers, or the minimizer could slide to one of their causes.
-            remainder_result = simulator.run(remainder)
-            if (found := remainder_result.get_divergence(candidate.height)) is not None:
-                scenario, result, divergence = remainder, remainder_result, found
-        minimizer = Minimizer(simulator, scenario, result, divergence)
-        minimizer.minimize()
-        scenario, result, divergence = minimizer.scenario, minimizer.result, minimizer.divergence
-        # In the minimized form, a trigger that the noise obscured can show.
-        cause = explain_divergence(simulator, scenario, divergence, known).cause
-        minimized = replays.create_reproduction(scenario, result, divergence)
-        return Analysis(cause or derive_cause(simulator, scenario, divergence), minimized)
+        return analyze_hit(simulator, Hit(scenario, result, divergence), known)
 
     def confirm(self, reproduction: Reproduction, replay_count: int) -> Confirmation:
         """Replay `reproduction`. The caller provides the fresh process."""

@@ -57,8 +57,9 @@ def merge_nodes(
     positions = {node: index for index, node in enumerate(order)}
     new_indexes = [positions[absorber] for absorber in _choose_absorbers(scenario, order)]
     stakes = [0] * len(order)
-    for node, stake in enumerate(scenario.stakes):
-        stakes[new_indexes[node]] += stake * (moves_stake or node in positions)
+    for node, weight in enumerate(protocol.get_initial_weights(scenario)):
+        # A node without voting power must not add any to the node that absorbs it.
+        stakes[new_indexes[node]] += scenario.stakes[node] if node in positions else weight * moves_stake
     if not any(stakes):
         return None
     twins = [node for node in scenario.twins if node in positions]

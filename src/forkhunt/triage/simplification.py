@@ -2,34 +2,59 @@
 
 from collections.abc import Iterator
 from math import gcd
+from typing import Final
 
 from msgspec import structs
 
-from forkhunt.model.scenario import Crash, Network, NetworkRule, Pause, Rule, Scenario, Skew, replace_rule
+from forkhunt.model.protocol import Protocol
+from forkhunt.model.scenario import (
+    MAX_UINT64,
+    Crash,
+    Network,
+    NetworkRule,
+    Partition,
+    Pause,
+    Rule,
+    Scenario,
+    Skew,
+    replace_rule,
+)
 
-_STAKE_LIMITS = (4, 100, 1 << 16, 1 << 31, 1 << 32, 1 << 62, 1 << 63)
+# Above 1, so that part of a stake differs from all of it.
+_PLAIN_STAKE: Final = 10
+_STAKE_LIMITS: Final = (100, 1000, 1 << 20, 1 << 28, 1 << 32, 1 << 60, 1 << 63)
 
 
-def _list_simpler_stakes(stakes: tuple[int, ...]) -> Iterator[tuple[int, ...]]:
-    yield (1,) * len(stakes)
+def _rank_stakes(stakes: tuple[int, ...]) -> tuple[bool, int, int]:
+    return set(stakes) != {_PLAIN_STAKE}, stakes.count(0), max(sum(stakes).bit_length(), 7)
+
+
+def _list_stakes(stakes: tuple[int, ...]) -> Iterator[tuple[int, ...]]:
+    yield (_PLAIN_STAKE,) * len(stakes)
+    yield tuple(stake or 1 for stake in stakes)
     yield tuple(stake // gcd(*stakes) for stake in stakes)
     for limit in _STAKE_LIMITS:
         yield tuple(stake and max(1, stake * limit // sum(stakes)) for stake in stakes)
 
 
-def simplify_header(scenario: Scenario) -> Iterator[Scenario]:
-    """Yield variants with a default network, no Byzantine nodes or smaller stakes."""
+def simplify_header(protocol: Protocol, scenario: Scenario) -> Iterator[Scenario]:
+    """Yield variants with a default network, no Byzantine nodes or plainer stakes."""
     if scenario.network != Network():
         yield structs.replace(scenario, network=Network())
     if scenario.byzantine and not scenario.twins:
         yield structs.replace(scenario, byzantine=())
-    if 0 in scenario.stakes and max(scenario.stakes) < 1 << 57:
-        yield structs.replace(scenario, stakes=tuple(stake or 1 for stake in scenario.stakes))
-    for stakes in _list_simpler_stakes(scenario.stakes):
-        if 2 * sum(stakes) <= sum(scenario.stakes) or (
-            max(stakes) == 1 < max(scenario.stakes) and min(scenario.stakes)
+    weights = tuple(protocol.get_initial_weights(scenario))
+    if weights != scenario.stakes:
+        # Stake without voting power needs genesis options, which can go once the stake has.
+        yield structs.replace(scenario, stakes=weights)
+    for stakes in _list_stakes(scenario.stakes):
+        variant = structs.replace(scenario, stakes=stakes)
+        is_plainer = sum(stakes) <= MAX_UINT64 and _rank_stakes(stakes) < _rank_stakes(scenario.stakes)
+        # A zero becomes a stake only if that has power, or the step above would undo it.
+        if is_plainer and (
+            stakes.count(0) == scenario.stakes.count(0) or all(protocol.get_initial_weights(variant))
         ):
-            yield structs.replace(scenario, stakes=stakes)
+            yield variant
 
 
 def _simplify_rule(rule: Rule) -> Iterator[Rule]:
@@ -39,6 +64,9 @@ def _simplify_rule(rule: Rule) -> Iterator[Rule]:
         subsets += [(*rule.nodes[:index], *rule.nodes[index + 1 :]) for index in range(len(rule.nodes))]
         yield from (structs.replace(rule, nodes=nodes) for nodes in subsets)
     if isinstance(rule, Crash):
+        # A crash is often only a way to lose messages or time, and then it is no part of the cause.
+        yield Partition(at=rule.at, nodes=rule.nodes, duration_ms=rule.down_ms)
+        yield Pause(at=rule.at, nodes=rule.nodes, duration_ms=rule.down_ms)
         if rule.disk != "lose":
             yield structs.replace(rule, disk="lose")
         if rule.client is not None:

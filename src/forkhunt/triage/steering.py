@@ -11,7 +11,7 @@ from forkhunt.model.scenario import Scenario
 from forkhunt.triage.triggers import describe_scenario, match_trigger, remove_rules
 
 # A trigger is removed only while it yields hits: a broad one would otherwise block other bugs.
-_PRIOR_HITS, _PRIOR_RUNS = 1, 2
+_PRIOR_RUN_COUNT: Final = 2
 _TOLERATED_HIT_RATE: Final = 0.03
 
 
@@ -21,12 +21,12 @@ class Steering:
     def __init__(self, random: Random, protocol: Protocol, known: Sequence[Cause]) -> None:
         self._random, self._protocol = random, protocol
         self._known = [cause for cause in known if cause.trigger]
-        self._run_counts: Counter[str] = Counter()
-        self._hit_counts: Counter[str] = Counter()
+        self._run_counts: Counter[Cause] = Counter()
+        self._hit_counts: Counter[Cause] = Counter()
 
     def note_hit(self, cause: Cause) -> None:
         """Count a duplicate of `cause`."""
-        self._hit_counts[cause.signature] += 1
+        self._hit_counts[cause] += 1
 
     def steer_scenario(self, scenario: Scenario) -> Scenario | None:
         """Return `scenario` without most known triggers, or None if its header is one."""
@@ -38,10 +38,10 @@ class Steering:
             indexes = match_trigger(cause.trigger, features)
             if indexes is None:
                 continue
-            hit_count, run_count = self._hit_counts[cause.signature], self._run_counts[cause.signature]
-            hit_rate = (hit_count + _PRIOR_HITS / (1 + run_count)) / (run_count + _PRIOR_RUNS)
+            hit_count, run_count = self._hit_counts[cause], self._run_counts[cause]
+            hit_rate = 1.0 if cause.is_sufficient else hit_count / (run_count + _PRIOR_RUN_COUNT)
             if self._random.random() * hit_rate < _TOLERATED_HIT_RATE:
-                self._run_counts[cause.signature] += 1
+                self._run_counts[cause] += 1
             elif indexes:
                 removed += indexes
             else:

@@ -41,7 +41,7 @@ def are_related(left: str, right: str) -> bool:
 
 
 def find_symptom(protocol: Protocol, result: RunResult, height: int, symptom: Symptom) -> Divergence | None:
-    """Return a divergence at `height` with a related difference: a fork, or one on a side with the same client."""
+    """Return a divergence at `height` that is also a fork, or has a related difference and client."""
     for divergence in result.divergences:
         for found in list_symptoms(protocol, divergence) if divergence.height == height else ():
             has_client = found.is_fork or not set(found.side.clients).isdisjoint(symptom.side.clients)

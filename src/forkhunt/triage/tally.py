@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterator, Sequence
+from random import Random
 
 from msgspec import structs
 
@@ -53,6 +54,7 @@ class Tally:
         self._reports: dict[tuple[str, str], Report] = {}
         self.duplicates: dict[str, Duplicate] = {}
         self.candidates: list[Reproduction] = []
+        self._doubtful_hits: dict[str, Reproduction] = {}
 
     def add_run(self, scenario: Scenario, result: RunResult, *, is_unique: bool) -> list[Cause]:
         """Count one run. Return the known causes that it hit."""
@@ -76,12 +78,22 @@ class Tally:
                 self.candidates.append(create_reproduction(scenario, result, divergence))
                 continue
             hit_causes.append(cause)
+            if not cause.is_sufficient and cause.signature not in self._doubtful_hits:
+                self._doubtful_hits[cause.signature] = create_reproduction(scenario, result, divergence)
             duplicate = self.duplicates.get(cause.signature)
             duplicate = duplicate or Duplicate(
                 cause.signature, 0, create_reproduction(scenario, result, divergence)
             )
             self.duplicates[cause.signature] = structs.replace(duplicate, hit_count=duplicate.hit_count + 1)
         return hit_causes
+
+    def promote_doubtful_hit(self, random: Random) -> None:
+        """Make one duplicate a candidate: a trigger that is not sufficient can cover another bug too."""
+        if self._doubtful_hits:
+            signature, hit = random.choice(list(self._doubtful_hits.items()))
+            self.candidates.append(hit)
+            duplicate = self.duplicates[signature]
+            self.duplicates[signature] = structs.replace(duplicate, hit_count=duplicate.hit_count - 1)
 
     def create_result(self) -> ExploreResult:
         """Return everything counted so far."""

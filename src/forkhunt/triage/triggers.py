@@ -70,6 +70,12 @@ def match_trigger(trigger: tuple[str, ...], features: PayloadFeatures) -> list[i
     return fewest
 
 
+def list_unrelated_rules(trigger: tuple[str, ...], features: PayloadFeatures) -> list[int]:
+    """Return the rules that have features, but none of those of `trigger`."""
+    needed = frozenset[str]().union(*_parse_trigger(trigger)[1])
+    return [index for index, found in features.by_rule.items() if found and needed.isdisjoint(found)]
+
+
 def remove_rules(scenario: Scenario, indexes: Sequence[int]) -> Scenario:
     """Return `scenario` without the rules at `indexes`."""
     removed = set(indexes)

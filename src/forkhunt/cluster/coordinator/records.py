@@ -133,6 +133,13 @@ class DuplicateKept(BaseRecord):
     reproduction: Position
 
 
+class TriggerLearned(BaseRecord):
+    """Another trigger of a cause that is already saved on `build_set`."""
+
+    build_set: str
+    cause: Cause
+
+
 class CandidateUnreproduced(BaseRecord):
     """The analysis `task` could not repeat its divergence."""
 
@@ -179,6 +186,7 @@ LogRecord = (
     | OccurrenceRejected
     | OccurrenceSaved
     | DuplicateKept
+    | TriggerLearned
     | CandidateUnreproduced
     | ReportAdded
     | DecisionMade

@@ -68,6 +68,8 @@ def apply_record(state: State, position: Position, record: records.LogRecord) ->
             _remove_occurrence(state.builds[record.build_set], record.occurrence)
         case records.OccurrenceSaved():
             _save_occurrence(state, record)
+        case records.TriggerLearned(cause=cause):
+            _extend_feed(state, record.build_set, stream, KnownCause(cause.signature, cause))
         case records.DuplicateKept():
             _keep_reproductions(state, record.finding, [record.reproduction])
         case records.CandidateUnreproduced():

@@ -151,6 +151,11 @@ class _SubmissionWriter:
             )
             return
         if analysis.minimized:
+            if (
+                analysis.has_new_trigger
+                and self._count_hits(analysis.cause.signature, 0) in self._builds.saved
+            ):
+                self._log.append_record(records.TriggerLearned(self._builds.id, analysis.cause))
             self._add_occurrence(analysis.cause, candidate, task.candidate, analysis.minimized, task.finder)
         else:
             self._count_hits(analysis.cause.signature, 1)

@@ -88,11 +88,9 @@ def derive_seed(*parts: object) -> int:
 
 def _get_causes(items: tuple[tasks.KnownCause, ...]) -> tuple[Cause, ...]:
     retracted = {item.occurrence for item in items if item.cause is None}
-    causes: dict[str, Cause] = {}
-    for item in items:
-        if item.cause and item.occurrence not in retracted:
-            causes.setdefault(item.cause.signature, item.cause)
-    return tuple(causes.values())
+    return tuple(
+        dict.fromkeys(item.cause for item in items if item.cause and item.occurrence not in retracted)
+    )
 
 
 def _call_engine(

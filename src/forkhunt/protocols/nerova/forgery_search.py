@@ -127,6 +127,8 @@ def _simplify_record(record: Record) -> Iterator[Any]:
                 simpler.insert(0, None)
         else:
             simpler = [getattr(default, name), *([1] if type(value) is int and value > 1 else [])]
+            # Several paddings can expose one bug, and the first that does is its normal form.
+            simpler += PADDINGS[: PADDINGS.index(value)] if name == "padding" else ()
         yield from (structs.replace(record, **{name: variant}) for variant in simpler)
 
 

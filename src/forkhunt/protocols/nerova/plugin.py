@@ -60,6 +60,9 @@ class Nerova(Protocol):
     def describe_message(self, data: bytes) -> str:
         return evidence.describe_message(data)
 
+    def describe_state(self, code: int) -> str:
+        return "while locked" if code // 4 % 3 else ""
+
     def generate_genesis(self, random: Random, scenario: Scenario) -> genesis.Genesis:
         return payloads.generate_genesis(random, scenario)
 

@@ -1,0 +1,132 @@
+"""Turns a divergence into a minimized scenario and a cause.
+
+One bug has many minimal forms. Each form gives its own trigger, which recognizes later hits cheaply,
+and forms that the evidence connects share one signature.
+"""
+
+from collections.abc import Sequence
+from random import Random
+from typing import Final
+
+from msgspec import structs
+
+from forkhunt.fuzzer.header import generate_seed, generate_stakes
+from forkhunt.model.errors import InputError
+from forkhunt.model.finding import Cause
+from forkhunt.model.scenario import MAX_UINT64, Scenario
+from forkhunt.model.work import Analysis
+from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage.attribution import (
+    create_cause,
+    derive_execution_cause,
+    derive_plain_fork_cause,
+    find_causal_deviation,
+)
+from forkhunt.triage.duplicates import explain_divergence
+from forkhunt.triage.goals import DeviationGoal, DivergenceGoal, ExecutionGoal, Hit
+from forkhunt.triage.minimizer import Minimizer
+from forkhunt.triage.reproduction import create_reproduction
+from forkhunt.triage.symptoms import list_symptoms
+from forkhunt.triage.triggers import describe_scenario, match_trigger
+
+_PROBE_COUNT: Final = 30
+_MAX_PROBE_ATTEMPTS: Final = 150
+_SUFFICIENT_HIT_RATE: Final = 0.7
+
+
+def _vary_context(random: Random, simulator: Simulator, scenario: Scenario) -> Scenario:
+    """Redraw what a trigger does not name: timing, honest stakes and payload details."""
+    scenario = simulator.protocol.mutate_payloads(random, scenario)
+    scale = max(1, sum(scenario.stakes) >> 20)
+    drawn = generate_stakes(random, len(scenario.stakes))
+    stakes = tuple((stake % 1000 + 1) * scale for stake in drawn)
+    if not scenario.byzantine and sum(stakes) <= MAX_UINT64:
+        scenario = structs.replace(scenario, stakes=stakes)
+    return structs.replace(scenario, seed=generate_seed(random), heights=scenario.heights + 1)
+
+
+def _is_sufficient(simulator: Simulator, scenario: Scenario, cause: Cause) -> bool:
+    """Test whether the trigger alone makes the clients diverge, or needs a coincidence that it omits."""
+    random = Random(scenario.seed)
+    outcomes: list[bool] = []
+    for _ in range(_MAX_PROBE_ATTEMPTS):
+        try:
+            variant = _vary_context(random, simulator, scenario)
+            if match_trigger(cause.trigger, describe_scenario(simulator.protocol, variant)) is not None:
+                outcomes.append(bool(simulator.run(variant).divergences))
+        except InputError:
+            continue
+        if len(outcomes) == _PROBE_COUNT:
+            break
+    return sum(outcomes) > _SUFFICIENT_HIT_RATE * len(outcomes)
+
+
+def _describe_execution(simulator: Simulator, hit: Hit) -> Cause:
+    cause = derive_execution_cause(simulator, hit.scenario, hit.divergence)
+    return structs.replace(cause, is_sufficient=_is_sufficient(simulator, hit.scenario, cause))
+
+
+def _is_same_form(left: Cause, right: Cause) -> bool:
+    return (left.clients, left.deviation, left.trigger) == (right.clients, right.deviation, right.trigger)
+
+
+def _find_same_cause(simulator: Simulator, hit: Hit, form: Cause, known: Sequence[Cause]) -> Cause | None:
+    """Return the known cause of which the minimal `hit` is another form."""
+    for cause in known:
+        if _is_same_form(cause, form) or cause.signature == form.signature:
+            return cause
+    # A bug that fires reliably is not explained by one that needs a coincidence.
+    eligible = [
+        cause
+        for cause in known
+        if cause.clients == form.clients and cause.is_sufficient >= form.is_sufficient
+    ]
+    return explain_divergence(simulator, hit.scenario, hit.divergence, eligible).cause
+
+
+def _name_execution_cause(simulator: Simulator, minimal: Hit, known: Sequence[Cause]) -> Cause:
+    form = _describe_execution(simulator, minimal)
+    same = _find_same_cause(simulator, minimal, form, known)
+    if same is None:
+        # The height and the symptom are part of a finding, but not of its cause.
+        goal = ExecutionGoal(simulator, minimal)
+        Minimizer(goal).minimize()
+        general = Hit(goal.scenario, goal.result, goal.divergence)
+        general_form = form if general == minimal else _describe_execution(simulator, general)
+        if general_form.clients == form.clients:
+            same = _find_same_cause(simulator, general, general_form, known) or general_form
+    return form if same is None else structs.replace(form, signature=same.signature, summary=same.summary)
+
+
+def _name_fork_cause(simulator: Simulator, minimal: Hit) -> Cause:
+    deviation = find_causal_deviation(simulator, minimal.scenario, minimal.divergence)
+    if deviation is None:
+        return derive_plain_fork_cause(simulator, minimal.scenario)
+    # Most of a fork's scenario only turns the deviation into a fork, and that is no part of the cause.
+    goal = DeviationGoal(simulator, minimal, deviation)
+    Minimizer(goal).minimize()
+    return create_cause(
+        simulator.protocol, goal.scenario, (deviation.client,), goal.deviation.behavior, is_fork=True
+    )
+
+
+def analyze_hit(simulator: Simulator, hit: Hit, known: Sequence[Cause]) -> Analysis:
+    """Attribute `hit` to a known cause, or minimize it and name its cause."""
+    reliable = [cause for cause in known if cause.is_sufficient]
+    same, remainder = explain_divergence(simulator, hit.scenario, hit.divergence, reliable)
+    if same is not None:
+        return Analysis(same)
+    if remainder != hit.scenario:
+        # Start without the known triggers, or the minimizer could slide to one of their causes.
+        result = simulator.run(remainder)
+        if (divergence := result.get_divergence(hit.divergence.height)) is not None:
+            hit = Hit(remainder, result, divergence)
+    goal = DivergenceGoal(simulator, hit)
+    Minimizer(goal).minimize()
+    minimal = Hit(goal.scenario, goal.result, goal.divergence)
+    if list_symptoms(simulator.protocol, minimal.divergence)[0].is_fork:
+        cause = _name_fork_cause(simulator, minimal)
+    else:
+        cause = _name_execution_cause(simulator, minimal, known)
+    has_new_trigger = not any(_is_same_form(cause, other) for other in known)
+    return Analysis(cause, create_reproduction(*minimal), has_new_trigger=has_new_trigger)
