@@ -1,6 +1,6 @@
 """Writes the stored formats of this release: python tests/cluster/create_fixtures.py NEW_DIRECTORY
 
-Run it when a format gets a new version. Existing fixtures are never regenerated.
+Run it when a format gets a new version. The fixtures of a published release are never regenerated.
 """
 
 import shutil
@@ -50,7 +50,11 @@ def replay_entries(entries: list[Entry]) -> State:
 def write_every_record_type(cluster: ThreadCluster) -> None:
     worker = ScriptedWorker(cluster)
     worker.save_finding("a")
-    worker.save_finding("b")
+    cluster.admin.submit_scenarios(worker.save_finding("b"), [b"another trigger"])
+    worker.complete_unit(worker.take_task(tasks.ScenarioTask), "b")
+    minimized = fake_engine.create_reproduction(b"another minimized form", "b", 2)
+    analysis = work.Analysis(fake_engine.create_cause("b"), minimized, has_new_trigger=True)
+    worker.submit_outcome(worker.take_task(tasks.AnalyzeTask), tasks.Analyzed(analysis))
     first, second = cluster.list_finding_ids()
     cluster.admin.make_decision(api.DecisionRequest("merge-1", "merge", first, "one cause", second))
 

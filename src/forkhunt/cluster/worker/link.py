@@ -74,9 +74,9 @@ class CoordinatorLink:
             await asyncio.sleep(self.poll_interval_s * random.uniform(0.5, 1.5))
             for index in range(self._index):
                 with suppress(UnavailableError):
-                    async with self._coordinators[index].open_request(
-                        "GET", "/v1/health", None, POLL_MARGIN_S
-                    ):
+                    # A probe that gives up early wastes a handshake of a coordinator that is overloaded.
+                    peer = self._coordinators[index]
+                    async with peer.open_request("GET", "/v1/health", None, TRANSFER_TIMEOUT_S):
                         self._index = index
                         break
 

@@ -1,0 +1,45 @@
+# Scheduling: workers prefer one coordinator
+
+## Problem
+
+The design gives each coordinator a share of the workers. Triage needs one view, though: a candidate should be analyzed
+once, few candidates of one client split at a time, and `--scenarios N` has to add up to N.
+
+## Options
+
+1. Coordinators exchange leases, and own tasks by rendezvous hashing. With three workers on three coordinators, each
+   confirmation would land on the machine that found the divergence. Not built.
+2. **Chosen:** any coordinator schedules for whoever polls it, and workers poll the first one that works. Nothing is
+   elected, and two schedulers at once only repeat work. Builds and corpus are read from any coordinator, and readers
+   start at the last one.
+
+Measured with `benchmarks/cluster_fleet.py --agents 1000 --units 300000` (4 simulated executors each, 100,000 findings,
+200 gate queries a second, on a shared 32-core AMD EPYC at a load average of 25 to 30): the scheduler took 0.52 cores,
+and the fleet completed 96% of its capacity. One scheduler is enough at that size.
+
+## Order of work
+
+Confirmations precede analyses: they are few and short, and nothing is saved without them. One analysis per split runs
+at first, one more for each duplicate in a row, and executors that would be idle may add a few. These limits are
+guesses, not tuned. With four seeded bugs and 6 executors for 30 s, CPU seconds were: explore 121.5, confirm 25.7,
+analyze 19.0, audit 2.7, and 187.2 for all processes, start-up included.
+
+## Connection storms
+
+The first run with 1,000 agents collapsed: the coordinator stayed at 100% of a core, and `SSLObject.do_handshake` was by
+far the largest entry in its profile. The connect timeout was 2 s, so agents abandoned handshakes faster than the
+coordinator finished them, and retried. The fix was several changes, not measured apart: no separate connect timeout,
+poll timeouts that grow after a failure, jitter, a long keep-alive, and no session tickets.
+
+With 5,000 agents it collapsed again, although the failed polls had stopped. The cause was the 3 s probe with which
+agents return to the first coordinator. With a 30 s probe, the run completed.
+
+That run is not a success yet. Gate p99 was 14.6 ms on an idle coordinator, but 397 ms on the scheduler. Each
+coordinator held 1.6 GiB, and the scheduler took 91 s to be ready again after a kill. The fleet completed only 12% of
+its capacity from second 100 to 200. The likely cause is slow start, which begins at 64 units and doubles with each round
+of 30 s; that was not verified.
+
+## Garbage collection
+
+With 1,000 agents, gate p99 on the scheduler was 396 ms. After raising the collector's thresholds it was 16.7 ms. That is
+one run each, on a shared machine, with the longer probe and `asyncio.timeout` also added in between.
