@@ -1,0 +1,117 @@
+"""The long form. Run `PYTHONPATH=tests python -m history --help` in the repository root."""
+
+import json
+import random
+import signal
+from collections import Counter
+from contextlib import closing
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from forkhunt.cluster.client import ClusterClient
+from forkhunt.cluster.config import Cluster
+from forkhunt.cluster.processes import raise_open_file_limit
+from history import faults, figures, machine_faults
+from history.checker import check_history
+from history.events import Recorder, get_time, load_history
+from history.load import Load, LoadOptions
+from history.local_run import run_locally
+from history.nodes import Node, wait_until_healthy
+from history.recording_client import RecordingClient
+from history.releases import load_releases, write_fake_releases, write_real_releases
+from history.replays import export_bundles, replay_bundles
+
+MAX_PRINTED_VIOLATIONS = 20
+
+app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
+
+
+@app.command("build")
+def build_releases(directory: Path, count: int = 2, fake: bool = False) -> None:
+    """Write COUNT buggy releases, and correct and latent ones. With --fake, for the fake engine."""
+    (write_fake_releases if fake else write_real_releases)(directory, count)
+
+
+@app.command("local")
+def run_long_form(
+    releases: Path, directory: Path, seed: int = 1, fault_count: int = 200, worker_count: int = 3
+) -> None:
+    """Run and check a cluster on this machine, in the new DIRECTORY."""
+    kinds = random.Random(seed).choices(list(faults.WEIGHTS), list(faults.WEIGHTS.values()), k=fault_count)
+    directory.mkdir(parents=True)
+    run_locally(directory, load_releases(releases), kinds, LoadOptions(seed), worker_count, 2.5)
+    with closing(Recorder(directory / "history" / "replays.jsonl")) as recorder:
+        replay_bundles(directory / "bundles", recorder, worker_count)
+    check_directories([directory / "history"])
+
+
+@app.command("check")
+def check_directories(directories: list[Path], clock_error_s: float = 0.0) -> None:
+    """Print the figures of a history. Exits with 1 on a violation, a coverage gap or a missed target."""
+    events = load_history(*directories)
+    violations = check_history(events, clock_error_s)
+    result = figures.compute_figures(events)
+    problems = {
+        "violation_counts": Counter(violation.kind for violation in violations),
+        "violations": violations[:MAX_PRINTED_VIOLATIONS],
+        "coverage_gaps": figures.find_coverage_gaps(result),
+        "missed_targets": figures.find_missed_targets(result),
+    }
+    print(json.dumps(result | problems, indent=1))
+    raise typer.Exit(int(any(problems.values())))
+
+
+@app.command("load")
+def run_load(
+    cluster: Path, releases: Path, output: Path, seed: int = 1, release_interval_s: float = 60
+) -> None:
+    """Send load to a cluster of several machines until SIGTERM, then read everything back."""
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+    wait_until_healthy(Cluster(cluster))
+    options = LoadOptions(seed, release_interval_s=release_interval_s)
+    with closing(Recorder(output / "requests.jsonl.gz")) as recorder:
+        load = Load(RecordingClient(cluster, recorder), recorder, load_releases(releases), options)
+        load.start()
+        signal.sigwait([signal.SIGTERM])
+        load.stop()
+        load.audit_cluster()
+
+
+@app.command("node")
+def control_node(
+    name: Annotated[str, typer.Argument(help="storage-N, coordinator-N or worker-N")],
+    cluster: Path,
+    data: Path,
+    output: Path,
+    action: Annotated[str, typer.Argument(help=f"start, replace, {', '.join(machine_faults.KINDS)}")],
+    duration_s: float = 1.5,
+) -> None:
+    """Start this machine's node, start it on a replaced disk, or inject a fault into it."""
+    config = Cluster(cluster)
+    program, index = name.split("-")
+    addresses = {"storage": config.storage, "coordinator": config.coordinators}.get(program)
+    arguments = ["--listen", f"0.0.0.0:{addresses[int(index)].port}"] if addresses else []
+    node = Node(name, cluster, data, output, arguments)
+    with closing(Recorder(output / f"faults-{name}.jsonl")) as recorder:
+        if action in ("start", "replace"):
+            machine_faults.start_node(config, node, recorder, get_time() if action == "replace" else None)
+        elif action in machine_faults.KINDS:
+            machine_faults.inject_fault(config, node, recorder, action, duration_s)
+        else:
+            raise typer.BadParameter(f"unknown action {action!r}")
+
+
+@app.command("replay")
+def replay_findings(cluster: Path, data: Path, output: Path, job_count: int = 2) -> None:
+    """Export every saved finding to DATA, and replay it on this machine."""
+    config = Cluster(cluster)
+    export_bundles(config, [item.id for item in ClusterClient(config, "admin").list_findings()], data)
+    with closing(Recorder(output / "replays.jsonl")) as recorder:
+        replay_bundles(data, recorder, job_count)
+
+
+if __name__ == "__main__":
+    raise_open_file_limit()
+    app()

@@ -1,0 +1,54 @@
+"""Deliberate defects, each patched into a node's process. The checker must catch every one."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+
+from forkhunt.cluster.coordinator import log, quorum
+from forkhunt.cluster.peers import call_hedged
+from forkhunt.cluster.storage import log_store, node
+from forkhunt.model.errors import UnavailableError
+
+# The first two variants are correct unless a majority takes longer than this.
+FALLBACK_DELAY_S = 0.2
+
+
+def acknowledge_at_one_copy() -> None:
+    collect_majority = quorum.collect_majority
+
+    async def collect_any_replies(calls: Sequence[Callable]) -> Sequence:
+        while True:
+            with suppress(TimeoutError):
+                return await asyncio.wait_for(collect_majority(calls), FALLBACK_DELAY_S)
+            with suppress(UnavailableError):
+                return [await call_hedged(calls, lambda call: call(), 0)]
+
+    quorum.collect_majority = collect_any_replies
+
+
+def answer_from_cache() -> None:
+    synchronize = log.ReplicatedLog.synchronize
+
+    async def synchronize_if_possible(self: log.ReplicatedLog, timeout_s: float | None = None) -> None:
+        if timeout_s is not None:  # A write.
+            await synchronize(self, timeout_s)
+            return
+        with suppress(UnavailableError):
+            await synchronize(self, FALLBACK_DELAY_S)
+
+    log.ReplicatedLog.synchronize = synchronize_if_possible
+
+
+def skip_catch_up() -> None:
+    node.StorageNode.is_ready = True
+
+
+def skip_fsync() -> None:
+    # In WAL mode, NORMAL omits only the fsync of each commit, so the database stays consistent.
+    log_store.get_synchronous_mode = lambda: "NORMAL"
+
+
+VARIANTS = {
+    function.__name__: function
+    for function in (acknowledge_at_one_copy, answer_from_cache, skip_catch_up, skip_fsync)
+}

@@ -1,0 +1,235 @@
+"""The promises of docs/promises.md, as a pure function of a history.
+
+A request is ordered after another only if it started after the other ended.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple, TypeVar
+
+from history.events import (
+    COORDINATORS,
+    FAILOVER,
+    WRITES,
+    Audit,
+    CorrectBuilds,
+    Crash,
+    Event,
+    Isolation,
+    Recheck,
+    Replay,
+    Request,
+    UnitFinished,
+    UnitStarted,
+)
+
+T = TypeVar("T")
+
+REPLAY_COUNT = 100
+
+
+class Violation(NamedTuple):
+    kind: str
+    message: str
+
+
+def select_events(events: Iterable[Event], event_type: type[T]) -> list[T]:
+    return [event for event in events if isinstance(event, event_type)]
+
+
+def get_earliest_times(pairs: Iterable[tuple[T, float]]) -> dict[T, float]:
+    """Return the lowest time of each key. A missing key has the time infinity."""
+    times: dict[T, float] = defaultdict(lambda: math.inf)
+    for key, time in pairs:
+        times[key] = min(times[key], time)
+    return times
+
+
+def is_isolated(request: Request, isolation: Isolation, margin_s: float = 0.0) -> bool:
+    """Return whether `request` was sent to coordinators that `isolation` had already cut off."""
+    targets = COORDINATORS if request.route == FAILOVER else (request.route,)
+    is_during = isolation.start + margin_s < request.start < isolation.end - margin_s
+    return is_during and all(target in isolation.coordinators for target in targets)
+
+
+def check_history(events: Sequence[Event], clock_error_s: float = 0.0) -> list[Violation]:
+    """Return all violations. `clock_error_s` bounds the difference between the recording machines' clocks."""
+    checker = _Checker(events, clock_error_s)
+    return [
+        *checker.check_correct_builds(),
+        *checker.check_majorities(),
+        *checker.check_campaign_writes(),
+        *checker.check_immutable_content(),
+        *checker.check_audit(),
+        *checker.check_replays(),
+        *checker.check_lists(),
+        *checker.check_signatures(),
+        *checker.check_blocked_verdicts(),
+        *checker.check_clean_against_requests(),
+        *checker.check_clean_against_units(),
+        *checker.check_scenario_counts(),
+        *(Violation("node_crash", event.node) for event in select_events(events, Crash)),
+    ]
+
+
+def _report(kind: str, request: Request, message: str) -> Violation:
+    name = " ".join(filter(None, (request.operation, request.campaign, request.subject)))
+    return Violation(kind, f"{name} via {request.route}, {request.start:.3f} to {request.end:.3f}: {message}")
+
+
+class _Checker:
+    def __init__(self, events: Sequence[Event], clock_error_s: float):
+        self._events = events
+        self._margin_s = clock_error_s
+        self._requests = select_events(events, Request)
+        self._replies = [request for request in self._requests if request.outcome == "ok"]
+        self._lists = self._select_replies("list")
+        self._clean_replies = [reply for reply in self._replies if reply.verdict == "clean"]
+        self._shown_at = get_earliest_times(
+            (finding, reply.end)
+            for reply in self._replies
+            for finding in (*reply.blocking_findings, *(item.id for item in reply.findings))
+        )
+
+    def _select_replies(self, operation: str) -> list[Request]:
+        return [reply for reply in self._replies if reply.operation == operation]
+
+    def check_correct_builds(self) -> Iterator[Violation]:
+        correct = {event.builds for event in select_events(self._events, CorrectBuilds)}
+        for reply in self._replies:
+            if reply.builds in correct and _shows_blocked(reply):
+                yield _report("false_divergence", reply, "a finding reproduces on builds with no bug")
+
+    def check_majorities(self) -> Iterator[Violation]:
+        for isolation in select_events(self._events, Isolation):
+            for reply in self._replies:
+                if reply.end < isolation.end - self._margin_s and is_isolated(
+                    reply, isolation, self._margin_s
+                ):
+                    kind = "minority_write" if reply.operation in WRITES else "minority_read"
+                    yield _report(kind, reply, "succeeded while at most one storage node was reachable")
+
+    def check_campaign_writes(self) -> Iterator[Violation]:
+        known_at = get_earliest_times(
+            (reply.campaign, reply.end) for reply in self._replies if reply.campaign
+        )
+        stopped_at = get_earliest_times((reply.campaign, reply.end) for reply in self._select_replies("stop"))
+        for request in self._requests:
+            if request.outcome == "not_found" and known_at.get(request.campaign, math.inf) < request.start:
+                yield _report("lost_write", request, "the campaign was acknowledged, and is not found")
+        for reply in self._select_replies("campaigns"):
+            listed = {item.id: item for item in reply.campaigns}
+            for campaign, time in known_at.items():
+                if time < reply.start and campaign not in listed:
+                    yield _report("lost_write", reply, f"{campaign} was acknowledged, and is not listed")
+                elif stopped_at[campaign] < reply.start and not listed[campaign].is_closed:
+                    yield _report("lost_write", reply, f"{campaign} was stopped, and is open")
+
+    def check_immutable_content(self) -> Iterator[Violation]:
+        """A repeated decision returns the first one, unless the two requests were concurrent."""
+        first_replies: dict[str | None, Request] = {}
+        decisions = [request for request in self._requests if request.operation == "decide"]
+        for request in sorted(decisions, key=lambda request: request.end):
+            first = first_replies.get(request.subject)
+            if first is None and request.outcome == "ok":
+                first_replies[request.subject] = request
+            elif first and request.outcome != "refused" and first.end < request.start:  # noqa: SIM102
+                if request.content != first.content:
+                    yield _report("lost_write", request, f"expected {first.content}, got {request.content}")
+
+    def check_audit(self) -> Iterator[Violation]:
+        """Every finding that was ever shown is read back, with both forms and its builds."""
+        start = max((event.start for event in select_events(self._events, Audit)), default=math.inf)
+        final = [reply for reply in self._replies if reply.start > start]
+        expected = {(operation, route) for operation in ("list", "campaigns") for route in COORDINATORS}
+        if missing := expected - {(reply.operation, reply.route) for reply in final}:
+            yield Violation("no_audit", f"the history ends without these reads: {sorted(missing)}")
+            return
+        exported = {reply.subject for reply in final if reply.operation == "finding"}
+        for finding, time in self._shown_at.items():
+            if time < start and finding not in exported:
+                yield Violation("lost_finding", f"{finding} was shown at {time:.3f}, and cannot be exported")
+
+    def check_replays(self) -> Iterator[Violation]:
+        outcomes: dict[tuple[str, bool], str] = {}
+        for replay in select_events(self._events, Replay):
+            expected = outcomes.setdefault((replay.finding, replay.is_minimized), replay.outcome)
+            if (
+                not REPLAY_COUNT <= replay.replay_count == replay.reproduced_count
+                or replay.outcome != expected
+            ):
+                yield Violation("failed_replay", f"{replay}; the first outcome was {expected}")
+
+    def check_lists(self) -> Iterator[Violation]:
+        for reply in self._lists:
+            listed = {item.id for item in reply.findings}
+            if missing := [
+                key for key, time in self._shown_at.items() if time < reply.start and key not in listed
+            ]:
+                yield _report("shrinking_list", reply, f"lacks {missing}")
+
+    def check_signatures(self) -> Iterator[Violation]:
+        for findings, reply in {reply.findings: reply for reply in self._lists}.items():
+            targets = {item.id: item.merged_into for item in findings}
+            roots: dict[str, str] = {}
+            for item in findings:
+                root = item.id
+                for _ in findings:
+                    root = targets.get(root) or root
+                if roots.setdefault(item.signature, root) != root:
+                    yield _report("unmerged_signature", reply, f"two findings have {item.signature!r}")
+
+    def check_blocked_verdicts(self) -> Iterator[Violation]:
+        blocked_at = get_earliest_times(
+            (reply.builds, reply.end) for reply in self._replies if _shows_blocked(reply)
+        )
+        for reply in self._replies:
+            if reply.verdict not in (None, "blocked") and blocked_at[reply.builds] < reply.start:
+                kind = "stale_clean" if reply.verdict == "clean" else "blocked_not_final"
+                yield _report(kind, reply, f"the builds were blocked at {blocked_at[reply.builds]:.3f}")
+
+    def check_clean_against_requests(self) -> Iterator[Violation]:
+        # The load submits only scenarios that diverge.
+        submitted_at = get_earliest_times(
+            (reply.builds, reply.end) for reply in self._select_replies("submit")
+        )
+        rechecked_at = get_earliest_times(
+            ((event.builds, event.signature), event.time) for event in select_events(self._events, Recheck)
+        )
+        signatures = {item.id: item.signature for reply in self._lists for item in reply.findings}
+        for reply in self._clean_replies:
+            if submitted_at[reply.builds] < reply.start:
+                yield _report("stale_clean", reply, "a diverging scenario was acknowledged before")
+            for finding, signature in signatures.items():
+                is_owed = self._shown_at[finding] < reply.start
+                if is_owed and reply.end < rechecked_at[reply.builds, signature] - self._margin_s:
+                    yield _report("stale_clean", reply, f"{finding} had not been rechecked")
+
+    def check_clean_against_units(self) -> Iterator[Violation]:
+        """`clean` is impossible from the start of a unit until all that it found is resolved."""
+        starts, finishes = select_events(self._events, UnitStarted), select_events(self._events, UnitFinished)
+        finished_at = get_earliest_times((event.unit, event.time) for event in finishes)
+        finished_at.update((event.unit, math.inf) for event in finishes if event.divergence_count)
+        units = defaultdict(list)
+        for event in starts:
+            units[event.builds].append(event)
+        for reply in self._clean_replies:
+            for event in units[reply.builds]:
+                if event.time + self._margin_s < reply.start and (
+                    reply.end < finished_at[event.unit] - self._margin_s
+                ):
+                    yield _report("stale_clean", reply, f"unit {event.unit} was unfinished or had diverged")
+                    break
+
+    def check_scenario_counts(self) -> Iterator[Violation]:
+        """A unit that ran twice counts once."""
+        finishes = select_events(self._events, UnitFinished)
+        executed_count = sum({event.unit: event.scenario_count for event in finishes}.values())
+        for reply in self._select_replies("campaigns"):
+            if (count := sum(item.unique_scenario_count for item in reply.campaigns)) > executed_count:
+                yield _report("double_count", reply, f"counts {count} scenarios, but {executed_count} ran")
+
+
+def _shows_blocked(reply: Request) -> bool:
+    return reply.verdict == "blocked" or any(item.status == "reproduces" for item in reply.findings)

@@ -1,0 +1,66 @@
+"""Disk faults. The node must be stopped or paused."""
+
+import random
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+
+def compile_fsync_library(directory: Path) -> Path:
+    library = directory / "synced_files.so"
+    source = Path(__file__).with_name("synced_files.c")
+    subprocess.run(
+        [sys.executable, "-m", "ziglang", "cc", "-O1", "-shared", source, "-o", library], check=True
+    )
+    return library
+
+
+class Disk:
+    """`synced_directory` is maintained by synced_files.c, if the node has loaded it."""
+
+    def __init__(self, directory: Path):
+        self.directory = directory
+        self.synced_directory = directory.with_name(f"{directory.name}.synced")
+        self._backup = directory.with_name(f"{directory.name}.backup")
+        self.synced_directory.mkdir(parents=True, exist_ok=True)
+
+    def erase_files(self) -> None:
+        shutil.rmtree(self.directory)
+        self._mark_synced()
+
+    def save_backup(self) -> None:
+        """Copy the files, unless an older copy has not been restored yet."""
+        if not self._backup.exists():
+            shutil.copytree(self.directory, self._backup)
+
+    def restore_backup(self) -> None:
+        shutil.rmtree(self.directory)
+        self._backup.rename(self.directory)
+        self._mark_synced()
+
+    def corrupt_files(self, generator: random.Random) -> None:
+        """Flip a few bits in every file."""
+        for path in self._list_files():
+            content = bytearray(path.read_bytes())
+            for _ in range(3 if content else 0):
+                content[generator.randrange(len(content))] ^= 1 << generator.randrange(8)
+            path.write_bytes(content)
+        self._mark_synced()
+
+    def drop_unsynced_writes(self) -> None:
+        """Give each file the content of its last fsync. Directory entries are all kept."""
+        for path in self._list_files():
+            copy = self.synced_directory / str(path.stat().st_ino)
+            path.write_bytes(copy.read_bytes() if copy.exists() else b"")
+
+    def _list_files(self) -> list[Path]:
+        return sorted(path for path in self.directory.rglob("*") if path.is_file())
+
+    def _mark_synced(self) -> None:
+        shutil.rmtree(self.synced_directory)
+        self.synced_directory.mkdir()
+        for path in self._list_files():
+            copy = self.synced_directory / str(path.stat().st_ino)
+            shutil.copyfile(path, copy)
+            copy.with_suffix(".link").hardlink_to(path)

@@ -1,0 +1,192 @@
+"""The events of a history, and its files. Times are Unix seconds."""
+
+import gzip
+import hashlib
+import threading
+import time
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+# The route of a client that knows all coordinators. Any other route is the name of one coordinator.
+FAILOVER = "failover"
+COORDINATORS = ("coordinator-0", "coordinator-1", "coordinator-2")
+STORAGE_NODES = ("storage-0", "storage-1", "storage-2")
+WRITES = ("start", "stop", "submit", "decide")
+
+_CLOCK_OFFSET_S = time.time() - time.monotonic()
+
+
+def get_time() -> float:
+    """Return the Unix time, unaffected by changes to the wall clock after this process started."""
+    return _CLOCK_OFFSET_S + time.monotonic()
+
+
+def compute_builds_key(digests: Iterable[str]) -> str:
+    """Return the name that a set of build digests has in a history."""
+    return hashlib.sha256(",".join(sorted(set(digests))).encode()).hexdigest()[:12]
+
+
+class Event(msgspec.Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
+    pass
+
+
+class ListedFinding(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    id: str
+    signature: str
+    merged_into: str | None = None
+    status: str | None = None
+
+
+class ListedCampaign(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    id: str
+    is_closed: bool
+    unique_scenario_count: int = 0
+
+
+class CorrectBuilds(Event):
+    """Builds that have no bug."""
+
+    builds: str
+
+
+class Request(Event):
+    """A request and its reply. A refused write can still take effect.
+
+    `subject` is a finding or decision id, and `content` identifies the immutable data returned for it.
+    """
+
+    operation: Literal["gate", "list", "campaigns", "finding", "start", "stop", "submit", "decide"]
+    start: float
+    end: float
+    route: str = FAILOVER
+    outcome: Literal["ok", "refused", "not_found", "rejected"] = "ok"
+    error: str | None = None
+    campaign: str | None = None
+    builds: str | None = None
+    subject: str | None = None
+    content: str | None = None
+    verdict: str | None = None
+    blocking_findings: tuple[str, ...] = ()
+    findings: tuple[ListedFinding, ...] = ()
+    campaigns: tuple[ListedCampaign, ...] = ()
+
+
+class UnitStarted(Event):
+    """An executor began a search, or submitted scenarios. Repeated runs of one unit have the same `unit`."""
+
+    unit: str
+    builds: str
+    time: float
+
+
+class UnitFinished(Event):
+    """An executor finished a unit, and has not yet sent its result. It counts unique scenarios."""
+
+    unit: str
+    time: float
+    scenario_count: int = 0
+    divergence_count: int = 0
+
+
+class Recheck(Event):
+    """An executor finished a recheck in which the finding did not reproduce."""
+
+    builds: str
+    signature: str
+    time: float
+
+
+class Fault(Event):
+    """A fault that began no earlier than `start`, and was undone by `end`.
+
+    `is_single` means that one coordinator or storage node failed in a healthy cluster.
+    """
+
+    kind: str
+    nodes: tuple[str, ...]
+    start: float
+    end: float
+    is_single: bool = False
+
+
+class Isolation(Event):
+    """From `start` to `end`, each of `coordinators` reached at most one storage node."""
+
+    coordinators: tuple[str, ...]
+    start: float
+    end: float
+
+
+class Repair(Event):
+    """`node` lost its disk at `start`. At `end` it was ready, with all records and builds of its peers."""
+
+    node: str
+    start: float
+    end: float
+
+
+class Crash(Event):
+    """A node exited without an injected fault."""
+
+    node: str
+
+
+class Replay(Event):
+    """The result of `forkhunt replay`. `outcome` is the height and the trace digest."""
+
+    finding: str
+    is_minimized: bool
+    host: str
+    replay_count: int
+    reproduced_count: int
+    outcome: str
+
+
+class Audit(Event):
+    """After `start`, with all faults undone, the load read everything back."""
+
+    start: float
+
+
+AnyEvent = (
+    CorrectBuilds
+    | Request
+    | UnitStarted
+    | UnitFinished
+    | Recheck
+    | Fault
+    | Isolation
+    | Repair
+    | Crash
+    | Replay
+    | Audit
+)
+
+
+class Recorder:
+    """Appends events to `path`. With the suffix .gz, the file is readable only after `close`."""
+
+    def __init__(self, path: Path):
+        path.parent.mkdir(parents=True, exist_ok=True)
+        self._file = gzip.GzipFile(path, "ab", 3) if path.suffix == ".gz" else path.open("ab", buffering=0)
+        self._lock = threading.Lock()
+
+    def record_event(self, event: Event) -> None:
+        with self._lock:
+            self._file.write(msgspec.json.encode(event) + b"\n")
+
+    def close(self) -> None:
+        self._file.close()
+
+
+def load_history(*directories: Path) -> list[Event]:
+    """Return the events of all history files under `directories`, in no particular order."""
+    decoder = msgspec.json.Decoder(AnyEvent)
+    events: list[Event] = []
+    for path in sorted(path for directory in directories for path in directory.rglob("*.jsonl*")):
+        with gzip.open(path) if path.suffix == ".gz" else path.open("rb") as file:
+            events += map(decoder.decode, file)
+    return events

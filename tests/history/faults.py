@@ -1,0 +1,216 @@
+"""The fault injector for a local cluster. Each fault is undone, and the cluster recovers, before the next."""
+
+import random
+import time
+from collections.abc import Callable, Collection, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from functools import partial
+from itertools import product
+
+from history.events import (
+    COORDINATORS,
+    FAILOVER,
+    STORAGE_NODES,
+    Crash,
+    Fault,
+    Isolation,
+    Recorder,
+    Repair,
+    get_time,
+)
+from history.load import Load
+from history.local_cluster import LocalCluster
+from history.network import Direction
+from history.nodes import inspect_storage, wait_until, wait_until_healthy, wait_until_repaired
+
+SERVERS = (*STORAGE_NODES, *COORDINATORS)
+# The relative frequency of each fault in the long form.
+WEIGHTS = {
+    "kill": 5,
+    "pause": 5,
+    "cut_off": 4,
+    "cut_off_one_way": 4,
+    "wrong_clock": 2,
+    "worker_kill": 1,
+    "worker_pause": 1,
+    "empty_disk": 1,
+    "old_disk": 1,
+    "corrupt_disk": 1,
+    "stale_coordinator": 1,
+    "storage_minority": 1,
+    "random_partition": 1,
+    "random_kills": 1,
+    "power_loss": 1,
+}
+# Longer than a lease, so that the paused worker's tasks run elsewhere and it reports them late.
+WORKER_PAUSE_S = 7.0
+
+
+class FaultInjector:
+    def __init__(
+        self, cluster: LocalCluster, load: Load, recorder: Recorder, seed: int, max_duration_s: float
+    ):
+        self._cluster = cluster
+        self._load = load
+        self._recorder = recorder
+        self._random = random.Random(seed)
+        self._max_duration_s = max_duration_s
+
+    def inject_fault(self, kind: str) -> None:
+        """Inject one fault of a kind in `WEIGHTS`."""
+        start = get_time()
+        nodes = tuple(getattr(self, f"_inject_{kind}")())
+        is_single = kind in ("kill", "pause", "cut_off", "cut_off_one_way")
+        self._recorder.record_event(Fault(kind, nodes, start, get_time(), is_single))
+        for name, node in self._cluster.nodes.items():
+            if node.has_exited():
+                self._recorder.record_event(Crash(name))
+                self._cluster.start_nodes([name])
+        wait_until_healthy(self._cluster.config)
+
+    def _sleep(self) -> None:
+        time.sleep(self._random.uniform(0.3, 1) * self._max_duration_s)
+
+    def _get_links(self, names: Collection[str]) -> list[Direction]:
+        """Return both directions between `names` and all other nodes."""
+        return [(a, b) for a, b in product(self._cluster.nodes, repeat=2) if (a in names) != (b in names)]
+
+    @contextmanager
+    def _partition(self, directions: Collection[Direction], drops_held_bytes: bool) -> Iterator[None]:
+        self._cluster.network.set_blocked(directions)
+        start = get_time()
+        yield
+        isolated = tuple(
+            name
+            for name in COORDINATORS
+            if sum((name, node) in directions or (node, name) in directions for node in STORAGE_NODES) >= 2
+        )
+        if isolated:
+            self._recorder.record_event(Isolation(isolated, start, get_time()))
+        self._cluster.network.set_blocked((), drops_held_bytes)
+
+    def _hold_partition(self, directions: Collection[Direction]) -> None:
+        with self._partition(directions, self._random.random() < 0.5):
+            self._sleep()
+
+    def _restart_nodes(self, names: Collection[str]) -> Collection[str]:
+        self._cluster.kill_nodes(names)
+        for name in set(names) & set(STORAGE_NODES):
+            self._cluster.nodes[name].disk.save_backup()
+        self._sleep()
+        self._cluster.start_nodes(names)
+        return names
+
+    def _pause_node(self, name: str, wait: Callable[[], None]) -> Collection[str]:
+        self._cluster.nodes[name].pause_process()
+        wait()
+        self._cluster.nodes[name].resume_process()
+        return [name]
+
+    def _save_write(self) -> str:
+        return wait_until(
+            lambda: (reply := self._load.send_write(FAILOVER)).outcome == "ok" and reply.campaign,
+            "a write is acknowledged",
+        )
+
+    def _inject_kill(self) -> Collection[str]:
+        return self._restart_nodes([self._random.choice(SERVERS)])
+
+    def _inject_worker_kill(self) -> Collection[str]:
+        return self._restart_nodes([self._random.choice(self._cluster.workers)])
+
+    def _inject_random_kills(self) -> Collection[str]:
+        return self._restart_nodes(self._random.sample(list(self._cluster.nodes), self._random.randint(2, 5)))
+
+    def _inject_pause(self) -> Collection[str]:
+        return self._pause_node(self._random.choice(SERVERS), self._sleep)
+
+    def _inject_worker_pause(self) -> Collection[str]:
+        return self._pause_node(
+            self._random.choice(self._cluster.workers), partial(time.sleep, WORKER_PAUSE_S)
+        )
+
+    def _inject_cut_off(self) -> Collection[str]:
+        self._hold_partition(self._get_links(names := [self._random.choice(SERVERS)]))
+        return names
+
+    def _inject_cut_off_one_way(self) -> Collection[str]:
+        name, side = self._random.choice(SERVERS), self._random.randrange(2)
+        self._hold_partition([link for link in self._get_links([name]) if link[side] == name])
+        return [name]
+
+    def _inject_random_partition(self) -> Collection[str]:
+        links = product(self._cluster.nodes, repeat=2)
+        self._hold_partition([link for link in links if self._random.random() < 0.25])
+        return self._cluster.nodes
+
+    def _inject_wrong_clock(self) -> Collection[str]:
+        names = [self._random.choice(group) for group in (STORAGE_NODES, COORDINATORS, self._cluster.workers)]
+        for name in names:
+            self._cluster.nodes[name].move_clocks()
+        self._sleep()
+        return names
+
+    def _inject_stale_coordinator(self) -> Collection[str]:
+        """Cut off a coordinator that has answered `clean`, then make that verdict wrong."""
+        load, name = self._load, self._random.choice(COORDINATORS)
+        if latent := load.start_latent_campaign():
+            campaign, witness = latent
+            # With real builds the rechecks can take longer, and the fault is injected either way.
+            with suppress(TimeoutError):
+                wait_until(lambda: load.client.query_gate(name, campaign).verdict == "clean", "clean", 30)
+        with self._partition(self._get_links([name]), drops_held_bytes=False):
+            if latent:
+                load.repeat_until_ok(load.client.submit_witness, FAILOVER, campaign, witness)
+            else:
+                campaign = self._save_write()
+            load.client.query_gate(name, campaign)
+        return [name]
+
+    def _inject_storage_minority(self) -> Collection[str]:
+        """Leave one storage node reachable, and send a write to every coordinator."""
+        names = self._random.sample(STORAGE_NODES, 2)
+        with self._partition(self._get_links(names), drops_held_bytes=False), ThreadPoolExecutor() as pool:
+            list(pool.map(self._load.send_write, COORDINATORS))
+        return names
+
+    def _inject_empty_disk(self) -> Collection[str]:
+        return self._lose_disk(lambda disk: disk.erase_files())
+
+    def _inject_old_disk(self) -> Collection[str]:
+        return self._lose_disk(lambda disk: disk.restore_backup())
+
+    def _inject_corrupt_disk(self) -> Collection[str]:
+        return self._lose_disk(lambda disk: disk.corrupt_files(random.Random(self._random.random())))
+
+    def _lose_disk(self, damage_disk: Callable) -> Collection[str]:
+        """The worst case: a write is on two nodes, of which one loses it and the other is down.
+
+        A restarted coordinator, which remembers nothing, then reads from the first and the third node.
+        """
+        cluster = self._cluster
+        damaged, intact, lagging = self._random.sample(STORAGE_NODES, 3)
+        coordinator = self._random.choice(COORDINATORS)
+        self._pause_node(damaged, cluster.nodes[damaged].disk.save_backup)
+        with self._partition(self._get_links([lagging]), drops_held_bytes=True):
+            campaign = self._save_write()
+            cluster.kill_nodes([damaged, intact, coordinator])
+        start = get_time()
+        damage_disk(cluster.nodes[damaged].disk)
+        cluster.start_nodes([damaged, coordinator])
+        wait_until(partial(inspect_storage, cluster.config, damaged), f"{damaged} answers")
+        self._load.client.query_gate(coordinator, campaign)
+        cluster.start_nodes([intact])
+        wait_until_repaired(cluster.config, damaged)
+        self._recorder.record_event(Repair(damaged, start, get_time()))
+        return [damaged, intact, lagging, coordinator]
+
+    def _inject_power_loss(self) -> Collection[str]:
+        campaign = self._save_write()
+        self._cluster.kill_nodes(self._cluster.nodes)
+        for name in STORAGE_NODES:
+            self._cluster.nodes[name].disk.drop_unsynced_writes()
+        self._cluster.start_nodes(self._cluster.nodes)
+        wait_until(lambda: self._load.client.query_gate(FAILOVER, campaign).outcome != "refused", "a reply")
+        return self._cluster.nodes

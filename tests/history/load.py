@@ -1,0 +1,202 @@
+"""The load generator: queries and writes at fixed rates, and campaigns whose verdicts keep changing."""
+
+import itertools
+import random
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
+from functools import partial
+from typing import NamedTuple
+
+from forkhunt.cluster.api import DecisionRequest
+from history.events import COORDINATORS, FAILOVER, Audit, CorrectBuilds, Recorder, Request, get_time
+from history.recording_client import RecordingClient
+from history.releases import Release, Releases
+
+# Enough for every query that waits for a paused coordinator, so that the rate does not depend on replies.
+MAX_THREAD_COUNT = 2000
+RETRY_DELAY_S = 0.1
+SMALL_SCENARIO_LIMIT = 10
+AUDIT_ATTEMPT_COUNT = 20
+
+
+class LoadOptions(NamedTuple):
+    """Every `release_interval_s`, a campaign of `scenario_limit` starts on the next buggy release."""
+
+    seed: int
+    queries_per_second: float = 200
+    writes_per_second: float = 1
+    release_interval_s: float = 60
+    scenario_limit: int = 2000
+
+
+class _StoppedError(Exception):
+    pass
+
+
+class Load:
+    def __init__(self, client: RecordingClient, recorder: Recorder, releases: Releases, options: LoadOptions):
+        self.client = client
+        self._releases = releases
+        # Campaigns that have been `clean`: the ones for which a stale reply is possible.
+        self._clean_campaigns: list[str] = []
+        self._completed_cycles: set[str] = set()
+        self._latent_releases = iter(releases.latent)
+        self._recorder = recorder
+        self._options = options
+        self._seeds = itertools.count(options.seed << 32)
+        self._campaigns: list[str] = []
+        self._decisions: list[DecisionRequest] = []
+        self._is_stopped = threading.Event()
+        self._pool = ThreadPoolExecutor(MAX_THREAD_COUNT)
+        self._errors: list[BaseException] = []
+
+    def start(self) -> None:
+        """Return once the builds of the first campaigns are uploaded."""
+        self._recorder.record_event(CorrectBuilds(self._releases.correct.get_builds_key()))
+        for release in (self._releases.correct, self._releases.buggy[0]):
+            self._start_campaign(release, SMALL_SCENARIO_LIMIT, uploads_builds=True)
+        for name, run_loop in {
+            "queries": partial(self._send_at_rate, self._options.queries_per_second, self._choose_query),
+            "writes": partial(self._send_at_rate, self._options.writes_per_second, self._choose_write),
+            "correct": self._cycle_correct_release,
+            "buggy": self._cycle_buggy_releases,
+            "latent": self._cycle_latent_releases,
+            "decisions": self._cycle_decisions,
+        }.items():
+            self._submit(partial(run_loop, random.Random(f"{self._options.seed}-{name}")))
+
+    def stop(self) -> None:
+        """Wait for the requests in flight, and raise the first exception of any thread."""
+        self._is_stopped.set()
+        self._pool.shutdown()
+        if self._errors:
+            raise self._errors[0]
+
+    def audit_cluster(self) -> list[str]:
+        """Read everything back from every coordinator, and return the finding ids."""
+
+        def repeat_request(send_request: Callable[..., Request], *arguments: object) -> Request:
+            for _ in range(AUDIT_ATTEMPT_COUNT):
+                if (reply := send_request(*arguments)).outcome != "refused":
+                    break
+                time.sleep(RETRY_DELAY_S)
+            return reply
+
+        self._recorder.record_event(Audit(get_time()))
+        findings: set[str] = set()
+        for route in COORDINATORS:
+            repeat_request(self.client.list_campaigns, route)
+            findings.update(item.id for item in repeat_request(self.client.list_findings, route).findings)
+        for finding in findings:
+            repeat_request(self.client.read_finding, FAILOVER, finding)
+        for decision in self._decisions:
+            repeat_request(self.client.make_decision, COORDINATORS[0], decision)
+        return sorted(findings)
+
+    def _start_campaign(
+        self, release: Release, scenario_limit: int | None, uploads_builds: bool = False
+    ) -> str:
+        """Repeat the request until it is acknowledged, and return the campaign's id."""
+        arguments = (FAILOVER, release, next(self._seeds), scenario_limit, uploads_builds)
+        campaign = self.repeat_until_ok(self.client.start_campaign, *arguments).campaign
+        self._campaigns.append(campaign)
+        return campaign
+
+    def start_latent_campaign(self) -> tuple[str, bytes] | None:
+        """Return a campaign on the next unused latent release, and its witness."""
+        if release := next(self._latent_releases, None):
+            return self._start_campaign(release, SMALL_SCENARIO_LIMIT, uploads_builds=True), release.witness
+        return None
+
+    def has_completed_cycles(self) -> bool:
+        return self._completed_cycles == {"correct", "decisions"}
+
+    def send_write(self, route: str) -> Request:
+        """Try once to start a campaign of one scenario. A gate query shows whether that write survives."""
+        reply = self.client.start_campaign(route, self._releases.buggy[0], next(self._seeds), 1)
+        if reply.outcome == "ok":
+            self._campaigns.append(reply.campaign)
+        return reply
+
+    def repeat_until_ok(self, send_request: Callable[..., Request], *arguments: object) -> Request:
+        while (reply := send_request(*arguments)).outcome != "ok":
+            self._sleep(RETRY_DELAY_S)
+        return reply
+
+    def _submit(self, function: Callable[[], object]) -> None:
+        def keep_error(future: Future) -> None:
+            if (error := future.exception()) and not isinstance(error, _StoppedError):
+                self._errors.append(error)
+
+        with suppress(RuntimeError):  # The pool has been shut down.
+            self._pool.submit(function).add_done_callback(keep_error)
+
+    def _sleep(self, duration_s: float) -> None:
+        if self._is_stopped.wait(duration_s):
+            raise _StoppedError
+
+    def _send_at_rate(self, rate: float, choose_request: Callable, generator: random.Random) -> None:
+        due = time.monotonic()
+        while True:
+            # After a stall of this process, at most a second of requests is made up.
+            due = max(due + 1 / rate, time.monotonic() - 1)
+            self._sleep(due - time.monotonic())
+            self._submit(choose_request(generator))
+
+    def _choose_query(self, generator: random.Random) -> Callable[[], Request]:
+        route = generator.choice([FAILOVER, generator.choice(COORDINATORS)])
+        recent_clean = self._clean_campaigns[-3:] or self._campaigns[:1]
+        groups = [recent_clean, self._campaigns[-3:], self._campaigns]
+        campaign = generator.choice(generator.choices(groups, [2, 1, 1])[0])
+        send_request = self.client.query_gate if generator.random() < 0.6 else self.client.list_findings
+        return partial(send_request, route, campaign)
+
+    def _choose_write(self, generator: random.Random) -> Callable[[], Request]:
+        return partial(self.send_write, generator.choice([FAILOVER, *COORDINATORS]))
+
+    def _wait_for_verdict(self, campaign: str) -> None:
+        while (verdict := self.client.query_gate(FAILOVER, campaign).verdict) not in ("clean", "blocked"):
+            self._sleep(2 * RETRY_DELAY_S)
+        if verdict == "clean":
+            self._clean_campaigns.append(campaign)
+
+    def _cycle_correct_release(self, generator: random.Random) -> None:
+        """Alternate between `clean` and an open campaign on the same builds."""
+        while True:
+            self._wait_for_verdict(self._start_campaign(self._releases.correct, SMALL_SCENARIO_LIMIT))
+            self._sleep(generator.uniform(0.02, 0.1) * self._options.release_interval_s)
+            campaign = self._start_campaign(self._releases.correct, None)
+            self._sleep(generator.uniform(0, 1))
+            self.repeat_until_ok(self.client.stop_campaign, FAILOVER, campaign)
+            self._completed_cycles.add("correct")
+
+    def _cycle_buggy_releases(self, generator: random.Random) -> None:
+        for release in itertools.cycle(self._releases.buggy):
+            self._start_campaign(release, self._options.scenario_limit, uploads_builds=True)
+            self._sleep(generator.uniform(0.5, 1.5) * self._options.release_interval_s)
+
+    def _cycle_latent_releases(self, generator: random.Random) -> None:
+        """Let builds become `clean`, then submit the scenario on which they diverge."""
+        while latent := self.start_latent_campaign():
+            campaign, witness = latent
+            self._wait_for_verdict(campaign)
+            self._sleep(generator.uniform(0.1, 0.3) * self._options.release_interval_s)
+            self.repeat_until_ok(self.client.submit_witness, FAILOVER, campaign, witness)
+            self._sleep(self._options.release_interval_s)
+
+    def _cycle_decisions(self, generator: random.Random) -> None:
+        for index in itertools.count():
+            self._sleep(1)
+            if len(findings := self.client.list_findings(FAILOVER).findings) < 2:
+                continue
+            subject, target = generator.sample([item.id for item in findings], 2)
+            merge = DecisionRequest(f"merge-{self._options.seed}-{index}", "merge", subject, "load", target)
+            for decision in (merge, DecisionRequest(f"split-{merge.id}", "split", merge.id, "load")):
+                while (reply := self.client.make_decision(FAILOVER, decision)).outcome == "refused":
+                    self._sleep(RETRY_DELAY_S)
+                if reply.outcome == "ok":
+                    self._decisions.append(decision)
+                    self._completed_cycles.add("decisions")

@@ -1,0 +1,67 @@
+"""A cluster of processes on 127.0.0.1, with a proxy on every link between two nodes."""
+
+import os
+import socket
+from collections.abc import Collection
+from pathlib import Path
+
+from forkhunt.cluster.config import Address
+from forkhunt.cluster.launcher import initialize_cluster
+from history.disks import compile_fsync_library
+from history.events import COORDINATORS, STORAGE_NODES
+from history.network import Network
+from history.node_main import VARIANT_VARIABLE
+from history.nodes import Node
+
+
+class LocalCluster:
+    """Clients connect directly, so they reach coordinators that are cut off from all other nodes."""
+
+    def __init__(self, directory: Path, worker_count: int, variant: str = ""):
+        # A bound socket that does not listen keeps other programs from taking the port of a stopped node.
+        self._reservations = {name: socket.socket() for name in (*STORAGE_NODES, *COORDINATORS)}
+        for reservation in self._reservations.values():
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            reservation.bind(("127.0.0.1", 0))
+        addresses = {name: Address(*item.getsockname()) for name, item in self._reservations.items()}
+        self.config = initialize_cluster(
+            directory / "cluster",
+            [addresses[name] for name in STORAGE_NODES],
+            [addresses[name] for name in COORDINATORS],
+        )
+        self.network = Network()
+        self.workers = tuple(f"worker-{index}" for index in range(worker_count))
+        self.nodes: dict[str, Node] = {}
+        library = compile_fsync_library(directory)
+        for name in (*addresses, *self.workers):
+            arguments = ["--parent-id", str(os.getpid())]
+            arguments += ["--jobs", "1"] if name in self.workers else ["--listen", str(addresses[name])]
+            option, servers = (
+                ("--coordinator", COORDINATORS) if name in self.workers else ("--storage", STORAGE_NODES)
+            )
+            for server in servers:
+                arguments += [option, str(self.network.create_proxy(name, server, addresses[server]))]
+            environment = {VARIANT_VARIABLE: variant}
+            if name in STORAGE_NODES:
+                environment["LD_PRELOAD"] = str(library)
+            self.nodes[name] = Node(
+                name, self.config.directory, directory / "data", directory / "history", arguments, environment
+            )
+
+    def start_nodes(self, names: Collection[str]) -> None:
+        for name in names:
+            self.nodes[name].start_process()
+        for name in names:
+            self.nodes[name].wait_until_started()
+
+    def kill_nodes(self, names: Collection[str]) -> None:
+        for name in names:
+            self.nodes[name].send_kill()
+        for name in names:
+            self.nodes[name].kill_process()
+
+    def close(self) -> None:
+        self.kill_nodes(self.nodes)
+        self.network.close()
+        for reservation in self._reservations.values():
+            reservation.close()

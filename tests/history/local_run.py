@@ -1,0 +1,44 @@
+"""One run on this machine: start a cluster and the load, inject faults, and read everything back."""
+
+from collections.abc import Iterable
+from contextlib import ExitStack, closing
+from pathlib import Path
+
+from history.events import Recorder
+from history.faults import FaultInjector
+from history.load import Load, LoadOptions
+from history.local_cluster import LocalCluster
+from history.nodes import wait_until, wait_until_healthy
+from history.recording_client import RecordingClient
+from history.releases import Releases
+from history.replays import export_bundles
+
+
+def run_locally(
+    directory: Path,
+    releases: Releases,
+    fault_kinds: Iterable[str],
+    options: LoadOptions,
+    worker_count: int,
+    max_fault_duration_s: float,
+    variant: str = "",
+) -> None:
+    """Write the history to `directory`/history, and the findings of real builds to `directory`/bundles."""
+    with ExitStack() as stack:
+        recorder = stack.enter_context(closing(Recorder(directory / "history" / "requests.jsonl.gz")))
+        cluster = stack.enter_context(closing(LocalCluster(directory, worker_count, variant)))
+        cluster.start_nodes(cluster.nodes)
+        wait_until_healthy(cluster.config)
+        load = Load(RecordingClient(cluster.config.directory, recorder), recorder, releases, options)
+        injector = FaultInjector(cluster, load, recorder, options.seed, max_fault_duration_s)
+        load.start()
+        try:
+            for kind in fault_kinds:
+                injector.inject_fault(kind)
+            if not variant:
+                wait_until(load.has_completed_cycles, "the load has sent every kind of write")
+        finally:
+            load.stop()
+        findings = load.audit_cluster()
+        if releases.correct.spec.build_set.protocol != "fake":
+            export_bundles(cluster.config, findings, directory / "bundles")

@@ -1,0 +1,154 @@
+"""One node's process, and the waits for a cluster's recovery."""
+
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from forkhunt.cluster.client import send_request
+from forkhunt.cluster.config import Cluster
+from forkhunt.cluster.disk import get_lock_owner
+from forkhunt.cluster.health import get_node_statuses
+from forkhunt.cluster.storage.messages import PullReply, PullRequest, covers_lengths
+from forkhunt.model.errors import UnavailableError
+from history import recording_engine
+from history.disks import Disk
+from history.events import STORAGE_NODES
+from history.node_main import CLOCK_SIGNAL
+
+T = TypeVar("T")
+
+# Only ends a run that hangs.
+TIMEOUT_S = 180
+
+
+def wait_until(get_value: Callable[[], T], description: str, timeout_s: float = TIMEOUT_S) -> T:
+    """Return the first true value of `get_value`."""
+    deadline = time.monotonic() + timeout_s
+    while time.monotonic() < deadline:
+        with suppress(UnavailableError):
+            if value := get_value():
+                return value
+        time.sleep(0.05)
+    raise TimeoutError(f"waited {timeout_s} s until {description}")
+
+
+def inspect_storage(cluster: Cluster, name: str) -> PullReply:
+    address = cluster.storage[STORAGE_NODES.index(name)]
+    body = msgspec.msgpack.encode(PullRequest((0, 0, 0), None))
+    reply = send_request(cluster.create_tls_context("admin"), address, name, "POST", "/v1/pull", body, 5)
+    return msgspec.msgpack.decode(reply, type=PullReply)
+
+
+def wait_until_healthy(cluster: Cluster) -> None:
+    wait_until(
+        lambda: all(status.state == "ready" for status in get_node_statuses(cluster, "admin")),
+        "all servers are ready",
+    )
+
+
+def wait_until_repaired(cluster: Cluster, name: str) -> None:
+    """Return once storage node `name` is ready, with all that its peers held at the time of the call."""
+    peers = [
+        wait_until(lambda peer=peer: inspect_storage(cluster, peer), f"{peer} answers")
+        for peer in STORAGE_NODES
+        if peer != name
+    ]
+
+    def is_repaired() -> bool:
+        reply = inspect_storage(cluster, name)
+        return reply.is_ready and all(
+            covers_lengths(reply.lengths, peer.lengths) and set(peer.builds) <= set(reply.builds)
+            for peer in peers
+        )
+
+    wait_until(is_repaired, f"{name} is repaired")
+
+
+class Node:
+    """`name` is PROGRAM-INDEX. The node's process is the one that holds the lock of its directory."""
+
+    def __init__(
+        self,
+        name: str,
+        cluster_directory: Path,
+        data_directory: Path,
+        output_directory: Path,
+        arguments: Sequence[str] = (),
+        environment: Mapping[str, str] = {},
+    ):
+        self.name = name
+        self.disk = Disk(data_directory / name)
+        program, index = name.split("-")
+        self._command = [sys.executable, "-m", "history.node_main", program, *arguments]
+        self._command += ["--cluster", str(cluster_directory), "--data-dir", str(self.disk.directory)]
+        if program == "worker":
+            self._command += ["--host-name", name, "--engine", recording_engine.FACTORY]
+        else:
+            self._command += ["--index", index]
+        search_path = [str(Path(__file__).parents[1]), *filter(None, [os.environ.get("PYTHONPATH")])]
+        self._environment = {
+            **os.environ,
+            **environment,
+            "PYTHONPATH": os.pathsep.join(search_path),
+            "HISTORY_SYNCED_DIRECTORY": str(self.disk.synced_directory),
+            recording_engine.PATH_VARIABLE: str(output_directory / f"units-{name}.jsonl"),
+        }
+        self._log_path = output_directory / f"{name}.log"
+        self._process: subprocess.Popen | None = None
+
+    def get_process_id(self) -> int | None:
+        return get_lock_owner(self.disk.directory)
+
+    def start_process(self) -> None:
+        self._log_path.parent.mkdir(parents=True, exist_ok=True)
+        with self._log_path.open("ab") as log:
+            self._process = subprocess.Popen(
+                self._command,
+                env=self._environment,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
+            )
+
+    def wait_until_started(self) -> None:
+        wait_until(lambda: self.get_process_id() or self.has_exited(), f"{self.name} has started")
+
+    def has_exited(self) -> bool:
+        """Return whether the process that this object started has exited without `kill_process`."""
+        return self._process is not None and self._process.poll() is not None
+
+    def send_kill(self) -> None:
+        self._send_signal(signal.SIGKILL)
+
+    def kill_process(self) -> None:
+        self.send_kill()
+        if self._process:
+            self._process.wait()
+            self._process = None
+        wait_until(lambda: self.get_process_id() is None, f"{self.name} has exited")
+
+    def pause_process(self) -> None:
+        self._send_signal(signal.SIGSTOP)
+        path = Path(f"/proc/{self.get_process_id()}/stat")
+        wait_until(lambda: path.read_text().rpartition(")")[2].split()[0] == "T", f"{self.name} is paused")
+
+    def resume_process(self) -> None:
+        self._send_signal(signal.SIGCONT)
+
+    def move_clocks(self) -> None:
+        self._send_signal(CLOCK_SIGNAL)
+
+    def _send_signal(self, number: int) -> None:
+        """Signal the node's process group, which includes a worker's executors."""
+        if process_id := (self._process.pid if self._process else self.get_process_id()):
+            with suppress(ProcessLookupError):
+                os.killpg(process_id, number)

@@ -1,0 +1,134 @@
+"""The product's client, with every request and reply written to a history."""
+
+import hashlib
+from collections.abc import Callable
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Any
+
+import msgspec
+
+from forkhunt.cluster import api
+from forkhunt.cluster.client import ClusterClient
+from forkhunt.cluster.config import Cluster
+from forkhunt.cluster.errors import RequestError
+from forkhunt.model.errors import UnavailableError
+from history import events
+from history.events import COORDINATORS, FAILOVER, ListedCampaign, ListedFinding, Recorder, Request
+from history.releases import Release
+
+Fields = dict[str, Any]
+
+
+class RecordingClient:
+    """Each method sends one request along `route`, and returns its event."""
+
+    def __init__(self, cluster_directory: Path, recorder: Recorder):
+        cluster = Cluster(cluster_directory)
+        self._clients = {FAILOVER: ClusterClient(cluster, "admin")}
+        for name, address in zip(COORDINATORS, cluster.coordinators, strict=True):
+            self._clients[name] = ClusterClient(
+                Cluster(cluster_directory, coordinators=[str(address)]), "admin"
+            )
+        self._recorder = recorder
+        self._builds_by_campaign: dict[str | None, str] = {}
+
+    def query_gate(self, route: str, campaign: str) -> Request:
+        return self._send("gate", route, lambda client: _convert(client.get_verdict(campaign)), campaign)
+
+    def list_findings(self, route: str, campaign: str | None = None) -> Request:
+        def send_request(client: ClusterClient) -> Fields:
+            items = client.list_findings(campaign)
+            return {
+                "findings": tuple(ListedFinding(i.id, i.signature, i.merged_into, i.status) for i in items)
+            }
+
+        return self._send("list", route, send_request, campaign)
+
+    def list_campaigns(self, route: str) -> Request:
+        def send_request(client: ClusterClient) -> Fields:
+            campaigns = tuple(
+                ListedCampaign(item.id, item.close_reason is not None, item.statistics.unique_scenario_count)
+                for item in client.list_campaigns()
+            )
+            return {"campaigns": campaigns}
+
+        return self._send("campaigns", route, send_request)
+
+    def read_finding(self, route: str, finding: str) -> Request:
+        """Read both forms of `finding`, and verify its builds."""
+
+        def send_request(client: ClusterClient) -> Fields:
+            detail = client.get_finding(finding)
+            with TemporaryDirectory() as directory:
+                for build in detail.build_set.builds.values():
+                    client.download_build(build.digest, path := Path(directory, build.digest))
+                    if hashlib.sha256(path.read_bytes()).hexdigest() != build.digest:
+                        raise RequestError(404, f"build {build.digest} has another SHA-256")
+            return {}
+
+        return self._send("finding", route, send_request, subject=finding)
+
+    def start_campaign(
+        self,
+        route: str,
+        release: Release,
+        seed: int,
+        scenario_limit: int | None,
+        uploads_builds: bool = False,
+    ) -> Request:
+        spec = msgspec.structs.replace(release.spec, seed=seed, scenario_limit=scenario_limit)
+        self._builds_by_campaign[spec.get_id()] = release.get_builds_key()
+        builds = release.get_builds() if uploads_builds else {}
+        return self._send(
+            "start",
+            route,
+            lambda client: _convert(client.start_campaign(spec, builds).verdict),
+            spec.get_id(),
+        )
+
+    def stop_campaign(self, route: str, campaign: str) -> Request:
+        return self._send(
+            "stop", route, lambda client: _convert(client.stop_campaign(campaign).verdict), campaign
+        )
+
+    def submit_witness(self, route: str, campaign: str, witness: bytes) -> Request:
+        return self._send(
+            "submit",
+            route,
+            lambda client: _convert(client.submit_scenarios(campaign, [witness]).verdict),
+            campaign,
+        )
+
+    def make_decision(self, route: str, request: api.DecisionRequest) -> Request:
+        def send_request(client: ClusterClient) -> Fields:
+            # A decision that was lost and made again has another creation time.
+            return {"content": repr(client.make_decision(request).created_at)}
+
+        return self._send("decide", route, send_request, subject=request.id)
+
+    def _send(
+        self,
+        operation: str,
+        route: str,
+        send_request: Callable[[ClusterClient], Fields],
+        campaign: str | None = None,
+        **fields: Any,
+    ) -> Request:
+        start = events.get_time()
+        try:
+            fields |= send_request(self._clients[route])
+        except UnavailableError as error:
+            fields |= {"outcome": "refused", "error": str(error)}
+        except RequestError as error:
+            fields |= {"outcome": "not_found" if error.status == 404 else "rejected", "error": str(error)}
+        builds = self._builds_by_campaign.get(campaign)
+        event = Request(
+            operation, start, events.get_time(), route, campaign=campaign, builds=builds, **fields
+        )
+        self._recorder.record_event(event)
+        return event
+
+
+def _convert(verdict: api.Verdict) -> Fields:
+    return {"verdict": verdict.verdict, "blocking_findings": tuple(verdict.findings)}

@@ -1,0 +1,50 @@
+"""Wraps a worker's engine, so that the history shows which units ran, independently of the cluster."""
+
+import hashlib
+import os
+import pkgutil
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from forkhunt.model.build import Build
+from forkhunt.model.finding import Cause
+from forkhunt.model.work import ExploreRequest, ExploreResult, RecheckRequest, RecheckResult
+from history.events import Recheck, Recorder, UnitFinished, UnitStarted, compute_builds_key, get_time
+
+FACTORY = "history.recording_engine:RecordingEngine"
+PATH_VARIABLE = "HISTORY_UNITS_PATH"
+
+
+class RecordingEngine:
+    def __init__(self, protocol_name: str, builds: Mapping[str, Build]):
+        module = "cluster.fake_engine" if protocol_name == "fake" else "forkhunt.triage.engine"
+        self._engine = pkgutil.resolve_name(f"{module}:create_engine")(protocol_name, builds)
+        self._builds = compute_builds_key(build.digest for build in builds.values())
+        self._recorder = Recorder(Path(os.environ[PATH_VARIABLE]))
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._engine, name)
+
+    def explore(self, request: ExploreRequest) -> ExploreResult:
+        return self._record_unit(request, lambda: self._engine.explore(request))
+
+    def run_scenarios(self, scenarios: Sequence[bytes], known: Sequence[Cause]) -> ExploreResult:
+        return self._record_unit(scenarios, lambda: self._engine.run_scenarios(scenarios, known))
+
+    def recheck(self, request: RecheckRequest) -> RecheckResult:
+        result = self._engine.recheck(request)
+        if result.reproduction is None:
+            self._recorder.record_event(Recheck(self._builds, request.cause.signature, get_time()))
+        return result
+
+    def _record_unit(self, inputs: object, run_unit: Callable[[], ExploreResult]) -> ExploreResult:
+        unit = hashlib.sha256(msgspec.msgpack.encode((self._builds, inputs))).hexdigest()[:16]
+        self._recorder.record_event(UnitStarted(unit, self._builds, get_time()))
+        result = run_unit()
+        divergence_count = len(result.candidates) + sum(item.hit_count for item in result.duplicates)
+        scenario_count = result.statistics.unique_scenario_count
+        self._recorder.record_event(UnitFinished(unit, get_time(), scenario_count, divergence_count))
+        return result

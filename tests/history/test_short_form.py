@@ -1,0 +1,55 @@
+"""The seeded short form: real processes with the fake engine. It asserts nothing about latency."""
+
+from pathlib import Path
+
+import pytest
+
+from history.checker import check_history
+from history.events import Event, load_history
+from history.figures import compute_figures, find_coverage_gaps
+from history.load import LoadOptions
+from history.local_run import run_locally
+from history.releases import load_releases, write_fake_releases
+
+OPTIONS = LoadOptions(seed=1, queries_per_second=30, release_interval_s=5, scenario_limit=200)
+FAULT_KINDS = (
+    "stale_coordinator",
+    "kill",
+    "pause",
+    "cut_off_one_way",
+    "wrong_clock",
+    "storage_minority",
+    "old_disk",
+    "worker_kill",
+    "random_partition",
+    "empty_disk",
+    "power_loss",
+)
+
+
+def record_history(directory: Path, fault_kinds: tuple[str, ...], variant: str = "") -> list[Event]:
+    write_fake_releases(directory / "releases", 4)
+    run_locally(directory, load_releases(directory / "releases"), fault_kinds, OPTIONS, 2, 1.0, variant)
+    return load_history(directory / "history")
+
+
+def test_cluster_keeps_its_promises(tmp_path: Path) -> None:
+    events = record_history(tmp_path, FAULT_KINDS)
+    assert check_history(events) == []
+    assert find_coverage_gaps(compute_figures(events)) == []
+
+
+@pytest.mark.parametrize(
+    ("variant", "fault_kind", "expected_violation"),
+    [
+        ("acknowledge_at_one_copy", "storage_minority", "minority_write"),
+        ("answer_from_cache", "stale_coordinator", "stale_clean"),
+        ("skip_catch_up", "old_disk", "lost_write"),
+        ("skip_fsync", "power_loss", "lost_write"),
+    ],
+)
+def test_broken_variant_is_caught(
+    tmp_path: Path, variant: str, fault_kind: str, expected_violation: str
+) -> None:
+    violations = check_history(record_history(tmp_path, (fault_kind,), variant))
+    assert expected_violation in {violation.kind for violation in violations}
