@@ -2,10 +2,12 @@
 
 import errno
 import random
+import shutil
 from contextlib import closing
 
 import pytest
 
+from forkhunt.cluster import disk
 from forkhunt.cluster.storage.log_store import CorruptDatabaseError, LogStore
 from forkhunt.cluster.storage.messages import PAGE_SIZE, Entry
 from forkhunt.model.errors import InputError
@@ -25,6 +27,21 @@ def test_only_a_contiguous_prefix_is_stored_and_never_overwritten(tmp_path):
 def test_every_commit_calls_fsync(tmp_path):
     with closing(LogStore(tmp_path)) as store:
         assert store._connection.execute("PRAGMA synchronous").fetchone() == (2,)
+
+
+def test_commits_of_a_killed_process_are_synced_before_they_are_served(tmp_path, monkeypatch):
+    """Otherwise a repeated announcement of an incarnation is answered without any fsync."""
+    running, killed = tmp_path / "running", tmp_path / "killed"
+    running.mkdir()
+    with closing(LogStore(running)) as store:
+        store.merge_crash_vector((2, 1, 1))
+        # Like a kill before the fsync, this leaves the commit only in the page cache.
+        shutil.copytree(running, killed)
+    synced_paths = []
+    monkeypatch.setattr(disk, "sync_path", synced_paths.append)
+    with closing(LogStore(killed)) as store:
+        assert store.crash_vector == (2, 1, 1)
+        assert killed / "log.sqlite-wal" in synced_paths
 
 
 def test_page_is_bounded_and_includes_every_stream(tmp_path):

@@ -9,6 +9,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Final
 
+from forkhunt.cluster import disk
 from forkhunt.cluster.storage.messages import PAGE_SIZE, CrashVector, Entry, Lengths, Position
 from forkhunt.model.errors import InputError
 
@@ -126,6 +127,9 @@ class LogStore:
                 "SELECT stream, MAX(entry_index) FROM entries WHERE typeof(stream) = 'integer' "
                 "AND typeof(entry_index) = 'integer' AND stream >= 0 AND entry_index >= 0 GROUP BY stream"
             ).fetchall()
+        # SQLite also recovers commits that a killed process wrote without an fsync. Repeating such a write
+        # commits nothing, so a peer's incarnation could be confirmed and then lost (models/storage.pml).
+        disk.sync_path(path.with_name(f"{DATABASE_NAME}-wal"))
         for stream, index in heads:
             if index >= 1 << 53 or stream >= 1 << 53:
                 raise CorruptDatabaseError(f"entry {index} of stream {stream} is out of range")

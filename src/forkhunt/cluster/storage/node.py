@@ -129,7 +129,6 @@ class StorageNode:
             await self._pull_page(peer, None)
         vector = list(self._log.crash_vector)
         vector[self.index] += 1
-        # This commit also flushes log frames that a killed predecessor wrote without an fsync.
         self._merge_crash_vector((vector[0], vector[1], vector[2]))
         return vector[self.index]
 
