@@ -4,8 +4,9 @@ import http.client
 import queue
 import socket
 import threading
+import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import closing
+from contextlib import suppress
 from pathlib import Path
 from ssl import SSLContext
 from typing import Final, TypeVar
@@ -25,6 +26,75 @@ T = TypeVar("T")
 READ_TIMING: Final = (5.0, 0.15)
 WRITE_TIMING: Final = (15.0, 0.5)
 TRANSFER_TIMING: Final = (150.0, 5.0)
+MAX_IDLE_CONNECTIONS: Final = 256
+
+
+class ConnectionPool:
+    """Keeps connections to one server open, because a TLS handshake costs more than ten requests."""
+
+    def __init__(self, tls: SSLContext, address: Address, server_name: str):
+        self._tls = tls
+        self._address = address
+        self._server_name = server_name
+        self._idle: list[http.client.HTTPConnection] = []
+        weakref.finalize(self, _close_connections, self._idle)
+
+    def send_request(self, method: str, path: str, body: bytes | None, timeout_s: float) -> bytes:
+        """Return the body of a successful reply. The request must be idempotent. Thread-safe."""
+        try:
+            connection = self._idle.pop()
+        except IndexError:
+            pass
+        else:
+            try:
+                return self._use_connection(connection, method, path, body, timeout_s)
+            except (OSError, http.client.HTTPException) as error:
+                _close_connections(self._idle)
+                # Any other error can mean that the server restarted while the connection was idle.
+                if isinstance(error, TimeoutError):
+                    raise UnavailableError(f"{self._address}: {error}") from None
+        try:
+            return self._use_connection(self._open_connection(timeout_s), method, path, body, timeout_s)
+        except (OSError, http.client.HTTPException) as error:
+            raise UnavailableError(f"{self._address}: {error}") from None
+
+    def _open_connection(self, timeout_s: float) -> http.client.HTTPConnection:
+        connection = http.client.HTTPConnection(*self._address)
+        with socket.create_connection(self._address, timeout_s) as plain_socket:
+            plain_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            connection.sock = self._tls.wrap_socket(plain_socket, server_hostname=self._server_name)
+        return connection
+
+    def _use_connection(
+        self,
+        connection: http.client.HTTPConnection,
+        method: str,
+        path: str,
+        body: bytes | None,
+        timeout_s: float,
+    ) -> bytes:
+        try:
+            connection.sock.settimeout(timeout_s)
+            connection.request(method, path, body)
+            response = connection.getresponse()
+            content = response.read()
+        except BaseException:
+            connection.close()
+            raise
+        # http.client would reopen a closed connection without TLS.
+        if connection.sock is not None and len(self._idle) < MAX_IDLE_CONNECTIONS:
+            self._idle.append(connection)
+        else:
+            connection.close()
+        if response.status != 200:
+            raise create_error(response.status, content, self._address)
+        return content
+
+
+def _close_connections(connections: list[http.client.HTTPConnection]) -> None:
+    with suppress(IndexError):
+        while True:
+            connections.pop().close()
 
 
 def send_request(
@@ -37,29 +107,15 @@ def send_request(
     timeout_s: float,
 ) -> bytes:
     """Return the body of one successful reply from the server whose certificate names `server_name`."""
-    try:
-        with (
-            closing(http.client.HTTPConnection(*address)) as connection,
-            socket.create_connection(address, timeout_s) as plain_socket,
-        ):
-            plain_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            connection.sock = tls.wrap_socket(plain_socket, server_hostname=server_name)
-            connection.request(method, path, body)
-            response = connection.getresponse()
-            content = response.read()
-    except (OSError, http.client.HTTPException) as error:
-        raise UnavailableError(f"{address}: {error}") from None
-    if response.status != 200:
-        raise create_error(response.status, content, address)
-    return content
+    return ConnectionPool(tls, address, server_name).send_request(method, path, body, timeout_s)
 
 
 class ClusterClient:
     """Every request is idempotent, so one that is slow is also sent to the next coordinator."""
 
     def __init__(self, cluster: Cluster, identity: str):
-        self._tls = cluster.create_tls_context(identity)
-        self._coordinators = cluster.coordinators
+        tls = cluster.create_tls_context(identity)
+        self._coordinators = [ConnectionPool(tls, address, "coordinator") for address in cluster.coordinators]
 
     def get_verdict(self, campaign: str) -> api.Verdict:
         """Return the verdict of a campaign."""
@@ -134,29 +190,27 @@ class ClusterClient:
     def _send_hedged(self, method: str, path: str, body: bytes | None, timing: tuple[float, float]) -> bytes:
         timeout_s, hedge_delay_s = timing
         # The first coordinator schedules: writes wake it at once, and reads stay clear of its load.
-        addresses = self._coordinators[::-1] if method == "GET" else self._coordinators
+        pools = self._coordinators[::-1] if method == "GET" else self._coordinators
         return _call_hedged(
-            addresses,
-            lambda address: send_request(self._tls, address, "coordinator", method, path, body, timeout_s),
-            hedge_delay_s,
+            pools, lambda pool: pool.send_request(method, path, body, timeout_s), hedge_delay_s
         )
 
 
-def _call_hedged(addresses: Sequence[Address], call: Callable[[Address], bytes], delay_s: float) -> bytes:
+def _call_hedged(servers: Sequence[T], call: Callable[[T], bytes], delay_s: float) -> bytes:
     replies: queue.SimpleQueue[bytes | Exception] = queue.SimpleQueue()
 
-    def call_address(address: Address) -> None:
+    def call_server(server: T) -> None:
         try:
-            replies.put(call(address))
+            replies.put(call(server))
         except Exception as error:
             replies.put(error)
 
-    remaining = list(addresses)
+    remaining = list(servers)
     errors: list[str] = []
-    while len(errors) < len(addresses):
+    while len(errors) < len(servers):
         if remaining:
             # A daemon thread that waits for a paused coordinator does not delay the exit.
-            threading.Thread(target=call_address, args=[remaining.pop(0)], daemon=True).start()
+            threading.Thread(target=call_server, args=[remaining.pop(0)], daemon=True).start()
         try:
             reply = replies.get(timeout=delay_s if remaining else None)
         except queue.Empty:
