@@ -24,7 +24,7 @@ class Deviation(NamedTuple):
     """An output of `node`, which runs `client`, that `clients` produce and `other_clients` do not.
 
     `behavior` names no node, height, round or value. `is_decisive` marks what can cause a fork: a
-    vote for a value, or a decision.
+    vote for a value, or a decision. `is_consensus` also covers the votes for nothing.
     """
 
     node: int
@@ -36,6 +36,7 @@ class Deviation(NamedTuple):
     other_clients: tuple[str, ...]
     behavior: str
     is_decisive: bool
+    is_consensus: bool
 
 
 def _describe_finalization(protocol: Protocol, actual: np.void, shadow_outputs: Table) -> tuple[str, bool]:
@@ -84,6 +85,14 @@ def _find_departure(protocol: Protocol, shadow_outputs: Table, digests: set[int]
     return _NEVER
 
 
+def _has_decided(outputs: Table, height: int, time_ms: int) -> bool:
+    return bool(
+        (
+            (outputs["kind"] == abi.FINALIZE) & (outputs["height"] == height) & (outputs["time"] < time_ms)
+        ).any()
+    )
+
+
 def _compare_node(
     protocol: Protocol, names: Sequence[str], outputs: Table, shadows: Mapping[str, Table]
 ) -> Iterator[Deviation]:
@@ -101,17 +110,21 @@ def _compare_node(
             name: _find_departure(protocol, shadows[name], set(digests)) for name in shadows
         }
         produced = {name: found for name, found in produced.items() if departures[name] >= time_ms}
-        if not (dissenters := tuple(name for name, found in produced.items() if digest not in found)):
+        is_send = record["kind"] == abi.SEND
+        # A shadow that has already decided this height has nothing more to send for it.
+        peers = [name for name in produced if not (is_send and _has_decided(shadows[name], height, time_ms))]
+        if not (dissenters := tuple(name for name in peers if digest not in produced[name])):
             continue
-        describe = _describe_send if record["kind"] == abi.SEND else _describe_finalization
-        behavior, is_decisive = describe(protocol, record, shadows[dissenters[0]])
-        client = names[record["client"]]
-        clients = tuple(sorted({client, *produced}.difference(dissenters)))
-        yield Deviation(
-            node, time_ms, height, round_number, client, clients, dissenters, behavior, is_decisive
+        describe = _describe_send if is_send else _describe_finalization
+        behavior, is_decisive = describe(
+            protocol, record, np.concatenate([shadows[name] for name in dissenters])
         )
+        client = names[record["client"]]
+        clients = tuple(sorted({client, *peers}.difference(dissenters)))
+        kinds = is_decisive, is_decisive or record["type"] in protocol.header_layout.vote_types
+        yield Deviation(node, time_ms, height, round_number, client, clients, dissenters, behavior, *kinds)
         for name in dissenters:
-            if is_decisive or record["kind"] == abi.FINALIZE or record["type"] in leading_types:
+            if is_decisive or not is_send or record["type"] in leading_types:
                 del produced[name]
             else:
                 produced[name].add(digest)

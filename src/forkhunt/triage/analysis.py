@@ -98,8 +98,8 @@ def _name_execution_cause(simulator: Simulator, minimal: Hit, known: Sequence[Ca
     return form if same is None else structs.replace(form, signature=same.signature, summary=same.summary)
 
 
-def _name_fork_cause(simulator: Simulator, minimal: Hit) -> Cause:
-    deviation = find_causal_deviation(simulator, minimal.scenario, minimal.divergence)
+def _name_fork_cause(simulator: Simulator, minimal: Hit, known: Sequence[Cause]) -> Cause:
+    deviation = find_causal_deviation(simulator, minimal.scenario, minimal.divergence, known)
     if deviation is None:
         return derive_plain_fork_cause(simulator, minimal.scenario)
     # Most of a fork's scenario only turns the deviation into a fork, and that is no part of the cause.
@@ -121,11 +121,11 @@ def analyze_hit(simulator: Simulator, hit: Hit, known: Sequence[Cause]) -> Analy
         result = simulator.run(remainder)
         if (divergence := result.get_divergence(hit.divergence.height)) is not None:
             hit = Hit(remainder, result, divergence)
-    goal = DivergenceGoal(simulator, hit)
+    goal = DivergenceGoal(simulator, hit, known)
     Minimizer(goal).minimize()
     minimal = Hit(goal.scenario, goal.result, goal.divergence)
     if list_symptoms(simulator.protocol, minimal.divergence)[0].is_fork:
-        cause = _name_fork_cause(simulator, minimal)
+        cause = _name_fork_cause(simulator, minimal, known)
     else:
         cause = _name_execution_cause(simulator, minimal, known)
     has_new_trigger = not any(_is_same_form(cause, other) for other in known)

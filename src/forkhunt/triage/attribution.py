@@ -5,7 +5,7 @@ correct while a third client voted wrongly, so the culprit is found by shadow re
 """
 
 import hashlib
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import Final
 
 from msgspec import structs
@@ -13,7 +13,7 @@ from msgspec import structs
 from forkhunt.model.finding import Cause
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario
-from forkhunt.simulator.deviations import Deviation
+from forkhunt.simulator.deviations import RESTART_SUFFIX, Deviation
 from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.substitution import find_forking_clients, replace_client
@@ -32,17 +32,27 @@ def group_deviations(deviations: Iterable[Deviation], height: int) -> list[list[
     """Group equal behaviors of equal clients up to `height`, the likeliest cause of a fork first."""
 
     def compute_rank(deviation: Deviation) -> tuple[int, ...]:
-        return (
-            not deviation.is_decisive,
-            deviation.height != height,
-            len(deviation.clients) - len(deviation.other_clients),
-        )
+        # With several bugs planted, a shadow can be the wrong one, so trust the widest margin.
+        margin = len(deviation.other_clients) - len(deviation.clients)
+        return not deviation.is_consensus, -margin, deviation.height != height, not deviation.is_decisive
 
     groups: dict[tuple[str, str], list[Deviation]] = {}
     for deviation in sorted(deviations, key=compute_rank):
         if deviation.height <= height:
             groups.setdefault((deviation.client, deviation.behavior), []).append(deviation)
     return list(groups.values())
+
+
+def is_new_deviation(deviation: Deviation, known: Iterable[Cause]) -> bool:
+    """Test whether one client alone casts a vote or makes a decision that no `known` cause describes."""
+    behaviors = {cause.deviation for cause in known if cause.clients == (deviation.client,)}
+    is_alone = len(deviation.clients) < len(deviation.other_clients)
+    return is_alone and deviation.is_decisive and behaviors.isdisjoint(list_behaviors(deviation))
+
+
+def list_behaviors(deviation: Deviation) -> tuple[str, str]:
+    """Return the behaviors of the causes that can explain `deviation`: a restart may be incidental."""
+    return deviation.behavior, deviation.behavior.removesuffix(RESTART_SUFFIX)
 
 
 def is_causal(
@@ -58,15 +68,20 @@ def is_causal(
 
 
 def find_causal_deviation(
-    simulator: Simulator, scenario: Scenario, divergence: Divergence
+    simulator: Simulator, scenario: Scenario, divergence: Divergence, known: Collection[Cause] = ()
 ) -> Deviation | None:
-    """Replay `scenario` with shadows, and return the deviation that substitution shows to matter."""
+    """Replay `scenario` with shadows, and return the deviation that substitution shows to matter.
+
+    Where a fork has several, one that is not yet `known` comes first, or it would never be reported.
+    """
     scenario, symptom = (
         truncate_scenario(scenario, divergence.height),
         list_symptoms(simulator.protocol, divergence)[0],
     )
     groups = group_deviations(simulator.run(scenario, has_shadows=True).deviations, divergence.height)
-    if not symptom.is_fork:
+    if symptom.is_fork:
+        groups.sort(key=lambda alike: not is_new_deviation(alike[0], known))
+    else:
         groups.sort(key=lambda alike: symptom.difference not in alike[0].behavior)
     for alike in groups[:_MAX_SUBSTITUTIONS] if len(groups) > 1 else ():
         if is_causal(simulator, scenario, divergence.height, symptom, alike):

@@ -12,7 +12,13 @@ from forkhunt.model.finding import Cause
 from forkhunt.model.scenario import Scenario
 from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.triage.attribution import group_deviations, is_causal, truncate_scenario
+from forkhunt.triage.attribution import (
+    group_deviations,
+    is_causal,
+    is_new_deviation,
+    list_behaviors,
+    truncate_scenario,
+)
 from forkhunt.triage.goals import find_same_deviation
 from forkhunt.triage.substitution import is_explained
 from forkhunt.triage.symptoms import Symptom, are_related, find_symptom, list_symptoms
@@ -60,20 +66,24 @@ def _explain_fork(
     if not simulator.protocol.has_comparable_outputs:
         return Explanation(next((c for c in known if is_explained(simulator, scenario, c)), None), scenario)
     features = describe_scenario(simulator.protocol, scenario)
-    known = [cause for cause in known if match_trigger(cause.trigger, features) is not None]
-    groups = group_deviations(simulator.run(scenario, has_shadows=True).deviations, height) if known else []
+    present = [cause for cause in known if match_trigger(cause.trigger, features) is not None]
+    groups = group_deviations(simulator.run(scenario, has_shadows=True).deviations, height) if present else []
     for alike in groups:
-        causes = [c for c in known if (c.clients, c.deviation) == ((alike[0].client,), alike[0].behavior)]
+        if is_new_deviation(alike[0], known) and is_causal(simulator, scenario, height, symptom, alike):
+            return Explanation(None, scenario)
+    for alike in groups:
+        first = alike[0]
+        causes = [c for c in present if c.clients == (first.client,) and c.deviation in list_behaviors(first)]
         if causes and is_causal(simulator, scenario, height, symptom, alike):
             for cause in causes:
                 # A deviation that also needs other payloads or crashes has another cause.
                 variant = remove_rules(scenario, list_unrelated_rules(cause.trigger, features))
                 if variant == scenario or find_same_deviation(
-                    simulator.run(variant, has_shadows=True), alike[0]
+                    simulator.run(variant, has_shadows=True), first
                 ):
                     return Explanation(cause, scenario)
     return Explanation(
-        None if groups else next((cause for cause in known if not cause.clients), None), scenario
+        None if groups else next((cause for cause in present if not cause.clients), None), scenario
     )
 
 

@@ -1,8 +1,10 @@
 """What a minimizer must preserve."""
 
 from abc import ABC, abstractmethod
+from collections.abc import Collection
 from typing import Final, NamedTuple
 
+from forkhunt.model.finding import Cause
 from forkhunt.model.scenario import Scenario
 from forkhunt.simulator.deviations import RESTART_SUFFIX, Deviation
 from forkhunt.simulator.oracle import Divergence
@@ -60,9 +62,9 @@ class Goal(ABC):
 class DivergenceGoal(Goal):
     """The same symptom at the same height. All forks look alike, so one must keep its deviation too."""
 
-    def __init__(self, simulator: Simulator, hit: Hit) -> None:
+    def __init__(self, simulator: Simulator, hit: Hit, known: Collection[Cause] = ()) -> None:
         super().__init__(simulator, hit.scenario, hit.result, hit.divergence.height)
-        self.divergence = hit.divergence
+        self.divergence, self._known = hit.divergence, known
         self._symptom = list_symptoms(simulator.protocol, hit.divergence)[0]
         self._deviation: Deviation | None = None
         self._needs_deviation = self._symptom.is_fork
@@ -72,7 +74,7 @@ class DivergenceGoal(Goal):
         simulator = self.simulator
         if self._needs_deviation and not self.is_large:
             self._needs_deviation = False
-            deviation = find_causal_deviation(simulator, self.scenario, self.divergence)
+            deviation = find_causal_deviation(simulator, self.scenario, self.divergence, self._known)
             if deviation is not None and deviation.is_decisive:
                 self._deviation, self.suspect = deviation, deviation.client
         if self.is_large and len(scenario.clients) == len(self.scenario.clients):
