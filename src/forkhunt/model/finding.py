@@ -30,7 +30,8 @@ class Cause(Record):
     `clients` are the suspected client names (empty: unattributed), `deviation` is how they first
     behaved differently on equal inputs, and `trigger` lists the scenario features that it needs.
     In a fork the nodes decided differently; otherwise they executed one decision differently.
-    `is_sufficient` says that the trigger diverges in most contexts. One signature can have several triggers.
+    `hit_rate` is the share of varied contexts in which the trigger diverges. One signature can have
+    several triggers.
     """
 
     signature: str
@@ -39,7 +40,12 @@ class Cause(Record):
     deviation: str
     trigger: tuple[str, ...]
     is_fork: bool = False
-    is_sufficient: bool = False
+    hit_rate: float = 0.0
+
+    @property
+    def is_sufficient(self) -> bool:
+        """Whether the trigger alone makes the clients execute differently, with no coincidence."""
+        return not self.is_fork and self.hit_rate > 0.7
 
 
 class Report(Record):

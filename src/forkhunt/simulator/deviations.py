@@ -15,6 +15,7 @@ from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.memory import KernelMemory, Table, read_payload
 from forkhunt.simulator.state import NONE
 
+FINALIZATION_PREFIX: Final = "finalizes "
 RESTART_SUFFIX: Final = " after a restart"
 _VALUE_SIZE: Final = 8
 _NEVER: Final = 1 << 62
@@ -48,13 +49,13 @@ def _describe_finalization(protocol: Protocol, actual: np.void, shadow_outputs: 
         difference = protocol.describe_value_difference((other.value, other.detail), (own.value, own.detail))
         # A decision at another time rests on other evidence, so it is no counterpart.
         if difference != OTHER_DECISION or record["time"] == actual["time"]:
-            return f"finalizes {difference}", difference == OTHER_DECISION
+            return FINALIZATION_PREFIX + difference, difference == OTHER_DECISION
     # A timer or a late proposal only completes a decision that the round's last step made.
     names = {
         code: name for name, code in protocol.message_types.items() if name not in protocol.round_steps[:1]
     }
     default = "".join(protocol.round_steps[-1:]) or "a timer"
-    return f"finalizes without evidence on {names.get(int(actual['input_type']), default)}", True
+    return f"{FINALIZATION_PREFIX}without evidence on {names.get(int(actual['input_type']), default)}", True
 
 
 def _is_decisive(protocol: Protocol, record: np.void) -> bool:

@@ -103,7 +103,7 @@ def _fill_inbox(state: State, node_index: int) -> int:
     node = state.nodes[node_index]
     length = 0
     # With shadows a step has one input, so that each output has a known cause.
-    while node.queue_head != NONE and not (length and state.has_shadows):
+    while node.queue_head != NONE and not (length and node.shadow_count):
         event_index = node.queue_head
         event = state.events[event_index]
         if event.kind == TIMER:

@@ -1,7 +1,7 @@
 """One run: sets the kernel up, and serves the requests with which it returns to Python."""
 
 import ctypes
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -69,7 +69,7 @@ class Run:
         self.failures: list[ClientFailure] = []
         self._adversary: Adversary | None = None
 
-    def start(self, *, has_shadows: bool) -> None:
+    def start(self, shadowed_nodes: Container[int] = ()) -> None:
         """Reset the kernel to time 0, and start every instance."""
         memory, scenario, layout = self.memory, self.scenario, self.protocol.header_layout
         identities = [*range(len(scenario.clients)), *scenario.twins]
@@ -90,10 +90,10 @@ class Run:
             "free_event": state.NONE,
             "arena_address": memory.arena.ctypes.data,
             "scratch_address": memory.scratch.ctypes.data,
-            "has_shadows": has_shadows,
+            "has_shadows": any(node in shadowed_nodes for node in identities),
         }
         memory.update(scalars.items())
-        node_count = self._create_nodes(identities, has_shadows=has_shadows)
+        node_count = self._create_nodes(identities, shadowed_nodes)
         self.load_rows()
         header = pack_header(abi.START, 0, len(self.genesis))
         store_record(memory.state, 0, abi.START, header, get_address(self.genesis))
@@ -141,16 +141,19 @@ class Run:
         while self.instances:
             self.instances.popitem()[1].stop()
 
-    def _create_nodes(self, identities: list[int], *, has_shadows: bool) -> int:
+    def _create_nodes(self, identities: list[int], shadowed_nodes: Container[int]) -> int:
         clients = [self.client_names.index(self.scenario.clients[identity]) for identity in identities]
         crashing_nodes = get_crashing_nodes(self.scenario)
         keeps_disk = [node in crashing_nodes for node in range(len(identities))]
         is_honest = [identity not in self.faulty_nodes for identity in identities]
-        shadow_count = min(len(self.client_names) - 1, state.MAX_SHADOWS) if has_shadows else 0
+        shadow_limit = min(len(self.client_names) - 1, state.MAX_SHADOWS)
+        shadow_counts = [
+            shadow_limit * (honest and node in shadowed_nodes) for node, honest in enumerate(is_honest)
+        ]
         first_shadows = []
-        for node, has_own_shadows in enumerate(is_honest):
+        for node, shadow_count in enumerate(shadow_counts):
             first_shadows.append(len(clients))
-            for offset in range(1, 1 + shadow_count * has_own_shadows):
+            for offset in range(1, 1 + shadow_count):
                 clients.append((clients[node] + offset) % len(self.client_names))
                 keeps_disk.append(keeps_disk[node])
         nodes = self.memory.nodes[: len(clients)]
@@ -158,7 +161,7 @@ class Run:
         nodes["client"], nodes["keeps_disk"], nodes["queue_head"] = clients, keeps_disk, state.NONE
         nodes = nodes[: len(identities)]
         nodes["identity"], nodes["is_honest"], nodes["first_shadow"] = identities, is_honest, first_shadows
-        nodes["shadow_count"] = nodes["is_honest"] * shadow_count
+        nodes["shadow_count"] = shadow_counts
         return len(clients)
 
     def _get_shadows(self, node: int) -> range:

@@ -1,13 +1,13 @@
 """The simulator's entry point."""
 
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Container, Iterable, Mapping
 from contextlib import closing
 from typing import Final
 
 from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
 from forkhunt.model.protocol import Protocol
-from forkhunt.model.scenario import Scenario
+from forkhunt.model.scenario import MAX_NODES, Scenario
 from forkhunt.runtimes.interface import Runtime
 from forkhunt.runtimes.loader import load_runtime
 from forkhunt.simulator import kernel, state
@@ -49,19 +49,20 @@ class Simulator:
         *,
         collects_features: bool = False,
         has_shadows: bool = False,
+        shadowed_nodes: Container[int] = range(MAX_NODES),
         on_step: Callable[[Step], None] | None = None,
         stop_event_count: int = NEVER,
     ) -> RunResult:
         """Run `scenario` from the start.
 
-        `has_shadows` also feeds each honest node's inputs to other builds, to find deviations, if the
+        `has_shadows` also feeds the inputs of the honest `shadowed_nodes` to other builds, if the
         protocol's outputs are comparable; it changes the trace digest. `on_step` streams the trace.
         The run stops early after the step that reaches `stop_event_count`.
         """
         self._checkpoints.clear()
         memory = self._memory
         with closing(Run(memory, self.protocol, self.runtimes, scenario)) as run:
-            run.start(has_shadows=has_shadows and self.protocol.has_comparable_outputs)
+            run.start(shadowed_nodes if has_shadows and self.protocol.has_comparable_outputs else ())
             memory["collects_features"] = collects_features
             memory["is_single_stepping"] = on_step is not None
             memory["stop_event_count"], memory["stop_height"] = min(stop_event_count, NEVER), NEVER
@@ -81,7 +82,7 @@ class Simulator:
             if checkpoints:
                 checkpoints[-1].restore(run)
             else:
-                run.start(has_shadows=False)
+                run.start()
             memory["stop_event_count"] = NEVER
             while True:
                 reached = memory["highest_height"]

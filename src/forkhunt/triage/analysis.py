@@ -27,11 +27,12 @@ from forkhunt.triage.goals import DeviationGoal, DivergenceGoal, ExecutionGoal, 
 from forkhunt.triage.minimizer import Minimizer
 from forkhunt.triage.reproduction import create_reproduction
 from forkhunt.triage.symptoms import list_symptoms
-from forkhunt.triage.triggers import describe_scenario, match_trigger
+from forkhunt.triage.triggers import describe_scenario, match_trigger, widen_trigger
 
 _PROBE_COUNT: Final = 30
 _MAX_PROBE_ATTEMPTS: Final = 150
-_SUFFICIENT_HIT_RATE: Final = 0.7
+# A widened trigger is a guess, so it never counts as sufficient.
+_WIDENED_HIT_RATE: Final = 0.5
 
 
 def _vary_context(random: Random, simulator: Simulator, scenario: Scenario) -> Scenario:
@@ -45,8 +46,8 @@ def _vary_context(random: Random, simulator: Simulator, scenario: Scenario) -> S
     return structs.replace(scenario, seed=generate_seed(random), heights=scenario.heights + 1)
 
 
-def _is_sufficient(simulator: Simulator, scenario: Scenario, cause: Cause) -> bool:
-    """Test whether the trigger alone makes the clients diverge, or needs a coincidence that it omits."""
+def _add_hit_rate(simulator: Simulator, scenario: Scenario, cause: Cause) -> Cause:
+    """Measure whether the trigger alone diverges, or needs a coincidence that it does not name."""
     random = Random(scenario.seed)
     outcomes: list[bool] = []
     for _ in range(_MAX_PROBE_ATTEMPTS):
@@ -58,12 +59,13 @@ def _is_sufficient(simulator: Simulator, scenario: Scenario, cause: Cause) -> bo
             continue
         if len(outcomes) == _PROBE_COUNT:
             break
-    return sum(outcomes) > _SUFFICIENT_HIT_RATE * len(outcomes)
+    return structs.replace(cause, hit_rate=sum(outcomes) / max(1, len(outcomes)))
 
 
 def _describe_execution(simulator: Simulator, hit: Hit) -> Cause:
-    cause = derive_execution_cause(simulator, hit.scenario, hit.divergence)
-    return structs.replace(cause, is_sufficient=_is_sufficient(simulator, hit.scenario, cause))
+    return _add_hit_rate(
+        simulator, hit.scenario, derive_execution_cause(simulator, hit.scenario, hit.divergence)
+    )
 
 
 def _is_same_form(left: Cause, right: Cause) -> bool:
@@ -105,9 +107,10 @@ def _name_fork_cause(simulator: Simulator, minimal: Hit, known: Sequence[Cause])
     # Most of a fork's scenario only turns the deviation into a fork, and that is no part of the cause.
     goal = DeviationGoal(simulator, minimal, deviation)
     Minimizer(goal).minimize()
-    return create_cause(
+    cause = create_cause(
         simulator.protocol, goal.scenario, (deviation.client,), goal.deviation.behavior, is_fork=True
     )
+    return _add_hit_rate(simulator, minimal.scenario, cause) if cause.trigger else cause
 
 
 def analyze_hit(simulator: Simulator, hit: Hit, known: Sequence[Cause]) -> Analysis:
@@ -128,5 +131,12 @@ def analyze_hit(simulator: Simulator, hit: Hit, known: Sequence[Cause]) -> Analy
         cause = _name_fork_cause(simulator, minimal, known)
     else:
         cause = _name_execution_cause(simulator, minimal, known)
+    if not cause.is_fork and any(_is_same_form(cause, other) for other in known):
+        # The known triggers missed this hit, so learn one that does not.
+        wider = explain_divergence(simulator, hit.scenario, hit.divergence, known)
+        if wider.cause is None:
+            features = describe_scenario(simulator.protocol, wider.remainder)
+            cause = structs.replace(cause, trigger=widen_trigger(cause.trigger, features))
+            cause = structs.replace(cause, hit_rate=min(cause.hit_rate, _WIDENED_HIT_RATE))
     has_new_trigger = not any(_is_same_form(cause, other) for other in known)
     return Analysis(cause, create_reproduction(*minimal), has_new_trigger=has_new_trigger)

@@ -4,12 +4,14 @@ A shared client and symptom is never enough: a rare bug can have both in common 
 """
 
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 from msgspec import structs
 
 from forkhunt.model.finding import Cause
+from forkhunt.model.protocol import PayloadFeatures
 from forkhunt.model.scenario import Scenario
+from forkhunt.simulator.deviations import FINALIZATION_PREFIX, Deviation
 from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.attribution import (
@@ -23,6 +25,9 @@ from forkhunt.triage.goals import find_same_deviation
 from forkhunt.triage.substitution import is_explained
 from forkhunt.triage.symptoms import Symptom, are_related, find_symptom, list_symptoms
 from forkhunt.triage.triggers import describe_scenario, list_unrelated_rules, match_trigger, remove_rules
+
+_SAMPLED_NODE_COUNT: Final = 2
+_MAX_TESTED_DEVIATIONS: Final = 4
 
 
 class Explanation(NamedTuple):
@@ -59,32 +64,60 @@ def _explain_execution(
     return Explanation(None, scenario)
 
 
+def _match_deviation(
+    simulator: Simulator,
+    scenario: Scenario,
+    deviation: Deviation,
+    present: Sequence[Cause],
+    features: PayloadFeatures,
+) -> Cause | None:
+    """Return a cause with this behavior, if the node deviates without other payloads and crashes too."""
+    for cause in present:
+        if cause.clients == (deviation.client,) and cause.deviation in list_behaviors(deviation):
+            variant = remove_rules(scenario, list_unrelated_rules(cause.trigger, features))
+            suspects = [node for node, name in enumerate(scenario.clients) if name == deviation.client]
+            nodes = {deviation.node, *suspects[:_SAMPLED_NODE_COUNT]}
+            if variant == scenario or find_same_deviation(
+                simulator.run(variant, has_shadows=True, shadowed_nodes=nodes), deviation
+            ):
+                return cause
+    return None
+
+
 def _explain_fork(
-    simulator: Simulator, scenario: Scenario, height: int, symptom: Symptom, known: Sequence[Cause]
-) -> Explanation:
-    """Find a known deviation whose nodes, given another client, no longer cause the fork."""
+    simulator: Simulator, scenario: Scenario, divergence: Divergence, symptom: Symptom, known: Sequence[Cause]
+) -> Cause | None:
+    """Find a known deviation that the fork depends on."""
     if not simulator.protocol.has_comparable_outputs:
-        return Explanation(next((c for c in known if is_explained(simulator, scenario, c)), None), scenario)
-    features = describe_scenario(simulator.protocol, scenario)
+        return next((cause for cause in known if is_explained(simulator, scenario, cause)), None)
+    features, height = describe_scenario(simulator.protocol, scenario), divergence.height
     present = [cause for cause in known if match_trigger(cause.trigger, features) is not None]
-    groups = group_deviations(simulator.run(scenario, has_shadows=True).deviations, height) if present else []
+    if not present:
+        return None
+    # A side that only its own client would finalize explains the fork, and a few shadows show that.
+    sampled = {
+        node
+        for side in divergence.sides
+        if len(side.clients) == 1
+        for node in side.nodes[:_SAMPLED_NODE_COUNT]
+    }
+    for deviation in (
+        simulator.run(scenario, has_shadows=True, shadowed_nodes=sampled).deviations if sampled else ()
+    ):
+        is_own_decision = deviation.height == height and deviation.is_decisive and len(deviation.clients) == 1
+        if is_own_decision and deviation.behavior.startswith(FINALIZATION_PREFIX):
+            if cause := _match_deviation(simulator, scenario, deviation, present, features):
+                return cause
+            break
+    groups = group_deviations(simulator.run(scenario, has_shadows=True).deviations, height)
     for alike in groups:
         if is_new_deviation(alike[0], known) and is_causal(simulator, scenario, height, symptom, alike):
-            return Explanation(None, scenario)
-    for alike in groups:
-        first = alike[0]
-        causes = [c for c in present if c.clients == (first.client,) and c.deviation in list_behaviors(first)]
-        if causes and is_causal(simulator, scenario, height, symptom, alike):
-            for cause in causes:
-                # A deviation that also needs other payloads or crashes has another cause.
-                variant = remove_rules(scenario, list_unrelated_rules(cause.trigger, features))
-                if variant == scenario or find_same_deviation(
-                    simulator.run(variant, has_shadows=True), first
-                ):
-                    return Explanation(cause, scenario)
-    return Explanation(
-        None if groups else next((cause for cause in present if not cause.clients), None), scenario
-    )
+            return None
+    for alike in groups[:_MAX_TESTED_DEVIATIONS]:
+        cause = _match_deviation(simulator, scenario, alike[0], present, features)
+        if cause is not None and is_causal(simulator, scenario, height, symptom, alike):
+            return cause
+    return None if groups else next((cause for cause in present if not cause.clients), None)
 
 
 def explain_divergence(
@@ -100,7 +133,7 @@ def explain_divergence(
     if not known:
         return Explanation(None, scenario)
     if symptoms[0].is_fork:
-        cause, remainder = _explain_fork(simulator, truncated, height, symptoms[0], known)
+        cause, remainder = _explain_fork(simulator, truncated, divergence, symptoms[0], known), scenario
     else:
         cause, remainder = _explain_execution(simulator, truncated, height, symptoms, known)
     return Explanation(cause, structs.replace(remainder, heights=scenario.heights))

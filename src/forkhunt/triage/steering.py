@@ -39,7 +39,7 @@ class Steering:
             if indexes is None:
                 continue
             hit_count, run_count = self._hit_counts[cause], self._run_counts[cause]
-            hit_rate = 1.0 if cause.is_sufficient else hit_count / (run_count + _PRIOR_RUN_COUNT)
+            hit_rate = (hit_count + cause.hit_rate * _PRIOR_RUN_COUNT) / (run_count + _PRIOR_RUN_COUNT)
             if self._random.random() * hit_rate < _TOLERATED_HIT_RATE:
                 self._run_counts[cause] += 1
             elif indexes:

@@ -70,6 +70,29 @@ def match_trigger(trigger: tuple[str, ...], features: PayloadFeatures) -> list[i
     return fewest
 
 
+def widen_trigger(trigger: tuple[str, ...], features: PayloadFeatures) -> tuple[str, ...]:
+    """Return what `trigger` has in common with another scenario of the same cause.
+
+    The minimizer replaces payloads by simpler ones, so its trigger need not match the hit that it came
+    from. The result is `trigger` itself if too little is in common to tell the cause from others.
+    """
+    header, rule_sets = _parse_trigger(trigger)
+    common = [
+        max((needed & found for found in features.by_rule.values()), key=len, default=frozenset())
+        for needed in rule_sets
+    ]
+    if any(
+        kept != needed and (kept <= _TRANSACTION or 2 * len(kept) < len(needed))
+        for kept, needed in zip(common, rule_sets, strict=True)
+    ):
+        return trigger
+    return (
+        create_trigger(PayloadFeatures(header & features.header, dict(enumerate(common))))
+        if common
+        else trigger
+    )
+
+
 def list_unrelated_rules(trigger: tuple[str, ...], features: PayloadFeatures) -> list[int]:
     """Return the rules that have features, but none of those of `trigger`."""
     needed = frozenset[str]().union(*_parse_trigger(trigger)[1])
