@@ -300,7 +300,7 @@ static void flood_output(void) { for (;;) printf("state %50000d\n", 0); }
 static void exhaust_memory(void) { for (;;) mmap(NULL, 1 << 28, 3, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0); }
 static void dereference_null(void) { *(volatile char *)16 = 1; }
 static void use_rdrand(void) { __asm__ volatile("rdrand %%rax" : : : "rax"); }
-static void fail_assertion(void) { fputs("bad \033[0m state\n", stderr), abort(); }
+static void fail_assertion(void) { fputs("\033\npanic at a.c:7, index 12\n", stderr), abort(); }
 
 int main(int argument_count, char **all_arguments) {
 #define RUN(function) if (!strcmp(all_arguments[1], #function)) function()

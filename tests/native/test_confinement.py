@@ -39,7 +39,10 @@ def count_descriptors() -> int:
         ),
         ("dereference_null", "terminated by SIGSEGV"),
         ("use_rdrand", "terminated by SIGILL"),
-        ("fail_assertion", "terminated by SIGABRT\nlog: bad ?[0m state"),
+        (
+            "fail_assertion",
+            "terminated by SIGABRT: panic at a.c:7, index N\nlog: ?\nlog: panic at a.c:7, index 12",
+        ),
         ("exhaust_memory", "out of memory: the limit is 2147483648 bytes"),
         ("flood_output", f"invalid outbox: one step's output exceeds {abi.OUTBOX_CAPACITY} bytes"),
         ("loop_with_calls", sandbox.BUSY_LOOP_MESSAGE),

@@ -12,6 +12,9 @@ _LOG_CAPACITY: Final = 1 << 16
 _EXCERPT_LINE_COUNT: Final = 32
 _EXCERPT_LINE_LENGTH: Final = 300
 _NOT_PRINTABLE: Final = re.compile(rb"[^ -~]")
+_PANIC: Final = re.compile(r"panic|fatal error|Assertion")
+# Numbers other than those of a source position, which follow a colon.
+_VALUE: Final = re.compile(r"(?<![:\w])(0x[0-9a-f]+|\d+)")
 
 
 class Console:
@@ -58,10 +61,14 @@ class Console:
         self._log.clear()
         return log
 
-    def get_excerpt(self) -> list[str]:
-        """Return the first lines that the current step logged, without control characters."""
-        lines = self._log[max(0, len(self._log) - self.step_log_size) :].strip().splitlines()
-        return [
+    def describe_failure(self, cause: str) -> str:
+        """Return `cause`, refined by any panic message, and then the first lines that the step logged."""
+        step_log = self._log[max(0, len(self._log) - self.step_log_size) :]
+        lines = [
             _NOT_PRINTABLE.sub(b"?", line.expandtabs(4)[:_EXCERPT_LINE_LENGTH]).decode()
-            for line in lines[:_EXCERPT_LINE_COUNT]
+            for line in step_log.strip().splitlines()[:_EXCERPT_LINE_COUNT]
         ]
+        # Every Go panic exits with status 2, so the cause alone would merge unrelated reports.
+        if panic := next(filter(_PANIC.search, lines), None):
+            cause += f": {_VALUE.sub('N', panic)}"
+        return "\n".join([cause, *(f"log: {line}" for line in lines)])

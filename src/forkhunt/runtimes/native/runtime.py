@@ -55,9 +55,7 @@ class NativeInstance:
         try:
             records = self._node.step(ctypes.string_at(self.inbox_address, length), monotonic_ns, wall_ns)
         except ClientError as error:
-            self._failure = "\n".join(
-                [str(error), *(f"log: {line}" for line in self._node.console.get_excerpt())]
-            )
+            self._failure = self._node.console.describe_failure(str(error))
             self._node.stop()
             return STEP_FAILED
         outbox_pointer[0] = self._outbox = _FFI.from_buffer(records)
