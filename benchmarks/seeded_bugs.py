@@ -24,6 +24,7 @@ class Bug(NamedTuple):
     name: str
     is_schedule_dependent: bool
     is_held_out: bool
+    clients: list[str]
 
 
 def select_bugs(selection: str) -> list[Bug]:
@@ -32,7 +33,9 @@ def select_bugs(selection: str) -> list[Bug]:
     for path in sorted(CLIENTS_DIRECTORY.glob("bugs/*/bug.toml")):
         fields = tomllib.loads(path.read_text())
         if fields.get("runtime", "wasm") == "wasm" and not path.parent.name.startswith("native-"):
-            bugs.append(Bug(path.parent.name, fields["schedule_dependent"], fields["held_out"]))
+            bugs.append(
+                Bug(path.parent.name, fields["schedule_dependent"], fields["held_out"], fields["clients"])
+            )
     groups = {
         "all": bugs,
         "tuned": [bug for bug in bugs if not bug.is_held_out],

@@ -10,7 +10,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from forkhunt.model import abi
-from forkhunt.model.protocol import INSTEAD_OF, OTHER_DECISION, Protocol
+from forkhunt.model.protocol import OTHER_DECISION, Protocol
 from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.memory import KernelMemory, Table, read_payload
 from forkhunt.simulator.state import NONE
@@ -68,13 +68,13 @@ def _describe_send(protocol: Protocol, actual: np.void, shadow_outputs: Table) -
     is_counterpart = shadow_outputs["type"] == actual["type"]
     for field in ("height", "round_number"):
         is_counterpart &= shadow_outputs[field] == actual[field]
-    expected = shadow_outputs[is_counterpart][:1]
-    alternative = "".join(protocol.describe_message(read_payload(record)) for record in expected) or "nothing"
     message, state = (
         protocol.describe_message(read_payload(actual)),
         protocol.describe_state(int(actual["state_code"])),
     )
-    behavior = f"sends {message} {state}".rstrip() + INSTEAD_OF + alternative
+    # Whether the others vote for nothing, or not at all, depends on timers and not on the bug.
+    has_alternative = any(_is_decisive(protocol, record) for record in shadow_outputs[is_counterpart][:1])
+    behavior = f"sends {'a different' if has_alternative else 'an unjustified'} {message} {state}".rstrip()
     return behavior + RESTART_SUFFIX * bool(actual["has_restarted"]), _is_decisive(protocol, actual)
 
 

@@ -27,12 +27,12 @@ from forkhunt.triage.goals import DeviationGoal, DivergenceGoal, ExecutionGoal, 
 from forkhunt.triage.minimizer import Minimizer
 from forkhunt.triage.reproduction import create_reproduction
 from forkhunt.triage.symptoms import list_symptoms
-from forkhunt.triage.triggers import describe_scenario, match_trigger, widen_trigger
+from forkhunt.triage.triggers import describe_scenario, is_distinctive, match_trigger, widen_trigger
 
 _PROBE_COUNT: Final = 30
 _MAX_PROBE_ATTEMPTS: Final = 150
 # A widened trigger is a guess, so it never counts as sufficient.
-_WIDENED_HIT_RATE: Final = 0.5
+_WIDENED_HIT_RATE: Final = 0.15
 
 
 def _vary_context(random: Random, simulator: Simulator, scenario: Scenario) -> Scenario:
@@ -110,13 +110,18 @@ def _name_fork_cause(simulator: Simulator, minimal: Hit, known: Sequence[Cause])
     cause = create_cause(
         simulator.protocol, goal.scenario, (deviation.client,), goal.deviation.behavior, is_fork=True
     )
+    for other in known if is_distinctive(cause.trigger) else ():
+        # A wrong tally shows in whichever vote or decision it tips first.
+        if other.is_fork and (other.clients, other.trigger) == (cause.clients, cause.trigger):
+            cause = structs.replace(cause, signature=other.signature, summary=other.summary)
+            break
     return _add_hit_rate(simulator, minimal.scenario, cause) if cause.trigger else cause
 
 
 def analyze_hit(simulator: Simulator, hit: Hit, known: Sequence[Cause]) -> Analysis:
     """Attribute `hit` to a known cause, or minimize it and name its cause."""
     reliable = [cause for cause in known if cause.is_sufficient]
-    same, remainder = explain_divergence(simulator, hit.scenario, hit.divergence, reliable)
+    same, remainder, _ = explain_divergence(simulator, hit.scenario, hit.divergence, reliable)
     if same is not None:
         return Analysis(same)
     if remainder != hit.scenario:

@@ -13,7 +13,7 @@ from msgspec import structs
 from forkhunt.model.finding import Cause
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario
-from forkhunt.simulator.deviations import RESTART_SUFFIX, Deviation
+from forkhunt.simulator.deviations import FINALIZATION_PREFIX, RESTART_SUFFIX, Deviation
 from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.substitution import find_forking_clients, replace_client
@@ -93,8 +93,15 @@ def _attribute_execution(
     simulator: Simulator, scenario: Scenario, divergence: Divergence
 ) -> tuple[Symptom, set[str]]:
     """Return the side that the most other clients would not join, and the clients that would."""
+    symptoms = list_symptoms(simulator.protocol, divergence)
+    # Shadows give the exact answer, since a substituted client can also change the schedule.
+    for deviation in simulator.run(scenario, has_shadows=True).deviations:
+        for symptom in symptoms if len(deviation.clients) < len(deviation.other_clients) else ():
+            is_on_side = deviation.height == divergence.height and deviation.node in symptom.side.nodes
+            if is_on_side and deviation.behavior == FINALIZATION_PREFIX + symptom.difference:
+                return symptom, set(deviation.clients)
     options = []
-    for symptom in list_symptoms(simulator.protocol, divergence):
+    for symptom in symptoms:
         clients = set(symptom.side.clients)
         for name in sorted(set(simulator.client_names) - clients):
             result = simulator.run(replace_client(scenario, symptom.side.nodes, name))

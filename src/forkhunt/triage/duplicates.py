@@ -9,7 +9,6 @@ from typing import Final, NamedTuple
 from msgspec import structs
 
 from forkhunt.model.finding import Cause
-from forkhunt.model.protocol import PayloadFeatures
 from forkhunt.model.scenario import Scenario
 from forkhunt.simulator.deviations import FINALIZATION_PREFIX, Deviation
 from forkhunt.simulator.oracle import Divergence
@@ -31,10 +30,14 @@ _MAX_TESTED_DEVIATIONS: Final = 4
 
 
 class Explanation(NamedTuple):
-    """`cause` explains the divergence, or it is None and `remainder` diverges without known triggers."""
+    """`cause` explains the divergence, or it is None and `remainder` diverges without known triggers.
+
+    With `is_doubtful`, the evidence fits `cause` but could also fit a cause that needs more.
+    """
 
     cause: Cause | None
     remainder: Scenario
+    is_doubtful: bool = False
 
 
 def _explain_execution(
@@ -58,42 +61,42 @@ def _explain_execution(
         variant = remove_rules(scenario, indexes or list(features.by_rule))
         is_diverging = find_symptom(protocol, simulator.run(variant), height, symptom) is not None
         if is_diverging != bool(indexes):
-            return Explanation(cause, scenario)
+            return Explanation(cause, scenario, not cause.is_sufficient)
         if indexes:
             scenario, features = variant, describe_scenario(protocol, variant)
     return Explanation(None, scenario)
 
 
-def _match_deviation(
-    simulator: Simulator,
-    scenario: Scenario,
-    deviation: Deviation,
-    present: Sequence[Cause],
-    features: PayloadFeatures,
-) -> Cause | None:
-    """Return a cause with this behavior, if the node deviates without other payloads and crashes too."""
-    for cause in present:
-        if cause.clients == (deviation.client,) and cause.deviation in list_behaviors(deviation):
-            variant = remove_rules(scenario, list_unrelated_rules(cause.trigger, features))
-            suspects = [node for node, name in enumerate(scenario.clients) if name == deviation.client]
-            nodes = {deviation.node, *suspects[:_SAMPLED_NODE_COUNT]}
-            if variant == scenario or find_same_deviation(
-                simulator.run(variant, has_shadows=True, shadowed_nodes=nodes), deviation
-            ):
-                return cause
-    return None
+def _match_deviation(deviation: Deviation, causes: Sequence[Cause]) -> Cause | None:
+    matches = (
+        c for c in causes if c.clients == (deviation.client,) and c.deviation in list_behaviors(deviation)
+    )
+    return next(matches, None)
+
+
+def _qualify_match(
+    simulator: Simulator, scenario: Scenario, deviation: Deviation, cause: Cause
+) -> Explanation:
+    """Doubt the match unless the client also deviates without the payloads and crashes that `cause` lacks."""
+    variant = remove_rules(
+        scenario, list_unrelated_rules(cause.trigger, describe_scenario(simulator.protocol, scenario))
+    )
+    if variant == scenario:
+        return Explanation(cause, scenario)
+    result = simulator.run(variant, has_shadows=True, shadowed_nodes=(deviation.node,))
+    return Explanation(cause, scenario, find_same_deviation(result, deviation) is None)
 
 
 def _explain_fork(
     simulator: Simulator, scenario: Scenario, divergence: Divergence, symptom: Symptom, known: Sequence[Cause]
-) -> Cause | None:
+) -> Explanation:
     """Find a known deviation that the fork depends on."""
     if not simulator.protocol.has_comparable_outputs:
-        return next((cause for cause in known if is_explained(simulator, scenario, cause)), None)
+        return Explanation(next((c for c in known if is_explained(simulator, scenario, c)), None), scenario)
     features, height = describe_scenario(simulator.protocol, scenario), divergence.height
     present = [cause for cause in known if match_trigger(cause.trigger, features) is not None]
     if not present:
-        return None
+        return Explanation(None, scenario)
     # A side that only its own client would finalize explains the fork, and a few shadows show that.
     sampled = {
         node
@@ -104,20 +107,21 @@ def _explain_fork(
     for deviation in (
         simulator.run(scenario, has_shadows=True, shadowed_nodes=sampled).deviations if sampled else ()
     ):
-        is_own_decision = deviation.height == height and deviation.is_decisive and len(deviation.clients) == 1
-        if is_own_decision and deviation.behavior.startswith(FINALIZATION_PREFIX):
-            if cause := _match_deviation(simulator, scenario, deviation, present, features):
-                return cause
-            break
+        is_alone = deviation.height == height and len(deviation.clients) < len(deviation.other_clients)
+        cause = _match_deviation(deviation, present)
+        if cause is not None and is_alone and deviation.behavior.startswith(FINALIZATION_PREFIX):
+            return _qualify_match(simulator, scenario, deviation, cause)
     groups = group_deviations(simulator.run(scenario, has_shadows=True).deviations, height)
     for alike in groups:
         if is_new_deviation(alike[0], known) and is_causal(simulator, scenario, height, symptom, alike):
-            return None
+            return Explanation(None, scenario)
     for alike in groups[:_MAX_TESTED_DEVIATIONS]:
-        cause = _match_deviation(simulator, scenario, alike[0], present, features)
+        cause = _match_deviation(alike[0], present)
         if cause is not None and is_causal(simulator, scenario, height, symptom, alike):
-            return cause
-    return None if groups else next((cause for cause in present if not cause.clients), None)
+            return _qualify_match(simulator, scenario, alike[0], cause)
+    return Explanation(
+        None if groups else next((cause for cause in present if not cause.clients), None), scenario
+    )
 
 
 def explain_divergence(
@@ -133,7 +137,7 @@ def explain_divergence(
     if not known:
         return Explanation(None, scenario)
     if symptoms[0].is_fork:
-        cause, remainder = _explain_fork(simulator, truncated, divergence, symptoms[0], known), scenario
+        found = _explain_fork(simulator, truncated, divergence, symptoms[0], known)
     else:
-        cause, remainder = _explain_execution(simulator, truncated, height, symptoms, known)
-    return Explanation(cause, structs.replace(remainder, heights=scenario.heights))
+        found = _explain_execution(simulator, truncated, height, symptoms, known)
+    return found._replace(remainder=structs.replace(found.remainder, heights=scenario.heights))

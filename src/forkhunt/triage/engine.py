@@ -37,7 +37,7 @@ _RUN_COST_EVENTS: Final = 1000
 _FAILURE_COST_EVENTS: Final = 20_000
 _MAX_STEERING_ATTEMPTS: Final = 8
 # The share of full units that send one doubtful duplicate to analysis, which costs a fifth of a unit.
-_DOUBT_SHARE: Final = 0.3
+_DOUBT_SHARE: Final = 0.4
 
 
 class LocalEngine:

@@ -73,12 +73,12 @@ class Tally:
                 self._reports[kind, key] = Report(kind, key, client, message, encode_scenario(scenario))
         hit_causes = []
         for divergence in result.divergences:
-            cause = explain_divergence(self._simulator, scenario, divergence, self._known).cause
+            cause, _, is_doubtful = explain_divergence(self._simulator, scenario, divergence, self._known)
             if cause is None:
                 self.candidates.append(create_reproduction(scenario, result, divergence))
                 continue
             hit_causes.append(cause)
-            if not cause.is_sufficient and cause.signature not in self._doubtful_hits:
+            if is_doubtful and cause.signature not in self._doubtful_hits:
                 self._doubtful_hits[cause.signature] = create_reproduction(scenario, result, divergence)
             duplicate = self.duplicates.get(cause.signature)
             duplicate = duplicate or Duplicate(
@@ -88,7 +88,7 @@ class Tally:
         return hit_causes
 
     def promote_doubtful_hit(self, random: Random) -> None:
-        """Make one duplicate a candidate: a trigger that is not sufficient can cover another bug too."""
+        """Make one duplicate a candidate: its evidence could also fit another, rarer bug."""
         if self._doubtful_hits:
             signature, hit = random.choice(list(self._doubtful_hits.items()))
             self.candidates.append(hit)

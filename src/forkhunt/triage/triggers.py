@@ -78,19 +78,22 @@ def widen_trigger(trigger: tuple[str, ...], features: PayloadFeatures) -> tuple[
     """
     header, rule_sets = _parse_trigger(trigger)
     common = [
-        max((needed & found for found in features.by_rule.values()), key=len, default=frozenset())
+        max((needed & found for found in features.by_rule.values()), key=len, default=needed)
         for needed in rule_sets
     ]
-    if any(
-        kept != needed and (kept <= _TRANSACTION or 2 * len(kept) < len(needed))
-        for kept, needed in zip(common, rule_sets, strict=True)
-    ):
-        return trigger
+    kept = [
+        found
+        for found, needed in zip(common, rule_sets, strict=True)
+        if 2 * len(found) >= len(needed) and found - _TRANSACTION
+    ]
     return (
-        create_trigger(PayloadFeatures(header & features.header, dict(enumerate(common))))
-        if common
-        else trigger
+        create_trigger(PayloadFeatures(header & features.header, dict(enumerate(kept)))) if kept else trigger
     )
+
+
+def is_distinctive(trigger: tuple[str, ...]) -> bool:
+    """Test whether `trigger` names more than a crash, which many unrelated bugs need."""
+    return not _CRASH.issuperset(trigger)
 
 
 def list_unrelated_rules(trigger: tuple[str, ...], features: PayloadFeatures) -> list[int]:

@@ -136,7 +136,9 @@ def simplify_forgeries(scenario: Scenario) -> Iterator[Scenario]:
     """Yield variants with one simpler forgery, or one simpler block in all the forgeries that share it."""
     rules = {index: rule for index, rule in enumerate(scenario.rules) if isinstance(rule, Forge)}
     for block in dict.fromkeys(rule.forgery.block for rule in rules.values() if rule.forgery.block):
-        for simpler in _simplify_record(block):
+        # A padded certificate or a defect is often only a way to get a second block.
+        plain = [BlockChoice(block.round, 3)] if block.parent_votes or block.defect != "none" else []
+        for simpler in (*plain, *_simplify_record(block)):
             variant = scenario
             for index, rule in rules.items():
                 if rule.forgery.block == block:
@@ -184,7 +186,9 @@ def describe_forgery(forgery: Forgery) -> frozenset[str]:
         case ForgedBlocks():
             vote_lists["catch-up certificate"] = forgery.certificate
             features |= {"forged catch-up"}
-    features |= {f"{name} padded: {v.padding}" for name, v in vote_lists.items() if v and v.padding != "none"}
+    for name, vote_list in vote_lists.items():
+        if vote_list and vote_list.padding != "none":
+            features |= {f"{name} padded", f"{name} padded: {vote_list.padding}"}
     if forgery.block and forgery.block.defect != "none":
         features.add(f"invalid block: {forgery.block.defect}")
     return frozenset(features)

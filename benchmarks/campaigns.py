@@ -1,0 +1,16 @@
+"""Runs campaigns as a user does."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+
+def run_campaign(path: Path, directory: Path, *options: object) -> dict:
+    """Return the JSON report of `forkhunt run`, whatever its verdict."""
+    command = [sys.executable, "-m", "forkhunt", "run", path, "--data-dir", directory, *options, "--json"]
+    process = subprocess.run(list(map(str, command)), capture_output=True, text=True, check=False)
+    report = json.loads(process.stdout)
+    if "verdict" not in report:
+        raise RuntimeError(f"forkhunt run exited with code {process.returncode}: {process.stderr[-2000:]}")
+    return report

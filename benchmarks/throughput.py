@@ -1,0 +1,50 @@
+"""Deliveries, scenarios and heights per core-second of a real campaign on the reference mix.
+
+Usage: python benchmarks/throughput.py [--jobs 8] [--duration 60s] [--campaign CAMPAIGN.toml]
+
+All processes' CPU counts, start-up included. Without --campaign it uses the clean bundled clients.
+"""
+
+import argparse
+import os
+import tempfile
+from pathlib import Path
+
+from campaigns import run_campaign
+from seeded_bugs import build_bugs
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--campaign", type=Path)
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    parser.add_argument("--duration", default="60s")
+    parser.add_argument("--scenarios", type=int, help="replaces --duration")
+    parser.add_argument("--seed", type=int, default=1)
+    arguments = parser.parse_args()
+    path = arguments.campaign or build_bugs("clean", [])
+    limit = (
+        ["--scenarios", arguments.scenarios] if arguments.scenarios else ["--duration", arguments.duration]
+    )
+    with tempfile.TemporaryDirectory() as directory:
+        # Compiling the kernel and the builds happens once per machine, so it is not timed.
+        run_campaign(path, Path(directory) / "warm-up", "--jobs", 1, "--scenarios", 20)
+        report = run_campaign(
+            path, Path(directory) / "timed", "--jobs", arguments.jobs, "--seed", arguments.seed, *limit
+        )
+    seconds = report["cpu_seconds"]
+    print(
+        f"verdict {report['verdict']}: {len(report['findings'])} findings, {report['lag_count']} with lag, ",
+        end="",
+    )
+    print(
+        f"{report['stall_count']} with a stall, in {report['scenario_count']} scenarios and {seconds:.0f} core-seconds"
+    )
+    print(f"scenarios by node count: {report['node_count_histogram']}")
+    print(f"{report['scenario_count'] / seconds:.1f} scenarios per core-second")
+    print(f"{report['height_count'] / seconds:.0f} heights per core-second")
+    print(f"{report['delivery_count'] / seconds:.0f} deliveries per core-second")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,139 @@
+"""One finding per cause, on real builds with seeded bugs."""
+
+import pytest
+from msgspec import structs
+
+from forkhunt.builder.recipes import CLIENTS_DIRECTORY
+from forkhunt.cli.files import load_scenario
+from forkhunt.model.scenario import Match, Scenario, Submit
+from forkhunt.model.scenario_codec import encode_scenario
+from forkhunt.model.work import ExploreRequest, RecheckRequest, SearchOptions
+from forkhunt.protocols.nerova.transaction_types import Transaction
+
+BUGS = [
+    "expiry-signed",
+    "memo-size-cap",
+    "lock-round-zero",
+    "catch-up-tip-unchecked",
+    "transaction-trailing-bytes",
+]
+SMALL = SearchOptions(node_counts=(7,), node_count_weights=(1,), heights=5)
+
+
+@pytest.fixture(scope="module")
+def engine(build_clients, load_engine):
+    return load_engine(build_clients(BUGS))
+
+
+def load_witness(name):
+    return load_scenario(CLIENTS_DIRECTORY / "bugs" / name / "witness.toml")
+
+
+def find_candidates(engine, scenario, known=()):
+    return engine.run_scenarios([encode_scenario(scenario)], known).candidates
+
+
+def analyze_witness(engine, name, known=()):
+    return engine.analyze(find_candidates(engine, load_witness(name))[0], known)
+
+
+def create_submissions(*transactions, node_count=16, seed=0):
+    rules = tuple(
+        Submit(at=Match(height, type="finalize", senders=(0,)), transaction=transaction)
+        for height, transaction in enumerate(transactions, 1)
+    )
+    clients = tuple(("go", "rust", "c")[node % 3] for node in range(node_count))
+    stakes = tuple(range(10, 10 + node_count))
+    return Scenario(
+        version=1, protocol="nerova", seed=seed, heights=6, clients=clients, stakes=stakes, rules=rules
+    )
+
+
+@pytest.mark.parametrize(
+    ("name", "client", "deviation"),
+    [
+        ("expiry-signed", "c", "result EXPIRED instead of result OK"),
+        ("memo-size-cap", "rust", "result MALFORMED instead of result OK"),
+        ("lock-round-zero", "go", "sends an unjustified prevote for a block while locked"),
+        ("catch-up-tip-unchecked", "go", "finalizes without evidence on blocks"),
+    ],
+)
+def test_cause_names_the_client_and_its_deviation(engine, name, client, deviation):
+    candidate = find_candidates(engine, load_witness(name))[0]
+    analysis = engine.analyze(candidate, ())
+    assert (analysis.cause.clients, analysis.cause.deviation) == ((client,), deviation)
+    assert analysis.minimized.height == candidate.height
+    assert engine.confirm(analysis.minimized, 3).reproduced_count == 3
+
+
+def test_signature_omits_height_seed_nodes_and_values(engine):
+    scenarios = [
+        create_submissions(Transaction(expiry="max")),
+        create_submissions(
+            Transaction(), Transaction(expiry="2^63", fee=7, memo_size=3), node_count=24, seed=5
+        ),
+    ]
+    signatures = {
+        engine.analyze(find_candidates(engine, scenario)[0], ()).cause.signature for scenario in scenarios
+    }
+    assert len(signatures) == 1
+
+
+def test_known_cause_absorbs_its_hits_only(engine):
+    names = BUGS[:4]
+    causes = [analyze_witness(engine, name).cause for name in names]
+    assert len({cause.signature for cause in causes}) == len(names)
+    for name, cause in zip(names, causes, strict=True):
+        encoded = [encode_scenario(load_witness(name))]
+        result = engine.run_scenarios(encoded, causes)
+        assert ([found.signature for found in result.duplicates], result.candidates) == (
+            [cause.signature],
+            (),
+        )
+        assert engine.run_scenarios(encoded, [other for other in causes if other != cause]).candidates
+
+
+def test_same_client_and_symptom_is_not_a_duplicate_without_evidence(engine):
+    expiry = analyze_witness(engine, "expiry-signed").cause
+    # It claims the symptom of the memo bug, and its trigger is present, but that is not what diverges.
+    impostor = structs.replace(expiry, clients=("rust",), deviation="result MALFORMED instead of result OK")
+    scenario = create_submissions(Transaction(memo_size=256), Transaction(expiry="max"))
+    result = engine.run_scenarios([encode_scenario(scenario)], [impostor])
+    assert result.duplicates == ()
+    assert ('rust',) in result.candidates[0].clients
+
+
+def test_second_bug_behind_a_known_one_is_reported(engine):
+    known = [analyze_witness(engine, "expiry-signed").cause]
+    scenario = create_submissions(Transaction(expiry="max"), Transaction(memo_size=256))
+    result = engine.run_scenarios([encode_scenario(scenario)], known)
+    assert [duplicate.sample.height for duplicate in result.duplicates] == [2]
+    assert [engine.analyze(candidate, known).cause.clients for candidate in result.candidates] == [("rust",)]
+
+
+def test_steering_avoids_known_triggers(build_clients, load_engine):
+    engine = load_engine(build_clients(["expiry-signed"]))
+    request = ExploreRequest(1, 10**9, scenario_limit=400, candidate_limit=400, options=SMALL)
+    hit_count = len(engine.explore(request).candidates)
+    steered = engine.explore(
+        structs.replace(request, known=(analyze_witness(engine, "expiry-signed").cause,))
+    )
+    assert len(steered.candidates) + sum(found.hit_count for found in steered.duplicates) < hit_count / 3
+
+
+def test_recheck_tells_a_fix_from_a_bug_that_remains(engine, load_engine, clean_builds):
+    analysis = analyze_witness(engine, "memo-size-cap")
+    request = RecheckRequest(analysis.cause, (analysis.minimized.scenario,), 1, 200_000)
+    assert engine.recheck(request).reproduction.height == analysis.minimized.height
+    fixed = load_engine(clean_builds).recheck(request)
+    assert (fixed.reproduction, fixed.candidates) == (None, ())
+    assert fixed.statistics.scenario_count > 10
+
+
+def test_candidate_that_does_not_reproduce_is_a_nondeterminism_report(engine):
+    candidate = structs.replace(
+        find_candidates(engine, load_witness("expiry-signed"))[0], trace_digest="0" * 16
+    )
+    analysis = engine.analyze(candidate, ())
+    assert (analysis.cause, analysis.report.kind) == (None, "nondeterminism")
+    assert engine.confirm(candidate, 2).reproduced_count == 0

@@ -1,0 +1,32 @@
+"""A broken build gives a report, and the campaign goes on."""
+
+import shutil
+
+import pytest
+import wasmtime
+
+from forkhunt.model.work import ExploreRequest, SearchOptions
+
+STEPS = {
+    "unreachable": "(unreachable)",
+    "fuel": "(loop $again (br $again))",
+    "memory": "(loop $again (br_if $again (i32.ge_s (memory.grow (i32.const 16)) (i32.const 0)))) (unreachable)",
+}
+
+
+@pytest.mark.parametrize("reason", STEPS)
+def test_failing_build_is_reported_while_the_others_are_compared(clean_builds, load_engine, tmp_path, reason):
+    directory = shutil.copytree(clean_builds, tmp_path / "builds")
+    module = f"""(module (memory (export "memory") 3)
+        (func (export "forkhunt_inbox") (result i32) (i32.const 0))
+        (func (export "forkhunt_step") (param i32) (result i64) {STEPS[reason]} (i64.const 0)))"""
+    (directory / "broken.wasm").write_bytes(wasmtime.wat2wasm(module))
+    with (directory / "campaign.toml").open("a") as file:
+        file.write('\n[builds.broken]\npath = "broken.wasm"\n')
+    options = SearchOptions(node_counts=(8,), node_count_weights=(1,), heights=2)
+    result = load_engine(directory).explore(ExploreRequest(1, 10**9, scenario_limit=12, options=options))
+    failures = [report for report in result.reports if report.kind == "client_failure"]
+    assert [report.client for report in failures] == ["broken"]
+    assert reason in failures[0].message
+    assert (result.statistics.scenario_count, result.candidates) == (12, ())
+    assert result.statistics.compared_counts["go"] > result.statistics.compared_counts["broken"] == 0
