@@ -198,6 +198,7 @@ class DecisionRequest(Record):
     """The caller chooses a unique `id`, which makes a retry harmless.
 
     `target` is the finding to merge into, or the campaign whose verdict has the obstacle to waive.
+    `created_at` defaults to the coordinator's time. With it, two coordinators record equal decisions.
     """
 
     id: RequestId
@@ -205,6 +206,7 @@ class DecisionRequest(Record):
     subject: str
     reason: Justification
     target: str | None = None
+    created_at: Annotated[float, Meta(ge=0, le=1e11)] | None = None
 
 
 class Health(Struct):

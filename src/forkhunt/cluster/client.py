@@ -4,6 +4,7 @@ import http.client
 import queue
 import socket
 import threading
+import time
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
@@ -176,6 +177,8 @@ class ClusterClient:
 
     def make_decision(self, request: api.DecisionRequest) -> api.Decision:
         """Record a merge, split or waiver."""
+        if request.created_at is None:
+            request = msgspec.structs.replace(request, created_at=time.time())
         return self._post("/v1/decisions", request, api.Decision)
 
     def _get(self, path: str, reply_type: type[T]) -> T:

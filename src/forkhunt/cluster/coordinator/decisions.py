@@ -20,7 +20,8 @@ def create_decision(state: State, request: DecisionRequest, actor: str) -> Decis
                 raise RequestError(404, f"{request.subject!r} is not the id of a merge that is in effect")
         case "waive":
             target = _validate_waiver(state, request.subject, request.target or "")
-    return Decision(request.id, request.action, request.subject, target, request.reason, actor, time.time())
+    created_at = time.time() if request.created_at is None else request.created_at
+    return Decision(request.id, request.action, request.subject, target, request.reason, actor, created_at)
 
 
 def _validate_merge(state: State, source: str, target: str) -> str:

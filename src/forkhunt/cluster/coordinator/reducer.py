@@ -78,6 +78,8 @@ def apply_record(state: State, position: Position, record: records.LogRecord) ->
             state.builds[record.build_set].reports.setdefault(record.id, record)
         case records.DecisionMade(decision=decision) if decision.id not in state.decisions:
             _make_decision(state, decision)
+        case records.DecisionMade(decision=decision):
+            _repeat_decision(state, decision)
         case records.BackupRestored():
             state.restores[record.id] = record
 
@@ -269,3 +271,15 @@ def _make_decision(state: State, decision: Decision) -> None:
             state.merges[state.decisions[decision.subject].subject].pop(decision.subject, None)
         case Decision(action="waive", target=str(digest_key)):
             state.waivers.setdefault(digest_key, {}).setdefault(decision.subject, decision)
+
+
+def _repeat_decision(state: State, decision: Decision) -> None:
+    """Keep the later of two copies in any order: the earlier can be a refused attempt that was saved late."""
+    kept = state.decisions[decision.id]
+    if decision.created_at > kept.created_at and decision == structs.replace(
+        kept, created_at=decision.created_at
+    ):
+        state.decisions[decision.id] = decision
+        waivers = state.waivers.get(kept.target or "", {})
+        if waivers.get(kept.subject) == kept:
+            waivers[kept.subject] = decision
