@@ -94,7 +94,7 @@ class Simulator:
 
     def list_leaders(self, scenario: Scenario, height: int) -> dict[int, int]:
         """Run `scenario`, and return the node that opened each round of `height`, by round."""
-        self.run(scenario)
+        self.resume(scenario, ())
         leaders: dict[int, int] = {}
         for name in self.protocol.round_steps[:1]:
             for message in MessageHistory(self._memory).find_messages(

@@ -4,8 +4,10 @@ Deleting a node moves every quorum threshold, and usually loses the divergence. 
 a node that every rule treats alike keeps all the quorum arithmetic.
 """
 
-from collections.abc import Collection, Hashable, Iterator, Sequence
-from typing import Any
+from collections import Counter
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from functools import partial
+from typing import Any, NamedTuple
 
 from msgspec import structs
 
@@ -16,48 +18,80 @@ from forkhunt.model.scenario import Nodes, Rule, Scenario, Submit
 _NODE_FIELDS = ("receivers", "nodes")
 
 
+class NodeClass(NamedTuple):
+    """Nodes of one class are interchangeable. `memberships` has a bit for each group."""
+
+    is_byzantine: bool
+    client: str | None
+    memberships: int
+
+
 def _list_groups(scenario: Scenario) -> Iterator[Nodes]:
-    yield scenario.twins
     for rule in scenario.rules:
         if not isinstance(rule, Submit):
             groups = (rule.at.senders, *(getattr(rule, name, None) for name in _NODE_FIELDS))
             yield from (group for group in groups if group is not None)
 
 
-def classify_nodes(scenario: Scenario) -> list[tuple[Hashable, ...]]:
-    """Return each node's role, client and rule memberships. Nodes of one class can merge exactly."""
-    groups = [frozenset(group) for group in dict.fromkeys(_list_groups(scenario))]
+def classify_nodes(scenario: Scenario, groups: Iterable[Nodes] | None = None) -> list[NodeClass]:
+    """Classify each node by its role, its client and `groups`, which default to those of the rules."""
+    identities = [*range(len(scenario.clients)), *scenario.twins]
+    memberships = [int(node in scenario.twins) for node in range(len(scenario.clients))]
+    for index, group in enumerate(dict.fromkeys(_list_groups(scenario) if groups is None else groups), 1):
+        for instance in group:
+            memberships[identities[instance]] |= 1 << 2 * index + (instance >= len(memberships))
+    # The adversary does the misbehaving, so a Byzantine node's client matters only if it has a twin.
+    controlled = set(scenario.byzantine).difference(scenario.twins)
     return [
-        (True, None, ())
-        if node in scenario.byzantine
-        and not scenario.twins
-        and all(g >= {*scenario.byzantine} for g in groups if node in g)
-        else (node in scenario.byzantine, client, tuple(node in group for group in groups))
+        NodeClass(node in scenario.byzantine, None if node in controlled else client, memberships[node])
         for node, client in enumerate(scenario.clients)
     ]
 
 
-def _choose_absorbers(scenario: Scenario, kept: Sequence[int]) -> list[int]:
+def rank_nodes(protocol: Protocol, scenario: Scenario, classes: Sequence[NodeClass]) -> list[int]:
+    """Order the nodes so that every prefix has as many classes as possible, each by its heaviest nodes."""
+    weights = protocol.get_initial_weights(scenario)
+    counts: Counter[NodeClass] = Counter()
+    ranks = {}
+    for node in sorted(range(len(classes)), key=lambda node: -weights[node]):
+        ranks[node] = counts[classes[node]]
+        counts[classes[node]] += 1
+    return sorted(ranks, key=ranks.__getitem__)
+
+
+def _choose_absorbers(classes: Sequence[NodeClass], weights: Sequence[int], kept: Sequence[int]) -> list[int]:
     """Return, for each node, the most similar of the `kept` nodes."""
-    classes = classify_nodes(scenario)
-    absorbers = []
+    loads = {node: weights[node] for node in kept}
+
+    def measure_distance(own: NodeClass, other: int) -> tuple[int, ...]:
+        is_byzantine, client, memberships = classes[other]
+        difference = (memberships ^ own.memberships).bit_count() + (client != own.client)
+        # The lightest of equal nodes, since one that holds a quorum no longer waits for any message.
+        return is_byzantine != own.is_byzantine, difference, loads[other]
+
+    absorbers = list(range(len(classes)))
     for node, node_class in enumerate(classes):
-        candidates = (
-            other for size in (3, 2, 1, 0) for other in kept if classes[other][:size] == node_class[:size]
-        )
-        absorbers.append(node if node in kept else next(candidates))
+        if node not in loads:
+            absorbers[node] = min(kept, key=partial(measure_distance, node_class))
+            loads[absorbers[node]] += weights[node]
     return absorbers
 
 
 def merge_nodes(
-    protocol: Protocol, scenario: Scenario, kept: Collection[int], *, moves_stake: bool
+    protocol: Protocol,
+    scenario: Scenario,
+    kept: Collection[int],
+    *,
+    moves_stake: bool,
+    classes: Sequence[NodeClass] = (),
 ) -> Scenario | None:
     """Return `scenario` with only the nodes `kept`, or None if that leaves no stake."""
-    order = sorted(kept)
+    order, weights = sorted(kept), protocol.get_initial_weights(scenario)
     positions = {node: index for index, node in enumerate(order)}
-    new_indexes = [positions[absorber] for absorber in _choose_absorbers(scenario, order)]
+    absorbers = _choose_absorbers(classes or classify_nodes(scenario), weights, order)
+    new_indexes = [positions[absorber] for absorber in absorbers]
     stakes = [0] * len(order)
-    for node, weight in enumerate(protocol.get_initial_weights(scenario)):
+    for node, weight in enumerate(weights):
         # A node without voting power must not add any to the node that absorbs it.
         stakes[new_indexes[node]] += scenario.stakes[node] if node in positions else weight * moves_stake
     if not any(stakes):
