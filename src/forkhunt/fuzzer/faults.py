@@ -13,6 +13,7 @@ from forkhunt.model.scenario import OUTPUT_TYPES, Match, Nodes, Rule, Scenario
 
 _DURATIONS_MS: Final = (30, 100, 300, 600, 1000, 2000)
 _SKEWS_MS: Final = (50, 500, 5000, 60_000, 3_600_000, 86_400_000)
+_DISK_FAULTS: Final[tuple[model.DiskFault, ...]] = ("lose", "lose", "tear", "keep")
 _TYPICAL_HEIGHT_MS: Final = 300
 
 
@@ -40,6 +41,9 @@ class FaultGenerator:
             self.generate_corruption,
         )
 
+    def _choose_client_nodes(self, order: Sequence[int]) -> Nodes:
+        return sort_nodes({self._scenario.clients[node]: node for node in order}.values())
+
     def generate_group(self) -> Nodes:
         """Return one node, one node per client, or a group at a third or a quorum of the power."""
         random, weights = self._random, self._weights
@@ -49,7 +53,7 @@ class FaultGenerator:
         if style < 2:
             return (order[0],)
         if style < 4:
-            return sort_nodes({self._scenario.clients[node]: node for node in order}.values())
+            return self._choose_client_nodes(order)
         if style == 4:
             return sort_nodes(take_within(order, weights, (total - 1) // 3) or order[:1])
         return sort_nodes(take_until(order, weights, total * (style - 4) // 3 + 1))
@@ -98,7 +102,7 @@ class FaultGenerator:
         if at.type in OUTPUT_TYPES[1:]:
             at = structs.replace(at, round=None, skip=random.randrange(random.choice((2, 6))))
         rule = model.Crash(at=at, nodes=self.generate_group(), down_ms=random.choice((1, *_DURATIONS_MS)))
-        rule = structs.replace(rule, disk=random.choice(("lose", "lose", "tear", "keep")))
+        rule = structs.replace(rule, disk=random.choice(_DISK_FAULTS))
         if self._upgrades and random.random() < 0.5:
             old, new = random.choice(self._upgrades)
             nodes = [node for node in shuffle_nodes(random, self._nodes) if clients[node] == old]
@@ -107,6 +111,18 @@ class FaultGenerator:
         if self._scenario.byzantine and random.random() < 0.05:
             return structs.replace(rule, nodes=self._scenario.byzantine, disk="wipe")
         return rule
+
+    def generate_restarts(self) -> list[Rule]:
+        """Restart one node per client at many heights, so that each recovery reads what the last left."""
+        random, heights = self._random, self._scenario.heights
+        nodes = self._choose_client_nodes(shuffle_nodes(random, get_honest_nodes(self._scenario)))
+        rules: list[Rule] = []
+        for height in random.sample(range(1, heights + 1), min(heights, random.choice((2, 4, 8)))):
+            output_type = random.choice(OUTPUT_TYPES)
+            skip = random.randrange(random.choice((1, 2, 6))) if output_type != "finalize" else 0
+            at, down_ms = Match(height, type=output_type, skip=skip), random.choice((1, 1, 30))
+            rules.append(model.Crash(at=at, nodes=nodes, down_ms=down_ms, disk=random.choice(_DISK_FAULTS)))
+        return rules
 
     def generate_pause(self) -> Rule:
         """Freeze a group."""

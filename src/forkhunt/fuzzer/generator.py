@@ -13,8 +13,8 @@ from forkhunt.model.scenario import MAX_HEIGHTS, Scenario
 from forkhunt.model.work import SearchOptions
 
 # Some bugs need a long history. Long runs use the smallest clusters, where a height is cheapest.
-_LONG_RUN_SHARE: Final = 0.02
-_LONG_RUN_FACTORS: Final = (2, 4, 8, 16, 32)
+_LONG_RUN_SHARE: Final = 0.08
+_LONG_RUN_FACTORS: Final = (2, 4, 4, 4, 8, 8, 16, 32)
 
 
 class Generator:
@@ -58,15 +58,18 @@ class Generator:
         random, protocol = self.random, self.protocol
         suspect = random.choice(self.names) if random.random() < 0.5 else None
         scenario = self.generate_header(node_count, has_byzantine=random.random() < 0.8, suspect=suspect)
-        if random.random() < 0.7:
+        # A long history matters only if it has content.
+        if random.random() < 0.7 or scenario.heights > self.options.heights:
             scenario = protocol.generate_transactions(random, scenario)
         has_schedules = random.random() < 0.55
-        if has_schedules:
-            for _ in range(random.randint(1, 3)):
-                scenario = protocol.generate_schedule(random, scenario)
         if scenario.byzantine and random.random() < (0.3 if has_schedules else 0.7):
             for _ in range(random.randint(1, 4)):
                 scenario = protocol.generate_forgery(random, scenario)
+        for _ in range(random.randint(1, 2) if has_schedules else 0):
+            scenario = protocol.generate_schedule(random, scenario)
         if scenario.byzantine and not has_schedules and random.random() < 0.15:
             scenario = add_twins(random, protocol, scenario)
+        if not has_schedules and random.random() < 0.5:
+            restarts = self.create_fault_generator(scenario).generate_restarts()
+            scenario = structs.replace(scenario, rules=(*scenario.rules, *restarts))
         return self.add_faults(scenario, random.randint(0, 2) if has_schedules else random.randint(1, 8))

@@ -37,9 +37,11 @@ def generate_stakes(random: Random, node_count: int) -> tuple[int, ...]:
     return tuple(stakes)
 
 
-def assign_clients(random: Random, scenario: Scenario, names: Sequence[str], suspect: str | None) -> Scenario:
-    """Give every build an honest node, and `suspect`, if any, nearly all the other nodes."""
-    share = random.choice((0.7, 1.0)) if suspect else 0
+def assign_clients(
+    random: Random, scenario: Scenario, names: Sequence[str], suspect: str | None, share: float | None = None
+) -> Scenario:
+    """Give every build an honest node, and `suspect`, if any, `share` (by default most) of the others."""
+    share = share or random.choice((0.7, 1.0))
     clients = [
         suspect if suspect and random.random() < share else random.choice(names) for _ in scenario.stakes
     ]
@@ -56,9 +58,17 @@ def assign_clients(random: Random, scenario: Scenario, names: Sequence[str], sus
 def choose_byzantine(random: Random, protocol: Protocol, scenario: Scenario, honest_count: int) -> Scenario:
     """Spend the whole fault budget, leaving at least `honest_count` honest nodes."""
     weights = protocol.get_initial_weights(scenario)
-    order = shuffle_nodes(random, (node for node, weight in enumerate(weights) if weight))
-    limit = protocol.get_fault_limit(sum(weights))
-    return structs.replace(scenario, byzantine=sort_nodes(take_within(order[honest_count:], weights, limit)))
+    order = sorted(shuffle_nodes(random, range(len(weights))), key=lambda node: not weights[node])
+    candidates, limit = order[honest_count:], protocol.get_fault_limit(sum(weights))
+    # Light nodes first make many Byzantine nodes, and those without weight cost no budget. Both matter
+    # to a client that counts the wrong thing.
+    if limit and random.random() < 0.25:
+        candidates.sort(key=weights.__getitem__)
+    else:
+        candidates = [node for node in candidates if weights[node]]
+    byzantine = take_within(candidates, weights, limit)
+    has_weight = any(weights[node] for node in byzantine)
+    return structs.replace(scenario, byzantine=sort_nodes(byzantine if has_weight else ()))
 
 
 def generate_network(random: Random) -> Network:

@@ -1,22 +1,31 @@
 """Chooses the next scenario, and keeps those that reached new coverage."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import lru_cache
 from random import Random
 from typing import Final
 
 from forkhunt.fuzzer.baselines import BASELINES
+from forkhunt.fuzzer.escalation import Lead, create_lead, generate_burst
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.mutators import Mutator
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.model.work import CorpusEntry, SearchOptions
+from forkhunt.simulator.deviations import Deviation
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.simulator.state import FEATURE_CAPACITY
 
-_MUTATION_SHARE: Final = 0.4
+_MUTATION_SHARE: Final = 0.1
+# Shadows double the cost of a run, so only short runs of the smallest clusters get them.
+_SHADOW_SHARE: Final = 0.7
+# Each kind of deviation gets this many bursts in a campaign, and then a few: a corpus outlives its builds.
+_MAX_BURSTS: Final = 8
+_LATE_BURST_SHARE: Final = 0.03
+# Bursts pause while they have more than this share of a unit's events.
+_MAX_BURST_EVENT_SHARE: Final = 0.5
 
 # Consecutive work units share nearly all of their corpus.
 _decode_entry = lru_cache(maxsize=1 << 14)(decode_scenario)
@@ -35,17 +44,26 @@ class Search:
         self._is_guided = options.strategy == "guided"
         self._parents: defaultdict[int, list[Scenario]] = defaultdict(list)
         self.new_entries: list[CorpusEntry] = []
-        seen: list[int] = []
+        self._seen: set[int] = set()
+        self._lead: Lead | None = None
+        self._burst: Iterator[Scenario] = iter(())
+        self._event_count = self._burst_event_count = 0
+        names = simulator.client_names
+        has_shadows = self._is_guided and simulator.protocol.has_comparable_outputs and len(names) > 1
+        self._shadow_node_count = max(len(names), min(options.node_counts)) if has_shadows else 0
         for entry in corpus if self._is_guided else ():
             scenario = _decode_entry(entry.scenario, simulator.protocol)
             # A corpus outlives its campaign, whose clients may have had other names.
             if set(scenario.clients) == set(simulator.client_names):
                 self._parents[len(scenario.clients)].append(scenario)
-                seen += entry.features
-        simulator.reset_features(feature for feature in seen if feature < FEATURE_CAPACITY)
+                self._seen.update(entry.features)
+        simulator.reset_features(feature for feature in self._seen if feature < FEATURE_CAPACITY)
 
     def choose_scenario(self) -> Scenario:
-        """Return the next scenario. The size is drawn first, so the corpus cannot skew the mix."""
+        """Return the next scenario. The size is drawn before the parent, so the corpus cannot skew it."""
+        if (scenario := next(self._burst, None)) is not None:
+            return scenario
+        self._lead = None
         node_count = self._generator.choose_node_count()
         if self._strategy in BASELINES:
             return BASELINES[self._strategy](self._generator, node_count)
@@ -55,9 +73,55 @@ class Search:
         return self._generator.generate_scenario(node_count)
 
     def run_scenario(self, scenario: Scenario) -> RunResult:
-        """Run `scenario`, and add it to the corpus if it reached new coverage."""
-        result = self._simulator.run(scenario, collects_features=self._is_guided)
-        if result.new_features:
+        """Run `scenario`, add it to the corpus if it reached new coverage, and follow its deviations."""
+        # The first run of a unit is its audit sample, whose trace digest shadows would change.
+        has_shadows = (
+            self._lead is None
+            and self._event_count > 0
+            and len(scenario.clients) <= self._shadow_node_count
+            and scenario.heights <= self._generator.options.heights
+            and self.random.random() < _SHADOW_SHARE
+        )
+        collects_features = self._is_guided and self._lead is None
+        result = self._simulator.run(scenario, collects_features=collects_features, has_shadows=has_shadows)
+        features, deviations = result.new_features, result.deviations
+        if has_shadows and (
+            result.divergences or result.contradictions or result.failures or result.ending != "finished"
+        ):
+            # Whatever is reported must come from a run that a replay repeats.
+            result = self._simulator.run(scenario)
+        self._event_count += result.event_count
+        if self._lead is not None:
+            self._burst_event_count += result.event_count
+            if result.divergences:
+                self._add_entry(self._lead.scenario, map(self._lead.compute_feature, range(_MAX_BURSTS)))
+                self._burst = iter(())
+        elif features:
             self._parents[len(scenario.clients)].append(scenario)
-            self.new_entries.append(CorpusEntry(encode_scenario(scenario), result.new_features))
+            self._add_entry(scenario, features)
+        if deviations and not result.divergences:
+            self._start_burst(scenario, deviations)
         return result
+
+    def _add_entry(self, scenario: Scenario, features: Iterable[int]) -> None:
+        if new_features := tuple(feature for feature in features if feature not in self._seen):
+            self._seen.update(new_features)
+            self.new_entries.append(CorpusEntry(encode_scenario(scenario), new_features))
+
+    def _count_bursts(self, lead: Lead) -> int:
+        return sum(lead.compute_feature(index) in self._seen for index in range(_MAX_BURSTS))
+
+    def _start_burst(self, scenario: Scenario, deviations: Sequence[Deviation]) -> None:
+        """Escalate the kind of deviation that has had the fewest bursts."""
+        if self._burst_event_count > _MAX_BURST_EVENT_SHARE * self._event_count:
+            return
+        # A node's later deviations are mostly effects of its first.
+        firsts = {deviation.node: deviation for deviation in reversed(deviations)}.values()
+        leads = [create_lead(self._generator, scenario, deviation) for deviation in firsts]
+        lead = min(leads, key=self._count_bursts)
+        burst_count = self._count_bursts(lead)
+        if burst_count < _MAX_BURSTS:
+            self._add_entry(scenario, [lead.compute_feature(burst_count)])
+        elif self.random.random() >= _LATE_BURST_SHARE:
+            return
+        self._lead, self._burst = lead, generate_burst(self._generator, self._mutator, lead)

@@ -27,6 +27,15 @@ def take_within(order: Iterable[int], weights: Sequence[int], limit: int) -> lis
     return group
 
 
+def take_tightly(order: Sequence[int], weights: Sequence[int], threshold: int) -> list[int]:
+    """Return early nodes of `order` whose weight exceeds `threshold` by as little as a greedy fill allows."""
+    group = take_within((node for node in order if weights[node]), weights, threshold)
+    others = [node for node in order if weights[node] and node not in group]
+    if others and sum(weights[node] for node in group) < threshold:
+        group.append(min(others, key=weights.__getitem__))
+    return group
+
+
 def shuffle_nodes(random: Random, nodes: Iterable[int]) -> list[int]:
     """Return `nodes` in random order."""
     return sorted(nodes, key=lambda _node: random.random())

@@ -135,6 +135,10 @@ class Protocol(ABC):
         """Return `scenario` with coordinated faults that aim at the protocol's quorum boundaries."""
         return scenario
 
+    def replace_schedules(self, random: Random, scenario: Scenario) -> Scenario:
+        """Return `scenario`, whose only rules are transactions, with a schedule at its last height."""
+        return self.generate_schedule(random, scenario)
+
     def choose_leader(self, scenario: Scenario, height: int, round_number: int, nodes: Nodes) -> Scenario:
         """Return `scenario` with one of `nodes` leading that round, if the protocol allows a choice."""
         return scenario

@@ -23,6 +23,9 @@ from forkhunt.protocols.nerova.genesis import ProposerChoice, get_genesis
 
 PADDINGS: Final[tuple[Padding, ...]] = get_args(Padding)[1:]
 _DEFECTS: Final[tuple[Defect, ...]] = get_args(Defect)[1:]
+_VOTE_PADDINGS: Final[tuple[Padding, ...]] = ("none", "repeated", *PADDINGS)
+# Rounds that a small table or a narrow integer could confuse with round 0.
+_FAR_ROUNDS: Final = (1, 1, 1, 2, 4, 8, 16, 64, 256, 512, 1 << 16)
 # Simplifying a position would only move a forgery, and a block is simplified with all its users.
 _FIXED_FIELDS: Final = ("round", "types", "block")
 
@@ -61,6 +64,20 @@ def _choose_victims(random: Random, scenario: Scenario) -> Nodes:
     return sort_nodes(order[: random.randint(1, len(order))])
 
 
+def _generate_flood(random: Random, block: BlockChoice, offset: int) -> list[Forgery]:
+    """Repeat the votes for `block` between others that could reset a tally, or add to it."""
+    votes = ForgedVotes(height_offset=offset, block=block)
+    other_round = random.choice(_FAR_ROUNDS)
+    between = random.choice(
+        (
+            [structs.replace(votes, block=None)],
+            [structs.replace(votes, round=other_round * factor) for factor in (1, 2)],
+            [structs.replace(votes, height_offset=offset + step) for step in (-1, 1, 2)],
+        )
+    )
+    return [*between, votes] * 2
+
+
 def generate_forgery(random: Random, scenario: Scenario) -> Scenario:
     """Add one self-contained forgery: a proposal, a catch-up batch, or a block with votes."""
     height = random.randint(1, scenario.heights)
@@ -80,15 +97,20 @@ def generate_forgery(random: Random, scenario: Scenario) -> Scenario:
             later_count=random.choice((0, 0, 0, 1, 2)),
         )
         rules.append(Forge(at=at, receivers=victims, forgery=forgery))
-        if at.type == "precommit" or random.random() < 0.3:
+        if forgery.earlier_count and random.random() < 0.4:
+            # The victims lag, so that they execute the batch's real commits, and its set changes, first.
+            missed = range(max(1, height - forgery.earlier_count), height + 1)
+            rules += [Drop(at=Match(earlier), receivers=victims, duration_ms=400) for earlier in missed]
+        elif at.type == "precommit" or random.random() < 0.3:
             rules.append(Drop(at=Match(height, 0, "precommit"), receivers=victims, duration_ms=300))
     else:
-        # An offset of 1 sends everything early, through the next-height buffer.
-        offset = int(height > 1 and random.random() < 0.3)
+        # An offset of 1 sends everything early, through the next-height buffer, and 2 is beyond it.
+        offset = min(height - 1, random.choices((0, 1, 2), (13, 6, 1))[0])
         at = Match(height - offset, 0, "precommit" if offset else "proposal")
         proposal = ForgedProposal(height_offset=offset, block=block, impersonates=random.random() < 0.2)
-        votes = ForgedVotes(height_offset=offset, block=block, padding=random.choice(("none", *PADDINGS)))
-        rules += [Forge(at=at, receivers=victims, forgery=forgery) for forgery in (proposal, votes)]
+        votes = ForgedVotes(height_offset=offset, block=block, padding=random.choice(_VOTE_PADDINGS))
+        flood = _generate_flood(random, block, offset) if random.random() < 0.4 else []
+        rules += [Forge(at=at, receivers=victims, forgery=forgery) for forgery in (proposal, votes, *flood)]
         if random.random() < 0.7:
             proposers.append(ProposerChoice(height, 0, scenario.byzantine))
     return add_rules(scenario, rules, proposers)

@@ -109,7 +109,7 @@ def resolve_genesis(genesis: Genesis, stakes: tuple[int, ...]) -> WireGenesis:
     proposer_seed = evaluate_quantity(genesis.proposer_seed, "proposer_seed")
     if genesis.proposers:
         powers = choose_powers(addresses, stakes, genesis.max_validators)
-        proposer_seed = _find_proposer_seed(proposer_seed, powers, genesis.proposers)
+        proposer_seed = find_proposer_seed(proposer_seed, powers, genesis.proposers)
     return WireGenesis(
         evaluate_quantity(genesis.chain_id, "chain_id"),
         proposer_seed,
@@ -144,7 +144,8 @@ def _resolve_accounts(genesis: Genesis, node_addresses: tuple[bytes, ...]) -> Ac
 
 
 @lru_cache(maxsize=256)
-def _find_proposer_seed(first_seed: int, powers: tuple[int, ...], choices: tuple[ProposerChoice, ...]) -> int:
+def find_proposer_seed(first_seed: int, powers: tuple[int, ...], choices: tuple[ProposerChoice, ...]) -> int:
+    """Return the first seed from `first_seed` on that best meets `choices` under `powers`."""
     rows = []
     for choice in choices:
         if not all(0 <= node < len(powers) for node in choice.nodes):

@@ -89,7 +89,7 @@ def _vary_hash_keys(random: Random, genesis: Genesis, _node_count: int) -> Genes
 TRAIT_PROBABILITIES: Final[dict[Trait, float]] = {
     _vary_reward: 0.35,
     _vary_address_style: 0.35,
-    _vary_max_validators: 0.2,
+    _vary_max_validators: 0.25,
     _vary_nonces: 0.12,
     _vary_balances: 0.4,
     _vary_node_balance: 0.15,

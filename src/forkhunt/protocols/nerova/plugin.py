@@ -14,6 +14,7 @@ from forkhunt.protocols.nerova import (
     genesis,
     payloads,
     schedule,
+    stake_shifts,
     transactions,
 )
 from forkhunt.protocols.nerova.adversary import Coalition
@@ -68,13 +69,19 @@ class Nerova(Protocol):
 
     def generate_transactions(self, random: Random, scenario: Scenario) -> Scenario:
         rules = payloads.generate_transactions(random, scenario)
-        return self._carry_forged_transactions(structs.replace(scenario, rules=(*scenario.rules, *rules)))
+        scenario = structs.replace(scenario, rules=(*scenario.rules, *rules))
+        return self._carry_forged_transactions(stake_shifts.add_stake_shift_at_random(random, scenario))
 
     def generate_forgery(self, random: Random, scenario: Scenario) -> Scenario:
         return forgery_search.generate_forgery(random, scenario)
 
     def generate_schedule(self, random: Random, scenario: Scenario) -> Scenario:
         return schedule.generate_schedule(random, scenario) if scenario.byzantine else scenario
+
+    def replace_schedules(self, random: Random, scenario: Scenario) -> Scenario:
+        cleared = structs.replace(genesis.get_genesis(scenario), proposers=())
+        scenario = structs.replace(scenario, genesis=cleared)
+        return schedule.plan_heights(random, scenario, [scenario.heights]) if scenario.byzantine else scenario
 
     def choose_leader(self, scenario: Scenario, height: int, round_number: int, nodes: Nodes) -> Scenario:
         return forgery_search.add_rules(scenario, [], [genesis.ProposerChoice(height, round_number, nodes)])

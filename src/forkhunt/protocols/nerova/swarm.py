@@ -83,8 +83,11 @@ class Swarm:
         for kind, probability in _KIND_PROBABILITIES.items():
             if random.random() < probability:
                 self.kinds += [kind] * random.randint(1, 2 if kind == "close" else 4)
-        self.kinds = self.kinds or ["transfer"]
         genesis = get_genesis(scenario)
+        # Only stake changes exercise a cap on validators.
+        if genesis.max_validators < len(scenario.stakes) and random.random() < 0.5:
+            self.kinds += STAKE_KINDS
+        self.kinds = self.kinds or ["transfer"]
         self.account_count = max(1, genesis.account_count)
         self.node_count = len(scenario.stakes)
         self.nodes = self._choose_nodes(scenario)

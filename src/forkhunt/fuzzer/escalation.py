@@ -1,0 +1,62 @@
+"""Turns a deviation that the quorum masked into a fork.
+
+Builds differ on equal inputs far more often than they fork. So a deviation starts a burst of short
+scenarios that keep its cluster, give its client nearly all the stake, and attack its height again.
+"""
+
+import hashlib
+from collections.abc import Iterator
+from typing import Final, NamedTuple
+
+from msgspec import structs
+
+from forkhunt.fuzzer.generator import Generator
+from forkhunt.fuzzer.header import assign_clients, choose_byzantine, generate_seed
+from forkhunt.fuzzer.mutators import Mutator
+from forkhunt.model.scenario import Network, Scenario, Submit
+from forkhunt.simulator.deviations import Deviation
+from forkhunt.simulator.state import FEATURE_CAPACITY
+
+_BURST_SIZE: Final = 32
+
+
+class Lead(NamedTuple):
+    """In `scenario`, `suspect` was the minority that showed `behavior` at `height`, or did not."""
+
+    scenario: Scenario
+    height: int
+    suspect: str
+    behavior: str
+
+    def compute_feature(self, burst_index: int) -> int:
+        """Return the corpus feature that records one burst for this suspect and behavior."""
+        key = f"{self.suspect}\n{self.behavior}\n{burst_index}".encode()
+        # The set bit keeps it apart from the simulator's features.
+        return int.from_bytes(hashlib.sha256(key).digest()[:7], "little") | FEATURE_CAPACITY
+
+
+def create_lead(generator: Generator, scenario: Scenario, deviation: Deviation) -> Lead:
+    """Return the lead of `deviation`. Between two equally large sides it draws one."""
+    sides = generator.random.sample((deviation.clients, deviation.other_clients), 2)
+    suspect = generator.random.choice(min(sides, key=len))
+    return Lead(scenario, min(max(deviation.height, 1), scenario.heights), suspect, deviation.behavior)
+
+
+def generate_burst(generator: Generator, mutator: Mutator, lead: Lead) -> Iterator[Scenario]:
+    """Yield the scenarios that escalate `lead`. Each ends at the height that it attacks."""
+    random, protocol, names = generator.random, generator.protocol, generator.names
+    for index in range(_BURST_SIZE):
+        scenario, height = lead.scenario, lead.height
+        keeps_rules = index % 8 == 0
+        if not keeps_rules:
+            # Half keep the transactions. The others are cheaper, and enough if the ledger plays no part.
+            rules = tuple(rule for rule in scenario.rules if index % 2 and isinstance(rule, Submit))
+            height = height if rules else 1
+            scenario = structs.replace(scenario, rules=rules, twins=(), network=Network())
+            if not scenario.byzantine or not rules:
+                scenario = choose_byzantine(random, protocol, scenario, len(names))
+        scenario = structs.replace(scenario, heights=height, seed=generate_seed(random))
+        if keeps_rules and index:
+            scenario = mutator.mutate(scenario)
+        scenario = assign_clients(random, scenario, names, lead.suspect, 1.0)
+        yield scenario if keeps_rules else protocol.replace_schedules(random, scenario)
