@@ -42,8 +42,11 @@ def print_trial(report: dict, bugs: list[Bug], *, is_verbose: bool) -> None:
         minimized = read_bundle(Path(finding["bundle"])).minimized
         scenario = decode_scenario(minimized.scenario, load_protocol("nerova"))
         names = list_sufficient_bugs(scenario, minimized.height, bugs)
-        proven_alone.update(names)
-        names = names or list_necessary_bugs(scenario, minimized.height, bugs, finding["clients"])
+        necessary = list_necessary_bugs(scenario, minimized.height, bugs, finding["clients"])
+        # Other bugs may make the same scenario diverge too, without being what this run hit.
+        decisive = [name for name in names if name in necessary] or names
+        proven_alone.update(decisive)
+        names = decisive or necessary
         mixed_count += len(names) > 1
         for name in names or [UNEXPLAINED]:
             findings_by_bug[name].append(finding)
@@ -54,17 +57,17 @@ def print_trial(report: dict, bugs: list[Bug], *, is_verbose: bool) -> None:
             f"{name:40} {len(findings)} findings", "" if first is None else f"first hit at {first:.0f} core-s"
         )
         for finding in findings if is_verbose else ():
-            print(
-                f"    {finding['id']} x{finding['hit_count']} {finding['minimized_atom_count']} atoms: {finding['summary']}"
-            )
+            counts = f"x{finding['hit_count']} {finding['minimized_atom_count']} atoms"
+            print(f"    {finding['id']} {counts}: {finding['summary']}")
     found = [bug for bug in bugs if findings_by_bug[bug.name]]
     held_out_counts = [sum(bug.is_held_out for bug in group) for group in (found, bugs)]
     by_kind = {kind: round(seconds) for kind, seconds in report["cpu_seconds_by_kind"].items()}
     print(
-        f"saved {len(found)} of {len(bugs)} bugs ({held_out_counts[0]} of {held_out_counts[1]} held out; "
-        f"{len(proven_alone)} by a form that needs no other bug) in {report['cpu_seconds'] / 3600:.2f} core-hours "
-        f"and {report['scenario_count']} scenarios; {len(report['findings']) / max(1, len(found)):.2f} findings per "
-        f"cause; {mixed_count} findings with two causes; CPU {by_kind}",
+        f"saved {len(found)} of {len(bugs)} bugs ({held_out_counts[0]} of {held_out_counts[1]} held out;",
+        f"{len(proven_alone)} by a form that needs no other bug)",
+        f"in {report['cpu_seconds'] / 3600:.2f} core-hours and {report['scenario_count']} scenarios;",
+        f"{len(report['findings']) / max(1, len(found)):.2f} findings per cause;",
+        f"{mixed_count} findings with two causes; CPU {by_kind}",
         flush=True,
     )
 

@@ -34,11 +34,9 @@ def main() -> None:
         )
     seconds = report["cpu_seconds"]
     print(
-        f"verdict {report['verdict']}: {len(report['findings'])} findings, {report['lag_count']} with lag, ",
-        end="",
-    )
-    print(
-        f"{report['stall_count']} with a stall, in {report['scenario_count']} scenarios and {seconds:.0f} core-seconds"
+        f"verdict {report['verdict']}: {len(report['findings'])} findings, {report['lag_count']} with lag,",
+        f"{report['stall_count']} with a stall, in {report['scenario_count']} scenarios",
+        f"and {seconds:.0f} core-seconds",
     )
     print(f"scenarios by node count: {report['node_count_histogram']}")
     print(f"{report['scenario_count'] / seconds:.1f} scenarios per core-second")

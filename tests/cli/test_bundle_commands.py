@@ -187,7 +187,7 @@ def test_truncated_file_is_named_and_exits_with_2(run_json, simulated, name, com
 
 def test_check_passes_a_reference_client(run_json, clean_builds):
     result = run_json(f"clients check {clean_builds / 'c.wasm'}")
-    assert [check["passed"] for check in result["checks"]] == [True] * 5
+    assert [check["passed"] for check in result["checks"]] == [True] * 6
 
 
 @pytest.mark.parametrize(

@@ -7,7 +7,7 @@ from contextlib import closing
 
 import pytest
 
-from forkhunt.cluster import disk
+from forkhunt.cluster.storage import log_store
 from forkhunt.cluster.storage.log_store import CorruptDatabaseError, LogStore
 from forkhunt.cluster.storage.messages import PAGE_SIZE, Entry
 from forkhunt.model.errors import InputError
@@ -38,7 +38,7 @@ def test_commits_of_a_killed_process_are_synced_before_they_are_served(tmp_path,
         # Like a kill before the fsync, this leaves the commit only in the page cache.
         shutil.copytree(running, killed)
     synced_paths = []
-    monkeypatch.setattr(disk, "sync_path", synced_paths.append)
+    monkeypatch.setattr(log_store, "sync_path", synced_paths.append)
     with closing(LogStore(killed)) as store:
         assert store.crash_vector == (2, 1, 1)
         assert killed / "log.sqlite-wal" in synced_paths

@@ -178,7 +178,7 @@ def test_transport_rejects_corrupt_messages(run_cluster):
 def test_build_passes_the_conformance_checks(builds_directory, name):
     _, builds = load_campaign(builds_directory / "campaign.toml")
 
-    assert [check.problem for check in check_build(RAFT, builds[name], builds)] == [None] * 5
+    assert [check.problem for check in check_build(RAFT, builds[name], builds)] == [None] * 6
 
 
 def test_search_of_current_releases_is_clean(engine):

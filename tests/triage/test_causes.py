@@ -100,7 +100,7 @@ def test_same_client_and_symptom_is_not_a_duplicate_without_evidence(engine):
     scenario = create_submissions(Transaction(memo_size=256), Transaction(expiry="max"))
     result = engine.run_scenarios([encode_scenario(scenario)], [impostor])
     assert result.duplicates == ()
-    assert ('rust',) in result.candidates[0].clients
+    assert ("rust",) in result.candidates[0].clients
 
 
 def test_second_bug_behind_a_known_one_is_reported(engine):

@@ -6,17 +6,21 @@ from typing import Final, NamedTuple
 
 from msgspec import structs
 
+from forkhunt.model import abi
 from forkhunt.model.build import Build
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import SCENARIO_VERSION, Crash, Match, Rule, Scenario
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator, create_simulator
+from forkhunt.simulator.trace import Step
 
 CANDIDATE: Final = "candidate"
 
 _NODE_COUNT: Final = 4
 _HEIGHTS: Final = 6
 _TRANSACTION_SEEDS: Final = range(1, 4)
+# Far above any height or round of a short run without faults, and far below most hashes.
+_MAX_HEADER_VALUE: Final = 0xFFFF
 
 
 class CheckResult(NamedTuple):
@@ -46,7 +50,10 @@ def check_build(protocol: Protocol, build: Build, references: Mapping[str, Build
                 yield CheckResult(check.name, problem, check.advice, scenario)
                 return
         yield CheckResult(check.name)
-    yield _check_determinism(simulator, create_simulator(protocol, builds), checks[-1].scenarios[-1])
+    headers = _check_headers(simulator, checks[0].scenarios[0])
+    yield headers
+    if headers.problem is None:
+        yield _check_determinism(simulator, create_simulator(protocol, builds), checks[-1].scenarios[-1])
 
 
 def _create_scenario(protocol: Protocol, clients: Sequence[str], *rules: Rule) -> Scenario:
@@ -74,7 +81,7 @@ def _create_checks(protocol: Protocol, reference_names: Sequence[str]) -> list[_
     return [
         _Check(
             "follows the ABI",
-            "Compare the records that it reads and writes with spec/abi.md.",
+            "Compare its records with spec/abi.md, and its build flags with docs/adding-a-client.md.",
             [_create_scenario(protocol, alone)],
         ),
         _Check(
@@ -111,6 +118,40 @@ def _find_problem(result: RunResult, scenario: Scenario, protocol: Protocol) -> 
         node, height = min(result.finalized_heights.items(), key=lambda item: item[1])
         return f"node {node} ({scenario.clients[node]}) finalized {height} of {scenario.heights} heights"
     return None
+
+
+def _find_header_problem(protocol: Protocol, messages: Sequence[bytes]) -> str | None:
+    layout = protocol.header_layout
+    header_size = max(layout.type_offset + 1, layout.height_offset + 8, layout.round_offset + 4)
+    heights = set()
+    for message in messages:
+        if len(message) < header_size:
+            return f"a message has {len(message)} bytes, but the header needs {header_size}"
+        if (code := message[layout.type_offset]) not in protocol.message_types.values():
+            return f"a message has the type {code} at offset {layout.type_offset}, which message_types lacks"
+        height = int.from_bytes(message[layout.height_offset :][:8], "little")
+        round_number = int.from_bytes(message[layout.round_offset :][:4], "little")
+        if max(height, round_number) > _MAX_HEADER_VALUE:
+            return (
+                f"a message has the height {height} at offset {layout.height_offset} and the round "
+                f"{round_number} at offset {layout.round_offset}; expected at most {_MAX_HEADER_VALUE}"
+            )
+        heights.add(height)
+    if len(heights) == 1:
+        return f"every message has the height {heights.pop()} at offset {layout.height_offset}"
+    return None
+
+
+def _check_headers(simulator: Simulator, scenario: Scenario) -> CheckResult:
+    """Rules select messages by their headers, so with wrong ones a campaign injects few of its faults."""
+    name = "sends valid headers"
+    steps: list[Step] = []
+    simulator.run(scenario, on_step=steps.append)
+    messages = [payload for step in steps for kind, _, payload in step.outputs if kind == abi.SEND]
+    if problem := _find_header_problem(simulator.protocol, messages):
+        advice = "Compare its messages with header_layout and message_types of the protocol's plug-in."
+        return CheckResult(name, problem, advice, scenario)
+    return CheckResult(name)
 
 
 def _check_determinism(used: Simulator, fresh: Simulator, scenario: Scenario) -> CheckResult:

@@ -7,6 +7,7 @@ from typing import Annotated, Final
 import typer
 
 from forkhunt.builder.build import build_clients
+from forkhunt.builder.recipes import list_protocols
 from forkhunt.cli.files import load_build, load_campaign
 from forkhunt.cli.output import JsonOption, print_progress, print_result
 from forkhunt.model.build import RuntimeName
@@ -92,6 +93,9 @@ def run_check(
     from forkhunt.builder.conformance import check_build
 
     build = load_build(build_path)
+    if campaign_path is None and protocol is not None and protocol.lower() not in list_protocols():
+        load_protocol(protocol.lower())  # Reports a misspelled name as unknown.
+        raise InputError(f"protocol {protocol!r} has no bundled clients; use --builds CAMPAIGN instead")
     with tempfile.TemporaryDirectory() as directory:
         campaign_path = (
             campaign_path

@@ -37,6 +37,9 @@ def run_explain(bundle_path: BundleArgument, as_json: JsonOption = False) -> Non
     sections.append(_format_scenario_summary(scenario, is_minimized=bundle.minimized is not None))
     if divergence and protocol.has_comparable_outputs:
         sections.append(_format_deviation(deviation, is_minimized=bundle.minimized is not None))
+    elif divergence:
+        option = "--minimized " * (bundle.minimized is not None)
+        sections.append([f"To see every step: forkhunt replay BUNDLE {option}--trace -"])
     report = bundle.report
     output = convert_result(result, divergence) | {
         "finding_id": bundle.finding_id,

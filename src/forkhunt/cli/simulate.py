@@ -17,7 +17,7 @@ from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.protocols import load_protocol
 from forkhunt.simulator.result import RunResult
-from forkhunt.simulator.simulator import create_simulator
+from forkhunt.simulator.simulator import SIMULATOR_VERSION, create_simulator
 from forkhunt.triage.bundle import Bundle, write_bundle
 from forkhunt.triage.reproduction import create_reproduction
 from forkhunt.triage.tally import list_reports
@@ -56,7 +56,11 @@ def _create_bundle(
     """Return a bundle of the first divergence in `result`, or else of its first report."""
     original = create_reproduction(scenario, result, result.divergences[0]) if result.divergences else None
     report = next(
-        (Report(*found, encode_scenario(scenario)) for found in list_reports(scenario, result)), None
+        (
+            Report(*found, encode_scenario(scenario), SIMULATOR_VERSION)
+            for found in list_reports(scenario, result)
+        ),
+        None,
     )
     if original is None and report is None:
         return None

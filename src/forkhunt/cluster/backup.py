@@ -29,6 +29,7 @@ from forkhunt.cluster.storage.messages import (
     covers_lengths,
 )
 from forkhunt.model.errors import InputError, UnavailableError
+from forkhunt.runtimes.atomic_file import PRIVATE_MODE, commit_file, sync_path, write_atomically
 
 MANIFEST_NAME: Final = "backup.json"
 HEDGE_DELAY_S: Final = 2.0
@@ -60,7 +61,7 @@ def create_backup(cluster: Cluster, identity: str, directory: Path) -> Manifest:
                 )
 
     asyncio.run(copy_data())
-    disk.write_file(directory / MANIFEST_NAME, msgspec.json.encode(manifest))
+    write_atomically(directory / MANIFEST_NAME, msgspec.json.encode(manifest), PRIVATE_MODE)
     return manifest
 
 
@@ -77,14 +78,14 @@ def restore_backup(backup: Path, directory: Path) -> str:
     try:
         disk.create_directory(staging / "builds")
         for name in (DATABASE_NAME, *(f"builds/{Path(digest).name}" for digest in manifest.builds)):
-            disk.sync_path(shutil.copyfile(backup / name, staging / name))
+            sync_path(shutil.copyfile(backup / name, staging / name))
         store = BlobStore(staging / "builds")
         with closing(LogStore(staging)) as log:
             is_intact = all(asyncio.run(store.verify_blob(digest)) for digest in manifest.builds)
             if not is_intact or not _verify_entries(log, manifest.lengths):
                 raise CorruptDatabaseError("a checksum differs, or data is missing")
             log.append_entries([Entry(create_stream_id(), 0, records.encode_entry(record, manifest.lengths))])
-        disk.commit_file(staging, directory)
+        commit_file(staging, directory)
     except CorruptDatabaseError as error:
         raise InputError(f"backup {backup} is corrupt: {error}") from None
     finally:

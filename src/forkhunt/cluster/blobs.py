@@ -11,6 +11,7 @@ from typing import Final
 from forkhunt.cluster import disk
 from forkhunt.cluster.errors import RequestError
 from forkhunt.model.campaign import MAX_BUILD_SIZE
+from forkhunt.runtimes.atomic_file import commit_file, create_temporary_file, sync_path
 
 DIGEST_ROUTE: Final = "{digest:[0-9a-f]{64}}"
 
@@ -25,7 +26,7 @@ class BlobStore:
         for path in directory.glob("*.tmp"):
             path.unlink()
         # A process that was killed between a rename and its fsync left an entry that is not durable.
-        disk.sync_path(directory)
+        sync_path(directory)
         self._directory = directory
         self._locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self.digests = {path.name for path in directory.glob("[0-9a-f]" * 64)}
@@ -33,7 +34,7 @@ class BlobStore:
     async def write_blob(self, digest: str, chunks: AsyncIterable[bytes]) -> None:
         """Store `chunks` durably, or raise `RequestError` if they do not hash to `digest`."""
         hasher, size = hashlib.sha256(), 0
-        with disk.create_temporary_file(self._directory) as temporary_path:
+        with create_temporary_file(self._directory) as temporary_path:
             with temporary_path.open("wb") as file:
                 async for chunk in chunks:
                     size += len(chunk)
@@ -43,7 +44,7 @@ class BlobStore:
                     file.write(chunk)
             if hasher.hexdigest() != digest:
                 raise RequestError(400, f"expected SHA-256 {digest}, got {hasher.hexdigest()}")
-            await asyncio.to_thread(disk.commit_file, temporary_path, self._directory / digest)
+            await asyncio.to_thread(commit_file, temporary_path, self._directory / digest)
         self.digests.add(digest)
 
     async def verify_blob(self, digest: str) -> Path | None:

@@ -13,6 +13,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 from forkhunt.cluster import disk
 from forkhunt.cluster.config import STORAGE_COUNT, Role
 from forkhunt.model.errors import InputError
+from forkhunt.runtimes.atomic_file import PRIVATE_MODE, write_atomically
 
 # Valid at any date (RFC 5280, section 4.1.2.5), so that a wrong clock cannot cut a node off.
 _NOT_BEFORE: Final = datetime(1970, 1, 1, tzinfo=UTC)
@@ -28,8 +29,8 @@ def create_certificates(directory: Path) -> None:
     key = ec.generate_private_key(ec.SECP256R1())
     usage = x509.KeyUsage(False, False, False, False, False, True, True, False, False)  # Signs certificates.
     builder = _create_builder(_AUTHORITY_NAME, key, key, is_authority=True).add_extension(usage, True)
-    disk.write_file(directory / "ca.key", _encode_key(key))
-    disk.write_file(directory / "ca.pem", _sign_certificate(builder, key))
+    write_atomically(directory / "ca.key", _encode_key(key), PRIVATE_MODE)
+    write_atomically(directory / "ca.pem", _sign_certificate(builder, key), PRIVATE_MODE)
     for role in _DEFAULT_ROLES:
         _write_identity(directory, key, role, role, None)
     for index in range(STORAGE_COUNT):
@@ -68,7 +69,7 @@ def _write_identity(
         purposes.append(ExtendedKeyUsageOID.SERVER_AUTH)
     builder = builder.add_extension(x509.ExtendedKeyUsage(purposes), False)
     path = directory / f"{name}.pem"
-    disk.write_file(path, _sign_certificate(builder, authority_key) + _encode_key(key))
+    write_atomically(path, _sign_certificate(builder, authority_key) + _encode_key(key), PRIVATE_MODE)
     return path
 
 

@@ -27,6 +27,7 @@ from forkhunt.cluster.config import (
 from forkhunt.cluster.health import NodeStatus, get_node_statuses
 from forkhunt.cluster.worker.jobs import DEFAULT_ENGINE
 from forkhunt.model.errors import InputError, UnavailableError
+from forkhunt.runtimes.atomic_file import PRIVATE_MODE, write_atomically
 
 T = TypeVar("T")
 
@@ -239,5 +240,7 @@ def _listen_on_free_ports(stack: ExitStack, count: int) -> dict[Address, socket.
 def _write_config(directory: Path, addresses: Sequence[Address], automatic_ports: bool) -> Cluster:
     texts = tuple(map(str, addresses))
     config = ConfigFile(1, texts[:STORAGE_COUNT], texts[STORAGE_COUNT:], automatic_ports)
-    disk.write_file(directory / CONFIG_NAME, msgspec.json.format(msgspec.json.encode(config)) + b"\n")
+    write_atomically(
+        directory / CONFIG_NAME, msgspec.json.format(msgspec.json.encode(config)) + b"\n", PRIVATE_MODE
+    )
     return Cluster(directory)

@@ -124,6 +124,27 @@ class FaultGenerator:
             rules.append(model.Crash(at=at, nodes=nodes, down_ms=down_ms, disk=random.choice(_DISK_FAULTS)))
         return rules
 
+    def generate_interruption(self) -> list[Rule]:
+        """Lose one message type of a height for a while, and restart most nodes during that height.
+
+        Some nodes then decide, and the others must reach the same value from what their disks kept.
+        """
+        random, protocol = self._random, self._protocol
+        height, types = random.randint(1, self._scenario.heights), list(protocol.message_types)
+        others = sort_nodes(set(self._nodes).difference(self.generate_group())) or None
+        drop = model.Drop(
+            at=Match(height, type=random.choice(protocol.round_steps or types)),
+            receivers=random.choice((None, others)),
+            duration_ms=random.choice(_DURATIONS_MS[-2:]),
+        )
+        crash = model.Crash(
+            at=Match(height, type=random.choice([*(protocol.round_steps or types), "sync"])),
+            nodes=random.choice((tuple(self._nodes), others or self.generate_group())),
+            down_ms=random.choice((1, 30)),
+            disk=random.choice(_DISK_FAULTS),
+        )
+        return [drop, crash]
+
     def generate_pause(self) -> Rule:
         """Freeze a group."""
         return model.Pause(

@@ -15,6 +15,8 @@ from forkhunt.model.work import SearchOptions
 # Some bugs need a long history. Long runs use the smallest clusters, where a height is cheapest.
 _LONG_RUN_SHARE: Final = 0.08
 _LONG_RUN_FACTORS: Final = (2, 4, 4, 4, 8, 8, 16, 32)
+# A plug-in's schedules reflect what its author expected, so a few are replaced by general ones.
+_GENERAL_SCHEDULE_SHARE: Final = 0.04
 
 
 class Generator:
@@ -53,6 +55,14 @@ class Generator:
         rules = [self.random.choice(kinds)() for _ in range(count)]
         return structs.replace(scenario, rules=(*scenario.rules, *rules))
 
+    def add_schedule(self, scenario: Scenario) -> Scenario:
+        """Add the plug-in's coordinated faults, or general ones where it has none."""
+        scheduled = self.protocol.generate_schedule(self.random, scenario)
+        if scheduled is not scenario and self.random.random() >= _GENERAL_SCHEDULE_SHARE:
+            return scheduled
+        rules = self.create_fault_generator(scenario).generate_interruption()
+        return structs.replace(scenario, rules=(*scenario.rules, *rules))
+
     def generate_scenario(self, node_count: int) -> Scenario:
         """Return a new scenario."""
         random, protocol = self.random, self.protocol
@@ -66,7 +76,7 @@ class Generator:
             for _ in range(random.randint(1, 4)):
                 scenario = protocol.generate_forgery(random, scenario)
         for _ in range(random.randint(1, 2) if has_schedules else 0):
-            scenario = protocol.generate_schedule(random, scenario)
+            scenario = self.add_schedule(scenario)
         if scenario.byzantine and not has_schedules and random.random() < 0.15:
             scenario = add_twins(random, protocol, scenario)
         if not has_schedules and random.random() < 0.5:

@@ -59,7 +59,7 @@ class Mutator:
     def _add_attack(self, scenario: Scenario) -> Scenario:
         if scenario.byzantine and self._random.random() < 0.4:
             return self._protocol.generate_forgery(self._random, scenario)
-        return self._protocol.generate_schedule(self._random, scenario)
+        return self._generator.add_schedule(scenario)
 
     def _reassign_clients(self, scenario: Scenario) -> Scenario:
         names = self._generator.names

@@ -51,7 +51,8 @@ class Cause(Record):
 class Report(Record):
     """Anything notable that is not a divergence. Reports with equal `kind` and `key` are duplicates.
 
-    A "self_contradiction" or "nondeterminism" report forbids the verdict `clean`.
+    A "self_contradiction" or "nondeterminism" report forbids the verdict `clean`. `simulator_version` is
+    that of the run which gave the report.
     """
 
     kind: ReportKind
@@ -59,3 +60,4 @@ class Report(Record):
     client: str | None
     message: str
     scenario: bytes
+    simulator_version: int = 0  # 0: not recorded

@@ -136,6 +136,7 @@ class RecheckResult(Record):
     statistics: Statistics
     reproduction: Reproduction | None = None
     candidates: tuple[Reproduction, ...] = ()
+    reports: tuple[Report, ...] = ()
 
 
 class Engine(typing.Protocol):

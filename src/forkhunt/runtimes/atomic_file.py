@@ -2,23 +2,44 @@
 
 import os
 import secrets
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
+from typing import Final
+
+PRIVATE_MODE: Final = 0o600
+
+
+def sync_path(path: Path) -> None:
+    """Flush the file or directory at `path` to its disk."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+@contextmanager
+def create_temporary_file(directory: Path, mode: int = PRIVATE_MODE) -> Iterator[Path]:
+    """Yield an empty file in `directory`, and delete it afterwards unless it was renamed."""
+    path = directory / f".{secrets.token_hex(8)}.tmp"
+    path.touch(mode, exist_ok=False)
+    try:
+        yield path
+    finally:
+        path.unlink(missing_ok=True)
+
+
+def commit_file(temporary_path: Path, path: Path) -> None:
+    """Rename `temporary_path` to `path`, so that a power loss leaves the old or the new content."""
+    sync_path(temporary_path)
+    temporary_path.replace(path)
+    sync_path(path.parent)
 
 
 def write_atomically(path: Path, content: bytes, mode: int = 0o666) -> None:
     """Durably replace the file at `path`. The umask applies to `mode`."""
     path.parent.mkdir(parents=True, exist_ok=True)
-    temporary_path = path.parent / f".{secrets.token_hex(8)}.tmp"
-    try:
-        with open(temporary_path, "xb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
-            file.write(content)
-            file.flush()
-            os.fsync(file.fileno())
-        temporary_path.replace(path)
-    finally:
-        temporary_path.unlink(missing_ok=True)
-    directory = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(directory)
-    finally:
-        os.close(directory)
+    with create_temporary_file(path.parent, mode) as temporary_path:
+        temporary_path.write_bytes(content)
+        commit_file(temporary_path, path)

@@ -55,7 +55,8 @@ def _describe_finalization(protocol: Protocol, actual: np.void, shadow_outputs: 
         code: name for name, code in protocol.message_types.items() if name not in protocol.round_steps[:1]
     }
     default = "".join(protocol.round_steps[-1:]) or "a timer"
-    return f"{FINALIZATION_PREFIX}without evidence on {names.get(int(actual['input_type']), default)}", True
+    behavior = f"{FINALIZATION_PREFIX}without evidence on {names.get(int(actual['input_type']), default)}"
+    return behavior + RESTART_SUFFIX * bool(actual["has_restarted"]), True
 
 
 def _is_decisive(protocol: Protocol, record: np.void) -> bool:

@@ -13,8 +13,9 @@ from msgspec import structs
 from forkhunt.fuzzer.header import generate_seed, generate_stakes
 from forkhunt.model.errors import InputError
 from forkhunt.model.finding import Cause
-from forkhunt.model.scenario import MAX_UINT64, Scenario
+from forkhunt.model.scenario import MAX_UINT64, Crash, Scenario
 from forkhunt.model.work import Analysis
+from forkhunt.simulator.deviations import RESTART_SUFFIX
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.attribution import (
     create_cause,
@@ -27,7 +28,13 @@ from forkhunt.triage.goals import DeviationGoal, DivergenceGoal, ExecutionGoal, 
 from forkhunt.triage.minimizer import Minimizer
 from forkhunt.triage.reproduction import create_reproduction
 from forkhunt.triage.symptoms import list_symptoms
-from forkhunt.triage.triggers import describe_scenario, is_distinctive, match_trigger, widen_trigger
+from forkhunt.triage.triggers import (
+    describe_scenario,
+    is_distinctive,
+    is_part_of,
+    match_trigger,
+    widen_trigger,
+)
 
 _PROBE_COUNT: Final = 30
 _MAX_PROBE_ATTEMPTS: Final = 150
@@ -77,6 +84,11 @@ def _find_same_cause(simulator: Simulator, hit: Hit, form: Cause, known: Sequenc
     for cause in known:
         if _is_same_form(cause, form) or cause.signature == form.signature:
             return cause
+    for cause in known if form.trigger else ():
+        # The known form was a special case of this one.
+        is_alike = (cause.clients, cause.deviation) == (form.clients, form.deviation)
+        if is_alike and form.is_sufficient >= cause.is_sufficient and is_part_of(form.trigger, cause.trigger):
+            return cause
     # A bug that fires reliably is not explained by one that needs a coincidence.
     eligible = [
         cause
@@ -107,8 +119,14 @@ def _name_fork_cause(simulator: Simulator, minimal: Hit, known: Sequence[Cause])
     # Most of a fork's scenario only turns the deviation into a fork, and that is no part of the cause.
     goal = DeviationGoal(simulator, minimal, deviation)
     Minimizer(goal).minimize()
+    scenario = goal.scenario
+    if not goal.deviation.behavior.endswith(RESTART_SUFFIX):
+        # The deviating node never restarted, so a crash only shaped the schedule.
+        scenario = structs.replace(
+            scenario, rules=tuple(rule for rule in scenario.rules if not isinstance(rule, Crash))
+        )
     cause = create_cause(
-        simulator.protocol, goal.scenario, (deviation.client,), goal.deviation.behavior, is_fork=True
+        simulator.protocol, scenario, (deviation.client,), goal.deviation.behavior, is_fork=True
     )
     for other in known if is_distinctive(cause.trigger) else ():
         # A wrong tally shows in whichever vote or decision it tips first.

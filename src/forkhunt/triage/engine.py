@@ -145,7 +145,7 @@ class LocalEngine:
             tally.add_run(scenario, simulator.run(scenario), is_unique=False)
         result = tally.create_result()
         reproduction = result.duplicates[0].sample if result.duplicates else None
-        return RecheckResult(result.statistics, reproduction, result.candidates)
+        return RecheckResult(result.statistics, reproduction, result.candidates, result.reports)
 
 
 def create_engine(protocol_name: str, builds: Mapping[str, Build]) -> LocalEngine:

@@ -70,12 +70,12 @@ def report_nondeterminism(simulator: Simulator, encoded: bytes, step_digests: by
     if step is None:
         names = ", ".join(sorted(set(scenario.clients)))
         message = f"the recorded run of {names} differs from its replay, and no single step was identified"
-        return Report("nondeterminism", "unattributed", None, message, encoded)
+        return Report("nondeterminism", "unattributed", None, message, encoded, SIMULATOR_VERSION)
     message = (
         f"two runs first differ at event {step.event_count} ({step.time_ms} ms), "
         f"in a step of node {step.node}, which runs {step.client}"
     )
-    return Report("nondeterminism", step.client, step.client, message, encoded)
+    return Report("nondeterminism", step.client, step.client, message, encoded, SIMULATOR_VERSION)
 
 
 def confirm_reproduction(simulator: Simulator, reproduction: Reproduction, replay_count: int) -> Confirmation:

@@ -11,7 +11,7 @@ from forkhunt.model.scenario import Scenario, get_action
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.work import Duplicate, ExploreResult, Statistics
 from forkhunt.simulator.result import RunResult
-from forkhunt.simulator.simulator import Simulator
+from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator
 from forkhunt.triage.duplicates import explain_divergence
 from forkhunt.triage.reproduction import create_reproduction
 
@@ -70,7 +70,9 @@ class Tally:
         for kind, key, client, message in list_reports(scenario, result):
             counts[f"{kind}_count"] += 1
             if (kind, key) not in self._reports:
-                self._reports[kind, key] = Report(kind, key, client, message, encode_scenario(scenario))
+                self._reports[kind, key] = Report(
+                    kind, key, client, message, encode_scenario(scenario), SIMULATOR_VERSION
+                )
         hit_causes = []
         for divergence in result.divergences:
             cause, _, is_doubtful = explain_divergence(self._simulator, scenario, divergence, self._known)

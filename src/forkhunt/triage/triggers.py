@@ -17,7 +17,8 @@ _HEADER_PREFIX: Final = "genesis: "
 _SEPARATOR: Final = " & "
 _CRASH: Final = frozenset({"crash"})
 _TRANSACTION: Final = frozenset({"transaction"})
-_LARGE_NODE_COUNTS: Final = (16, 32)
+# Few bugs need fewer nodes than this but more than a handful, and minimization often stops there.
+_LARGE_NODE_COUNT: Final = 32
 
 
 def describe_scenario(protocol: Protocol, scenario: Scenario) -> PayloadFeatures:
@@ -29,7 +30,7 @@ def describe_scenario(protocol: Protocol, scenario: Scenario) -> PayloadFeatures
             by_rule[index] = _CRASH
         elif isinstance(rule, Submit):
             by_rule[index] = by_rule.get(index, _TRANSACTION) | _TRANSACTION
-    sizes = {f"more than {count} nodes" for count in _LARGE_NODE_COUNTS if len(scenario.clients) > count}
+    sizes = {f"more than {_LARGE_NODE_COUNT} nodes"} if len(scenario.clients) > _LARGE_NODE_COUNT else set()
     return PayloadFeatures(header | sizes, by_rule)
 
 
@@ -68,6 +69,12 @@ def match_trigger(trigger: tuple[str, ...], features: PayloadFeatures) -> list[i
             return None
         fewest = indexes if not fewest or len(indexes) < len(fewest) else fewest
     return fewest
+
+
+def is_part_of(trigger: tuple[str, ...], other: tuple[str, ...]) -> bool:
+    """Test whether every scenario that has the trigger `other` also has `trigger`."""
+    header, rule_sets = _parse_trigger(other)
+    return match_trigger(trigger, PayloadFeatures(header, dict(enumerate(rule_sets)))) is not None
 
 
 def widen_trigger(trigger: tuple[str, ...], features: PayloadFeatures) -> tuple[str, ...]:

@@ -11,9 +11,11 @@ from typing import Final
 import msgspec
 import zstandard
 
+from forkhunt.cluster.coordinator import quorum, records
 from forkhunt.cluster.coordinator.state import State
 from forkhunt.cluster.errors import RequestError
 from forkhunt.cluster.peers import Peer, call_hedged, call_with_retries
+from forkhunt.cluster.storage.messages import ExchangeReply, ExchangeRequest
 from forkhunt.model.errors import UnavailableError
 
 # Raise the version whenever `State` or the reducer changes. Other versions are ignored.
@@ -58,9 +60,24 @@ async def load_checkpoint(nodes: Sequence[Peer]) -> State:
             raise UnavailableError("the node has no usable checkpoint")
         return State()  # The third node is not awaited: it may be paused.
 
-    return await call_with_retries(
+    state = await call_with_retries(
         partial(call_hedged, nodes, download_checkpoint, HEDGE_DELAY_S), RETRY_DELAY_S
     )
+    # A disk that survived a restore can hold a checkpoint of records that did not.
+    return State() if state.applied and await _has_later_restore(nodes, state) else state
+
+
+async def _has_later_restore(nodes: Sequence[Peer], state: State) -> bool:
+    """A restore is the first entry of its stream, and a page has an entry of every stream."""
+    request = ExchangeRequest([], state.applied)
+    calls = [partial(node.post, "/v1/exchange", request, ExchangeReply) for node in nodes]
+    heads = (
+        entry for reply in await quorum.collect_majority(calls) for entry in reply.entries if entry.index == 0
+    )
+    # An entry of a later release is left to the log, which refuses every request.
+    with suppress(UnavailableError):
+        return any(isinstance(records.decode_entry(entry).record, records.BackupRestored) for entry in heads)
+    return False
 
 
 async def write_checkpoints(nodes: Sequence[Peer], state: State) -> None:

@@ -9,7 +9,7 @@ import logging
 import secrets
 import time
 from collections import deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import chain
@@ -18,7 +18,15 @@ from typing import Final, TypeVar
 import msgspec
 
 from forkhunt.cluster.coordinator import quorum
-from forkhunt.cluster.coordinator.records import LogRecord, Payload, decode_entry, encode_entry
+from forkhunt.cluster.coordinator.records import (
+    BackupRestored,
+    Envelope,
+    LogRecord,
+    Payload,
+    decode_entry,
+    encode_entry,
+)
+from forkhunt.cluster.errors import RequestError
 from forkhunt.cluster.peers import TRANSFER_TIMEOUT_S, Peer, call_hedged, discard_outcome
 from forkhunt.cluster.storage.messages import (
     PAGE_SIZE,
@@ -53,16 +61,27 @@ def create_stream_id() -> int:
 
 
 class ReplicatedLog:
-    """`applied` is the prefix that has been passed to `apply_record`."""
+    """`applied` is the prefix that has been passed to `apply_record`.
+
+    After a restore, records that depend on lost ones (orphans) are never applied. `salvage_orphans` gets
+    the stored lengths first, and what it appends is saved before any read returns.
+    """
 
     def __init__(
-        self, nodes: Sequence[Peer], applied: Lengths, apply_record: Callable[[Position, LogRecord], None]
+        self,
+        nodes: Sequence[Peer],
+        applied: Lengths,
+        apply_record: Callable[[Position, LogRecord], None],
+        salvage_orphans: Callable[["ReplicatedLog", Lengths], Awaitable[None]],
     ):
         self.stream = create_stream_id()
         self.applied = applied
         self._nodes = nodes
         self._links = [_Link(node) for node in nodes]
         self._apply_record = apply_record
+        self._salvage_orphans = salvage_orphans
+        # The stored lengths of the streams that end in orphans, and of those that lost their dependencies.
+        self._abandoned: Lengths = {}
         self._declared: Lengths = {}
         self._length = 0
         self._unsaved: deque[Entry] = deque()
@@ -110,14 +129,18 @@ class ReplicatedLog:
         """Like `synchronize`, with the longer timeout that a slow disk needs."""
         await self.synchronize(WRITE_TIMEOUT_S)
 
-    async def read_payloads(self, positions: Sequence[Position]) -> list[bytes]:
-        """Return the encoded payloads at `positions`."""
+    async def read_envelopes(self, positions: Sequence[Position]) -> list[Envelope]:
+        """Return the entries at `positions`, applied or not."""
         entries = await call_hedged(
             self._nodes,
             lambda node: node.post("/v1/entries", positions, list[Entry], TRANSFER_TIMEOUT_S),
             HEDGE_DELAY_S,
         )
-        records = [decode_entry(entry).record for entry in entries]
+        return [decode_entry(entry) for entry in entries]
+
+    async def read_payloads(self, positions: Sequence[Position]) -> list[bytes]:
+        """Return the encoded payloads at `positions`."""
+        records = [envelope.record for envelope in await self.read_envelopes(positions)]
         return [record.data if isinstance(record, Payload) else b"" for record in records]
 
     async def read_payload(self, position: Position, payload_type: type[T]) -> T:
@@ -133,7 +156,7 @@ class ReplicatedLog:
             message = None
             try:
                 await self._run_round()
-            except UnavailableError as error:
+            except (UnavailableError, RequestError) as error:
                 message = str(error)
                 _logger.error("%s", message)
             for waiter in waiters:
@@ -150,7 +173,7 @@ class ReplicatedLog:
     async def _run_round(self) -> None:
         own_length = self._length
         target: Lengths | None = None
-        request = ExchangeRequest(_take_page(self._unsaved), dict(self.applied))
+        request = ExchangeRequest(_take_page(self._unsaved), self._get_cursors())
         previous_progress, stall_count = None, 0
         while True:
             calls = [partial(link.exchange_entries, request) for link in self._links]
@@ -161,6 +184,8 @@ class ReplicatedLog:
                     "the storage nodes lack records that this coordinator has read; "
                     "after a restore from backup, restart the coordinators"
                 )
+            if any(seen.get(stream, 0) > length for stream, length in self._abandoned.items()):
+                self._abandoned = {}  # A disk from before the restore has brought lost records back.
             # Any later majority also holds everything that was saved before the round began.
             target = seen if target is None else intersect_lengths(target, seen)
             saved = get_saved_lengths(replies)
@@ -169,7 +194,10 @@ class ReplicatedLog:
                 for entry in chain(request.entries, *(reply.entries for reply in replies))
             }
             self._apply_entries(entries, saved)
-            if covers_lengths(self.applied, {**target, self.stream: own_length}):
+            # Only an exchange that began after a record was seen proves that its dependency is lost.
+            if previous_progress is not None and await self._abandon_orphans(entries, target, seen):
+                own_length, previous_progress = self._length, None
+            if covers_lengths(self._get_cursors(), {**target, self.stream: own_length}):
                 return
             progress = (saved, dict(self.applied))
             stall_count = stall_count + 1 if progress == previous_progress else 0
@@ -178,11 +206,52 @@ class ReplicatedLog:
             previous_progress = progress
             request = self._create_write_back(entries, saved, {**seen, self.stream: self._length})
 
+    def _get_cursors(self) -> Lengths:
+        return unite_lengths([self.applied, self._abandoned])
+
+    async def _abandon_orphans(self, entries: dict[Position, Entry], target: Lengths, seen: Lengths) -> bool:
+        """Salvage and abandon the unread rest of `target`, if a restore explains all of it."""
+        cursors = self._get_cursors()
+        unread = {stream: length for stream, length in target.items() if length > cursors.get(stream, 0)}
+        unread.pop(self.stream, None)
+        abandoned = dict(unread)
+        for stream in unread:
+            if (entry := entries.get((stream, self.applied.get(stream, 0)))) is None:
+                return False
+            # Dependencies have no cycle, so a chain through unread streams ends at a lost record.
+            blocking = {
+                other: self.applied.get(other, 0)
+                for other, length in decode_entry(entry).dependencies.items()
+                if length
+                > (self.applied if other in unread or other in self._abandoned else seen).get(other, 0)
+            }
+            if not blocking:
+                return False
+            abandoned = blocking | abandoned
+        if not unread or not await self._precede_restore(list(unread)):
+            return False
+        await self._salvage_orphans(self, target)
+        self._abandoned = unite_lengths([self._abandoned, abandoned])
+        _logger.warning("records of streams %s depend on lost ones, and are not applied", sorted(unread))
+        return True
+
+    async def _precede_restore(self, streams: list[int]) -> bool:
+        """Return whether each of `streams` began before a restore. Any other loss has not been recorded."""
+        # A restore is the only record of its stream, and the first record of a later stream depends on it.
+        candidates = [stream for stream, length in self.applied.items() if length == 1]
+        heads = await self.read_envelopes([(stream, 0) for stream in (*candidates, *streams)])
+        restores = {
+            stream
+            for stream, head in zip(candidates, heads, strict=False)
+            if isinstance(head.record, BackupRestored)
+        }
+        return all(restores - head.dependencies.keys() for head in heads[len(candidates) :])
+
     def _create_write_back(
         self, entries: dict[Position, Entry], saved: Lengths, seen: Lengths
     ) -> ExchangeRequest:
         """Return the request that copies entries seen on one node to the other."""
-        cursors = dict(self.applied)
+        cursors = self._get_cursors()
         for stream, length in seen.items():
             if length > cursors.get(stream, 0) > saved.get(stream, 0):
                 # A node lacks even applied entries, and accepts nothing after that gap.

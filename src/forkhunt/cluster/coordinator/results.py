@@ -111,6 +111,7 @@ class _SubmissionWriter:
                 if reproduction := recheck.reproduction:
                     position = self._log.append_payload(reproduction)
                     self._add_occurrence(task.cause, reproduction, position, reproduction, submission.worker)
+                self._add_reports(recheck.reports)
                 candidates = recheck.candidates
             case AuditTask(), Audited(report=report):
                 self._add_reports([report] if report else [])

@@ -19,6 +19,7 @@ from forkhunt.cluster.coordinator.builds import BuildCache
 from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.reducer import apply_record
 from forkhunt.cluster.coordinator.results import ResultRecorder
+from forkhunt.cluster.coordinator.salvage import salvage_findings
 from forkhunt.cluster.coordinator.scheduler import Scheduler
 from forkhunt.cluster.coordinator.state import CampaignState, State
 from forkhunt.cluster.errors import RequestError
@@ -62,7 +63,9 @@ class Coordinator:
 
     def __init__(self, nodes: Sequence[Peer], state: State, directory: Path):
         self.state = state
-        self.log = ReplicatedLog(nodes, state.applied, partial(apply_record, state))
+        self.log = ReplicatedLog(
+            nodes, state.applied, partial(apply_record, state), partial(salvage_findings, state)
+        )
         self.scheduler = Scheduler(self.log, state)
         self._recorder = ResultRecorder(self.log, state)
         self._builds = BuildCache(directory / "builds", nodes)

@@ -9,9 +9,9 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Final
 
-from forkhunt.cluster import disk
 from forkhunt.cluster.storage.messages import PAGE_SIZE, CrashVector, Entry, Lengths, Position
 from forkhunt.model.errors import InputError
+from forkhunt.runtimes.atomic_file import sync_path
 
 DATABASE_NAME: Final = "log.sqlite"
 FORMAT_VERSION: Final = 1
@@ -129,7 +129,7 @@ class LogStore:
             ).fetchall()
         # SQLite also recovers commits that a killed process wrote without an fsync. Repeating such a write
         # commits nothing, so a peer's incarnation could be confirmed and then lost (models/storage.pml).
-        disk.sync_path(path.with_name(f"{DATABASE_NAME}-wal"))
+        sync_path(path.with_name(f"{DATABASE_NAME}-wal"))
         for stream, index in heads:
             if index >= 1 << 53 or stream >= 1 << 53:
                 raise CorruptDatabaseError(f"entry {index} of stream {stream} is out of range")

@@ -29,6 +29,7 @@ from forkhunt.cluster.storage.messages import (
     intersect_lengths,
 )
 from forkhunt.model.errors import UnavailableError
+from forkhunt.runtimes.atomic_file import sync_path
 
 REPAIR_INTERVAL_S: Final = 1.0
 CATCH_UP_RETRY_S: Final = 0.1
@@ -228,7 +229,7 @@ class StorageNode:
         # The write-ahead log moves first, so that a crash cannot pair it with a new database.
         for path in sorted(self.directory.glob(f"{DATABASE_NAME}*"), reverse=True):
             path.rename(quarantine / path.name)
-        disk.sync_path(self.directory)
+        sync_path(self.directory)
         return LogStore(self.directory)
 
 

@@ -8,7 +8,6 @@ from typing import Final
 import msgspec
 from aiohttp import web
 
-from forkhunt.cluster import disk
 from forkhunt.cluster.blobs import DIGEST_ROUTE
 from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.errors import RequestError
@@ -16,6 +15,7 @@ from forkhunt.cluster.peers import connect_storage, create_session
 from forkhunt.cluster.serving import Call, Route, serve_routes
 from forkhunt.cluster.storage.messages import ExchangeRequest, Position, PullRequest
 from forkhunt.cluster.storage.node import StorageNode
+from forkhunt.runtimes.atomic_file import commit_file, create_temporary_file
 
 MAX_BODY_SIZE: Final = 128 << 20
 CHECKPOINT_NAME: Final = "checkpoint"
@@ -69,11 +69,11 @@ def _create_routes(node: StorageNode) -> list[Route]:
         return web.FileResponse(checkpoint_path)
 
     async def write_checkpoint(call: Call) -> object:
-        with disk.create_temporary_file(node.directory) as path:
+        with create_temporary_file(node.directory) as path:
             with path.open("wb") as file:
                 async for chunk in call.request.content.iter_any():
                     file.write(chunk)
-            await asyncio.to_thread(disk.commit_file, path, checkpoint_path)
+            await asyncio.to_thread(commit_file, path, checkpoint_path)
         return None
 
     build_path = f"/v1/builds/{DIGEST_ROUTE}"

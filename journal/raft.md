@@ -1,0 +1,66 @@
+# Raft through the plug-in interface
+
+The harness had only met clients written beside it. The question was what breaks when the protocol has no rounds in the
+Tendermint sense, no Byzantine nodes, random timeouts, and libraries that we may not change. Figures are from a shared
+32-thread machine with a load average of 15 to 40, so CPU times are pessimistic. docs/raft.md has the campaigns.
+
+## What the core needed
+
+| Problem | Change |
+|---|---|
+| All 17 methods of `Protocol` were abstract. Raft has no use for five, and a toy protocol needs two. | Defaults for all but `get_fault_limit` and `encode_genesis`. |
+| Shadows compare the bytes that builds send on equal inputs. Two correct Raft libraries time out at different ticks, and encode one message differently. | `has_comparable_outputs`, off by default. |
+| Without shadows, a fork was blamed on "every build", and any later fork whose scenario contained the trigger counted as its duplicate. | `triage/substitution.py`: run the minimized scenario on a cluster of each client alone, over 32 seeds. A duplicate needs the fork to vanish without the trigger. |
+| `clients check` knew only bundled protocols. | `--builds CAMPAIGN`. |
+
+The kernel needed no change.
+
+Restricting shadows to finalizations was rejected without a run: a shadow that did not win its node's election finalizes
+nothing, so every leader would deviate.
+
+Substitution on 10 minimized forks of raft 0.4.2 named `rust` 8 times and `go` never. In the other 2, the mixed cluster
+forked on 9 of 200 seeds and each uniform cluster on 0 of 200, so more seeds would not help. Those are reported as forks
+of a mixed cluster.
+
+## Mapping Raft onto heights and rounds
+
+- **Header height.** The kernel stops delivering heights above the last one to a finished node. With the commit index
+  plus 1 as the height, a finished follower would miss heartbeats and depose the leader that a lagging node needs. The
+  adapters cap the height.
+- **Round.** Generic rules select rounds 0 and 1, so a raw term would rarely match. The round is the term minus that of
+  the last applied entry.
+- **Bootstrap.** Release 0.4 resets the term to 1 when it restarts with an empty log, which would be a bug of the adapter's
+  making. Every log therefore starts from a snapshot at index 1.
+- **Removed nodes.** They never finalize the last height, and the run would wait out the stall timeout. The leader adds
+  them back as learners once the log is complete.
+- **Wire format.** The two protobuf schemas nearly agree, so the wire is protobuf in an envelope and only one enum value is
+  translated. Without that translation 2 of the 49 adapter tests fail.
+
+## Adapter faults that the search found
+
+- A Rust node that received a snapshot during a `stall` did not report the new applied index, and its next campaign
+  panicked on compacted entries: 10 client failures in the first 3,000 scenarios. Fixed in the adapter.
+- The guess that protobuf 2.0 keeps an unknown enum value as an unknown field was wrong: it fails to decode. That gives the
+  intended result, since a 0.4 node must stop at a joint change.
+
+No divergence was ever traced to an adapter or to the harness.
+
+## Old releases
+
+- 0.5.0 was not available from the registry. 0.4.1 uses prost while 0.4.0 and 0.4.2 use rust-protobuf, so the pair is 0.4.0
+  and 0.4.2. Old releases of the Go library were not tried.
+- 0.4 needs protobuf 2.0 and 0.7 needs 2.28, which one lock file cannot hold. Two manifests share the sources.
+- The `must_sync` bug appears after 51 to 513 scenarios (5 seeds), in both 0.4 releases, so 0.4.2 could not pass. Syncing
+  always would hide a real bug, so the adapters follow the library, and `always-sync.patch` isolates the transfer bug.
+- The transfer bug is rare: 10 hits in 150,000 five-node scenarios. An earlier trial of six 150-second single-core searches
+  hit it in one. It needs five things on one node in order, which is why an episode has a focus node. The gain of the focus
+  was not measured separately.
+- With 0.4, Go leaders sometimes run out of fuel. In the one case traced, a 0.4 spare refused a snapshot that made it a
+  learner, the leader answered each refusal with another snapshot, and a `duplicate` rule multiplied the exchange up to
+  2,266 snapshots in one step. The campaigns on 0.6.0 and 0.7.0 had no client failure.
+
+## Cost
+
+A scenario took about 4 ms at 5 nodes, 14 ms at 16 and 164 ms at 64, with 400, 1,800 and 7,200 events. The guess that Go's
+boot dominates was wrong: the boot states fit the cache (26 MB), and 50 to 87% of the profile is in the kernel's calls to
+the clients. The adapters were not optimized.

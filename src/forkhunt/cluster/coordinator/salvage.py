@@ -1,0 +1,52 @@
+"""Recovers saved findings from orphans: records that depend on one that a restore did not bring back.
+
+The reducer cannot apply an orphan, so a finding is copied, with its payloads, to the coordinator's stream.
+"""
+
+import logging
+from typing import Final
+
+from msgspec import structs
+
+from forkhunt.cluster.coordinator import records
+from forkhunt.cluster.coordinator.log import ReplicatedLog
+from forkhunt.cluster.coordinator.state import State
+from forkhunt.cluster.storage.messages import Lengths
+
+_BATCH_LENGTH: Final = 256
+
+_logger = logging.getLogger(__name__)
+
+
+async def salvage_findings(state: State, log: ReplicatedLog, stored: Lengths) -> None:
+    """Append each finding that is in `stored` but not applied, if its campaign and payloads survive."""
+    campaigns: dict[str, records.CampaignStarted] = {}
+    findings: list[records.OccurrenceSaved] = []
+    for stream, length in stored.items():
+        for start in range(log.applied.get(stream, 0), length, _BATCH_LENGTH):
+            positions = [(stream, index) for index in range(start, min(start + _BATCH_LENGTH, length))]
+            for envelope in await log.read_envelopes(positions):
+                if isinstance(record := envelope.record, records.CampaignStarted):
+                    campaigns.setdefault(record.build_set, record)
+                elif isinstance(record, records.OccurrenceSaved):
+                    findings.append(record)
+    copied: set[tuple[str, str]] = set()
+    for saved in findings:
+        occurrence = saved.occurrence
+        key = occurrence.build_set, occurrence.finding
+        builds = state.builds.get(occurrence.build_set)
+        if key in copied or (builds is not None and occurrence.finding in builds.saved):
+            continue
+        forms = list(dict.fromkeys([occurrence.original, occurrence.minimized]))
+        has_forms = all(index < stored.get(stream, 0) for stream, index in forms)
+        if not has_forms or (builds is None and occurrence.build_set not in campaigns):
+            _logger.warning("%s is lost: its scenario or its campaign was not restored", occurrence.finding)
+            continue
+        # A later backup holds applied records only, so it would lack payloads that are orphans.
+        copies = [log.append_record(records.Payload(data)) for data in await log.read_payloads(forms)]
+        if builds is None:
+            log.append_record(campaigns[occurrence.build_set])
+        occurrence = structs.replace(occurrence, original=copies[0], minimized=copies[-1])
+        log.append_record(records.OccurrenceAdded(occurrence))
+        log.append_record(structs.replace(saved, occurrence=occurrence))
+        copied.add(key)

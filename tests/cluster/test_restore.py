@@ -1,0 +1,134 @@
+"""A restore beside a surviving disk, whose records and checkpoint depend on lost records."""
+
+import sqlite3
+from contextlib import closing
+from typing import NamedTuple
+
+import msgspec
+import pytest
+from cluster_harness import COORDINATORS, STORAGE_NODES, ScriptedWorker, get_codes, wait_until
+from create_fixtures import read_entries, replay_entries
+
+from forkhunt.cluster import api, tasks
+from forkhunt.cluster.backup import create_backup, restore_backup
+from forkhunt.cluster.coordinator import checkpoint, records
+from forkhunt.cluster.storage.messages import Entry, ExchangeRequest
+from forkhunt.model.errors import UnavailableError
+from forkhunt.model.work import RecheckResult, Statistics
+
+LOST_STREAM = 7
+LOST_ENTRY = Entry(LOST_STREAM, 0, records.encode_entry(records.Payload(b""), {}))
+
+
+class Restore(NamedTuple):
+    subject: str
+    clean_campaign: str
+    blocked_campaign: str
+    finding: api.FindingDetail
+
+
+def store_entry(cluster, entry):
+    body = msgspec.msgpack.encode(ExchangeRequest([entry], {}))
+    for name in STORAGE_NODES:
+        cluster.send_request(name, "coordinator", "POST", "/v1/exchange", body)
+
+
+def stop_after_repair(cluster):
+    cluster.stop_nodes(*COORDINATORS)
+
+    def is_repaired():
+        first, *others = (cluster.inspect_storage(name) for name in STORAGE_NODES)
+        return all((other.lengths, other.builds) == (first.lengths, first.builds) for other in others)
+
+    wait_until(is_repaired)
+    cluster.stop_nodes(*STORAGE_NODES)
+
+
+def restore_beside_survivor(cluster, worker, tmp_path, *, has_checkpoint=False):
+    """Save a finding after the backup and after `LOST_ENTRY`. Only storage-2 survives, without that entry."""
+    clean_campaign = worker.run_clean_campaign()
+    create_backup(cluster.config, "admin", tmp_path / "backup")
+    store_entry(cluster, LOST_ENTRY)
+    blocked_campaign = worker.save_finding("bug")
+    [finding] = map(cluster.admin.get_finding, cluster.list_finding_ids())
+    stop_after_repair(cluster)
+
+    survivor = cluster.directory / "storage-2"
+    if has_checkpoint:
+        state = replay_entries(read_entries(survivor))
+        (survivor / "checkpoint").write_bytes(checkpoint.compress_checkpoint(msgspec.msgpack.encode(state)))
+    with closing(sqlite3.connect(survivor / "log.sqlite")) as connection, connection:
+        assert connection.execute("DELETE FROM entries WHERE stream = ?", (LOST_STREAM,)).rowcount
+    for name in ("storage-0", "storage-1", *COORDINATORS):
+        cluster.erase_disk(name)
+    subject = restore_backup(tmp_path / "backup", cluster.directory / "storage-0")
+    cluster.start_nodes(*STORAGE_NODES, *COORDINATORS)
+    cluster.wait_until_ready()
+    return Restore(subject, clean_campaign, blocked_campaign, finding)
+
+
+def assert_finding_is_kept(cluster, restore):
+    expected = restore.finding
+    for name in COORDINATORS:
+        client = cluster.connect_client(name)
+        assert client.get_verdict(restore.blocked_campaign).verdict == "blocked"
+        actual = client.get_finding(expected.finding.id)
+        assert (actual.original, actual.minimized) == (expected.original, expected.minimized)
+        assert (actual.cause, actual.build_set) == (expected.cause, expected.build_set)
+
+
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_finding_after_a_lost_record_is_kept_and_clean_needs_a_waiver(
+    cluster, worker, tmp_path, has_checkpoint
+):
+    restore = restore_beside_survivor(cluster, worker, tmp_path, has_checkpoint=has_checkpoint)
+    assert_finding_is_kept(cluster, restore)
+    campaign, worker = restore.clean_campaign, ScriptedWorker(cluster, "machine/2")
+    while "work" in get_codes(cluster.admin.get_verdict(campaign)):
+        if isinstance(task := worker.take_task(tasks.BaseTask), tasks.RecheckTask):
+            worker.submit_outcome(task, tasks.Rechecked(RecheckResult(Statistics())))
+    assert [reason.subject for reason in cluster.admin.get_verdict(campaign).reasons] == [restore.subject]
+    cluster.admin.make_decision(api.DecisionRequest("1", "waive", restore.subject, "accepted", campaign))
+    assert cluster.admin.get_verdict(campaign).verdict == "clean"
+
+
+def test_later_backup_holds_the_salvaged_finding(cluster, worker, tmp_path):
+    restore = restore_beside_survivor(cluster, worker, tmp_path)
+    create_backup(cluster.config, "admin", tmp_path / "second")
+    cluster.stop_nodes(*COORDINATORS, *STORAGE_NODES)
+    for name in STORAGE_NODES:
+        cluster.erase_disk(name)
+    restore_backup(tmp_path / "second", cluster.directory / "storage-0")
+    cluster.start_nodes(*STORAGE_NODES, *COORDINATORS)
+    cluster.wait_until_ready()
+    assert_finding_is_kept(cluster, restore)
+
+
+def test_orphans_are_applied_when_the_lost_record_returns(cluster, worker, tmp_path):
+    restore = restore_beside_survivor(cluster, worker, tmp_path)
+    assert cluster.admin.get_campaign(restore.blocked_campaign).statistics.scenario_count == 0
+    store_entry(cluster, LOST_ENTRY)
+    assert cluster.admin.get_campaign(restore.blocked_campaign).statistics.scenario_count == 4
+    assert_finding_is_kept(cluster, restore)
+
+
+def test_loss_after_the_restore_is_still_refused(cluster, worker, tmp_path):
+    restore = restore_beside_survivor(cluster, worker, tmp_path)
+    dependencies = {**cluster.admin.get_health().lengths, 9: 1}
+    store_entry(cluster, Entry(8, 0, records.encode_entry(records.Payload(b""), dependencies)))
+    with pytest.raises(UnavailableError, match="depend on"):
+        cluster.admin.get_verdict(restore.clean_campaign)
+
+
+def test_finding_whose_scenario_is_lost_is_not_listed(cluster, worker, tmp_path):
+    restore = restore_beside_survivor(cluster, worker, tmp_path)
+    stop_after_repair(cluster)
+    survivor = cluster.directory / "storage-2"
+    stored = [records.decode_entry(entry).record for entry in read_entries(survivor)]
+    saved = next(record for record in stored if isinstance(record, records.OccurrenceSaved))
+    occurrence = msgspec.structs.replace(saved.occurrence, finding="finding-0", original=(LOST_STREAM, 0))
+    orphan = records.encode_entry(msgspec.structs.replace(saved, occurrence=occurrence), {LOST_STREAM: 1})
+    cluster.start_nodes(*STORAGE_NODES, *COORDINATORS)
+    cluster.wait_until_ready()
+    store_entry(cluster, Entry(8, 0, orphan))
+    assert cluster.list_finding_ids() == [restore.finding.finding.id]

@@ -1,0 +1,35 @@
+"""A finding saved by any release replays on this one, from its bundle alone."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from forkhunt.simulator.simulator import SIMULATOR_VERSION
+
+DIRECTORY = Path(__file__).parent / "bundles"
+
+
+def test_current_version_has_stored_bundles():
+    assert list(DIRECTORY.glob(f"simulator-{SIMULATOR_VERSION}/*.bundle"))
+
+
+@pytest.mark.parametrize(
+    "path", sorted(DIRECTORY.glob("*/*.bundle")), ids=lambda path: f"{path.parent.name}-{path.stem}"
+)
+@pytest.mark.parametrize(
+    ("options", "time_zone", "hash_seed"), [([], "Asia/Kolkata", "1"), (["--minimized"], "America/Adak", "2")]
+)
+def test_stored_bundle_replays_100_of_100(path, options, time_zone, hash_seed):
+    process = subprocess.run(
+        [sys.executable, "-m", "forkhunt", "replay", path, "--repeat", "100", "--json", *options],
+        env=os.environ | {"TZ": time_zone, "PYTHONHASHSEED": hash_seed},
+        preexec_fn=lambda: os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-int(hash_seed) :]),
+        capture_output=True,
+        check=True,
+    )
+    report = json.loads(process.stdout)
+    assert (report["diverged"], report["replay_count"], report["reproduced_count"]) == (True, 100, 100)
