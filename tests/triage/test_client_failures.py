@@ -10,7 +10,7 @@ from forkhunt.model.work import ExploreRequest, SearchOptions
 STEPS = {
     "unreachable": "(unreachable)",
     "fuel": "(loop $again (br $again))",
-    "memory": "(loop $again (br_if $again (i32.ge_s (memory.grow (i32.const 16)) (i32.const 0)))) (unreachable)",
+    "memory": "(loop $next (br_if $next (i32.ge_s (memory.grow (i32.const 16)) (i32.const 0)))) unreachable",
 }
 
 
