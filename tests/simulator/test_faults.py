@@ -138,6 +138,24 @@ def test_torn_file_keeps_synced_bytes_and_any_prefix_of_the_rest():
     assert outcomes == {b"ab", b"abc", b"abcd", b"abcde"}
 
 
+@pytest.mark.parametrize("files", [range(5), [0] * 5], ids=["sparse files", "repeated growth"])
+def test_unbounded_file_growth_fails_only_its_node(files):
+    outputs = [
+        abi.encode_record(abi.TRUNCATE, file, struct.pack("<Q", length))
+        for file in files
+        for length in (0, abi.FILE_CAPACITY)
+    ]
+    result, _ = run_script(
+        lambda item: [encode_finalization(1, b"a")] if item.node else outputs,
+        model.Crash(at=Match(time_ms=5), nodes=(0,)),
+        heights=2,
+    )
+    assert [(failure.node, failure.message) for failure in result.failures] == [
+        (0, "files exceed the capacity of a run")
+    ]
+    assert result.finalized_heights == {1: 1, 2: 1}
+
+
 @pytest.mark.parametrize(
     "outbox",
     [

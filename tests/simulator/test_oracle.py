@@ -88,3 +88,26 @@ def test_one_node_with_two_values_contradicts_itself():
 def test_equal_values_with_other_weights_are_not_a_divergence():
     result, _ = run_script(lambda item: [encode_finalization(1, b"a", (1, 1, item.node))])
     assert not result.divergences
+
+
+def test_unchanged_weights_in_either_form_do_not_end_the_run_early():
+    def script(item):
+        if item.kind == abi.START:
+            return [encode_finalization(1, b"a", (1, 1, 1) if item.node else ()), encode_timer(0, 5000)]
+        return [encode_finalization(2, b"b" if item.node else b"x")]
+
+    assert list_splits(run_script(script, heights=2)[0]) == [(2, [(1, 2), (0,)])]
+
+
+def test_fork_outside_the_fault_model_does_not_hide_a_lagging_node_within_it():
+    def script(item):
+        if item.node == 2:
+            return [encode_timer(0, 5000)] if item.kind == abi.START else [encode_finalization(1, b"x")]
+        return [encode_finalization(1, b"a", (1, 1, 1, 9)), encode_finalization(2, bytes([item.node]))]
+
+    result, _ = run_script(script, node_count=4, heights=2, byzantine=(3,))
+    assert list_splits(result) == [(1, [(0, 1), (2,)])]
+
+
+def test_run_without_faulty_nodes_is_judged_whatever_the_weights():
+    assert list_splits(run_chains(["ab", "ac"], weights=(0, 0))) == [(2, [(0,), (1,)])]

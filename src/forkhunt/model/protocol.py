@@ -106,6 +106,13 @@ class Protocol(ABC):
         """Return the function that builds this run's forged messages."""
         raise InputError(f"protocol {self.name!r} has no forgeries, so a rule cannot forge messages")
 
+    def has_forged_signature(self, scenario: Scenario, history: History, data: bytes) -> bool:
+        """Test whether the corrupt message `data` would pass for something that an honest node never sent.
+
+        A scenario's author can compute signatures and checksums. Such a message is not delivered.
+        """
+        return False
+
     def describe_value_difference(self, expected: tuple[bytes, bytes], actual: tuple[bytes, bytes]) -> str:
         """Classify how two (finalized value, detail) pairs differ, without quoting either."""
         return OTHER_DECISION

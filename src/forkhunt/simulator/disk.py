@@ -33,6 +33,19 @@ def _tear_operations(operations: list[tuple[int, bytes]], random: Random) -> Ite
         remaining -= size
 
 
+def count_implicit_zeros(files: dict[int, bytes], operations: Iterable[Operation]) -> int:
+    """Return how many zeros `operations` add by truncating or writing past the end of a file."""
+    sizes = defaultdict(int, {file: len(content) for file, content in files.items()})
+    zero_count = 0
+    for kind, file, payload in operations:
+        if kind != abi.SYNC:
+            position = int.from_bytes(payload[:_POSITION_SIZE], "little")
+            zero_count += max(0, position - sizes[file])
+            end = position + len(payload) - _POSITION_SIZE
+            sizes[file] = position if kind == abi.TRUNCATE else max(sizes[file], end)
+    return zero_count
+
+
 def recover_files(
     files: dict[int, bytes], operations: Iterable[Operation], fault: DiskFault, seed: int
 ) -> dict[int, bytes]:

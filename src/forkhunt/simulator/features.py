@@ -1,7 +1,7 @@
 """Protocol-state coverage. Features name clients, but no node, absolute height or value."""
 
 from forkhunt.model import abi
-from forkhunt.runtimes.pointers import compile_function, load_int64
+from forkhunt.runtimes.pointers import compile_function, load_int64, load_uint32
 from forkhunt.simulator.hashing import mix
 from forkhunt.simulator.state import FEATURE_CAPACITY, Row, State
 
@@ -45,8 +45,10 @@ def note_send(state: State, node: Row, record: Row) -> None:
         and record.header >> 32 >= state.value_offset + 8
     ):
         value = load_int64(record.address + state.value_offset)
-        finalized = load_int64(state.records[state.heights[record.height].record].address + abi.VALUE_OFFSET)
-        relation = _NIL_VOTE if value == 0 else _SAME_VOTE if value == finalized else _OTHER_VOTE
+        address = state.records[state.heights[record.height].record].address
+        # A shorter value is followed by bytes of an earlier run.
+        is_same = load_uint32(address + 8) >= 8 and value == load_int64(address + abi.VALUE_OFFSET)
+        relation = _NIL_VOTE if value == 0 else _SAME_VOTE if is_same else _OTHER_VOTE
     _add_feature(state, node, _SEND, record.type << 4 | min(record.round_number, 3) << 2 | relation)
 
 

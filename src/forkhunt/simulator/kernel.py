@@ -191,7 +191,7 @@ def _advance_time(state: State) -> None:
 
 @compile_function
 def _get_deadline(state: State) -> int:
-    if state.conflict_height < HEIGHT_CAPACITY:
+    if state.conflict_height < HEIGHT_CAPACITY and not state.ignores_conflict:
         return int(state.progress_time + CONFLICT_TIMEOUT_MS)
     timeout_ms = STALL_TIMEOUT_MS + 10 * (state.latency_ms + state.jitter_ms + state.batch_ms)
     return int(max(state.progress_time, state.quiet_time) + timeout_ms)

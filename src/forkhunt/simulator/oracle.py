@@ -86,7 +86,7 @@ def judge_finalizations(
         next_lineages = []
         for lineage in lineages:
             faulty_weight = sum(weight for node, weight in enumerate(lineage.weights) if node in faulty_nodes)
-            if faulty_weight > get_fault_limit(sum(lineage.weights)):
+            if faulty_weight and faulty_weight > get_fault_limit(sum(lineage.weights)):
                 continue
             by_value: defaultdict[bytes, list[Finalization]] = defaultdict(list)
             first_reports: dict[int, Finalization] = {}

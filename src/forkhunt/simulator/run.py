@@ -1,27 +1,34 @@
 """One run: sets the kernel up, and serves the requests with which it returns to Python."""
 
 import ctypes
-from collections.abc import Container, Mapping
-from typing import Final, NamedTuple
+from collections.abc import Container, Iterable, Mapping
+from typing import Any, Final, NamedTuple
 
 import numpy as np
 
 from forkhunt.model import abi
 from forkhunt.model.errors import InputError
-from forkhunt.model.protocol import Adversary, Protocol
+from forkhunt.model.protocol import Adversary, Message, Protocol
 from forkhunt.model.scenario import MAX_UINT64, Corrupt, Crash, Forge, Scenario
 from forkhunt.runtimes.interface import Instance, Runtime
 from forkhunt.simulator import kernel, state
-from forkhunt.simulator.disk import recover_files
+from forkhunt.simulator.disk import count_implicit_zeros, recover_files
 from forkhunt.simulator.events import pack_header, store_record
 from forkhunt.simulator.history import MessageHistory, read_message
 from forkhunt.simulator.memory import KernelMemory, get_address, read_payload
 from forkhunt.simulator.network import inject_message
+from forkhunt.simulator.outputs import fail_node
 from forkhunt.simulator.result import ClientFailure
 from forkhunt.simulator.rule_table import compile_rules
 
 NEVER: Final = 1 << 62
 _SEED_MULTIPLIER: Final = 0x9E3779B97F4A7C15
+# The arena bounds the bytes that clients write, but one short record can extend a file by 256 MiB.
+_DISK_CAPACITY: Final = 1 << 30
+_FAILURE_MESSAGES: Final = {
+    state.MALFORMED_OUTPUT: "malformed outbox record",
+    state.OVERSIZED_FILES: "files exceed the capacity of a run",
+}
 
 
 class Disk(NamedTuple):
@@ -33,6 +40,15 @@ class Disk(NamedTuple):
 
 
 _NEW_DISK: Final = Disk({}, 0, 0)
+
+
+class AdversaryCall(NamedTuple):
+    """The adversary returned `messages` when the history had `record_count` records."""
+
+    forgery: Any
+    trigger: Message
+    record_count: int
+    messages: list[tuple[int, bytes]]
 
 
 def get_faulty_nodes(scenario: Scenario) -> frozenset[int]:
@@ -67,6 +83,7 @@ class Run:
         self.instances: dict[int, Instance] = {}
         self.disks: dict[int, Disk] = {}
         self.failures: list[ClientFailure] = []
+        self.adversary_calls: list[AdversaryCall] = []
         self._adversary: Adversary | None = None
 
     def start(self, shadowed_nodes: Container[int] = ()) -> None:
@@ -127,9 +144,21 @@ class Run:
                 for node in (*self._get_shadows(subject), subject):
                     if kind == state.CRASH_REQUEST:
                         self._crash(rule, node)
-                    else:
+                    elif memory.nodes["status"][node] == state.DOWN:
                         self._restart(node, rule.client if node == subject else None)
         memory["request_count"] = 0
+
+    def replay_adversary(self, calls: Iterable[AdversaryCall]) -> bool:
+        """Repeat `calls` of the run whose records are still stored. Return whether the results are equal.
+
+        An adversary has state, and reads the whole scenario. If a result differs, it is reset.
+        """
+        for call in calls:
+            self.memory["record_count"] = call.record_count
+            if self._call_adversary(call.forgery, call.trigger) != call.messages:
+                self._adversary, self.adversary_calls = None, []
+                return False
+        return True
 
     def add_failure(self, node: int, message: str) -> None:
         """Record a client failure."""
@@ -183,6 +212,8 @@ class Run:
         return instance
 
     def _crash(self, rule: Crash, node: int) -> None:
+        if node not in self.instances:
+            return  # A shadow whose files exceeded the capacity at an earlier crash.
         self.instances.pop(node).stop()
         self.memory.nodes["status"][node] = state.DOWN
         disk = self.disks.get(node, _NEW_DISK)
@@ -194,6 +225,11 @@ class Run:
             (kind, header >> 16 & 0xFFFF, ctypes.string_at(address, header >> 32))
             for header, address, kind in records[is_operation][["header", "address", "kind"]].tolist()
         ]
+        zero_count = count_implicit_zeros(disk.files, operations)
+        contents = (content for other in self.disks.values() for content in other.files.values())
+        if zero_count and zero_count + sum(map(len, contents)) > _DISK_CAPACITY:
+            fail_node(self.memory.state, node, state.OVERSIZED_FILES)
+            return
         # Equal for a node and its shadows, so that their files tear alike.
         seed = self.scenario.seed + self.memory["now"]
         files = recover_files(disk.files, operations, rule.disk, seed)
@@ -218,18 +254,23 @@ class Run:
             data = read_payload(record)
             offset = rule.offset % (len(data) + 1)
             corrupt = data[:offset] + bytes.fromhex(rule.insert) + data[offset + rule.delete_count :]
+            corrupt = corrupt[: abi.PAYLOAD_CAPACITY]
+            if self.protocol.has_forged_signature(self.scenario, MessageHistory(self.memory), corrupt):
+                return
             messages = [(int(record["node"]), corrupt)]
         else:
-            if self._adversary is None:
-                self._adversary = self.protocol.create_adversary(self.scenario, MessageHistory(self.memory))
-            messages = self._adversary(rule.forgery, read_message(record))
+            messages = self._call_adversary(rule.forgery, read_message(record))
         for sender, data in messages:
             length = min(len(data), abi.PAYLOAD_CAPACITY)
             inject_message(self.memory.state, row_index, sender, get_address(data), length)
 
+    def _call_adversary(self, forgery: Any, trigger: Message) -> list[tuple[int, bytes]]:
+        if self._adversary is None:
+            self._adversary = self.protocol.create_adversary(self.scenario, MessageHistory(self.memory))
+        messages = self._adversary(forgery, trigger)
+        self.adversary_calls.append(AdversaryCall(forgery, trigger, self.memory["record_count"], messages))
+        return messages
+
     def _report_failure(self, node: int, reason: int) -> None:
         if node < self.memory["instance_count"]:
-            is_malformed = reason == state.MALFORMED_OUTPUT
-            self.add_failure(
-                node, "malformed outbox record" if is_malformed else self.instances[node].get_failure()
-            )
+            self.add_failure(node, _FAILURE_MESSAGES.get(reason) or self.instances[node].get_failure())

@@ -15,8 +15,8 @@ from forkhunt.simulator.checkpoints import Checkpoint
 from forkhunt.simulator.history import MessageHistory
 from forkhunt.simulator.memory import KernelMemory
 from forkhunt.simulator.result import RunResult
-from forkhunt.simulator.run import NEVER, Run
-from forkhunt.simulator.summary import summarize_run
+from forkhunt.simulator.run import NEVER, AdversaryCall, Run
+from forkhunt.simulator.summary import judge_run, summarize_run
 from forkhunt.simulator.trace import Step, read_step
 
 # Rises whenever an existing scenario could run differently (docs/formats.md).
@@ -36,7 +36,7 @@ class Simulator:
         # Events really executed, which checkpoints make fewer than the results' sum.
         self.executed_event_count = 0
         self._memory = KernelMemory()
-        self._checkpoints: list[Checkpoint] = []
+        self._checkpoints: list[tuple[Checkpoint, list[AdversaryCall]]] = []
 
     def reset_features(self, seen: Iterable[int] = ()) -> None:
         """Forget all coverage except `seen`."""
@@ -77,10 +77,12 @@ class Simulator:
             return self.run(scenario)
         memory, checkpoints = self._memory, self._checkpoints
         with closing(Run(memory, self.protocol, self.runtimes, scenario)) as run:
-            while checkpoints and not checkpoints[-1].is_usable_for(run):
+            while checkpoints:
+                checkpoint, calls = checkpoints[-1]
+                if checkpoint.is_usable_for(run) and run.replay_adversary(calls):
+                    checkpoint.restore(run)
+                    break
                 checkpoints.pop()
-            if checkpoints:
-                checkpoints[-1].restore(run)
             else:
                 run.start()
             memory["stop_event_count"] = NEVER
@@ -90,7 +92,7 @@ class Simulator:
                 reason = self._advance(run, None)
                 if reason != state.STOPPED:
                     return summarize_run(run, reason)
-                checkpoints.append(Checkpoint(run))
+                checkpoints.append((Checkpoint(run), run.adversary_calls.copy()))
 
     def list_leaders(self, scenario: Scenario, height: int) -> dict[int, int]:
         """Run `scenario`, and return the node that opened each round of `height`, by round."""
@@ -112,6 +114,14 @@ class Simulator:
             if on_step is not None and (step := read_step(run)) is not None:
                 on_step(step)
             run.serve_requests()
+            if (
+                reason == state.TIMED_OUT
+                and not memory["ignores_conflict"]
+                and not judge_run(run).divergences
+            ):
+                # A conflict of weights only, or outside the fault model, must not shorten the timeout.
+                memory["ignores_conflict"] = 1
+                reason = state.INTERRUPTED
         self.executed_event_count += memory["event_count"] - first_event
         return reason
 

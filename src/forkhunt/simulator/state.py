@@ -39,7 +39,7 @@ CRASH_REQUEST, RESTART_REQUEST, INJECT_REQUEST, FAILURE_REQUEST = range(4)
 # Why `run_kernel` returned.
 INTERRUPTED, FINISHED, TIMED_OUT, EXHAUSTED, STOPPED = range(5)
 # Why a node failed.
-STEP_FAILURE, MALFORMED_OUTPUT = range(2)
+STEP_FAILURE, MALFORMED_OUTPUT, OVERSIZED_FILES = range(3)
 
 
 def _define(integers: str, *arrays: tuple[str, Any, int]) -> np.dtype[np.void]:
@@ -75,7 +75,7 @@ HEIGHT: Final = _define("record clients")
 _SCALARS: Final = """now seed latency_ms jitter_ms batch_ms target_height instance_count
     type_offset height_offset round_offset value_offset header_size vote_types
     progress_time quiet_time highest_round round_change_count
-    unfinished_count conflict_height highest_output_height highest_height
+    unfinished_count conflict_height ignores_conflict highest_output_height highest_height
     digest step_count event_count delivery_count is_exhausted
     event_top free_event record_count arena_address arena_size ready_head ready_tail
     row_count timed_row_count partition_count matched_count request_count

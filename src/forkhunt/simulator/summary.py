@@ -13,7 +13,8 @@ from forkhunt.simulator.result import Ending, RunResult
 from forkhunt.simulator.run import Run
 
 
-def _judge_run(run: Run) -> Judgement:
+def judge_run(run: Run) -> Judgement:
+    """Judge the finalizations of `run` so far."""
     memory = run.memory
     conflict_height = memory["conflict_height"]
     if conflict_height == state.HEIGHT_CAPACITY:
@@ -51,7 +52,7 @@ def summarize_run(run: Run, reason: int) -> RunResult:
         for mask in memory.heights["clients"][1 : memory["highest_height"] + 1].tolist()
         if mask & mask - 1
     ]
-    judgement = _judge_run(run)
+    judgement = judge_run(run)
     return RunResult(
         ending=ending,
         divergences=judgement.divergences,

@@ -1,7 +1,8 @@
 """Builds forged messages. It signs with Byzantine keys only; honest votes come from observation."""
 
+import re
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from typing import Final
 
@@ -28,6 +29,30 @@ _VOTE_TYPES: Final = {"prevote": codec.PREVOTE, "precommit": codec.PRECOMMIT}
 _SIGNATURE_SIZE: Final = 8
 # Indexes that equal the true one after truncation to 6 or 7 bits.
 _ALIAS_OFFSETS: Final = (64, 128, 192)
+_SIGNER_OFFSET: Final = 13
+# Matches at every offset where a vote by a node could start: a type, 12 bytes, an index, 24 bytes.
+_VOTE_PATTERN: Final = re.compile(rb"(?=([\x02\x03].{12}[\x00-\x3f].{24}))", re.DOTALL)
+
+
+def _has_honest_signature(data: bytes, keys: Sequence[int], byzantine: Sequence[int]) -> bool:
+    """Test whether the proposal or vote `data` names an honest signer, and has that node's signature."""
+    if len(data) <= _SIGNER_OFFSET + _SIGNATURE_SIZE:
+        return False
+    signer = data[_SIGNER_OFFSET]
+    return signer < len(keys) and signer not in byzantine and codec.has_valid_signature(data, keys[signer])
+
+
+def has_forged_signature(scenario: Scenario, history: History, data: bytes) -> bool:
+    """Test whether `data`, or a vote at any offset in it, has an honest signature but was never sent."""
+    keys = genesis.get_node_keys(scenario)
+    signed = {
+        part
+        for part in (data, *_VOTE_PATTERN.findall(data))
+        if _has_honest_signature(part, keys, scenario.byzantine)
+    }
+    for message_type, height in {(part[0], int.from_bytes(part[1:9], "little")) for part in signed}:
+        signed.difference_update(message.data for message in history.find_messages(message_type, height))
+    return bool(signed)
 
 
 def _apply_defect(block: Block, defect: Defect) -> bytes:
@@ -117,10 +142,14 @@ class Coalition:
         return codec.encode_vote(structs.replace(target, signer=signer), self._keys[member])
 
     def _find_votes(self, vote_type: int, height: int) -> list[tuple[Vote, bytes]]:
-        """Return the distinct votes that honest nodes sent."""
+        """Return the distinct votes that honest nodes sent. The history also has corrupt copies."""
         messages = self._history.find_messages(vote_type, height)
         sent = dict.fromkeys(m.data for m in messages if m.sender not in self._members)
-        return [(codec.decode_vote(data), data) for data in sent if len(data) == codec.VOTE_SIZE]
+        return [
+            (codec.decode_vote(data), data)
+            for data in sent
+            if len(data) == codec.VOTE_SIZE and _has_honest_signature(data, self._keys, self._members)
+        ]
 
     def _create_vote_list(self, target: Vote, recipe: VoteList) -> tuple[bytes, ...]:
         votes = dict(zip(self._members, self._sign_votes(target), strict=True))

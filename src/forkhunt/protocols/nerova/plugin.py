@@ -17,7 +17,7 @@ from forkhunt.protocols.nerova import (
     stake_shifts,
     transactions,
 )
-from forkhunt.protocols.nerova.adversary import Coalition
+from forkhunt.protocols.nerova.adversary import Coalition, has_forged_signature
 from forkhunt.protocols.nerova.daemon import NerovaDaemon
 from forkhunt.protocols.nerova.forgery import BlockChoice, Forgery
 
@@ -54,6 +54,9 @@ class Nerova(Protocol):
 
     def create_adversary(self, scenario: Scenario, history: History) -> Adversary:
         return Coalition(scenario, history).forge_messages
+
+    def has_forged_signature(self, scenario: Scenario, history: History, data: bytes) -> bool:
+        return has_forged_signature(scenario, history, data)
 
     def describe_value_difference(self, expected: tuple[bytes, bytes], actual: tuple[bytes, bytes]) -> str:
         return evidence.describe_value_difference(expected, actual)
