@@ -35,6 +35,8 @@ class Simulator:
         self.client_names = tuple(self.runtimes)
         # Events really executed, which checkpoints make fewer than the results' sum.
         self.executed_event_count = 0
+        # The scenario of the last run, if that ran to its end. Its records are still in memory.
+        self.recorded_scenario: Scenario | None = None
         self._memory = KernelMemory()
         self._checkpoints: list[tuple[Checkpoint, list[AdversaryCall]]] = []
 
@@ -95,8 +97,9 @@ class Simulator:
                 checkpoints.append((Checkpoint(run), run.adversary_calls.copy()))
 
     def list_leaders(self, scenario: Scenario, height: int) -> dict[int, int]:
-        """Run `scenario`, and return the node that opened each round of `height`, by round."""
-        self.resume(scenario, ())
+        """Return the node that opens each round of `height`, by round. Runs `scenario` unless recorded."""
+        if scenario is not self.recorded_scenario:
+            self.resume(scenario, ())
         leaders: dict[int, int] = {}
         for name in self.protocol.round_steps[:1]:
             for message in MessageHistory(self._memory).find_messages(
@@ -108,7 +111,7 @@ class Simulator:
     def _advance(self, run: Run, on_step: Callable[[Step], None] | None) -> int:
         memory = self._memory
         first_event = memory["event_count"]
-        reason = state.INTERRUPTED
+        reason, self.recorded_scenario = state.INTERRUPTED, None
         while reason == state.INTERRUPTED:
             reason = kernel.run_kernel(memory.state)
             if on_step is not None and (step := read_step(run)) is not None:
@@ -123,6 +126,8 @@ class Simulator:
                 memory["ignores_conflict"] = 1
                 reason = state.INTERRUPTED
         self.executed_event_count += memory["event_count"] - first_event
+        if reason != state.STOPPED:
+            self.recorded_scenario = run.scenario
         return reason
 
 
