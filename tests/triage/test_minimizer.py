@@ -20,7 +20,8 @@ from forkhunt.triage.engine import LocalEngine
 from forkhunt.triage.goals import DivergenceGoal, Goal, Hit
 from forkhunt.triage.merging import classify_nodes, merge_nodes, rank_nodes
 from forkhunt.triage.minimizer import Minimizer
-from forkhunt.triage.simplification import simplify_header
+from forkhunt.triage.reproduction import create_reproduction
+from forkhunt.triage.simplification import shift_heights, simplify_header
 
 NEROVA = load_protocol("nerova")
 CLIENTS = ("go", "rust", "c")
@@ -87,13 +88,14 @@ def test_spread_cause_shrinks_without_another_run_of_the_full_cluster(load_simul
     assert simulator.executed_event_count - first_event < 1.2 * full_event_count
 
 
-def test_fork_of_four_cohorts_shrinks_to_single_nodes(load_simulator: LoadSimulator) -> None:
+def forge_votes(round_number: int, receivers: tuple[int, ...], *types: str) -> Forge:
+    votes = ForgedVotes(types=types, block=BlockChoice(round_number))
+    return Forge(at=Match(12, round_number, "prevote"), receivers=receivers, forgery=votes)
+
+
+def create_cohort_fork() -> Scenario:
+    """Return 32 nodes that fork at height 12 with the bug lock-round-zero."""
     first, locked, uninformed, byzantine = (tuple(range(start, 32, 4)) for start in range(4))
-
-    def forge_votes(round_number: int, receivers: tuple[int, ...], *types: str) -> Forge:
-        votes = ForgedVotes(types=types, block=BlockChoice(round_number))
-        return Forge(at=Match(12, round_number, "prevote"), receivers=receivers, forgery=votes)
-
     rules = (
         Drop(at=Match(12, senders=byzantine)),
         Drop(at=Match(12, type="blocks")),
@@ -102,7 +104,7 @@ def test_fork_of_four_cohorts_shrinks_to_single_nodes(load_simulator: LoadSimula
         forge_votes(0, locked, "prevote"),
         forge_votes(1, locked + uninformed, "prevote", "precommit"),
     )
-    scenario = create_scenario(
+    return create_scenario(
         32,
         heights=12,
         clients=("c", "go", "rust", "c") * 8,
@@ -112,9 +114,11 @@ def test_fork_of_four_cohorts_shrinks_to_single_nodes(load_simulator: LoadSimula
         rules=rules,
     )
 
-    minimal, run_count = minimize_divergence(
-        load_simulator("lock-round-zero"), add_noise(scenario, 2, 15), 12
-    )
+
+def test_fork_of_four_cohorts_shrinks_to_single_nodes(load_simulator: LoadSimulator) -> None:
+    scenario = add_noise(create_cohort_fork(), 2, 15)
+
+    minimal, run_count = minimize_divergence(load_simulator("lock-round-zero"), scenario, 12)
 
     assert (minimal.clients, minimal.stakes) == (("go",) * 4, (10,) * 4)
     assert minimal.rules == (
@@ -125,6 +129,53 @@ def test_fork_of_four_cohorts_shrinks_to_single_nodes(load_simulator: LoadSimula
         forge_votes(1, (1, 2), "prevote", "precommit"),
     )
     assert run_count <= 120
+
+
+def test_late_fork_is_minimized_at_a_low_height_and_keeps_its_own(load_simulator: LoadSimulator) -> None:
+    simulator = load_simulator("lock-round-zero")
+    scenario = add_noise(shift_heights(NEROVA, create_cohort_fork(), 188), 190, 100)
+    full_event_count = simulator.run(scenario).event_count
+    first_event = simulator.executed_event_count
+
+    minimal, _ = minimize_divergence(simulator, scenario, 200)
+
+    assert simulator.executed_event_count - first_event < 2 * full_event_count
+    assert (len(minimal.clients), len(minimal.rules)) == (4, 5)
+    for index in range(len(minimal.rules)):
+        rules = minimal.rules[:index] + minimal.rules[index + 1 :]
+        assert not simulator.run(structs.replace(minimal, rules=rules)).divergences
+
+
+def test_restarted_minimization_gives_the_same_result(
+    load_simulator: LoadSimulator, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    simulator = load_simulator("lock-round-zero")
+    scenario = shift_heights(NEROVA, create_cohort_fork(), 20)
+    result = simulator.run(scenario)
+    candidate = create_reproduction(scenario, result, result.divergences[0])
+    expected = LocalEngine(Simulator(NEROVA, simulator.runtimes)).analyze(candidate, ())
+
+    def interrupt_pass(*_: object, **__: object) -> None:
+        raise InterruptedError
+
+    with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+        patch.setattr(Minimizer, "_remove_nodes", interrupt_pass)
+        LocalEngine(simulator).analyze(candidate, ())
+
+    assert expected.minimized is not None
+    assert LocalEngine(simulator).analyze(candidate, ()) == expected
+
+
+def test_leaders_of_the_last_run_need_no_second_run(clean_simulator: Simulator) -> None:
+    scenario = create_scenario(4, heights=3, genesis=Genesis(proposers=(ProposerChoice(3, 0, (2,)),)))
+    clean_simulator.run(scenario, stop_event_count=10)
+    assert clean_simulator.list_leaders(scenario, 3) == {0: 2}
+
+    clean_simulator.run(scenario, has_shadows=True)
+    event_count = clean_simulator.executed_event_count
+
+    assert clean_simulator.list_leaders(scenario, 3) == {0: 2}
+    assert clean_simulator.executed_event_count == event_count
 
 
 def test_crash_of_many_nodes_shrinks_to_one_atom(load_simulator: LoadSimulator) -> None:
@@ -142,7 +193,7 @@ class PredicateGoal(Goal):
     """Judges candidates without running them."""
 
     def __init__(self, simulator: Simulator, scenario: Scenario, is_met: Callable[[Scenario], bool]) -> None:
-        super().__init__(simulator, scenario, simulator.run(scenario), 1)
+        super().__init__(simulator, scenario, simulator.run(scenario), scenario.heights)
         self._is_met = is_met
 
     def adopt_scenario(self, scenario: Scenario) -> bool:
@@ -173,6 +224,32 @@ def test_no_atom_is_removable_even_without_a_budget(
     Minimizer(goal).minimize()
 
     assert goal.scenario.rules == (pauses[-1], Crash(nodes=(2,)))
+
+
+@pytest.mark.parametrize("max_run_count", [0, minimizer.MAX_RUN_COUNT])
+@pytest.mark.parametrize(
+    ("low_durations", "expected_durations"), [({1, 2}, {2}), ({1}, {1, 2})], ids=["fewer", "more"]
+)
+def test_atoms_that_the_real_height_needs_decide_the_result(
+    clean_simulator: Simulator,
+    monkeypatch: pytest.MonkeyPatch,
+    max_run_count: int,
+    low_durations: set[int],
+    expected_durations: set[int],
+) -> None:
+    monkeypatch.setattr(minimizer, "MAX_RUN_COUNT", max_run_count)
+
+    def get_durations(scenario: Scenario) -> set[int]:
+        return {rule.duration_ms for rule in scenario.rules if isinstance(rule, Pause)}
+
+    def is_met(scenario: Scenario) -> bool:
+        return get_durations(scenario) >= (expected_durations if scenario.heights == 20 else low_durations)
+
+    pauses = tuple(Pause(at=Match(20), nodes=(0,), duration_ms=duration_ms) for duration_ms in range(1, 5))
+    goal = PredicateGoal(clean_simulator, create_scenario(4, heights=20, rules=pauses), is_met)
+    Minimizer(goal).minimize()
+
+    assert (goal.scenario.heights, get_durations(goal.scenario)) == (20, expected_durations)
 
 
 def test_passes_that_undo_each_other_terminate(

@@ -169,3 +169,7 @@ class Protocol(ABC):
     def renumber_payloads(self, scenario: Scenario, new_indexes: Sequence[int]) -> Scenario:
         """Rewrite node references in payloads: node `i` becomes `new_indexes[i]`, several to one."""
         return scenario
+
+    def shift_payloads(self, scenario: Scenario, height_offset: int) -> Scenario:
+        """Add `height_offset` to the heights that payloads name, and drop what falls below height 1."""
+        return scenario

@@ -1,11 +1,14 @@
 """Shrinks a scenario while it meets a goal (docs/minimization.md).
 
 A run costs the square of the cluster size, so the passes shrink the cluster as early as they can.
+It also costs its length, so a late cause is first minimized at a low height.
 The budgets count runs and events, not time, so that the result is the same on every machine.
 """
 
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
+from copy import copy
 from functools import partial
 from itertools import islice
 from typing import Final
@@ -16,7 +19,7 @@ from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Rule, Scenario, Submit
 from forkhunt.triage.goals import Goal
 from forkhunt.triage.merging import classify_nodes, merge_nodes, rank_nodes
-from forkhunt.triage.simplification import narrow_rules, simplify_header, simplify_rules
+from forkhunt.triage.simplification import narrow_rules, shift_heights, simplify_header, simplify_rules
 from forkhunt.triage.substitution import replace_client
 
 # After this many runs, only candidates that remove atoms still run.
@@ -32,6 +35,11 @@ _ATTEMPTS_PER_SHAPE: Final = 2
 _SHRINKING_SEED_COUNT: Final = 4
 # In heights before the goal's. Only large runs try the second.
 _WINDOW_SIZES: Final = (2, 17)
+# Heights of a shifted run besides its window: the goal's, and one without rules at the start.
+_WINDOW_MARGIN: Final = 2
+# Shifting pays if it makes runs at least this many times shorter.
+_MIN_SHIFT_RATIO: Final = 4
+_UNSHIFT_ATTEMPT_COUNT: Final = 12
 
 RuleFilter = Callable[[Rule], bool]
 
@@ -52,18 +60,23 @@ class Minimizer:
         self.run_count = 0
         self._wasted_event_count = 0
         self._rejected: set[Scenario] = set()
-        self._adopted = {goal.scenario}
+        # A dictionary for its order.
+        self._adopted: dict[Scenario, None] = {}
         self._pinned: dict[Scenario, Scenario] = {}
+        self._record_adoption()
 
     def minimize(self) -> None:
         """Apply every pass until none makes progress, so that no single atom is removable."""
         goal = self._goal
+        if self._minimize_shifted():
+            self._remove_atoms()
+            return
         self._try_projections()
         previous = None
         while goal.scenario != previous:
             previous = goal.scenario
             self._merge_classes()
-            self._remove_rules()
+            self._remove_rules(last_seed_count=goal.seed_count)
             self._apply_variants(self._list_client_variants)
             self._merge_classes()
             self._remove_nodes(moves_stake=True)
@@ -75,6 +88,68 @@ class Minimizer:
             self._try_scenario(
                 structs.replace(goal.scenario, heights=min(goal.scenario.heights, goal.height))
             )
+
+    def _remove_atoms(self) -> None:
+        previous = None
+        while self._goal.scenario != previous:
+            previous = self._goal.scenario
+            self._remove_rules(last_seed_count=1)
+            self._apply_variants(narrow_rules, removes_atoms=True)
+
+    def _record_adoption(self) -> None:
+        self._adopted[self._goal.scenario] = None
+        # Reading the leaders now saves a run later.
+        if self._goal.simulator.recorded_scenario is self._goal.scenario:
+            self._pin_leaders()
+
+    def _shift_goal(self) -> Goal | None:
+        """Return a copy of the goal that the rules of the last heights meet at the start of a run."""
+        goal = self._goal
+        for size in _WINDOW_SIZES:
+            shifted_goal = copy(goal)
+            shifted_goal.height = size + _WINDOW_MARGIN
+            if goal.height < _MIN_SHIFT_RATIO * shifted_goal.height:
+                break
+            recent = self._filter_rules(self._pin_leaders(), partial(self._is_recent, size))
+            shifted = shift_heights(self._protocol, recent, shifted_goal.height - goal.height)
+            for offset in range(goal.seed_count if size == _WINDOW_SIZES[0] else 1):
+                self.run_count += 1
+                with suppress(InputError):
+                    if shifted_goal.adopt_scenario(structs.replace(shifted, seed=shifted.seed ^ offset)):
+                        return shifted_goal
+        return None
+
+    def _minimize_shifted(self) -> bool:
+        """Minimize a short copy of a long run, and return whether its minimal form meets the goal."""
+        shifted_goal = self._shift_goal()
+        if shifted_goal is None:
+            return False
+        inner = Minimizer(shifted_goal)
+        inner.minimize()
+        self.run_count += inner.run_count
+        return self._adopt_shifted_form(inner, self._goal.height - shifted_goal.height)
+
+    def _adopt_shifted_form(self, inner: "Minimizer", offset: int) -> bool:
+        """Try the last form that `inner` adopted, then ever earlier ones. Return whether the last worked."""
+        protocol, forms = self._protocol, list(inner._adopted)
+        minimal = inner._goal.scenario
+        if self._try_scenario(shift_heights(protocol, minimal, offset)):
+            return True
+        pinned = shift_heights(protocol, inner._pin_leaders(), offset)
+        node_count = len(pinned.clients)
+        for attempt in range(_UNSHIFT_ATTEMPT_COUNT if node_count <= _SMALL_NODE_COUNT else 0):
+            # Leaders and timing depend on the height, and the previous leader decides who starts first.
+            variant = protocol.choose_leader(pinned, self._goal.height - 1, 0, (attempt % node_count,))
+            if self._try_scenario(structs.replace(variant, seed=variant.seed ^ attempt)):
+                self._apply_variants(protocol.simplify_payloads)
+                return True
+        for distance in sorted(_list_chunk_sizes(len(forms))):
+            form = forms[-distance]
+            if len(form.clients) == len(forms[0].clients) > _SMALL_NODE_COUNT:
+                break
+            if self._try_cluster(shift_heights(protocol, inner._pin_leaders(form), offset)):
+                break
+        return False
 
     def _try_scenario(
         self, scenario: Scenario | None, *, seed_count: int = 1, removes_atoms: bool = False
@@ -98,7 +173,7 @@ class Minimizer:
             first_event = simulator.executed_event_count
             try:
                 if self._goal.adopt_scenario(variant):
-                    self._adopted.add(variant)
+                    self._record_adoption()
                     if is_costly:
                         self._wasted_event_count = 0
                     return True
@@ -118,12 +193,12 @@ class Minimizer:
         seed_count = _SHRINKING_SEED_COUNT if is_shrinking else self._goal.seed_count
         return self._try_scenario(scenario, seed_count=seed_count)
 
-    def _pin_leaders(self) -> Scenario:
-        """Return the scenario with the leaders of the goal's height fixed, whatever the nodes and stakes.
+    def _pin_leaders(self, scenario: Scenario | None = None) -> Scenario:
+        """Return `scenario`, or the goal's, with the leaders of the goal's height fixed for any stakes.
 
         Pins are adopted only as part of a smaller candidate, so simplifying them away cannot cycle.
         """
-        scenario, height = self._goal.scenario, self._goal.height
+        scenario, height = scenario or self._goal.scenario, self._goal.height
         if scenario not in self._pinned:
             pinned = scenario
             for round_number, node in self._goal.simulator.list_leaders(scenario, height).items():
@@ -137,6 +212,9 @@ class Minimizer:
         rules = tuple(rule for rule in scenario.rules if (rule.at.height or 0) <= height and is_kept(rule))
         return structs.replace(scenario, rules=rules, heights=min(scenario.heights, height + 1))
 
+    def _is_recent(self, size: int, rule: Rule) -> bool:
+        return (rule.at.height or 0) >= self._goal.height - size
+
     def _list_filters(self) -> Iterator[RuleFilter]:
         """Yield the usual shapes of a cause: recent rules, those and transactions, or all that fired."""
         goal = self._goal
@@ -144,7 +222,7 @@ class Minimizer:
 
         def is_kept(size: int, keeps_transactions: bool, rule: Rule) -> bool:
             # A transaction can matter without its rule firing, if the adversary carries it.
-            is_recent = (rule.at.height or 0) >= goal.height - size
+            is_recent = self._is_recent(size, rule)
             return (
                 (is_recent or keeps_transactions) if isinstance(rule, Submit) else is_recent and rule in fired
             )
@@ -198,13 +276,13 @@ class Minimizer:
                 return
             size *= 2
 
-    def _remove_rules(self) -> None:
+    def _remove_rules(self, *, last_seed_count: int) -> None:
         """Delete chunks of halving size, in one sweep per size, from the end so that checkpoints last."""
         goal = self._goal
         for size in (len(goal.scenario.rules) or 1, *_list_chunk_sizes(len(goal.scenario.rules))):
             previous = goal.scenario
             # A rule that only shifts the timing can go if another seed does the same.
-            seed_count = goal.seed_count if size == 1 and len(previous.clients) <= _SMALL_NODE_COUNT else 1
+            seed_count = last_seed_count if size == 1 and len(previous.clients) <= _SMALL_NODE_COUNT else 1
             for end in range(len(previous.rules), 0, -size):
                 rules = goal.scenario.rules
                 remaining = rules[: max(0, end - size)] + rules[end:]

@@ -90,6 +90,19 @@ def simplify_header(protocol: Protocol, scenario: Scenario) -> Iterator[Scenario
             yield variant
 
 
+def shift_heights(protocol: Protocol, scenario: Scenario, offset: int) -> Scenario:
+    """Move the rules and the end of `scenario` by `offset` heights. No rule may fall below height 0."""
+    rules = tuple(
+        rule
+        if rule.at.height is None
+        else structs.replace(rule, at=structs.replace(rule.at, height=rule.at.height + offset))
+        for rule in scenario.rules
+    )
+    # A divergence can be above `heights`, since nodes go on while others lag.
+    shifted = structs.replace(scenario, rules=rules, heights=max(1, scenario.heights + offset))
+    return protocol.shift_payloads(shifted, offset)
+
+
 def _simplify_rule(rule: Rule) -> Iterator[Rule]:
     if isinstance(rule, Crash):
         # A crash is often only a way to lose messages or time, and then it is no part of the cause.

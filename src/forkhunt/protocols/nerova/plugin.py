@@ -115,6 +115,16 @@ class Nerova(Protocol):
     def renumber_payloads(self, scenario: Scenario, new_indexes: Sequence[int]) -> Scenario:
         return payloads.renumber_payloads(scenario, new_indexes)
 
+    def shift_payloads(self, scenario: Scenario, height_offset: int) -> Scenario:
+        if scenario.genesis is None:
+            return scenario
+        proposers = tuple(
+            structs.replace(choice, height=choice.height + height_offset)
+            for choice in scenario.genesis.proposers
+            if choice.height + height_offset >= 1
+        )
+        return structs.replace(scenario, genesis=structs.replace(scenario.genesis, proposers=proposers))
+
     def _carry_forged_transactions(self, scenario: Scenario) -> Scenario:
         """Add a Byzantine proposal at each height that has forged transactions and no chosen proposer."""
         planned = {choice.height for choice in genesis.get_genesis(scenario).proposers}
