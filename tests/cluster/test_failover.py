@@ -56,6 +56,23 @@ def test_tasks_of_a_silent_worker_move_to_another(cluster, worker, monkeypatch):
     assert ScriptedWorker(cluster, "other/1").take_task(tasks.ExploreTask) == unit
 
 
+def test_minimization_survives_the_loss_of_its_worker(cluster, worker, monkeypatch):
+    monkeypatch.setattr(fleet, "MIN_POLL_INTERVAL_S", 0.05)
+    campaign = cluster.start_campaign(scenario_limit=4)
+    worker.complete_unit(worker.take_task(tasks.ExploreTask), "bug")
+    analysis = worker.take_task(tasks.AnalyzeTask)
+
+    other = ScriptedWorker(cluster, "other/1")
+    assert other.take_task(tasks.AnalyzeTask) == analysis
+    assert cluster.admin.get_verdict(campaign).verdict == "incomplete"
+    other.complete_analysis(analysis, "bug")
+    for _ in range(2):
+        other.complete_confirmation(other.take_task(tasks.ConfirmTask))
+
+    verdict = cluster.admin.get_verdict(campaign)
+    assert (verdict.verdict, verdict.finding_count) == ("blocked", 1)
+
+
 def test_two_schedulers_do_not_count_the_same_seeds_as_unique(cluster, worker, monkeypatch):
     campaign = cluster.start_campaign()
     unit = worker.take_task(tasks.ExploreTask)
