@@ -1,15 +1,18 @@
 """Core-seconds and memory to minimize a 64-node run of 2 million events with 3,000 atoms of noise.
 
-Usage: python benchmarks/minimize.py --seeds 101 102 103 [--ddmin-cap 600]
+Usage: python benchmarks/minimize.py --seeds 101 102 103 [--ddmin-cap 300] [--jobs 1]
 
 Each case spreads a witness's nodes over 64, moves it to the end of a long run, and adds noise.
+"analysis" is a worker's whole task: a replay of the hit, minimization, and the signature.
+"shrinking" is minimization alone, which is compared with ddmin without its assertion replays.
 """
 
 import argparse
 import resource
 import time
 from collections.abc import Iterator, Sequence
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from functools import partial
 from itertools import product
 from random import Random
 from typing import Any, NamedTuple
@@ -29,7 +32,8 @@ from forkhunt.protocols.nerova.transaction_types import Step, Transaction, creat
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.analysis import analyze_hit
 from forkhunt.triage.engine import LocalEngine
-from forkhunt.triage.goals import Hit
+from forkhunt.triage.goals import DivergenceGoal, Hit
+from forkhunt.triage.minimizer import Minimizer
 from forkhunt.triage.reproduction import create_reproduction
 
 HEIGHT = 256
@@ -51,6 +55,11 @@ class Workload(NamedTuple):
     bug: str
     witness: Scenario
     candidate: Reproduction
+
+
+class Measurement(NamedTuple):
+    seconds: float
+    description: str
 
 
 def list_spread_rules() -> tuple[Rule, ...]:
@@ -177,7 +186,16 @@ def is_diverging(simulator: Simulator, scenario: Scenario, atoms: Sequence[Rule]
     return simulator.run(structs.replace(scenario, rules=tuple(atoms))).get_divergence(HEIGHT) is not None
 
 
-def measure_minimizer(workload: Workload) -> str:
+def measure_shrinking(workload: Workload) -> float:
+    simulator = load_simulator(workload.bug)
+    scenario = decode_scenario(workload.candidate.scenario, simulator.protocol)
+    result = simulator.run(scenario)
+    start = time.process_time()
+    Minimizer(DivergenceGoal(simulator, Hit(scenario, result, result.divergences[0]))).minimize()
+    return time.process_time() - start
+
+
+def measure_analysis(workload: Workload) -> Measurement:
     simulator = load_simulator(workload.bug)
     start = time.process_time()
     analysis = LocalEngine(simulator).analyze(workload.candidate, known=())
@@ -200,29 +218,36 @@ def measure_minimizer(workload: Workload) -> str:
         ),
     }
     failed = [name for name, has_passed in checks.items() if not has_passed]
-    return (
-        f"{seconds:.1f} core-s, {peak_mib} MiB, {event_count} events executed; {len(atoms)} atoms "
+    return Measurement(
+        seconds,
+        f"{peak_mib} MiB, {event_count} events executed; {len(atoms)} atoms "
         f"(witness {count_atoms(workload.witness.rules)}), {len(minimal.clients)} nodes; "
-        f"failed checks: {failed or 'none'}"
+        f"failed checks: {failed or 'none'}",
     )
 
 
-def measure_ddmin(workload: Workload, cap_seconds: float) -> str:
-    """Run picire with its defaults. Its test is the laxest possible: any divergence at HEIGHT."""
+def measure_ddmin(workload: Workload, cap_seconds: float) -> tuple[Measurement, float]:
+    """Run picire with its defaults, and also return the seconds of its assertion replays.
+
+    Its test is the laxest possible: any divergence at HEIGHT.
+    """
     import picire
 
     simulator = load_simulator(workload.bug)
     scenario = decode_scenario(workload.candidate.scenario, simulator.protocol)
     atoms = list(list_atoms(scenario))
-    start, sizes, run_count = time.process_time(), [len(atoms)], 0
+    start, sizes, run_count, assertion_seconds = time.process_time(), [len(atoms)], 0, 0.0
 
-    def test_subset(indexes: list[int], _config_id: object) -> picire.Outcome:
-        nonlocal run_count
-        if time.process_time() - start > cap_seconds:
+    def test_subset(indexes: list[int], config_id: tuple[str, ...]) -> picire.Outcome:
+        nonlocal run_count, assertion_seconds
+        run_start = time.process_time()
+        if run_start - start > cap_seconds:
             raise TimeoutError
         run_count += 1
         if not is_diverging(simulator, scenario, [atoms[index] for index in indexes]):
             return picire.Outcome.PASS
+        if "assert" in config_id:
+            assertion_seconds += time.process_time() - run_start
         sizes.append(len(indexes))
         return picire.Outcome.FAIL
 
@@ -231,36 +256,50 @@ def measure_ddmin(workload: Workload, cap_seconds: float) -> str:
         state = "finished"
     except TimeoutError:
         state = "stopped at the cap"
-    return f"ddmin {state}: {time.process_time() - start:.0f} core-s, {run_count} runs, {min(sizes)} atoms"
+    description = f"{state}, {run_count} runs, {min(sizes)} atoms"
+    return Measurement(time.process_time() - start, description), assertion_seconds
 
 
-def run_trial(case: str, seed: int, ddmin_cap: float | None) -> None:
-    # A fresh process for each step keeps the workload's construction out of the peak memory.
+def run_trial(ddmin_cap: float | None, trial: tuple[int, str]) -> str:
+    seed, case = trial
+    # A fresh process for each step keeps the others out of its peak memory and its caches.
     with ProcessPoolExecutor(1, max_tasks_per_child=1) as pool:
         workload = pool.submit(create_workload, case, seed).result()
         if workload is None:
-            print(f"{case} seed {seed}: noise masked the cause in {MAX_ATTEMPT_COUNT} attempts", flush=True)
-            return
-        task = (
-            pool.submit(measure_ddmin, workload, ddmin_cap)
-            if ddmin_cap
-            else pool.submit(measure_minimizer, workload)
-        )
-        size = f"{workload.candidate.atom_count} atoms, {workload.candidate.event_count} events"
-        print(f"{case} seed {seed} ({size}): {task.result()}", flush=True)
+            return f"{case} seed {seed}: noise masked the cause in {MAX_ATTEMPT_COUNT} attempts"
+        analysis = pool.submit(measure_analysis, workload).result()
+        shrinking_seconds = pool.submit(measure_shrinking, workload).result()
+        candidate = workload.candidate
+        lines = [
+            f"{case} seed {seed}: {candidate.atom_count} atoms, {candidate.event_count} events",
+            f"analysis {analysis.seconds:.1f} core-s: {analysis.description}",
+            f"shrinking {shrinking_seconds:.2f} core-s",
+        ]
+        if ddmin_cap:
+            ddmin, assertion_seconds = pool.submit(measure_ddmin, workload, ddmin_cap).result()
+            net_seconds = ddmin.seconds - assertion_seconds
+            lines += [
+                f"ddmin {ddmin.seconds:.0f} core-s, {net_seconds:.0f} without replays: {ddmin.description}",
+                f"speedup: shrinking {net_seconds / shrinking_seconds:.1f}, "
+                f"analysis {ddmin.seconds / analysis.seconds:.1f}",
+            ]
+    return "\n  ".join(lines)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cases", nargs="+", default=list(BUGS_BY_CASE), help="or names of seeded bugs")
     parser.add_argument("--seeds", nargs="+", type=int, default=[101, 102, 103])
-    parser.add_argument("--ddmin-cap", type=float, help="time ddmin instead, for at most these core-seconds")
+    parser.add_argument("--ddmin-cap", type=float, help="also time ddmin, for at most these core-seconds")
+    parser.add_argument("--jobs", type=int, default=1, help="trials that run at once")
     arguments = parser.parse_args()
     build_bugs("clean", [])
     for bug in (BUGS_BY_CASE.get(case, case) for case in arguments.cases):
         build_bugs(bug, [bug])
-    for seed, case in product(arguments.seeds, arguments.cases):
-        run_trial(case, seed, arguments.ddmin_cap)
+    with ThreadPoolExecutor(arguments.jobs) as pool:
+        trials = product(arguments.seeds, arguments.cases)
+        for report in pool.map(partial(run_trial, arguments.ddmin_cap), trials):
+            print(report, flush=True)
 
 
 if __name__ == "__main__":
