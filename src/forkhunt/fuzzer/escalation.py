@@ -13,8 +13,9 @@ from msgspec import structs
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.header import assign_clients, choose_byzantine, generate_seed
 from forkhunt.fuzzer.mutators import Mutator
+from forkhunt.model.finding import Cause
 from forkhunt.model.scenario import Network, Scenario, Submit
-from forkhunt.simulator.deviations import Deviation
+from forkhunt.simulator.deviations import FINALIZATION_PREFIX, Deviation
 from forkhunt.simulator.state import FEATURE_CAPACITY
 
 _BURST_SIZE: Final = 32
@@ -27,6 +28,11 @@ class Lead(NamedTuple):
     height: int
     suspect: str
     behavior: str
+
+    def is_explained_by(self, cause: Cause) -> bool:
+        """Test whether `cause` is this behavior of the suspect."""
+        behaviors = cause.deviation, FINALIZATION_PREFIX + cause.deviation
+        return self.suspect in cause.clients and self.behavior in behaviors
 
     def compute_feature(self, burst_index: int) -> int:
         """Return the corpus feature that records one burst for this suspect and behavior."""

@@ -10,6 +10,7 @@ from forkhunt.fuzzer.baselines import BASELINES
 from forkhunt.fuzzer.escalation import Lead, create_lead, generate_burst
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.mutators import Mutator
+from forkhunt.model.finding import Cause
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.model.work import CorpusEntry, SearchOptions
@@ -93,15 +94,18 @@ class Search:
         self._event_count += result.event_count
         if self._lead is not None:
             self._burst_event_count += result.event_count
-            if result.divergences:
-                self._add_entry(self._lead.scenario, map(self._lead.compute_feature, range(_MAX_BURSTS)))
-                self._burst = iter(())
         elif features:
             self._parents[len(scenario.clients)].append(scenario)
             self._add_entry(scenario, features)
         if deviations and not result.divergences:
             self._start_burst(scenario, deviations)
         return result
+
+    def note_divergence(self, cause: Cause | None) -> None:
+        """End the burst, unless the last run diverged for a known `cause` that is not its lead's."""
+        if self._lead is not None and (cause is None or self._lead.is_explained_by(cause)):
+            self._add_entry(self._lead.scenario, map(self._lead.compute_feature, range(_MAX_BURSTS)))
+            self._burst = iter(())
 
     def _add_entry(self, scenario: Scenario, features: Iterable[int]) -> None:
         if new_features := tuple(feature for feature in features if feature not in self._seen):

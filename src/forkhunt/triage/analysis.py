@@ -69,10 +69,12 @@ def _add_hit_rate(simulator: Simulator, scenario: Scenario, cause: Cause) -> Cau
     return structs.replace(cause, hit_rate=sum(outcomes) / max(1, len(outcomes)))
 
 
-def _describe_execution(simulator: Simulator, hit: Hit) -> Cause:
-    return _add_hit_rate(
-        simulator, hit.scenario, derive_execution_cause(simulator, hit.scenario, hit.divergence)
-    )
+def _describe_execution(simulator: Simulator, hit: Hit, known: Sequence[Cause]) -> Cause:
+    form = derive_execution_cause(simulator, hit.scenario, hit.divergence)
+    same = next((cause for cause in known if _is_same_form(cause, form)), None)
+    if same is not None:
+        return structs.replace(form, hit_rate=same.hit_rate)
+    return _add_hit_rate(simulator, hit.scenario, form)
 
 
 def _is_same_form(left: Cause, right: Cause) -> bool:
@@ -99,14 +101,14 @@ def _find_same_cause(simulator: Simulator, hit: Hit, form: Cause, known: Sequenc
 
 
 def _name_execution_cause(simulator: Simulator, minimal: Hit, known: Sequence[Cause]) -> Cause:
-    form = _describe_execution(simulator, minimal)
+    form = _describe_execution(simulator, minimal, known)
     same = _find_same_cause(simulator, minimal, form, known)
     if same is None:
         # The height and the symptom are part of a finding, but not of its cause.
         goal = ExecutionGoal(simulator, minimal)
         Minimizer(goal).minimize()
         general = Hit(goal.scenario, goal.result, goal.divergence)
-        general_form = form if general == minimal else _describe_execution(simulator, general)
+        general_form = form if general == minimal else _describe_execution(simulator, general, known)
         if general_form.clients == form.clients:
             same = _find_same_cause(simulator, general, general_form, known) or general_form
     return form if same is None else structs.replace(form, signature=same.signature, summary=same.summary)

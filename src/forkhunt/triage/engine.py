@@ -36,8 +36,9 @@ _RUN_COST_EVENTS: Final = 1000
 # A node that fails can burn a whole step's fuel first.
 _FAILURE_COST_EVENTS: Final = 20_000
 _MAX_STEERING_ATTEMPTS: Final = 8
-# The share of full units that send one doubtful duplicate to analysis, which costs a fifth of a unit.
-_DOUBT_SHARE: Final = 0.4
+# The share of full units that send a doubtful duplicate to analysis: one fork, which costs about a
+# unit, and up to two differences in execution, which cost a twentieth each.
+_DOUBT_SHARES: Final = ((True, 0.15), (False, 1.0), (False, 0.5))
 
 
 class LocalEngine:
@@ -73,15 +74,17 @@ class LocalEngine:
                     break
             result = search.run_scenario(scenario)
             for cause in tally.add_run(scenario, result, is_unique=True):
-                steering.note_hit(cause)
+                search.note_divergence(cause)
+                if cause is not None:
+                    steering.note_hit(cause)
             if not samples:
                 samples.append(
                     AuditSample(encode_scenario(scenario), result.trace_digest, result.step_digests)
                 )
-        if search.random.random() < _DOUBT_SHARE * (
-            1 - (budget - self._compute_cost(tally)) / request.event_budget
-        ):
-            tally.promote_doubtful_hit(search.random)
+        spent_share = 1 - (budget - self._compute_cost(tally)) / request.event_budget
+        for is_fork, share in _DOUBT_SHARES:
+            if search.random.random() < share * spent_share:
+                tally.promote_doubtful_hit(search.random, is_fork=is_fork)
         return structs.replace(
             tally.create_result(), corpus=tuple(search.new_entries), audit_samples=tuple(samples)
         )

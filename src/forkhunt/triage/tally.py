@@ -13,6 +13,7 @@ from forkhunt.model.work import Duplicate, ExploreResult, Statistics
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator
 from forkhunt.triage.duplicates import explain_divergence
+from forkhunt.triage.goals import Hit
 from forkhunt.triage.reproduction import create_reproduction
 
 
@@ -54,10 +55,10 @@ class Tally:
         self._reports: dict[tuple[str, str], Report] = {}
         self.duplicates: dict[str, Duplicate] = {}
         self.candidates: list[Reproduction] = []
-        self._doubtful_hits: dict[str, Reproduction] = {}
+        self._doubtful_hits: list[tuple[Cause, Hit]] = []
 
-    def add_run(self, scenario: Scenario, result: RunResult, *, is_unique: bool) -> list[Cause]:
-        """Count one run. Return the known causes that it hit."""
+    def add_run(self, scenario: Scenario, result: RunResult, *, is_unique: bool) -> list[Cause | None]:
+        """Count one run. Return the known cause of each divergence, or None for a candidate."""
         counts = self.counts
         counts["scenario_count"] += 1
         counts["unique_scenario_count"] += is_unique
@@ -76,12 +77,12 @@ class Tally:
         hit_causes = []
         for divergence in result.divergences:
             cause, _, is_doubtful = explain_divergence(self._simulator, scenario, divergence, self._known)
+            hit_causes.append(cause)
             if cause is None:
                 self.candidates.append(create_reproduction(scenario, result, divergence))
                 continue
-            hit_causes.append(cause)
-            if is_doubtful and cause.signature not in self._doubtful_hits:
-                self._doubtful_hits[cause.signature] = create_reproduction(scenario, result, divergence)
+            if is_doubtful:
+                self._doubtful_hits.append((cause, Hit(scenario, result, divergence)))
             duplicate = self.duplicates.get(cause.signature)
             duplicate = duplicate or Duplicate(
                 cause.signature, 0, create_reproduction(scenario, result, divergence)
@@ -89,13 +90,18 @@ class Tally:
             self.duplicates[cause.signature] = structs.replace(duplicate, hit_count=duplicate.hit_count + 1)
         return hit_causes
 
-    def promote_doubtful_hit(self, random: Random) -> None:
+    def promote_doubtful_hit(self, random: Random, *, is_fork: bool) -> None:
         """Make one duplicate a candidate: its evidence could also fit another, rarer bug."""
-        if self._doubtful_hits:
-            signature, hit = random.choice(list(self._doubtful_hits.items()))
-            self.candidates.append(hit)
-            duplicate = self.duplicates[signature]
-            self.duplicates[signature] = structs.replace(duplicate, hit_count=duplicate.hit_count - 1)
+        hits = [item for item in self._doubtful_hits if item[0].is_fork == is_fork]
+        if hits:
+            # Each cause is equally likely, however many hits it has.
+            cause, hit = random.choices(
+                hits, [1 / self.duplicates[cause.signature].hit_count for cause, _ in hits]
+            )[0]
+            self._doubtful_hits.remove((cause, hit))
+            self.candidates.append(create_reproduction(*hit))
+            duplicate = self.duplicates[cause.signature]
+            self.duplicates[cause.signature] = structs.replace(duplicate, hit_count=duplicate.hit_count - 1)
 
     def create_result(self) -> ExploreResult:
         """Return everything counted so far."""

@@ -177,8 +177,7 @@ class _Describer:
         features: list[str] = []
         for index, step in enumerate(steps):
             name = _KIND_NAMES[step.kind]
-            if step.kind != TRANSFER:
-                features.append(name)
+            features.append(name)
             if step.kind != CLOSE:
                 source = sources[index] if index < len(sources) else Step()
                 features += _describe_quantity(f"{name}: amount", source.amount, step.amount)
