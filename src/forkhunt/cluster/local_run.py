@@ -1,5 +1,6 @@
 """Runs one campaign from start to verdict on a cluster of its own."""
 
+import re
 import resource
 import time
 from collections.abc import Callable, Mapping
@@ -54,7 +55,7 @@ def run_campaign(
             local.start_nodes()
             client = ClusterClient(local.cluster, "admin")
             with open_exporter(client) as exporter:
-                watcher = _Watcher(local, client, exporter, spec.get_id())
+                watcher = _Watcher(local, client, exporter, spec.get_id(), builds)
                 local.call_when_available(partial(client.start_campaign, spec, builds))
                 status = watcher.wait_until_settled(report_progress)
                 findings = watcher.export_findings()
@@ -66,19 +67,27 @@ def run_campaign(
 
 
 class _Watcher:
-    def __init__(self, local: LocalCluster, client: ClusterClient, exporter: Exporter, campaign: str):
+    def __init__(
+        self,
+        local: LocalCluster,
+        client: ClusterClient,
+        exporter: Exporter,
+        campaign: str,
+        builds: Mapping[str, Build],
+    ):
         self.bundles: dict[str, Path] = {}
         self._local = local
         self._client = client
         self._exporter = exporter
         self._campaign = campaign
+        self._builds = builds
 
     def wait_until_settled(self, report_progress: ProgressCallback) -> api.CampaignStatus:
         announced: set[str] = set()
         while True:
             status = self._local.call_when_available(partial(self._client.get_campaign, self._campaign))
             if status.build_error is not None and not status.statistics.scenario_count:
-                raise InputError(status.build_error)
+                raise InputError(self._restore_paths(status.build_error))
             new_findings = []
             # Bundles are written as findings arrive, so an interrupted run leaves them behind.
             if status.verdict.finding_count > len(announced):
@@ -91,6 +100,12 @@ class _Watcher:
             if status.is_settled:
                 return status
             time.sleep(STATUS_INTERVAL_S)
+
+    def _restore_paths(self, message: str) -> str:
+        """Replace the paths of a worker's copies of the builds with the user's."""
+        paths = {build.digest: str(build.path) for build in self._builds.values()}
+        directory = re.escape(str(self._local.cluster.directory.absolute()))
+        return re.sub(rf"{directory}\S*/([0-9a-f]{{64}})", lambda match: paths[match[1]], message)
 
     def export_findings(self) -> list[api.Finding]:
         findings = self._local.call_when_available(lambda: list(self._client.list_findings(self._campaign)))

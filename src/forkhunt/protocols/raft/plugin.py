@@ -1,11 +1,12 @@
 """The plug-in's entry point."""
 
+import zlib
 from collections.abc import Iterator, Sequence
 from random import Random
 
 from msgspec import structs
 
-from forkhunt.model.protocol import HeaderLayout, PayloadFeatures, Protocol
+from forkhunt.model.protocol import HeaderLayout, History, PayloadFeatures, Protocol
 from forkhunt.model.scenario import Scenario, Submit, replace_rule
 from forkhunt.protocols.raft import commands, genesis
 from forkhunt.protocols.raft.episodes import Episode
@@ -49,6 +50,10 @@ class Raft(Protocol):
             commands.encode_command(rule.transaction, scenario, f"rules[{index}].transaction")
             for index, rule in commands.list_submit_rules(scenario)
         ]
+
+    def has_forged_signature(self, scenario: Scenario, history: History, data: bytes) -> bool:
+        # Raft trusts its peers, so only a message that fails the checksum is within its fault model.
+        return data[:4] == zlib.crc32(data[4:]).to_bytes(4, "little")
 
     def generate_genesis(self, random: Random, scenario: Scenario) -> genesis.Genesis:
         return genesis.generate_genesis(random, len(scenario.clients))
