@@ -178,7 +178,7 @@ def minimize_scenario(bug: str, scenario: Scenario) -> tuple[Scenario, int]:
 
 def get_signature(scenario: Scenario) -> tuple[str, ...]:
     features = describe_payloads(scenario)
-    return tuple(sorted(features.header.union(*features.by_rule.values())))
+    return tuple(sorted(features.header.union(*features.by_rule.values()) - features.defaults))
 
 
 def print_measurements(scenario_count: int, bugs: list[str]) -> None:

@@ -1,6 +1,7 @@
 """Each library drives the other through every part of Raft that the adapters cover."""
 
 import struct
+import zlib
 from random import Random
 
 import pytest
@@ -172,6 +173,11 @@ def test_transport_rejects_corrupt_messages(run_cluster):
     ]
 
     assert run_cluster(*rules).entries[1][HEIGHTS][0] == 2
+
+
+def test_corruption_with_a_valid_checksum_counts_as_forged():
+    assert RAFT.has_forged_signature(None, None, zlib.crc32(b"body").to_bytes(4, "little") + b"body")
+    assert not RAFT.has_forged_signature(None, None, bytes(4) + b"body")
 
 
 @pytest.mark.parametrize("name", ["go", "rust"])

@@ -8,7 +8,8 @@ from forkhunt.cli.files import load_scenario
 from forkhunt.model.scenario import Match, Scenario, Submit
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.work import ExploreRequest, RecheckRequest, SearchOptions
-from forkhunt.protocols.nerova.transaction_types import Transaction
+from forkhunt.protocols.nerova.genesis import Account, Genesis
+from forkhunt.protocols.nerova.transaction_types import Step, Transaction
 
 BUGS = [
     "expiry-signed",
@@ -109,6 +110,22 @@ def test_second_bug_behind_a_known_one_is_reported(engine):
     result = engine.run_scenarios([encode_scenario(scenario)], known)
     assert [duplicate.sample.height for duplicate in result.duplicates] == [2]
     assert [engine.analyze(candidate, known).cause.clients for candidate in result.candidates] == [("rust",)]
+
+
+def test_minimization_does_not_turn_a_rare_bug_into_a_frequent_one(build_clients, load_engine):
+    patches = sorted((CLIENTS_DIRECTORY.parent / "benchmarks" / "patches").glob("*.patch"))
+    engine = load_engine(build_clients(patches=patches))
+    # The simplest transaction has the frequent bug's trigger, client and symptom.
+    frequent = engine.analyze(find_candidates(engine, create_submissions(Transaction()))[0], ()).cause
+    scenario = structs.replace(
+        create_submissions(Transaction(steps=(Step("close", "0x01"),))),
+        genesis=Genesis(accounts=(Account("account:0", 7 << 61),)),
+    )
+
+    rare = engine.analyze(find_candidates(engine, scenario, [frequent])[0], [frequent]).cause
+
+    assert (rare.clients, rare.deviation) == (frequent.clients, frequent.deviation)
+    assert rare.signature != frequent.signature
 
 
 def test_steering_avoids_known_triggers(build_clients, load_engine):

@@ -54,11 +54,13 @@ Adversary = Callable[[Any, Message], list[tuple[int, bytes]]]
 class PayloadFeatures(NamedTuple):
     """How a scenario's payloads differ from the simplest ones, free of indexes, heights and values.
 
-    `by_rule` is keyed by index into `Scenario.rules`.
+    `by_rule` is keyed by index into `Scenario.rules`. The exception is `defaults`: features of the
+    simplest transaction, which a trigger names only if it would otherwise match every transaction.
     """
 
     header: frozenset[str]
     by_rule: dict[int, frozenset[str]]
+    defaults: frozenset[str] = frozenset()
 
 
 class Protocol(ABC):

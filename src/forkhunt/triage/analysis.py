@@ -105,7 +105,7 @@ def _name_execution_cause(simulator: Simulator, minimal: Hit, known: Sequence[Ca
     same = _find_same_cause(simulator, minimal, form, known)
     if same is None:
         # The height and the symptom are part of a finding, but not of its cause.
-        goal = ExecutionGoal(simulator, minimal)
+        goal = ExecutionGoal(simulator, minimal, known)
         Minimizer(goal).minimize()
         general = Hit(goal.scenario, goal.result, goal.divergence)
         general_form = form if general == minimal else _describe_execution(simulator, general, known)

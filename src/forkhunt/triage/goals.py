@@ -5,6 +5,7 @@ from collections.abc import Collection
 from typing import Final, NamedTuple
 
 from forkhunt.model.finding import Cause
+from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario
 from forkhunt.simulator.deviations import RESTART_SUFFIX, Deviation
 from forkhunt.simulator.oracle import Divergence
@@ -12,12 +13,15 @@ from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.attribution import find_causal_deviation
 from forkhunt.triage.symptoms import find_symptom, list_symptoms
+from forkhunt.triage.triggers import compute_overlap, describe_scenario, match_trigger
 
 # From this many events, checkpoints pay, and shadows cost too much.
 LARGE_EVENT_COUNT: Final = 150_000
 _CHECKPOINT_DISTANCES: Final = (2, 5, 20)
 # A fork depends on timing, which a change to the cluster redraws.
 _FORK_SEED_COUNT: Final = 4
+# A trigger that diverges less often than this needs a coincidence, which a simplification rarely creates.
+_MAX_COINCIDENCE_RATE: Final = 0.2
 
 
 class Hit(NamedTuple):
@@ -36,6 +40,26 @@ def find_same_deviation(result: RunResult, expected: Deviation) -> Deviation | N
         if is_same and set(found.other_clients) >= set(expected.other_clients):
             return found
     return None
+
+
+def _introduces_cause(
+    protocol: Protocol, old: Scenario, new: Scenario, divergence: Divergence, known: Collection[Cause]
+) -> bool:
+    """Test whether `new` may have `divergence` because of a known trigger that `old` mostly lacked."""
+    triggers = [
+        cause.trigger
+        for cause in known
+        if not cause.is_fork
+        and cause.hit_rate > _MAX_COINCIDENCE_RATE
+        and any(set(side.clients) <= set(cause.clients) for side in divergence.sides)
+    ]
+    if not triggers:
+        return False
+    old_features, new_features = describe_scenario(protocol, old), describe_scenario(protocol, new)
+    return any(
+        match_trigger(trigger, new_features) is not None and compute_overlap(trigger, old_features) <= 0.5
+        for trigger in triggers
+    )
 
 
 class Goal(ABC):
@@ -84,7 +108,10 @@ class DivergenceGoal(Goal):
         else:
             result = simulator.run(scenario)
         divergence = find_symptom(simulator.protocol, result, self.height, self._symptom)
-        if divergence is None:
+        if divergence is None or (
+            not self._symptom.is_fork
+            and _introduces_cause(simulator.protocol, self.scenario, scenario, divergence, self._known)
+        ):
             return False
         if self._deviation and not find_same_deviation(
             simulator.run(scenario, has_shadows=True), self._deviation
@@ -97,15 +124,18 @@ class DivergenceGoal(Goal):
 class ExecutionGoal(Goal):
     """Any difference in execution between the same clients, at any height."""
 
-    def __init__(self, simulator: Simulator, hit: Hit) -> None:
+    def __init__(self, simulator: Simulator, hit: Hit, known: Collection[Cause]) -> None:
         super().__init__(simulator, hit.scenario, hit.result, hit.divergence.height)
-        self.divergence = hit.divergence
+        self.divergence, self._known = hit.divergence, known
 
     def adopt_scenario(self, scenario: Scenario) -> bool:
-        result = self.simulator.run(scenario)
+        protocol, result = self.simulator.protocol, self.simulator.run(scenario)
         for divergence in result.divergences[:1]:
             splits = [{side.clients for side in found.sides} for found in (divergence, self.divergence)]
-            if splits[0] == splits[1] and not list_symptoms(self.simulator.protocol, divergence)[0].is_fork:
+            if splits[0] == splits[1] and not (
+                list_symptoms(protocol, divergence)[0].is_fork
+                or _introduces_cause(protocol, self.scenario, scenario, divergence, self._known)
+            ):
                 self.scenario, self.result, self.divergence = scenario, result, divergence
                 return True
         return False

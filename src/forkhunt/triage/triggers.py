@@ -23,7 +23,7 @@ _LARGE_NODE_COUNT: Final = 32
 
 def describe_scenario(protocol: Protocol, scenario: Scenario) -> PayloadFeatures:
     """Return the features of `scenario`. Network faults have none: they are interchangeable."""
-    header, payload_features = protocol.describe_payloads(scenario)
+    header, payload_features, defaults = protocol.describe_payloads(scenario)
     by_rule = dict(payload_features)
     for index, rule in enumerate(scenario.rules):
         if isinstance(rule, Crash):
@@ -31,12 +31,14 @@ def describe_scenario(protocol: Protocol, scenario: Scenario) -> PayloadFeatures
         elif isinstance(rule, Submit):
             by_rule[index] = by_rule.get(index, _TRANSACTION) | _TRANSACTION
     sizes = {f"more than {_LARGE_NODE_COUNT} nodes"} if len(scenario.clients) > _LARGE_NODE_COUNT else set()
-    return PayloadFeatures(header | sizes, by_rule)
+    return PayloadFeatures(header | sizes, by_rule, defaults)
 
 
 def create_trigger(features: PayloadFeatures) -> tuple[str, ...]:
     """Return the trigger of a minimized scenario, all of whose features are needed."""
-    rule_sets = {found for found in features.by_rule.values() if found}
+    rule_sets = {found - features.defaults for found in features.by_rule.values()} - {frozenset[str]()}
+    if rule_sets == {_TRANSACTION} and not features.header:
+        rule_sets = {found for found in features.by_rule.values() if found}
     # A rule that matches the larger set also matches its subsets.
     parts = {
         _SEPARATOR.join(sorted(found)) for found in rule_sets if not any(found < other for other in rule_sets)
@@ -96,6 +98,14 @@ def widen_trigger(trigger: tuple[str, ...], features: PayloadFeatures) -> tuple[
     return (
         create_trigger(PayloadFeatures(header & features.header, dict(enumerate(kept)))) if kept else trigger
     )
+
+
+def compute_overlap(trigger: tuple[str, ...], features: PayloadFeatures) -> float:
+    """Return the share of the features of `trigger` that a scenario has, in any rules."""
+    header, rule_sets = _parse_trigger(trigger)
+    needed = header.union(*rule_sets) - _TRANSACTION
+    present = features.header.union(*features.by_rule.values())
+    return len(needed & present) / len(needed) if needed else 1.0
 
 
 def is_distinctive(trigger: tuple[str, ...]) -> bool:

@@ -43,6 +43,7 @@ FAILING_AMOUNTS: Final = ("balance+1", "headroom+1", "stake+1")
 MANY_ACCOUNTS: Final = 64
 
 _KIND_NAMES: Final = {code: name for name, code in STEP_CODES.items()}
+_DEFAULTS: Final = frozenset({_KIND_NAMES[TRANSFER]})
 _RESULT_NAMES: Final = {result: result.name.lower().replace("_", " ") for result in Result}
 # A timestamp this close to the block's can be on either side of it, or of some node's clock.
 _NEAR_EXPIRY_START_MS: Final = EPOCH_MS - 1
@@ -60,7 +61,7 @@ def describe_payloads(scenario: Scenario) -> PayloadFeatures:
             block.outcomes, describer.describe_block(block, next_block), strict=True
         ):
             by_rule[indexes[outcome.position]] = frozenset(features)
-    return PayloadFeatures(_describe_genesis(genesis, scenario.stakes), by_rule)
+    return PayloadFeatures(_describe_genesis(genesis, scenario.stakes), by_rule, _DEFAULTS)
 
 
 def _describe_magnitude(name: str, value: int, thresholds: tuple[int, ...]) -> tuple[str, ...]:

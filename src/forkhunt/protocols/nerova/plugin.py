@@ -105,12 +105,12 @@ class Nerova(Protocol):
         yield from forgery_search.simplify_forgeries(scenario)
 
     def describe_payloads(self, scenario: Scenario) -> PayloadFeatures:
-        header, by_rule = payloads.describe_payloads(scenario)
+        features = payloads.describe_payloads(scenario)
         forged = {
             index: forgery_search.describe_forgery(rule.forgery)
             for index, rule in _list_forge_rules(scenario)
         }
-        return PayloadFeatures(header, by_rule | forged)
+        return features._replace(by_rule=features.by_rule | forged)
 
     def renumber_payloads(self, scenario: Scenario, new_indexes: Sequence[int]) -> Scenario:
         return payloads.renumber_payloads(scenario, new_indexes)
