@@ -45,3 +45,11 @@ If a frequent bug needs a coincidence that no feature names (a tie), then a mini
 same bug, where the features build the coincidence, or a second bug. The rule used is statistical: a form that diverges in
 over 70% of varied contexts is not explained by one that does not. Edge coverage of the suspect build might separate them,
 and was not tried.
+
+## Minimization can change the cause
+
+The goal "same client, symptom and height" let a rare bug slide into a frequent one: replacing its transaction by the
+default transfer kept the symptom. A simplification may now not introduce a known trigger of that client, unless the hit
+had over half of its features, or the known cause needs a coincidence (it diverges in at most 20% of varied contexts).
+That costs some of the merging that normal forms gave: 2.26 findings per cause before and 2.32 after, with 28 bugs planted
+(one campaign of 0.7 core-hours each). An extra finding costs a merge command, and a hidden one costs a chain split.

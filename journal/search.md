@@ -1,0 +1,43 @@
+# Search: which feedback pays
+
+## Problem
+
+A quorum masks most voting bugs, so random faults almost never turn one into a fork. The figures are mean core-seconds to
+the first hit, with one bug planted, from `experiments/search_ablation.py --budget 50` on a loaded 32-core AMD EPYC: one
+run for each cell, so differences under about 20% are noise. No held-out bug was used.
+
+## Each source of feedback alone
+
+| Variant | 12 schedule-dependent bugs | The 6 slowest other bugs |
+|---|---|---|
+| The generator alone | 4.10 | 5.64 |
+| Protocol-state features, 30% mutants | 4.58 | 7.01 |
+| Edge coverage of all builds, 30% mutants | 3.87 | 7.83 |
+| Deviations between builds, with escalation | 2.15 | 6.19 |
+| Deviations, plus state features with 10% mutants (chosen) | 1.89 | 4.77 |
+
+- **Corpus mutation alone does not pay**, whichever coverage fills the corpus. Both kinds of feature saturate within a
+  few hundred scenarios, and a mutant then mostly repeats its parent. It is kept at 10%, where it costs nothing measurable,
+  because a plug-in without a good generator has nothing else. Edge coverage is not used by campaigns.
+- **Deviations pay**, and most on the hardest bugs: `quorum-two-f-plus-one` and `votes-use-previous-powers` went from no hit
+  in 50 core-seconds to one every 6 to 10. Builds differ on equal inputs far more often than they fork.
+- **The generator matters more than any feedback.** Planning whole rounds from predicted powers took
+  `justification-any-value` from 8 to 2 core-seconds, and `second-vote-after-restart` from no hit in 80 to 8.
+- Distance to a fork is only a coarse feature (a vote against a finalized value), and was not measured apart from the
+  other state features. Comparison operands and branching from snapshots were not tried: the planner already puts every
+  tally on its boundary, and a 10-height prefix costs less than saving 16 to 64 instances.
+
+## Many bugs at once
+
+- A burst first ended at any divergence. With a frequent bug in the same client, that bug ended nearly every burst, and
+  `second-vote-after-restart` was missed in two campaigns of 0.5 and 0.7 core-hours. A burst now continues past known
+  causes other than its own, and the next campaign of 0.7 core-hours saved all 28 tuning bugs.
+- A bug in 43% of scenarios hid one in about 1 of 5,000, twice over. Its trigger was "any transaction", so steering
+  removed them all. With that narrowed to transfers, the rare bug was hit but still got no finding in 44,000 scenarios:
+  the minimizer replaced its transaction with the simplest one, which the frequent bug also fails. See signatures.md.
+
+## A protocol without schedules
+
+A Paxos plug-in written from the guide alone forgot its accepted value on restart, and 3,000 scenarios returned `clean`.
+Independent faults rarely meet at one height. The default schedule now loses one message type of a height and restarts
+most nodes during it, which finds that bug within the same 3,000.
