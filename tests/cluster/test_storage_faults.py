@@ -204,7 +204,9 @@ def test_restore_keeps_findings_and_forbids_clean_until_waived(cluster, worker, 
     worker.poll_tasks(0)
     create_backup(cluster.config, "admin", tmp_path / "backup")
     cluster.admin.submit_scenarios(campaign, [b"lost"])
-    cluster.connect_client("coordinator-0").get_health()
+    # A coordinator that first read the submission from the last node to stop would write it back.
+    for name in COORDINATORS:
+        cluster.connect_client(name).get_health()
 
     cluster.stop_nodes(*STORAGE_NODES)
     for name in STORAGE_NODES:
