@@ -6,7 +6,7 @@ from fake_engine import Behavior
 from msgspec.structs import replace
 
 from forkhunt.cluster import tasks
-from forkhunt.cluster.coordinator import checkpoint, fleet, log, planner, reducer, server
+from forkhunt.cluster.coordinator import checkpoint, fleet, log, planner, reducer, scheduler, server
 from forkhunt.model.errors import UnavailableError
 
 
@@ -71,6 +71,16 @@ def test_minimization_survives_the_loss_of_its_worker(cluster, worker, monkeypat
 
     verdict = cluster.admin.get_verdict(campaign)
     assert (verdict.verdict, verdict.finding_count) == ("blocked", 1)
+
+
+def test_worker_that_expires_during_a_scheduling_pass_gets_no_unit(cluster, worker, monkeypatch):
+    cluster.start_campaign(scenario_limit=4)
+    with monkeypatch.context() as patch:
+        patch.setattr(fleet, "MISSED_POLL_LIMIT", 0)
+        patch.setattr(scheduler, "READ_TIMEOUT_S", 0)
+        with pytest.raises(UnavailableError, match="no majority"):
+            worker.poll_tasks()
+    worker.take_task(tasks.ExploreTask)
 
 
 def test_two_schedulers_do_not_count_the_same_seeds_as_unique(cluster, worker, monkeypatch):

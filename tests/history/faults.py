@@ -22,7 +22,7 @@ from history.events import (
 from history.load import Load
 from history.local_cluster import LocalCluster
 from history.network import Direction
-from history.nodes import inspect_storage, wait_until, wait_until_healthy, wait_until_repaired
+from history.nodes import inspect_storage, is_healthy, wait_until, wait_until_repaired
 
 SERVERS = (*STORAGE_NODES, *COORDINATORS)
 # The relative frequency of each fault in the long form.
@@ -63,11 +63,15 @@ class FaultInjector:
         nodes = tuple(getattr(self, f"_inject_{kind}")())
         is_single = kind in ("kill", "pause", "cut_off", "cut_off_one_way")
         self._recorder.record_event(Fault(kind, nodes, start, get_time(), is_single))
+        wait_until(self._restart_crashed_nodes, "all servers are ready")
+
+    def _restart_crashed_nodes(self) -> bool:
+        """Record and restart each node that has exited by itself. Return whether all servers are ready."""
         for name, node in self._cluster.nodes.items():
             if node.has_exited():
                 self._recorder.record_event(Crash(name))
                 self._cluster.start_nodes([name])
-        wait_until_healthy(self._cluster.config)
+        return is_healthy(self._cluster.config)
 
     def _sleep(self) -> None:
         time.sleep(self._random.uniform(0.3, 1) * self._max_duration_s)

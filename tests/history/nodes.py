@@ -47,11 +47,12 @@ def inspect_storage(cluster: Cluster, name: str) -> PullReply:
     return msgspec.msgpack.decode(reply, type=PullReply)
 
 
+def is_healthy(cluster: Cluster) -> bool:
+    return all(status.state == "ready" for status in get_node_statuses(cluster, "admin"))
+
+
 def wait_until_healthy(cluster: Cluster) -> None:
-    wait_until(
-        lambda: all(status.state == "ready" for status in get_node_statuses(cluster, "admin")),
-        "all servers are ready",
-    )
+    wait_until(lambda: is_healthy(cluster), "all servers are ready")
 
 
 def wait_until_repaired(cluster: Cluster, name: str) -> None:
