@@ -1,12 +1,27 @@
 """Coordinators and workers that die, pause or lag."""
 
+from collections import Counter
+
+import msgspec
 import pytest
 from cluster_harness import COORDINATORS, STORAGE_NODES, ScriptedWorker, wait_until
 from fake_engine import Behavior
 from msgspec.structs import replace
 
 from forkhunt.cluster import tasks
-from forkhunt.cluster.coordinator import checkpoint, fleet, log, planner, reducer, scheduler, server
+from forkhunt.cluster.coordinator import (
+    checkpoint,
+    fleet,
+    log,
+    planner,
+    quorum,
+    records,
+    reducer,
+    scheduler,
+    server,
+)
+from forkhunt.cluster.storage import log_store
+from forkhunt.cluster.storage.messages import Entry, ExchangeRequest
 from forkhunt.model.errors import UnavailableError
 
 
@@ -122,3 +137,34 @@ def test_new_coordinator_starts_from_the_checkpoint(stopped_cluster, monkeypatch
     cluster.start_nodes("coordinator-1")
     assert wait_until(lambda: cluster.admin.get_campaign(campaign)) == expected
     assert replayed == []
+
+
+@pytest.mark.parametrize(("max_pending_size", "max_read_count"), [(log.MAX_PENDING_SIZE, 1), (5000, 100)])
+def test_starting_coordinator_keeps_entries_that_wait_for_another_stream(
+    cluster, monkeypatch, max_pending_size, max_read_count
+):
+    cluster.stop_nodes(*COORDINATORS)
+    lengths = dict.fromkeys(range(1, 9), 20)
+    entries = [
+        Entry(stream, index, records.encode_entry(records.Payload(bytes(1000)), dependencies))
+        for stream, length in lengths.items()
+        for dependencies in [{other: lengths[other] for other in range(1, stream)}]
+        for index in range(length)
+    ]
+    body = msgspec.msgpack.encode(ExchangeRequest(entries, lengths))
+    for name in STORAGE_NODES:
+        cluster.send_request(name, "coordinator", "POST", "/v1/exchange", body)
+    read_counts = Counter()
+    collect_majority = quorum.collect_majority
+
+    async def count_reads(calls):
+        replies = await collect_majority(calls)
+        read_counts.update((entry.stream, entry.index) for entry in replies[0].entries)
+        return replies
+
+    monkeypatch.setattr(quorum, "collect_majority", count_reads)
+    monkeypatch.setattr(log_store, "PAGE_SIZE", 16_000)
+    monkeypatch.setattr(log, "MAX_PENDING_SIZE", max_pending_size)
+    cluster.start_nodes("coordinator-0")
+    assert wait_until(cluster.connect_client("coordinator-0").get_health).lengths == lengths
+    assert max(read_counts.values()) <= max_read_count

@@ -49,6 +49,7 @@ WRITE_TIMEOUT_S: Final = 10.0
 REFRESH_INTERVAL_S: Final = 1.0
 HEDGE_DELAY_S: Final = 0.2
 MAX_UNSAVED_SIZE: Final = 256 << 20
+MAX_PENDING_SIZE: Final = 128 << 20
 # Copying a page from one node to another takes two exchanges, of which the first changes nothing.
 MAX_EXCHANGES_WITHOUT_PROGRESS: Final = 4
 
@@ -175,6 +176,7 @@ class ReplicatedLog:
         target: Lengths | None = None
         request = ExchangeRequest(_take_page(self._unsaved), self._get_cursors())
         previous_progress, stall_count = None, 0
+        pending: dict[Position, Entry] = {}
         while True:
             calls = [partial(link.exchange_entries, request) for link in self._links]
             replies = await quorum.collect_majority(calls)
@@ -193,18 +195,21 @@ class ReplicatedLog:
                 (entry.stream, entry.index): entry
                 for entry in chain(request.entries, *(reply.entries for reply in replies))
             }
-            self._apply_entries(entries, saved)
+            known = pending | entries
+            self._apply_entries(known, saved)
             # Only an exchange that began after a record was seen proves that its dependency is lost.
-            if previous_progress is not None and await self._abandon_orphans(entries, target, seen):
+            if previous_progress is not None and await self._abandon_orphans(known, target, seen):
                 own_length, previous_progress = self._length, None
             if covers_lengths(self._get_cursors(), {**target, self.stream: own_length}):
                 return
-            progress = (saved, dict(self.applied))
+            cursors = self._get_cursors()
+            pending = _keep_pending_entries(known, cursors, saved)
+            progress = (saved, dict(self.applied), dict(cursors))
             stall_count = stall_count + 1 if progress == previous_progress else 0
             if stall_count >= MAX_EXCHANGES_WITHOUT_PROGRESS:
                 raise UnavailableError("the storage nodes lack records that other records depend on")
             previous_progress = progress
-            request = self._create_write_back(entries, saved, {**seen, self.stream: self._length})
+            request = self._create_write_back(entries, cursors, saved, {**seen, self.stream: self._length})
 
     def _get_cursors(self) -> Lengths:
         return unite_lengths([self.applied, self._abandoned])
@@ -248,10 +253,9 @@ class ReplicatedLog:
         return all(restores - head.dependencies.keys() for head in heads[len(candidates) :])
 
     def _create_write_back(
-        self, entries: dict[Position, Entry], saved: Lengths, seen: Lengths
+        self, entries: dict[Position, Entry], cursors: Lengths, saved: Lengths, seen: Lengths
     ) -> ExchangeRequest:
         """Return the request that copies entries seen on one node to the other."""
-        cursors = self._get_cursors()
         for stream, length in seen.items():
             if length > cursors.get(stream, 0) > saved.get(stream, 0):
                 # A node lacks even applied entries, and accepts nothing after that gap.
@@ -279,6 +283,24 @@ class ReplicatedLog:
 def get_saved_lengths(majority: Sequence[ExchangeReply]) -> Lengths:
     """Return the prefixes that can be shown: those that every node of `majority` holds."""
     return intersect_lengths(*(reply.lengths for reply in majority))
+
+
+def _keep_pending_entries(
+    entries: dict[Position, Entry], cursors: Lengths, saved: Lengths
+) -> dict[Position, Entry]:
+    """Return the saved entries that wait for a dependency, and advance `cursors` past them.
+
+    A page is shared among the streams, so without this most of each one would be read again.
+    """
+    pending, size = {}, 0
+    for stream, length in saved.items():
+        while (index := cursors.get(stream, 0)) < length and (entry := entries.get((stream, index))):
+            size += len(entry.data)
+            if size > MAX_PENDING_SIZE:
+                return pending
+            pending[stream, index] = entry
+            cursors[stream] = index + 1
+    return pending
 
 
 def _take_page(entries: Iterable[Entry]) -> list[Entry]:
