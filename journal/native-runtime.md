@@ -130,4 +130,5 @@ showed within 82 scenarios, so this compares the cost of triage and not the reac
 
 0 mismatches in 1,000 generated scenarios run twice, with no divergence, stall or client failure on the unpatched
 daemons. One digest in 100 of 100 replays of a 64-node scenario, with 10 jobs on 6 cores. The digest was the same as user
-65534 without capabilities. No other machine was tried.
+65534 without capabilities. Four other VMs, given a copy of the builds, each printed the same digest in 100 of 100
+replays. They had the same kernel and processor model (AMD EPYC, family 26, model 2), so this does not test Intel.
