@@ -292,7 +292,8 @@ def _keep_pending_entries(
 
     A page is shared among the streams, so without this most of each one would be read again.
     """
-    pending, size = {}, 0
+    pending: dict[Position, Entry] = {}
+    size = 0
     for stream, length in saved.items():
         while (index := cursors.get(stream, 0)) < length and (entry := entries.get((stream, index))):
             size += len(entry.data)
