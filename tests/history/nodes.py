@@ -56,9 +56,14 @@ def wait_until_healthy(cluster: Cluster) -> None:
 
 
 def wait_until_repaired(cluster: Cluster, name: str) -> None:
-    """Return once storage node `name` is ready, with all that its peers held at the time of the call."""
+    """Return once storage node `name` is ready, with all that its peers held when they were ready.
+
+    A peer that is still starting can list a stream that is only a flipped bit in a key, and then drop it.
+    """
     peers = [
-        wait_until(lambda peer=peer: inspect_storage(cluster, peer), f"{peer} answers")
+        wait_until(
+            lambda peer=peer: (reply := inspect_storage(cluster, peer)).is_ready and reply, f"{peer} is ready"
+        )
         for peer in STORAGE_NODES
         if peer != name
     ]
