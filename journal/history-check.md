@@ -1,0 +1,63 @@
+# The history check
+
+## Problem
+
+The cluster's own tests script one fault each, and the models omit the scheduler, the network and time. Neither shows
+what clients see when faults overlap with load. The checker was written from the promises and the docs, by a model that
+did not write the cluster. It uses only requests, replies and the executors' own record of the units that they ran.
+
+## Runs
+
+| Run | Faults | Result |
+|---|---|---|
+| 1. One machine, real engine, seed 1 | 200 | 4 `lost_write`: two coordinators recorded one hedged decision with different times. Worst failover 0.92 s. |
+| 2. The same, after that fix | 200 | No violation. Worst failover 0.71 s. Only 2,243 scenarios, against 36,650 in run 1. |
+| 3. 14 VMs, real engine | 203 | No violation. Worst failover 9.2 s, and 0.27 s without that one fault. |
+| 4. One machine, fake engine, seed 2 | Ended early | A coordinator crashed after a clock jump. |
+| 5. Run 4 after that fix | 86, then a timeout | No violation in 22,288 `clean` replies, but no final audit. Failovers of 3.3 and 1.3 s. |
+| 6. Run 3 continued, with the fixes for runs 3 and 4 | 21 | No violation. Worst failover 0.32 s. |
+
+Two earlier runs, one local and one on VMs, were interrupted and left no result. The figures for VMs in
+`docs/promises.md` are runs 3 and 6 as one history. Those for one machine are run 2.
+
+## What it found
+
+**A handshake for each request.** It cost the client 7 ms of CPU time. After a power loss, queued and hedged requests
+delayed verdicts by up to 22 s. The client now reuses connections.
+
+**A coordinator crash (run 4).** The scheduler chose the waiting workers, and only then expired the silent ones. When a
+clock jump expired all of them, the planner divided by zero executors. The order is now reversed. Run 2 had nine clock
+jumps and missed it, probably because its workers were never idle. The fake engine is the better test of the control
+plane: it gave 57 times as many `clean` replies in less time.
+
+**Catch-up read the log many times (run 3).** A page is shared among the streams, and entries that waited for another
+stream were dropped and read again. After 33 coordinator starts, a 47 MB log of 19,000 records took 216 exchanges
+where 12 pages would hold it. Each power loss of all nodes took longer than the last: 11, 14, 15, 16, then over 20 s.
+The third of three in a row ended just as the schedule destroyed a storage machine, which gave the 9.2 s.
+
+The first guess was the load generator, whose 2,000 threads did saturate the interpreter lock. But an idle coordinator
+took as long: 19.4 s from the kill to `ready`. Keeping the waiting entries, up to 128 MiB, made that 4.8 s (one
+measurement each). With the same schedule, a power loss of all nodes then took 8 to 9 s, and no verdict during the
+destroyed machine took more than 0.33 s.
+
+## Errors in the tests
+
+- **The restore test failed now and then.** A coordinator that first read the last record from the last storage node to
+  stop kept that reply, and wrote the record back after the restore. Nothing was lost, so the expected refusal did not
+  come. A delay of 1.3 s before the last stop gave 3 failures in 3 runs, while 20 plain runs gave none. All coordinators
+  now read the record first: 3 passes in 3 runs with that delay.
+- **Run 5's timeout.** A flipped bit in a key of SQLite's index feigned a stream. The checker took its repair target from
+  that node while it was starting, and waited for a stream that the node then dropped. All three nodes were ready, and
+  the other two held every record. The target now comes from ready peers.
+- **Run 4's crash was not recorded.** The checker looked for exited nodes once, and then waited for the dead one.
+
+## Not fixed
+
+- Queries that queue during an outage of the majority take seconds to drain, so a single fault that follows at once
+  exceeds the 1-second bound. Run 5's two slow failovers began 2 and 5 s after such an outage. Whether the load
+  generator or the coordinator limits the draining was not measured.
+- Each kept duplicate restarts a finding's whole recheck, on every set of builds where it does not reproduce. Run 3 had
+  up to 11 rechecks of one finding on the correct builds. Rechecks precede exploration, so run 2's three executors ran
+  almost nothing else. A recheck of only the new reproductions needs a change to the stored state.
+- The flipped key stays in the index, so that node drops the feigned stream again at each start.
+- The hot bug fires in 91 of 300 unsteered scenarios, but in 2 to 7% once the search knows its trigger.
