@@ -86,7 +86,9 @@ def main() -> None:
     runtimes = {name: RecordingRuntime(runtime, instances) for name, runtime in simulator.runtimes.items()}
     recorder = Simulator(simulator.protocol, runtimes)
     generator = Generator(Random(arguments.seed), simulator.protocol, simulator.client_names, SearchOptions())
-    scenarios = [generator.generate_scenario(generator.choose_node_count()) for _ in range(arguments.scenarios)]
+    scenarios = [
+        generator.generate_scenario(generator.choose_node_count()) for _ in range(arguments.scenarios)
+    ]
 
     started = time.thread_time()
     statistics = engine.explore(ExploreRequest(arguments.seed, 1 << 60, arguments.scenarios)).statistics

@@ -134,7 +134,7 @@ def test_torn_file_keeps_synced_bytes_and_any_prefix_of_the_rest():
     operations = abi.decode_records(
         encode_write(0, 0, b"ab") + SYNC + encode_write(0, 2, b"c") + encode_write(0, 3, b"de")
     )
-    outcomes = {recover_files({}, operations, "tear", seed)[0] for seed in range(100)}
+    outcomes = {recover_files({}, operations, "tear", seed, lambda: 0)[0] for seed in range(100)}
     assert outcomes == {b"ab", b"abc", b"abcd", b"abcde"}
 
 

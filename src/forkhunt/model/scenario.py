@@ -24,7 +24,7 @@ DiskFault = Literal["lose", "tear", "keep", "wipe"]
 
 
 @dataclass_transform(frozen_default=True, field_specifiers=(field,))
-class Record(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+class Record(Struct, frozen=True, cache_hash=True, omit_defaults=True, forbid_unknown_fields=True):
     """Base of all stored data: immutable, hashable, and strict about unknown keys."""
 
 

@@ -6,6 +6,8 @@ import numpy as np
 
 from forkhunt.model import abi
 from forkhunt.model.protocol import Message
+from forkhunt.model.scenario import MAX_UINT64
+from forkhunt.simulator.entries import select_messages
 from forkhunt.simulator.memory import KernelMemory, read_payload
 from forkhunt.simulator.oracle import Finalization
 
@@ -32,10 +34,17 @@ class MessageHistory:
 
     def __init__(self, memory: KernelMemory) -> None:
         self._memory = memory
+        # By type and height: how many records were searched, and the messages among them.
+        self._found: dict[tuple[int, int], tuple[int, list[Message]]] = {}
 
     def find_messages(self, message_type: int, height: int) -> list[Message]:
         """Return the messages of one type and height, in send order."""
-        records = self._memory.get_records()
-        records = records[records["height"] == height]
-        is_sent = (records["kind"] == abi.SEND) & (records["node"] < self._memory["instance_count"])
-        return [read_message(record) for record in records[is_sent & (records["type"] == message_type)]]
+        memory = self._memory
+        first_record, messages = self._found.get((message_type, height), (0, []))
+        count = select_messages(memory.states, first_record, message_type, min(height, MAX_UINT64 >> 1))
+        messages = messages + [
+            Message(sender, message_type, height, round_number, payload.tobytes())
+            for round_number, sender, payload in memory.read_selection(count)
+        ]
+        self._found[message_type, height] = memory["record_count"], messages
+        return messages

@@ -18,7 +18,6 @@ from forkhunt.simulator.events import (
     mark_ready,
     pack_header,
     release_event,
-    schedule_event,
 )
 from forkhunt.simulator.faults import add_request, fire_row
 from forkhunt.simulator.features import note_injected
@@ -69,13 +68,6 @@ def start_node(state: State, node_index: int, context: int, inbox_address: int, 
     if node_index < state.instance_count:
         node.queue_head = NONE
         append_to_node(state, allocate_event(state, INPUT, node_index, _GENESIS_RECORD))
-
-
-@compile_function
-def schedule_timed_rows(state: State) -> None:
-    """Schedule the rules that a time triggers."""
-    for row_index in range(state.timed_row_count):
-        schedule_event(state, state.rows[row_index].time_ms, TRIGGER, 0, row_index)
 
 
 @compile_function

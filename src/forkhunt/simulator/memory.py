@@ -5,6 +5,7 @@ import mmap
 from collections.abc import Iterable
 from typing import Any, Final
 
+import numba
 import numpy as np
 from numpy.typing import NDArray
 
@@ -37,7 +38,10 @@ class KernelMemory:
         self._bytes = _reserve(STATE.itemsize)
         self.arena = _reserve(ARENA_CAPACITY)
         fields = self._bytes.view(STATE)
-        self.state: State = fields.view(np.recarray)[0]
+        # Compiled code reads any record's fields as attributes, and plain Python only a recarray's.
+        self.states: State = fields.view(np.recarray) if numba.config.DISABLE_JIT else fields
+        self._arena_view = self.arena.data
+        self._selection: Table = fields["selection"][0]
         scalar_names = [name for name in STATE.names or () if not STATE[name].shape]
         self._scalar_indexes = {name: index for index, name in enumerate(scalar_names)}
         self._scalars = self._bytes.view(np.int64)[: len(scalar_names)]
@@ -45,6 +49,7 @@ class KernelMemory:
         self.header = self._bytes[: fields["nodes"].ctypes.data - fields.ctypes.data]
         self.wheel_heads: Table = fields["wheel_heads"][0]
         self.nodes: Table = fields["nodes"][0]
+        self.statuses: Table = self.nodes["status"]
         self.scratch: Table = fields["scratch"][0]
         self.partitions: Table = fields["partitions"][0]
         self.requests: Table = fields["requests"][0]
@@ -57,7 +62,7 @@ class KernelMemory:
         self.new_features: Table = fields["new_features"][0]
 
     def __getitem__(self, name: str) -> int:
-        """Read a scalar, several times faster than through `state`."""
+        """Read a scalar."""
         return int(self._scalars[self._scalar_indexes[name]])
 
     def __setitem__(self, name: str, value: int) -> None:
@@ -67,6 +72,14 @@ class KernelMemory:
         """Write several scalars."""
         for name, value in scalars:
             self[name] = value
+
+    def read_selection(self, count: int) -> list[tuple[int, int, memoryview]]:
+        """Return the (detail, argument, payload) of the records that the kernel selected."""
+        arena = self._arena_view
+        return [
+            (detail, argument, arena[start:end])
+            for argument, detail, start, end in self._selection[:count].tolist()
+        ]
 
     def get_records(self) -> Table:
         """Return the records of the current run, in time order."""

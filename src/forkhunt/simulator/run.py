@@ -1,6 +1,5 @@
 """One run: sets the kernel up, and serves the requests with which it returns to Python."""
 
-import ctypes
 from collections.abc import Container, Iterable, Mapping
 from typing import Any, Final, NamedTuple
 
@@ -11,13 +10,10 @@ from forkhunt.model.errors import InputError
 from forkhunt.model.protocol import Adversary, Message, Protocol
 from forkhunt.model.scenario import MAX_UINT64, Corrupt, Crash, Forge, Scenario
 from forkhunt.runtimes.interface import Instance, Runtime
-from forkhunt.simulator import kernel, state
-from forkhunt.simulator.disk import count_implicit_zeros, recover_files
-from forkhunt.simulator.events import pack_header, store_record
+from forkhunt.simulator import entries, state
+from forkhunt.simulator.disk import recover_files
 from forkhunt.simulator.history import MessageHistory, read_message
 from forkhunt.simulator.memory import KernelMemory, get_address, read_payload
-from forkhunt.simulator.network import inject_message
-from forkhunt.simulator.outputs import fail_node
 from forkhunt.simulator.result import ClientFailure
 from forkhunt.simulator.rule_table import compile_rules
 
@@ -112,9 +108,7 @@ class Run:
         memory.update(scalars.items())
         node_count = self._create_nodes(identities, shadowed_nodes)
         self.load_rows()
-        header = pack_header(abi.START, 0, len(self.genesis))
-        store_record(memory.state, 0, abi.START, header, get_address(self.genesis))
-        kernel.schedule_timed_rows(memory.state)
+        entries.start_run(memory.states, get_address(self.genesis), len(self.genesis))
         for node, client in enumerate(memory.nodes["client"][:node_count].tolist()):
             self._start_instance(node, client)
 
@@ -144,7 +138,7 @@ class Run:
                 for node in (*self._get_shadows(subject), subject):
                     if kind == state.CRASH_REQUEST:
                         self._crash(rule, node)
-                    elif memory.nodes["status"][node] == state.DOWN:
+                    elif memory.statuses[node] == state.DOWN:
                         self._restart(node, rule.client if node == subject else None)
         memory["request_count"] = 0
 
@@ -202,51 +196,45 @@ class Run:
         mixed = (self.scenario.seed ^ key * _SEED_MULTIPLIER) * _SEED_MULTIPLIER & MAX_UINT64
         return (mixed ^ mixed >> 32) >> 1
 
-    def _start_instance(self, node: int, client: int) -> Instance:
+    def _start_instance(self, node: int, client: int) -> None:
         instance = self.instances[node] = self.runtimes[self.client_names[client]].start(
             self._derive_seed(node)
         )
-        kernel.start_node(
-            self.memory.state, node, instance.context, instance.inbox_address, instance.step_address
+        entries.start_node(
+            self.memory.states, node, instance.context, instance.inbox_address, instance.step_address
         )
-        return instance
 
     def _crash(self, rule: Crash, node: int) -> None:
         if node not in self.instances:
             return  # A shadow whose files exceeded the capacity at an earlier crash.
+        memory = self.memory
         self.instances.pop(node).stop()
-        self.memory.nodes["status"][node] = state.DOWN
+        memory.statuses[node] = state.DOWN
         disk = self.disks.get(node, _NEW_DISK)
-        records = self.memory.get_records()[disk.first_record :]
-        is_operation = (
-            (records["node"] == node) & (records["kind"] >= abi.WRITE) & (records["kind"] <= abi.SYNC)
+        operations = memory.read_selection(
+            entries.select_disk_operations(memory.states, disk.first_record, node)
         )
-        operations = [
-            (kind, header >> 16 & 0xFFFF, ctypes.string_at(address, header >> 32))
-            for header, address, kind in records[is_operation][["header", "address", "kind"]].tolist()
-        ]
-        zero_count = count_implicit_zeros(disk.files, operations)
-        contents = (content for other in self.disks.values() for content in other.files.values())
-        if zero_count and zero_count + sum(map(len, contents)) > _DISK_CAPACITY:
-            fail_node(self.memory.state, node, state.OVERSIZED_FILES)
-            return
         # Equal for a node and its shadows, so that their files tear alike.
-        seed = self.scenario.seed + self.memory["now"]
-        files = recover_files(disk.files, operations, rule.disk, seed)
-        self.disks[node] = Disk(files, self.memory["record_count"], disk.crash_count + 1)
+        seed = self.scenario.seed + memory["now"]
+        try:
+            files = recover_files(disk.files, operations, rule.disk, seed, self._get_free_disk_space)
+        except OverflowError:
+            entries.fail_node(memory.states, node, state.OVERSIZED_FILES)
+            return
+        self.disks[node] = Disk(files, memory["record_count"], disk.crash_count + 1)
+
+    def _get_free_disk_space(self) -> int:
+        return _DISK_CAPACITY - sum(len(data) for disk in self.disks.values() for data in disk.files.values())
 
     def _restart(self, node: int, new_client: str | None) -> None:
         row = self.memory.nodes[node]
         row["has_restarted"] = 1
         if new_client is not None:
             row["client"] = self.client_names.index(new_client)
-        instance = self._start_instance(node, row["client"])
+        self._start_instance(node, row["client"])
         for file, content in self.disks[node].files.items():
-            for offset in range(0, len(content), abi.PAYLOAD_CAPACITY):
-                record = abi.encode_record(abi.FILE, file, content[offset : offset + abi.PAYLOAD_CAPACITY])
-                ctypes.memmove(instance.inbox_address, record, len(record))
-                if not kernel.call_client(self.memory.state, node, len(record), int(row["skew_ms"])):
-                    return
+            if not entries.load_file(self.memory.states, node, file, get_address(content), len(content)):
+                return
 
     def _inject(self, rule: Corrupt | Forge, row_index: int, record_index: int) -> None:
         record = self.memory.records[record_index]
@@ -262,7 +250,7 @@ class Run:
             messages = self._call_adversary(rule.forgery, read_message(record))
         for sender, data in messages:
             length = min(len(data), abi.PAYLOAD_CAPACITY)
-            inject_message(self.memory.state, row_index, sender, get_address(data), length)
+            entries.inject_message(self.memory.states, row_index, sender, get_address(data), length)
 
     def _call_adversary(self, forgery: Any, trigger: Message) -> list[tuple[int, bytes]]:
         if self._adversary is None:

@@ -10,7 +10,7 @@ from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import MAX_NODES, Scenario
 from forkhunt.runtimes.interface import Runtime
 from forkhunt.runtimes.loader import load_runtime
-from forkhunt.simulator import kernel, state
+from forkhunt.simulator import entries, state
 from forkhunt.simulator.checkpoints import Checkpoint
 from forkhunt.simulator.history import MessageHistory
 from forkhunt.simulator.memory import KernelMemory
@@ -113,7 +113,7 @@ class Simulator:
         first_event = memory["event_count"]
         reason, self.recorded_scenario = state.INTERRUPTED, None
         while reason == state.INTERRUPTED:
-            reason = kernel.run_kernel(memory.state)
+            reason = entries.run_kernel(memory.states)
             if on_step is not None and (step := read_step(run)) is not None:
                 on_step(step)
             run.serve_requests()

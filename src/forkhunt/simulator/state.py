@@ -68,6 +68,8 @@ ROW: Final = _define(
     duration_ms amount address rule_index end_time"""
 )
 REQUEST: Final = _define("kind subject detail")
+# A record that Python asked for. Its payload is a range of the arena.
+SELECTED: Final = _define("argument detail start end")
 # The first honest finalization of a height, and a mask of the clients that finalized it.
 HEIGHT: Final = _define("record clients")
 
@@ -97,6 +99,7 @@ STATE: Final = _define(
     ("heights", HEIGHT, HEIGHT_CAPACITY),
     ("events", EVENT, EVENT_CAPACITY),
     ("records", RECORD, RECORD_CAPACITY),
+    ("selection", SELECTED, RECORD_CAPACITY),
     ("step_digests", np.uint16, STEP_DIGEST_CAPACITY),
     ("seen_features", np.uint8, FEATURE_CAPACITY),
     ("new_features", np.int32, FEATURE_CAPACITY),

@@ -78,6 +78,9 @@ class Coalition:
         self._members = scenario.byzantine
         self._others = [node for node in range(len(self._keys)) if node not in self._members]
         self._blocks: dict[tuple[int, BlockChoice], bytes] = {}
+        # By type and height: how many messages were searched, and the honest votes among them.
+        self._votes: dict[tuple[int, int], tuple[int, dict[bytes, tuple[Vote, bytes]]]] = {}
+        self._signed: dict[Vote, list[bytes]] = {}
 
     def forge_messages(self, forgery: Forgery, trigger: Message) -> list[tuple[int, bytes]]:
         """Return the (sender, message) pairs that `forgery` describes."""
@@ -136,27 +139,30 @@ class Coalition:
         return codec.encode_blocks(codec.Blocks(first_height, tuple(commits[-codec.MAX_COMMITS :])))
 
     def _sign_votes(self, target: Vote) -> list[bytes]:
-        return [self._sign_as(target, member, member) for member in self._members]
+        if target not in self._signed:
+            self._signed[target] = [self._sign_as(target, member, member) for member in self._members]
+        return self._signed[target]
 
     def _sign_as(self, target: Vote, signer: int, member: int) -> bytes:
         return codec.encode_vote(structs.replace(target, signer=signer), self._keys[member])
 
     def _find_votes(self, vote_type: int, height: int) -> list[tuple[Vote, bytes]]:
         """Return the distinct votes that honest nodes sent. The history also has corrupt copies."""
+        searched_count, votes = self._votes.get((vote_type, height), (0, {}))
         messages = self._history.find_messages(vote_type, height)
-        sent = dict.fromkeys(m.data for m in messages if m.sender not in self._members)
-        return [
-            (codec.decode_vote(data), data)
-            for data in sent
-            if len(data) == codec.VOTE_SIZE and _has_honest_signature(data, self._keys, self._members)
-        ]
+        for sender, _, _, _, data in messages[searched_count:]:
+            is_new = sender not in self._members and data not in votes and len(data) == codec.VOTE_SIZE
+            if is_new and _has_honest_signature(data, self._keys, self._members):
+                votes[data] = codec.decode_vote(data), data
+        self._votes[vote_type, height] = len(messages), votes
+        return list(votes.values())
 
     def _create_vote_list(self, target: Vote, recipe: VoteList) -> tuple[bytes, ...]:
         votes = dict(zip(self._members, self._sign_votes(target), strict=True))
         missing = 2 * sum(self._weights) // 3 + 1 - sum(self._weights[node] for node in votes)
         for vote, data in self._find_votes(target.type, target.height):
-            is_supporting = (vote.round, vote.block_id) == (target.round, target.block_id)
-            if is_supporting and vote.signer in self._others and (missing > 0 or recipe.padding == "none"):
+            is_supporting = vote.round == target.round and vote.block_id == target.block_id
+            if is_supporting and (missing > 0 or recipe.padding == "none"):
                 votes[vote.signer] = data
                 missing -= self._weights[vote.signer]
         padding = self._create_padding(target, recipe.padding, [n for n in self._others if n not in votes])
@@ -166,10 +172,10 @@ class Coalition:
 
     def _create_padding(self, target: Vote, padding: Padding, absent: list[int]) -> list[bytes]:
         """Return entries that look like support for `target` from the honest nodes `absent`."""
+        if padding == "none":
+            return []
         heaviest = max(self._members, key=self._weights.__getitem__)
         match padding:
-            case "none":
-                return []
             case "repeated":
                 return [self._sign_as(target, heaviest, heaviest)] * len(self._keys)
             case "aliased_signer":
@@ -207,7 +213,7 @@ class Coalition:
         blocks = {codec.compute_block_id(block): block for _, block in self._find_blocks(height)}
         support: Counter[tuple[int, bytes]] = Counter()
         for vote, _ in self._find_votes(codec.PRECOMMIT, height):
-            if vote.block_id in blocks and vote.signer in self._others:
+            if vote.block_id in blocks:
                 support[vote.round, vote.block_id] += self._weights[vote.signer]
         for (round_number, block_id), _ in support.most_common(1):
             target = Vote(codec.PRECOMMIT, height, round_number, 0, block_id)

@@ -1,0 +1,94 @@
+"""The kernel's entry points for Python.
+
+Each takes the state as an array of one record. numba converts a bare record through the buffer
+protocol, which for this layout takes longer than most of these calls.
+"""
+
+from forkhunt.model import abi
+from forkhunt.runtimes.pointers import compile_function, copy_memory, store_int64
+from forkhunt.simulator import kernel, network, outputs
+from forkhunt.simulator.events import pack_header, schedule_event, store_record
+from forkhunt.simulator.state import TRIGGER, Row, State
+
+
+@compile_function
+def start_run(states: State, genesis_address: int, genesis_length: int) -> None:
+    """Store the genesis as the first record, and schedule the rules that a time triggers."""
+    state = states[0]
+    store_record(state, 0, abi.START, pack_header(abi.START, 0, genesis_length), genesis_address)
+    for row_index in range(state.timed_row_count):
+        schedule_event(state, state.rows[row_index].time_ms, TRIGGER, 0, row_index)
+
+
+@compile_function
+def run_kernel(states: State) -> int:
+    """Call `kernel.run_kernel`."""
+    return kernel.run_kernel(states[0])
+
+
+@compile_function
+def start_node(states: State, node_index: int, context: int, inbox_address: int, step_address: int) -> None:
+    """Call `kernel.start_node`."""
+    kernel.start_node(states[0], node_index, context, inbox_address, step_address)
+
+
+@compile_function
+def fail_node(states: State, node_index: int, reason: int) -> None:
+    """Call `outputs.fail_node`."""
+    outputs.fail_node(states[0], node_index, reason)
+
+
+@compile_function
+def inject_message(states: State, row_index: int, sender: int, address: int, length: int) -> None:
+    """Call `network.inject_message`."""
+    network.inject_message(states[0], row_index, sender, address, length)
+
+
+@compile_function
+def load_file(states: State, node_index: int, file: int, address: int, length: int) -> bool:
+    """Hand a file to a restarted instance, one chunk a step. Return whether the instance survived."""
+    state = states[0]
+    node = state.nodes[node_index]
+    for offset in range(0, length, abi.PAYLOAD_CAPACITY):
+        chunk_length = min(length - offset, abi.PAYLOAD_CAPACITY)
+        header = pack_header(abi.FILE, file, chunk_length)
+        size = outputs.get_record_size(header)
+        store_int64(node.inbox_address + size - 8, 0)
+        store_int64(node.inbox_address, header)
+        copy_memory(node.inbox_address + 8, address + offset, chunk_length)
+        if not kernel.call_client(state, node_index, size, node.skew_ms):
+            return False
+    return True
+
+
+@compile_function
+def _select_record(state: State, count: int, record: Row, detail: int) -> int:
+    selected = state.selection[count]
+    selected.argument = record.header >> 16 & 0xFFFF
+    selected.detail = detail
+    selected.start = record.address - state.arena_address
+    selected.end = selected.start + (record.header >> 32)
+    return count + 1
+
+
+@compile_function
+def select_messages(states: State, first_record: int, message_type: int, height: int) -> int:
+    """List the nodes' messages of one type and height, with their rounds. Return their count."""
+    state, count = states[0], 0
+    for index in range(first_record, state.record_count):
+        record = state.records[index]
+        is_sent = record.kind == abi.SEND and record.node < state.instance_count
+        if is_sent and record.height == height and record.type == message_type:
+            count = _select_record(state, count, record, record.round_number)
+    return count
+
+
+@compile_function
+def select_disk_operations(states: State, first_record: int, node_index: int) -> int:
+    """List a node's file operations, with their kinds. Return their count."""
+    state, count = states[0], 0
+    for index in range(first_record, state.record_count):
+        record = state.records[index]
+        if record.node == node_index and abi.WRITE <= record.kind <= abi.SYNC:
+            count = _select_record(state, count, record, record.kind)
+    return count
