@@ -12,7 +12,7 @@ from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.mutators import Mutator
 from forkhunt.model.finding import Cause
 from forkhunt.model.scenario import Scenario
-from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
+from forkhunt.model.scenario_codec import decode_clients, decode_scenario, encode_scenario
 from forkhunt.model.work import CorpusEntry, SearchOptions
 from forkhunt.simulator.deviations import Deviation
 from forkhunt.simulator.result import RunResult
@@ -29,7 +29,7 @@ _LATE_BURST_SHARE: Final = 0.03
 _MAX_BURST_EVENT_SHARE: Final = 0.5
 
 # Consecutive work units share nearly all of their corpus.
-_decode_entry = lru_cache(maxsize=1 << 14)(decode_scenario)
+_decode_clients = lru_cache(maxsize=1 << 14)(decode_clients)
 
 
 class Search:
@@ -43,7 +43,7 @@ class Search:
         self._generator = Generator(self.random, simulator.protocol, simulator.client_names, options)
         self._mutator = Mutator(self._generator)
         self._is_guided = options.strategy == "guided"
-        self._parents: defaultdict[int, list[Scenario]] = defaultdict(list)
+        self._parents: defaultdict[int, list[bytes]] = defaultdict(list)
         self.new_entries: list[CorpusEntry] = []
         self._seen: set[int] = set()
         self._lead: Lead | None = None
@@ -53,10 +53,10 @@ class Search:
         has_shadows = self._is_guided and simulator.protocol.has_comparable_outputs and len(names) > 1
         self._shadow_node_count = max(len(names), min(options.node_counts)) if has_shadows else 0
         for entry in corpus if self._is_guided else ():
-            scenario = _decode_entry(entry.scenario, simulator.protocol)
+            clients = _decode_clients(entry.scenario)
             # A corpus outlives its campaign, whose clients may have had other names.
-            if set(scenario.clients) == set(simulator.client_names):
-                self._parents[len(scenario.clients)].append(scenario)
+            if set(clients) == set(names):
+                self._parents[len(clients)].append(entry.scenario)
                 self._seen.update(entry.features)
         simulator.reset_features(feature for feature in self._seen if feature < FEATURE_CAPACITY)
 
@@ -70,7 +70,9 @@ class Search:
             return BASELINES[self._strategy](self._generator, node_count)
         parents = self._parents[node_count]
         if parents and self.random.random() < _MUTATION_SHARE:
-            return self._mutator.mutate(self.random.choice(parents))
+            return self._mutator.mutate(
+                decode_scenario(self.random.choice(parents), self._simulator.protocol)
+            )
         return self._generator.generate_scenario(node_count)
 
     def run_scenario(self, scenario: Scenario) -> RunResult:
@@ -95,8 +97,8 @@ class Search:
         if self._lead is not None:
             self._burst_event_count += result.event_count
         elif features:
-            self._parents[len(scenario.clients)].append(scenario)
             self._add_entry(scenario, features)
+            self._parents[len(scenario.clients)].append(self.new_entries[-1].scenario)
         if deviations and not result.divergences:
             self._start_burst(scenario, deviations)
         return result

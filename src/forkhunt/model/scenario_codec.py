@@ -22,6 +22,11 @@ from forkhunt.model.toml_writer import format_pairs
 
 _ENCODER: Final = msgspec.json.Encoder(order="deterministic")
 _DECODER: Final = msgspec.json.Decoder(Scenario)
+_SCALAR_TYPES: Final = frozenset({int, str})
+
+
+class _Clients(Struct):
+    clients: tuple[str, ...]
 
 
 def encode_scenario(scenario: Scenario) -> bytes:
@@ -39,6 +44,11 @@ def decode_scenario(data: bytes, protocol: Protocol) -> Scenario:
         raise InputError(f"the scenario encoding is corrupt: {error}") from None
     validate_scenario(scenario, protocol)
     return _convert_payloads(scenario, protocol)
+
+
+def decode_clients(data: bytes) -> tuple[str, ...]:
+    """Return only the `clients` of an encoded scenario, which is far faster than decoding all of it."""
+    return msgspec.json.decode(data, type=_Clients).clients
 
 
 def convert_scenario(document: object, protocol: Protocol) -> Scenario:
@@ -89,7 +99,8 @@ def _share_defaults(value: Any) -> Any:
             for item, default in pairs
         ]
         return type(value)(**dict(zip(value.__struct_fields__, items, strict=True)))
-    return tuple(map(_share_defaults, value)) if isinstance(value, tuple) else value
+    is_nested = isinstance(value, tuple) and not _SCALAR_TYPES.issuperset(map(type, value))
+    return tuple(map(_share_defaults, value)) if is_nested else value
 
 
 def _get_payload_field(rule: Rule, protocol: Protocol) -> tuple[str, Any] | None:

@@ -79,6 +79,11 @@ def _emit_copy(builder: Any, target: Any, source: Any, length: Any) -> Any:
     return length
 
 
+def _emit_clear(builder: Any, address: Any, length: Any) -> Any:
+    cgutils.memset(builder, builder.inttoptr(address, cgutils.voidptr_t), length, 0)
+    return length
+
+
 def _emit_call(builder: Any, address: Any, *arguments: Any) -> Any:
     function_type = ir.FunctionType(_INT64, [_INT64] * len(arguments))
     return builder.call(builder.inttoptr(address, function_type.as_pointer()), arguments)
@@ -120,6 +125,13 @@ def store_int64(address: int, value: int) -> int:
 def copy_memory(target: int, source: int, length: int) -> int:
     """Copy `length` bytes between ranges that do not overlap."""
     ctypes.memmove(int(target), int(source), int(length))
+    return length
+
+
+@_compile_as(_emit_clear)
+def clear_memory(address: int, length: int) -> int:
+    """Zero `length` bytes. A loop of stores would compile to scatter instructions, which are far slower."""
+    ctypes.memset(int(address), 0, int(length))
     return length
 
 

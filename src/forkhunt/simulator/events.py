@@ -1,5 +1,7 @@
 """The event queue (a hashed timing wheel feeding per-node queues) and the record store."""
 
+from typing import Final
+
 from forkhunt.model.scenario import MAX_INSTANCES
 from forkhunt.runtimes.pointers import compile_function, copy_memory
 from forkhunt.simulator.hashing import hash_memory
@@ -9,56 +11,66 @@ from forkhunt.simulator.state import (
     NONE,
     RECORD_CAPACITY,
     WHEEL_SIZE,
+    Row,
     State,
 )
 
+# A queue is a linked list of chunks, so that consecutive events share cache lines. The last slot of a
+# chunk holds the index of the next chunk in its `time`. Index 0 is never allocated, and stands for none.
+_CHUNK_SIZE: Final = 16
+_LINK: Final = _CHUNK_SIZE - 1
+
 
 @compile_function
-def allocate_event(state: State, kind: int, node_index: int, subject: int) -> int:
-    """Return the index of a new event, or NONE if the run is out of events."""
-    index: int = state.free_event
-    if index != NONE:
-        state.free_event = state.events[index].next
-    elif state.event_top < EVENT_CAPACITY:
-        index = state.event_top
-        state.event_top += 1
+def _allocate_chunk(state: State) -> int:
+    """Return the index of a chunk's first slot, or 0 if the run is out of events."""
+    chunk: int = state.free_chunk
+    if chunk:
+        state.free_chunk = state.events[chunk | _LINK].time
+    elif state.event_top + _CHUNK_SIZE < EVENT_CAPACITY:
+        chunk = max(state.event_top, _CHUNK_SIZE)
+        state.event_top = chunk + _CHUNK_SIZE
     else:
         state.is_exhausted = 1
-        return NONE
-    event = state.events[index]
-    event.kind = kind
-    event.node = node_index
-    event.subject = subject
-    return index
+    return chunk
 
 
 @compile_function
-def release_event(state: State, index: int) -> None:
-    """Return an event to the free list."""
-    state.events[index].next = state.free_event
-    state.free_event = index
+def push_event(state: State, queue: Row, time: int, kind: int, node_index: int, subject: int) -> None:
+    """Append an event to `queue`, which is a node or a slot of the wheel."""
+    tail = queue.queue_tail
+    if not queue.queue_head or tail & _LINK == _LINK:
+        chunk = _allocate_chunk(state)
+        if not chunk:
+            return
+        if queue.queue_head:
+            state.events[tail].time = chunk
+        else:
+            queue.queue_head = chunk
+        tail = chunk
+    event = state.events[tail]
+    event.time, event.subject, event.node, event.kind = time, subject, node_index, kind
+    queue.queue_tail = tail + 1
 
 
 @compile_function
-def append_to_wheel(state: State, index: int) -> None:
-    """Append an event to the slot of its time, so that equal times keep their order."""
-    event = state.events[index]
-    slot = event.time & (WHEEL_SIZE - 1)
-    event.next = NONE
-    if state.wheel_heads[slot] == NONE:
-        state.wheel_heads[slot] = index
+def pop_event(state: State, queue: Row) -> None:
+    """Remove the event at `queue.queue_head`."""
+    head = queue.queue_head + 1
+    if head == queue.queue_tail or head & _LINK == _LINK:
+        link = state.events[head | _LINK]
+        queue.queue_head = 0 if head == queue.queue_tail else link.time
+        link.time = state.free_chunk
+        state.free_chunk = head & ~_LINK
     else:
-        state.events[state.wheel_tails[slot]].next = index
-    state.wheel_tails[slot] = index
+        queue.queue_head = head
 
 
 @compile_function
 def schedule_event(state: State, time: int, kind: int, node_index: int, subject: int) -> None:
     """Schedule an event, at least one millisecond from now so that time always advances."""
-    index = allocate_event(state, kind, node_index, subject)
-    if index != NONE:
-        state.events[index].time = max(time, state.now + 1)
-        append_to_wheel(state, index)
+    time = max(time, state.now + 1)
+    push_event(state, state.wheel[time & (WHEEL_SIZE - 1)], time, kind, node_index, subject)
 
 
 @compile_function
@@ -72,17 +84,10 @@ def mark_ready(state: State, node_index: int) -> None:
 
 
 @compile_function
-def append_to_node(state: State, index: int) -> None:
+def append_to_node(state: State, kind: int, node_index: int, subject: int) -> None:
     """Append a due event to its node's queue."""
-    event = state.events[index]
-    node = state.nodes[event.node]
-    event.next = NONE
-    if node.queue_head == NONE:
-        node.queue_head = index
-    else:
-        state.events[node.queue_tail].next = index
-    node.queue_tail = index
-    mark_ready(state, event.node)
+    push_event(state, state.nodes[node_index], state.now, kind, node_index, subject)
+    mark_ready(state, node_index)
 
 
 @compile_function

@@ -12,12 +12,11 @@ from forkhunt.runtimes.pointers import (
     store_int64,
 )
 from forkhunt.simulator.events import (
-    allocate_event,
     append_to_node,
-    append_to_wheel,
     mark_ready,
     pack_header,
-    release_event,
+    pop_event,
+    schedule_event,
 )
 from forkhunt.simulator.faults import add_request, fire_row
 from forkhunt.simulator.features import note_injected
@@ -66,8 +65,8 @@ def start_node(state: State, node_index: int, context: int, inbox_address: int, 
     for timer in range(abi.TIMER_COUNT):
         node.timer_generations[timer] += 1
     if node_index < state.instance_count:
-        node.queue_head = NONE
-        append_to_node(state, allocate_event(state, INPUT, node_index, _GENESIS_RECORD))
+        node.queue_head = 0
+        append_to_node(state, INPUT, node_index, _GENESIS_RECORD)
 
 
 @compile_function
@@ -95,9 +94,8 @@ def _fill_inbox(state: State, node_index: int) -> int:
     node = state.nodes[node_index]
     length = 0
     # With shadows a step has one input, so that each output has a known cause.
-    while node.queue_head != NONE and not (length and node.shadow_count):
-        event_index = node.queue_head
-        event = state.events[event_index]
+    while node.queue_head and not (length and node.shadow_count):
+        event = state.events[node.queue_head]
         if event.kind == TIMER:
             timer = event.subject % abi.TIMER_COUNT
             if event.subject // abi.TIMER_COUNT == node.timer_generations[timer]:
@@ -123,8 +121,7 @@ def _fill_inbox(state: State, node_index: int) -> int:
             length += get_record_size(header)
             state.input_type = record.type if record.kind == abi.SEND else INPUT_TYPE_BASE + record.kind
             state.event_count += 1
-        node.queue_head = event.next
-        release_event(state, event_index)
+        pop_event(state, node)
     return length
 
 
@@ -159,26 +156,24 @@ def _step_node(state: State, node_index: int) -> None:
 def _advance_time(state: State) -> None:
     """Move to the next millisecond, and hand out its events."""
     state.now += 1
-    slot = state.now & (WHEEL_SIZE - 1)
-    index = state.wheel_heads[slot]
-    state.wheel_heads[slot] = NONE
-    while index != NONE:
-        event = state.events[index]
-        next_index = event.next
-        node = state.nodes[event.node]
-        if event.time > state.now:
-            append_to_wheel(state, index)
-        elif event.kind <= TIMER and node.status == RUNNING:
-            append_to_node(state, index)
-        else:
-            if event.kind == WAKE:
-                mark_ready(state, event.node)
-            elif event.kind == TRIGGER:
-                fire_row(state, event.subject, NONE)
-            elif event.kind == RESTART:
-                add_request(state, RESTART_REQUEST, event.node, event.subject)
-            release_event(state, index)
-        index = next_index
+    # Later events return to the slot, so it is emptied into the spare slot first.
+    slot, due = state.wheel[state.now & (WHEEL_SIZE - 1)], state.wheel[WHEEL_SIZE]
+    due.queue_head, due.queue_tail = slot.queue_head, slot.queue_tail
+    slot.queue_head = 0
+    while due.queue_head:
+        event = state.events[due.queue_head]
+        time, kind, node_index, subject = event.time, int(event.kind), int(event.node), int(event.subject)
+        pop_event(state, due)
+        if time > state.now:
+            schedule_event(state, time, kind, node_index, subject)
+        elif kind <= TIMER and state.nodes[node_index].status == RUNNING:
+            append_to_node(state, kind, node_index, subject)
+        elif kind == WAKE:
+            mark_ready(state, node_index)
+        elif kind == TRIGGER:
+            fire_row(state, subject, NONE)
+        elif kind == RESTART:
+            add_request(state, RESTART_REQUEST, node_index, subject)
 
 
 @compile_function
@@ -204,7 +199,7 @@ def run_kernel(state: State) -> int:
         if state.ready_head < state.ready_tail:
             node_index = state.ready[state.ready_head % MAX_INSTANCES]
             node = state.nodes[node_index]
-            if node.status == RUNNING and node.queue_head != NONE and node.paused_until <= state.now:
+            if node.status == RUNNING and node.queue_head and node.paused_until <= state.now:
                 _step_node(state, node_index)
             else:
                 node.is_ready = 0

@@ -3,6 +3,7 @@
 import ctypes
 import mmap
 from collections.abc import Iterable
+from contextlib import suppress
 from typing import Any, Final
 
 import numba
@@ -18,7 +19,11 @@ Table = NDArray[Any]
 def _reserve(size: int) -> NDArray[np.uint8]:
     """Reserve address space. Pages cost memory only once they are written."""
     flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | _MAP_NORESERVE
-    return np.frombuffer(mmap.mmap(-1, size, flags=flags), np.uint8)
+    mapping = mmap.mmap(-1, size, flags=flags)
+    # Client steps evict the TLB. Kernels without huge pages refuse this call.
+    with suppress(OSError):
+        mapping.madvise(mmap.MADV_HUGEPAGE)
+    return np.frombuffer(mapping, np.uint8)
 
 
 def get_address(data: bytes) -> int:
@@ -47,7 +52,6 @@ class KernelMemory:
         self._scalars = self._bytes.view(np.int64)[: len(scalar_names)]
         # Everything up to the node table is small, and a checkpoint copies it as one block.
         self.header = self._bytes[: fields["nodes"].ctypes.data - fields.ctypes.data]
-        self.wheel_heads: Table = fields["wheel_heads"][0]
         self.nodes: Table = fields["nodes"][0]
         self.statuses: Table = self.nodes["status"]
         self.scratch: Table = fields["scratch"][0]

@@ -87,7 +87,6 @@ class Run:
         memory, scenario, layout = self.memory, self.scenario, self.protocol.header_layout
         identities = [*range(len(scenario.clients)), *scenario.twins]
         memory.header[:] = 0
-        memory.wheel_heads[:] = state.NONE
         memory.update(zip(layout._fields[:-1], layout[:-1], strict=True))
         scalars = {
             "seed": scenario.seed,
@@ -100,7 +99,6 @@ class Run:
             "vote_types": sum(1 << code for code in layout.vote_types if code < 63),
             "unfinished_count": len(set(identities) - self.faulty_nodes),
             "conflict_height": state.HEIGHT_CAPACITY,
-            "free_event": state.NONE,
             "arena_address": memory.arena.ctypes.data,
             "scratch_address": memory.scratch.ctypes.data,
             "has_shadows": any(node in shadowed_nodes for node in identities),
@@ -181,7 +179,7 @@ class Run:
                 keeps_disk.append(keeps_disk[node])
         nodes = self.memory.nodes[: len(clients)]
         nodes.view(np.uint8)[:] = 0
-        nodes["client"], nodes["keeps_disk"], nodes["queue_head"] = clients, keeps_disk, state.NONE
+        nodes["client"], nodes["keeps_disk"] = clients, keeps_disk
         nodes = nodes[: len(identities)]
         nodes["identity"], nodes["is_honest"], nodes["first_shadow"] = identities, is_honest, first_shadows
         nodes["shadow_count"] = shadow_counts

@@ -47,16 +47,16 @@ def _define(integers: str, *arrays: tuple[str, Any, int]) -> np.dtype[np.void]:
     return np.dtype(fields + [(name, item, (count,)) for name, item, count in arrays], align=True)
 
 
+# Routing reads only the first fields, which fit in one cache line.
 NODE: Final = _define(
-    """context inbox_address step_address outbox_address outbox_length
-    status identity client is_honest keeps_disk first_shadow shadow_count
-    paused_until skew_ms queue_head queue_tail is_ready has_restarted output_size
-    height round_number state_code finalized_height""",
+    """identity finalized_height status queue_head queue_tail is_ready paused_until shadow_count
+    context inbox_address step_address outbox_address outbox_length
+    client is_honest keeps_disk first_shadow skew_ms has_restarted output_size
+    height round_number state_code""",
     ("timer_generations", np.int64, abi.TIMER_COUNT),
 )
-EVENT: Final = np.dtype(
-    [("time", np.int64), ("next", np.int32), ("subject", np.int32), ("node", np.int32), ("kind", np.int32)]
-)
+EVENT: Final = np.dtype([("time", np.int64), ("subject", np.int32), ("node", np.int16), ("kind", np.int16)])
+WHEEL_SLOT: Final = _define("queue_head queue_tail")
 # A stored input or output. `header` is the record header with which a node receives it.
 # `input_type` is that of the input which caused it (NONE: injected). `digest` is set only with shadows.
 RECORD: Final = _define(
@@ -79,7 +79,7 @@ _SCALARS: Final = """now seed latency_ms jitter_ms batch_ms target_height instan
     progress_time quiet_time highest_round round_change_count
     unfinished_count conflict_height ignores_conflict highest_output_height highest_height
     digest step_count event_count delivery_count is_exhausted
-    event_top free_event record_count arena_address arena_size ready_head ready_tail
+    event_top free_chunk record_count arena_address arena_size ready_head ready_tail
     row_count timed_row_count partition_count matched_count request_count
     stop_event_count stop_height is_single_stepping
     scratch_address last_node inbox_length input_type has_shadows collects_features feature_count"""
@@ -87,8 +87,7 @@ _SCALARS: Final = """now seed latency_ms jitter_ms batch_ms target_height instan
 STATE: Final = _define(
     _SCALARS,
     ("ready", np.int64, MAX_INSTANCES),
-    ("wheel_heads", np.int32, WHEEL_SIZE),
-    ("wheel_tails", np.int32, WHEEL_SIZE),
+    ("wheel", WHEEL_SLOT, WHEEL_SIZE + 1),
     ("nodes", NODE, MAX_INSTANCES * (1 + MAX_SHADOWS)),
     # Where a step stores its outbox address, then a copy of its inbox.
     ("scratch", np.uint8, 8 + abi.INBOX_CAPACITY),

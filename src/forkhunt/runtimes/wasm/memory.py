@@ -11,6 +11,7 @@ from typing import Final
 
 from forkhunt.runtimes.pointers import (
     call_function,
+    clear_memory,
     compile_function,
     copy_memory,
     load_int64,
@@ -35,13 +36,6 @@ _MADV_DONTNEED: Final = mmap.MADV_DONTNEED
 _PRESENT_OR_SWAPPED: Final = 0xC0
 _FILE_PAGE: Final = 0x20
 _PAGEMAP_ENTRY_SIZE: Final = 8
-
-
-@compile_function
-def zero_range(address: int, length: int) -> None:
-    """Clear `length` bytes, a multiple of 8."""
-    for index in range(length // 8):
-        store_int64(address + 8 * index, 0)
 
 
 @compile_function
@@ -128,7 +122,7 @@ def _rewrite_range(context: int, start: int, end: int) -> None:
     base = load_int64(context + layout.MEMORY_BASE)
     split = min(max(start, load_int64(context + layout.IMAGE_SIZE)), end)
     copy_memory(base + start, load_int64(context + layout.IMAGE_BASE) + start, split - start)
-    zero_range(base + split, end - split)
+    clear_memory(base + split, end - split)
 
 
 @compile_function

@@ -9,7 +9,14 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from forkhunt.runtimes.pointers import compile_function, copy_memory, load_int64, load_uint8, store_int64
+from forkhunt.runtimes.pointers import (
+    clear_memory,
+    compile_function,
+    copy_memory,
+    load_int64,
+    load_uint8,
+    store_int64,
+)
 from forkhunt.runtimes.wasm import layout
 from forkhunt.runtimes.wasm.execution import call_export
 from forkhunt.runtimes.wasm.layout import LINE_SIZE
@@ -20,7 +27,6 @@ from forkhunt.runtimes.wasm.memory import (
     read_pagemap,
     reset_memory,
     resize_memory,
-    zero_range,
 )
 
 _ENTRY_SIZE: Final = 8 + LINE_SIZE
@@ -94,7 +100,7 @@ def apply_patch(context: int, pagemap_descriptor: int, patch: int, length: int, 
     extent = _expose_image(context, size)
     if load_int64(context + layout.FAILURE) != 0:
         return False
-    zero_range(context + layout.EDGES, load_int64(context + layout.EDGES_LENGTH))
+    clear_memory(context + layout.EDGES, load_int64(context + layout.EDGES_LENGTH))
     base = load_int64(context + layout.MEMORY_BASE)
     for entry in range(patch, patch + length, _ENTRY_SIZE):
         position = load_int64(entry)

@@ -6,6 +6,7 @@ from wasmtime import TrapCode
 
 from forkhunt.runtimes.pointers import (
     call_function,
+    clear_memory,
     compile_function,
     copy_memory,
     load_int64,
@@ -18,7 +19,7 @@ from forkhunt.runtimes.pointers import (
 )
 from forkhunt.runtimes.wasm import layout
 from forkhunt.runtimes.wasm.binary import I32, I64, FunctionType
-from forkhunt.runtimes.wasm.memory import resize_memory, zero_range
+from forkhunt.runtimes.wasm.memory import resize_memory
 
 MODULE_NAME: Final = "wasi_snapshot_preview1"
 
@@ -213,7 +214,7 @@ def _poll_subscriptions(context: int, values: int) -> int:
         if _get_delay(context, subscription) == delay:
             user_data, event_type = load_int64(subscription), load_uint8(subscription + 8)
             event = events + event_count * _EVENT_SIZE
-            zero_range(event, _EVENT_SIZE)
+            clear_memory(event, _EVENT_SIZE)
             store_int64(event, user_data)
             store_int64(event + 8, (_SUCCESS if event_type == _CLOCK_EVENT else _EBADF) | event_type << 16)
             event_count += 1
