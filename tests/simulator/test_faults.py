@@ -147,7 +147,7 @@ def test_unbounded_file_growth_fails_only_its_node(files):
     ]
     result, _ = run_script(
         lambda item: [encode_finalization(1, b"a")] if item.node else outputs,
-        model.Crash(at=Match(time_ms=5), nodes=(0,)),
+        model.Crash(at=Match(time_ms=5), nodes=(0,), disk="keep"),
         heights=2,
     )
     assert [(failure.node, failure.message) for failure in result.failures] == [
