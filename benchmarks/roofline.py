@@ -15,7 +15,8 @@ from seeded_bugs import build_bugs, load_simulator
 
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.model.work import ExploreRequest, SearchOptions
-from forkhunt.runtimes.pointers import call_function, compile_function, copy_memory
+from forkhunt.runtimes.compilation import compile_function
+from forkhunt.runtimes.pointers import call_function, copy_memory
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.engine import LocalEngine
 

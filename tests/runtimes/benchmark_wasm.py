@@ -14,8 +14,9 @@ import numpy as np
 from numpy.typing import NDArray
 from wasm_harness import EPOCH_NS, MILLISECOND, load_file, record_cluster
 
+from forkhunt.runtimes.compilation import compile_function
 from forkhunt.runtimes.interface import EDGE_MAP_SIZE, Runtime
-from forkhunt.runtimes.pointers import call_function, compile_function, copy_memory
+from forkhunt.runtimes.pointers import call_function, copy_memory
 
 NODE_COUNT = 32
 HEIGHT = 10

@@ -5,43 +5,16 @@ under NUMBA_DISABLE_JIT=1; the registration beside it is the compiled form.
 """
 
 import ctypes
-import hashlib
 from collections.abc import Callable
 from functools import cache
-from pathlib import Path
-from typing import Any, TypeVar, cast
+from typing import Any, TypeVar
 
-import numba
 from llvmlite import ir
 from numba.core import cgutils, types
 from numba.extending import lower_builtin, type_callable
 
-from forkhunt.model import abi
-from forkhunt.runtimes.cache import get_cache_directory
-
 Function = TypeVar("Function", bound=Callable[..., Any])
 _INT64 = ir.IntType(64)
-
-
-@cache
-def _get_code_directory(package_directory: Path) -> Path:
-    paths = [*sorted(package_directory.glob("*.py")), Path(__file__), Path(abi.__file__)]
-    digest = hashlib.sha256(b"".join(path.read_bytes() for path in paths)).hexdigest()
-    return get_cache_directory("numba", digest[:16])
-
-
-def select_code_cache(function: Callable[..., Any]) -> None:
-    """Key the cached code of `function`, which numba wraps next, by its whole package.
-
-    numba checks only a function's own file, and would keep stale copies of callees and constants.
-    """
-    numba.config.CACHE_DIR = str(_get_code_directory(Path(function.__code__.co_filename).parent))
-
-
-def compile_function(function: Function) -> Function:
-    """Compile `function` without reference counting, so it must not allocate arrays."""
-    select_code_cache(function)
-    return cast("Function", numba.njit(cache=True, error_model="numpy", _nrt=False)(function))
 
 
 def _compile_as(emit: Callable[..., Any]) -> Callable[[Function], Function]:

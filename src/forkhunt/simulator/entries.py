@@ -5,7 +5,8 @@ protocol, which for this layout takes longer than most of these calls.
 """
 
 from forkhunt.model import abi
-from forkhunt.runtimes.pointers import compile_function, copy_memory, store_int64
+from forkhunt.runtimes.compilation import compile_function
+from forkhunt.runtimes.pointers import copy_memory, store_int64
 from forkhunt.simulator import kernel, network, outputs
 from forkhunt.simulator.events import pack_header, schedule_event, store_record
 from forkhunt.simulator.state import TRIGGER, Row, State

@@ -3,7 +3,8 @@
 from typing import Final
 
 from forkhunt.model.scenario import MAX_INSTANCES
-from forkhunt.runtimes.pointers import compile_function, copy_memory
+from forkhunt.runtimes.compilation import compile_function
+from forkhunt.runtimes.pointers import copy_memory
 from forkhunt.simulator.hashing import hash_memory
 from forkhunt.simulator.state import (
     ARENA_CAPACITY,

@@ -1,7 +1,7 @@
 """Matches client outputs against the rule table, and fires the rules that act once."""
 
 from forkhunt.model import abi
-from forkhunt.runtimes.pointers import compile_function
+from forkhunt.runtimes.compilation import compile_function
 from forkhunt.simulator.events import pack_header, schedule_event, store_record
 from forkhunt.simulator.state import (
     CRASH,

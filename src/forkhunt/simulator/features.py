@@ -1,7 +1,8 @@
 """Protocol-state coverage. Features name clients, but no node, absolute height or value."""
 
 from forkhunt.model import abi
-from forkhunt.runtimes.pointers import compile_function, load_int64, load_uint32
+from forkhunt.runtimes.compilation import compile_function
+from forkhunt.runtimes.pointers import load_int64, load_uint32
 from forkhunt.simulator.hashing import mix
 from forkhunt.simulator.state import FEATURE_CAPACITY, Row, State
 

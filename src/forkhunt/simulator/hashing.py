@@ -1,12 +1,7 @@
 """Non-cryptographic hashes for jitter, features and the trace digest."""
 
-from forkhunt.runtimes.pointers import (
-    compile_function,
-    load_int64,
-    load_uint8,
-    multiply_wrapping,
-    shift_right_unsigned,
-)
+from forkhunt.runtimes.compilation import compile_function
+from forkhunt.runtimes.pointers import load_int64, load_uint8, multiply_wrapping, shift_right_unsigned
 
 _FIRST_MULTIPLIER = 0x2545F4914F6CDD1D
 _SECOND_MULTIPLIER = 0x5851F42D4C957F2D

@@ -4,13 +4,8 @@ from typing import Final
 
 from forkhunt.model import abi
 from forkhunt.model.scenario import EPOCH_MS, MAX_INSTANCES
-from forkhunt.runtimes.pointers import (
-    call_function,
-    compile_function,
-    copy_memory,
-    load_int64,
-    store_int64,
-)
+from forkhunt.runtimes.compilation import compile_function
+from forkhunt.runtimes.pointers import call_function, copy_memory, load_int64, store_int64
 from forkhunt.simulator.events import (
     append_to_node,
     mark_ready,

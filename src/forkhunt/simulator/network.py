@@ -1,7 +1,8 @@
 """The network shim: classifies a message, and schedules its deliveries under the active rules."""
 
 from forkhunt.model import abi
-from forkhunt.runtimes.pointers import compile_function, load_int64, load_uint8, load_uint32
+from forkhunt.runtimes.compilation import compile_function
+from forkhunt.runtimes.pointers import load_int64, load_uint8, load_uint32
 from forkhunt.simulator.events import pack_header, schedule_event, store_record
 from forkhunt.simulator.faults import is_target, match_rows
 from forkhunt.simulator.features import note_send

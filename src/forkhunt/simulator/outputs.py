@@ -1,7 +1,8 @@
 """Validates a node's outbox and applies its records in order."""
 
 from forkhunt.model import abi
-from forkhunt.runtimes.pointers import compile_function, load_int64, load_uint32
+from forkhunt.runtimes.compilation import compile_function
+from forkhunt.runtimes.pointers import load_int64, load_uint32
 from forkhunt.simulator.events import schedule_event, store_record
 from forkhunt.simulator.faults import add_request, match_rows
 from forkhunt.simulator.features import note_transition

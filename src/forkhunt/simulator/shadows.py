@@ -4,7 +4,8 @@ A shadow sends nothing and sets no timer, but it has its own disk and crashes wi
 """
 
 from forkhunt.model import abi
-from forkhunt.runtimes.pointers import compile_function, load_int64
+from forkhunt.runtimes.compilation import compile_function
+from forkhunt.runtimes.pointers import load_int64
 from forkhunt.simulator.network import store_message
 from forkhunt.simulator.outputs import get_record_size, store_disk_record, store_finalization
 from forkhunt.simulator.state import RUNNING, Row, State

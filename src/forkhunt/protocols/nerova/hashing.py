@@ -8,6 +8,7 @@ import numba
 import numpy as np
 from numpy.typing import NDArray
 
+from forkhunt.runtimes.compilation import compile_exclusively
 from forkhunt.runtimes.pointers import Function
 
 # Compiled code wraps because its operands are uint64; plain Python wraps because of the masks.
@@ -20,7 +21,8 @@ _pack_id = struct.Struct("<QQ").pack
 
 def _compile_for(*parameter_types: Any) -> Callable[[Function], Function]:
     """Compile for fixed types: numba would infer int64 for a Python int, and reject 2**63 and up."""
-    return cast("Callable[[Function], Function]", numba.njit(parameter_types, cache=True))
+    decorator: Any = numba.njit(parameter_types, cache=True)
+    return lambda function: compile_exclusively(function, decorator, function)
 
 
 @_compile_for(_UINT64)

@@ -5,8 +5,8 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from forkhunt.runtimes.compilation import compile_function
 from forkhunt.runtimes.interface import EDGE_MAP_SIZE
-from forkhunt.runtimes.pointers import compile_function
 from forkhunt.runtimes.wasm import layout
 from forkhunt.runtimes.wasm import templates as code
 from forkhunt.runtimes.wasm.decoder import read_unsigned, skip_instruction, skip_integer

@@ -7,7 +7,7 @@ from typing import Any
 
 import numba
 
-from forkhunt.runtimes.pointers import select_code_cache
+from forkhunt.runtimes.compilation import compile_exclusively
 
 
 @cache  # Also keeps the callback alive.
@@ -15,9 +15,9 @@ def _create_callback(function: Callable[..., int]) -> Any:
     parameter_count = function.__code__.co_argcount
     if numba.config.DISABLE_JIT:
         return ctypes.CFUNCTYPE(*[ctypes.c_int64] * (parameter_count + 1))(function)
-    select_code_cache(function)
     signature = numba.int64(*[numba.int64] * parameter_count)
-    return numba.cfunc(signature, cache=True, error_model="numpy", _nrt=False)(function).ctypes
+    decorator = numba.cfunc(signature, cache=True, error_model="numpy", _nrt=False)
+    return compile_exclusively(function, decorator, function).ctypes
 
 
 def get_address(c_function: Any) -> int:

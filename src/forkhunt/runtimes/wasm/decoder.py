@@ -2,7 +2,7 @@
 
 from typing import Final
 
-from forkhunt.runtimes.pointers import compile_function
+from forkhunt.runtimes.compilation import compile_function
 from forkhunt.runtimes.wasm import templates as code
 
 # The number of integer immediates of each instruction with the 0xFC prefix.

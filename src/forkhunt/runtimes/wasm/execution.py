@@ -4,14 +4,9 @@ from typing import Final
 
 from forkhunt.model.abi import INBOX_CAPACITY, OUTBOX_CAPACITY
 from forkhunt.model.scenario import EPOCH_MS
+from forkhunt.runtimes.compilation import compile_function
 from forkhunt.runtimes.interface import STEP_FAILED
-from forkhunt.runtimes.pointers import (
-    call_function,
-    compile_function,
-    load_int64,
-    load_uint32,
-    store_int64,
-)
+from forkhunt.runtimes.pointers import call_function, load_int64, load_uint32, store_int64
 from forkhunt.runtimes.wasm import layout
 
 # The clocks during `_initialize`. Go aborts on a monotonic time of 0.

@@ -12,7 +12,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from forkhunt.runtimes.pointers import compile_function
+from forkhunt.runtimes.compilation import compile_function
 from forkhunt.runtimes.wasm import templates as code
 from forkhunt.runtimes.wasm.decoder import read_unsigned
 

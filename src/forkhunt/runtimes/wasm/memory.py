@@ -9,10 +9,10 @@ the next run takes no page faults.
 import mmap
 from typing import Final
 
+from forkhunt.runtimes.compilation import compile_function
 from forkhunt.runtimes.pointers import (
     call_function,
     clear_memory,
-    compile_function,
     copy_memory,
     load_int64,
     load_uint8,

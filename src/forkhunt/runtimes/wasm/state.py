@@ -9,14 +9,8 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from forkhunt.runtimes.pointers import (
-    clear_memory,
-    compile_function,
-    copy_memory,
-    load_int64,
-    load_uint8,
-    store_int64,
-)
+from forkhunt.runtimes.compilation import compile_function
+from forkhunt.runtimes.pointers import clear_memory, copy_memory, load_int64, load_uint8, store_int64
 from forkhunt.runtimes.wasm import layout
 from forkhunt.runtimes.wasm.execution import call_export
 from forkhunt.runtimes.wasm.layout import LINE_SIZE

@@ -4,10 +4,10 @@ from typing import Final
 
 from wasmtime import TrapCode
 
+from forkhunt.runtimes.compilation import compile_function
 from forkhunt.runtimes.pointers import (
     call_function,
     clear_memory,
-    compile_function,
     copy_memory,
     load_int64,
     load_uint8,
