@@ -113,18 +113,30 @@ def test_closed_campaign_is_rechecked_for_a_later_finding(cluster, worker):
     assert cluster.admin.get_verdict(campaign).verdict == "incomplete"
 
 
-def test_new_duplicate_reopens_a_recheck(cluster, worker):
+@pytest.mark.parametrize("is_first_complete", [True, False])
+def test_new_duplicate_needs_a_recheck_of_only_itself(cluster, worker, is_first_complete):
     clean = worker.run_clean_campaign()
     blocked = worker.save_finding("bug")
-    worker.submit_outcome(worker.take_task(tasks.RecheckTask), tasks.Rechecked(RecheckResult(Statistics())))
-    assert cluster.admin.get_verdict(clean).verdict == "clean"
+    first = worker.take_task(tasks.RecheckTask)
+    passed = tasks.Rechecked(RecheckResult(Statistics()))
+    if is_first_complete:
+        worker.submit_outcome(first, passed)
+        assert cluster.admin.get_verdict(clean).verdict == "clean"
 
     cluster.admin.submit_scenarios(blocked, [b"scenario"])
     worker.complete_unit(worker.take_task(tasks.ScenarioTask), "bug")
     outcome = tasks.Analyzed(Analysis(fake_engine.create_cause("bug")))
     worker.submit_outcome(worker.take_task(tasks.AnalyzeTask), outcome)
     assert cluster.admin.get_verdict(clean).verdict == "incomplete"
-    assert len(worker.take_task(tasks.RecheckTask).reproductions) == 3
+    worker.submit_outcome(first, passed)
+    assert cluster.admin.get_verdict(clean).verdict == "incomplete"
+    assert [finding.status for finding in cluster.admin.list_findings(clean)] == ["pending"]
+
+    second = worker.take_task(tasks.RecheckTask)
+    assert len(second.reproductions) == 1
+    assert len({*first.reproductions, *second.reproductions}) == 3
+    worker.submit_outcome(second, passed)
+    assert cluster.admin.get_verdict(clean).verdict == "clean"
 
 
 def test_late_worker_adds_its_finding_and_counts_nothing_twice(cluster, worker):

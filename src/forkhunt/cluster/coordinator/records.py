@@ -77,6 +77,7 @@ class TaskCompleted(BaseRecord):
     """Follows, in the same stream, the records of everything that the task found.
 
     `hits` counts divergences by finding id. `candidates` are the ids of the analyses that it added.
+    `rechecked` are the reproductions that a recheck ran.
     """
 
     build_set: str
@@ -86,6 +87,7 @@ class TaskCompleted(BaseRecord):
     statistics: Statistics = Statistics()
     hits: dict[str, int] = {}
     candidates: tuple[str, ...] = ()
+    rechecked: tuple[Position, ...] = ()
 
 
 class TaskFailed(BaseRecord):

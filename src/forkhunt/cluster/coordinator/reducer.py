@@ -37,6 +37,8 @@ from forkhunt.cluster.tasks import (
 
 MAX_ATTEMPTS: Final = 3
 RECHECK_EVENT_BUDGET: Final = 6_000_000
+# For each reproduction that is kept after a finding's first recheck.
+LATE_REPRODUCTION_EVENT_BUDGET: Final = 750_000
 
 
 def apply_record(state: State, position: Position, record: records.LogRecord) -> None:
@@ -125,6 +127,8 @@ def _complete_task(state: State, record: records.TaskCompleted) -> None:
         # A repeated completion counts nothing, but a divergence that only it saw still forbids `clean`.
         for table in (builds.hits, state.hit_counts):
             table[finding] = table.get(finding, 0) + (count if task else 0)
+    if record.rechecked and not _complete_recheck(state, builds, record):
+        return
     if task is None:
         return
     builds.cpu_seconds[get_kind(task)] = builds.cpu_seconds.get(get_kind(task), 0.0) + record.cpu_seconds
@@ -140,8 +144,20 @@ def _complete_task(state: State, record: records.TaskCompleted) -> None:
         case ConfirmTask():
             builds.pending_occurrences[task.occurrence].confirmed_by[task.id] = record.worker
         case RecheckTask():
-            builds.rechecks[task.finding].candidates = record.candidates
+            return  # The task remains if reproductions were kept while it ran.
     _remove_task(builds, task.id)
+
+
+def _complete_recheck(state: State, builds: BuildState, record: records.TaskCompleted) -> bool:
+    """Return whether `record` covers a reproduction that no earlier completion did."""
+    finding = record.task.removeprefix("recheck-").removesuffix(f"-{builds.id}")
+    if (recheck := builds.rechecks.get(finding)) is None:
+        return False
+    is_new = not recheck.covered.issuperset(record.rechecked)
+    recheck.covered.update(record.rechecked)
+    recheck.has_candidates |= bool(record.candidates)
+    _update_recheck(state, builds, finding)
+    return is_new
 
 
 def _count_unit(
@@ -243,23 +259,26 @@ def _update_recheck(state: State, builds: BuildState, finding: str) -> None:
     occurrence = state.findings[finding].occurrence
     if builds.build_set.protocol != state.builds[occurrence.build_set].build_set.protocol:
         return
-    reproductions = state.reproductions[finding]
-    # Reproductions are only added, so their count identifies the set that a completion has covered.
-    task_id = f"recheck-{len(reproductions)}-{finding}-{builds.id}"
-    previous = builds.rechecks.get(finding)
-    if previous and (previous.task != task_id or finding in builds.saved):
-        _remove_task(builds, builds.rechecks.pop(finding).task)
-    if finding not in builds.saved and finding not in builds.rechecks:
-        builds.rechecks[finding] = Recheck(task_id)
-        task = RecheckTask(
-            id=task_id,
-            build_set=builds.id,
-            finding=finding,
-            cause=occurrence.cause,
-            reproductions=tuple(reproductions),
-            event_budget=RECHECK_EVENT_BUDGET,
-        )
-        _add_task(builds, task)
+    # The id is constant, so the lease of a running recheck also holds back the next one.
+    task_id = f"recheck-{finding}-{builds.id}"
+    if finding in builds.saved:
+        if builds.rechecks.pop(finding, None):
+            _remove_task(builds, task_id)
+        return
+    covered = builds.rechecks.setdefault(finding, Recheck(task_id)).covered
+    uncovered = tuple(position for position in state.reproductions[finding] if position not in covered)
+    if not uncovered:
+        _remove_task(builds, task_id)
+        return
+    task = RecheckTask(
+        id=task_id,
+        build_set=builds.id,
+        finding=finding,
+        cause=occurrence.cause,
+        reproductions=uncovered,
+        event_budget=LATE_REPRODUCTION_EVENT_BUDGET * len(uncovered) if covered else RECHECK_EVENT_BUDGET,
+    )
+    (builds.quarantined if task_id in builds.quarantined else builds.get_tasks(RecheckTask))[task_id] = task
 
 
 def _make_decision(state: State, decision: Decision) -> None:

@@ -129,6 +129,7 @@ class _SubmissionWriter:
                     statistics,
                     self._hits,
                     candidate_ids,
+                    submission.task.reproductions if isinstance(submission.task, RecheckTask) else (),
                 )
             )
 

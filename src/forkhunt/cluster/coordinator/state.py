@@ -56,10 +56,11 @@ class PendingOccurrence(Struct):
 
 
 class Recheck(Struct):
-    """A finding's latest recheck. `candidates` is None until it is complete."""
+    """The reproductions that a finding's completed rechecks have `covered`, and what else they found."""
 
     task: str
-    candidates: tuple[str, ...] | None = None
+    covered: set[Position] = set()
+    has_candidates: bool = False
 
 
 class BuildState(Struct):

@@ -146,8 +146,8 @@ def _get_finding_status(state: State, builds: BuildState, finding: str) -> Findi
         return "unconfirmed"
     if finding not in builds.rechecks:
         return None  # It belongs to another protocol.
-    candidates = builds.rechecks[finding].candidates
-    if candidates is None:
+    recheck = builds.rechecks[finding]
+    if builds.find_task(recheck.task):
         return "pending"
     # Another divergence near the finding can end the search early, or mask the finding's own.
-    return "inconclusive" if candidates else "fixed"
+    return "inconclusive" if recheck.has_candidates else "fixed"
