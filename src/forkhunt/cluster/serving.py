@@ -18,6 +18,7 @@ import msgspec
 import uvloop
 from aiohttp import web
 
+from forkhunt.cluster.acceptor import accept_connections
 from forkhunt.cluster.config import Role
 from forkhunt.cluster.errors import ErrorReply, RequestError
 from forkhunt.model.errors import InputError, UnavailableError
@@ -26,7 +27,6 @@ T = TypeVar("T")
 
 REQUESTS_PER_SECOND: Final = 2000
 REQUEST_BURST: Final = 4000
-LISTEN_BACKLOG: Final = 4096
 
 _logger = logging.getLogger(__name__)
 
@@ -120,8 +120,9 @@ async def serve_routes(
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.01)
     await runner.setup()
     try:
-        await web.SockSite(runner, listener, ssl_context=tls, backlog=LISTEN_BACKLOG).start()
-        yield
+        assert runner.server is not None
+        async with accept_connections(listener, runner.server, tls):
+            yield
     finally:
         await runner.cleanup()
 
