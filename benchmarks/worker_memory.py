@@ -1,0 +1,67 @@
+"""Resident memory of every process of one long `forkhunt run --jobs 1`, sampled once a minute.
+
+Usage: python benchmarks/worker_memory.py [--minutes 60] [--campaign CAMPAIGN.toml]
+
+Without --campaign it uses the clean bundled clients.
+"""
+
+import argparse
+import json
+import os
+import subprocess
+import sys
+import tempfile
+from contextlib import suppress
+from pathlib import Path
+
+from seeded_bugs import build_bugs
+
+SAMPLE_INTERVAL_S = 60
+
+
+def list_descendants(process_id: int) -> list[int]:
+    paths = Path(f"/proc/{process_id}/task").glob("*/children")
+    children = [int(child) for path in paths for child in path.read_text().split()]
+    return [descendant for child in children for descendant in (child, *list_descendants(child))]
+
+
+def get_process_name(process_id: int) -> str:
+    """Return the name of a node's directory. An executor's name has its id, so a restart is visible."""
+    arguments = Path(f"/proc/{process_id}/cmdline").read_text().split("\0")
+    if "--data-dir" in arguments:
+        return Path(arguments[arguments.index("--data-dir") + 1]).name
+    return f"executor-{process_id}"
+
+
+def sample_resident_mib(root_id: int) -> dict[str, float]:
+    sample = {}
+    for process_id in (root_id, *list_descendants(root_id)):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            page_count = int(Path(f"/proc/{process_id}/statm").read_text().split()[1])
+            sample[get_process_name(process_id)] = round(page_count * os.sysconf("SC_PAGESIZE") / 2**20, 1)
+    return sample
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--campaign", type=Path)
+    parser.add_argument("--minutes", type=int, default=60)
+    arguments = parser.parse_args()
+    path = arguments.campaign or build_bugs("clean", [])
+    with tempfile.TemporaryDirectory() as directory:
+        command = [sys.executable, "-m", "forkhunt", "run", str(path), "--data-dir", f"{directory}/run"]
+        command += ["--jobs", "1", "--duration", f"{arguments.minutes}m", "--json"]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
+            minute = 0
+            while True:
+                try:
+                    report = json.loads(process.communicate(timeout=SAMPLE_INTERVAL_S)[0])
+                    break
+                except subprocess.TimeoutExpired:
+                    minute += 1
+                    print(json.dumps({"minute": minute, **sample_resident_mib(process.pid)}), flush=True)
+    print({key: report.get(key) for key in ("error", "verdict", "scenario_count", "delivery_count")})
+
+
+if __name__ == "__main__":
+    main()
