@@ -1,5 +1,6 @@
 """`forkhunt campaign`."""
 
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Annotated
 
@@ -9,7 +10,7 @@ from forkhunt.cli import campaign_spec, output
 from forkhunt.cli import cluster_options as options
 from forkhunt.cli.cluster_text import format_progress, format_verdict
 from forkhunt.cli.files import load_scenario
-from forkhunt.cluster.api import CampaignStatus
+from forkhunt.cluster.api import MAX_BODY_SIZE, MAX_PAGE_LENGTH, CampaignStatus
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario_codec import encode_scenario
 
@@ -55,8 +56,8 @@ def submit_scenarios(
     for path, scenario in zip(paths, scenarios, strict=True):
         if scenario.protocol != build_set.protocol:
             raise InputError(f"{path}: expected protocol {build_set.protocol!r}, got {scenario.protocol!r}")
-    for scenario in scenarios:
-        status = client.submit_scenarios(campaign, [encode_scenario(scenario)])
+    for batch in _split_batches(map(encode_scenario, scenarios)):
+        status = client.submit_scenarios(campaign, batch)
     _print_status(status, as_json)
 
 
@@ -95,6 +96,19 @@ def list_campaigns(
     statuses = options.create_client(directory, identity, coordinators).list_campaigns()
     lines = [f"{status.id}  {status.verdict.verdict:<10}  {format_progress(status)}" for status in statuses]
     output.print_result({"campaigns": statuses}, "\n".join(lines) or "no campaigns", as_json)
+
+
+def _split_batches(scenarios: Iterable[bytes]) -> Iterator[list[bytes]]:
+    """Yield `scenarios` in batches that each fit one request, in which they are base64."""
+    batch: list[bytes] = []
+    size = 0
+    for scenario in scenarios:
+        if batch and (len(batch) == MAX_PAGE_LENGTH or size + len(scenario) > MAX_BODY_SIZE // 2):
+            yield batch
+            batch, size = [], 0
+        batch.append(scenario)
+        size += len(scenario)
+    yield batch
 
 
 def _print_status(status: CampaignStatus, as_json: bool) -> None:

@@ -70,7 +70,6 @@ def run_pack(
     as_json: JsonOption = False,
 ) -> None:
     """Pack a dynamically linked executable with its loader and libraries into one build."""
-    # Imported here because no other command needs the ELF parser.
     from forkhunt.runtimes.native.archive import pack_executable
 
     write_atomically(output, pack_executable(executable, libraries or ()))
@@ -89,7 +88,6 @@ def run_check(
     as_json: JsonOption = False,
 ) -> None:
     """Check that a build is ready for a campaign. Exits with 1, and says what to fix, if it is not."""
-    # Imported here because the simulator is slow to load, and `clients build` does not need it.
     from forkhunt.builder.conformance import check_build
 
     build = load_build(build_path)

@@ -9,8 +9,6 @@ import typer
 from forkhunt.cli import cluster_options as options
 from forkhunt.cli import output
 from forkhunt.cluster import disk
-from forkhunt.cluster.backup import create_backup, restore_backup
-from forkhunt.cluster.certificates import issue_certificate
 from forkhunt.cluster.config import CONFIG_NAME, STORAGE_COUNT, Cluster, parse_address
 from forkhunt.cluster.health import NodeStatus, get_node_statuses
 from forkhunt.cluster.launcher import LocalCluster, initialize_cluster
@@ -54,6 +52,8 @@ def create_identity(
     as_json: output.JsonOption = False,
 ) -> None:
     """Create tls/NAME.pem, for use with --identity NAME."""
+    from forkhunt.cluster.certificates import issue_certificate
+
     if client is not None and not CLIENT_NAME.fullmatch(client := client.lower()):
         raise InputError(f"{client!r} is not a valid client name")
     path = issue_certificate(directory / "tls", name.lower(), role, client)
@@ -135,6 +135,8 @@ def back_up_cluster(
     as_json: output.JsonOption = False,
 ) -> None:
     """Copy all saved records and builds from a running cluster."""
+    from forkhunt.cluster.backup import create_backup
+
     manifest = create_backup(Cluster(directory), identity or "admin", backup)
     record_count, build_count = sum(manifest.lengths.values()), len(manifest.builds)
     result = {"backup": backup, "record_count": record_count, "build_count": build_count}
@@ -154,6 +156,8 @@ def restore_cluster(
     as_json: output.JsonOption = False,
 ) -> None:
     """Create one storage node's directory from a backup. The other two copy from it when they start."""
+    from forkhunt.cluster.backup import restore_backup
+
     storage_directory = storage_directory or directory / "storage-0"
     subject = restore_backup(backup, storage_directory)
     text = f"restored into {storage_directory}; no verdict is clean until an admin waives {subject}"

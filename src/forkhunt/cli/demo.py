@@ -16,7 +16,6 @@ from forkhunt.cli.output import JsonOption, print_json, print_progress, print_te
 from forkhunt.cli.replay import count_reproduced
 from forkhunt.cli.run import describe_result, format_result, run_with_progress
 from forkhunt.cluster.local_run import RunResult
-from forkhunt.simulator.simulator import create_simulator
 
 REPLAY_COUNT: Final = 100
 
@@ -83,6 +82,8 @@ def run_demo(
 
 
 def _replay_bundle(path: Path) -> tuple[dict[str, Any], str]:
+    from forkhunt.simulator.simulator import create_simulator
+
     opened = open_bundle(path, prefers_minimized=True)
     simulator = create_simulator(opened.protocol, opened.bundle.builds)
     results = [simulator.run(opened.scenario) for _ in range(REPLAY_COUNT)]

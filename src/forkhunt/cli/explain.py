@@ -1,21 +1,23 @@
 """`forkhunt explain`: one screen about a bundle."""
 
+from __future__ import annotations
+
 from collections import Counter
-from typing import Any, Final
+from typing import TYPE_CHECKING, Any, Final
 
 import msgspec
 
 from forkhunt.cli.bundles import BundleArgument, OpenBundle, open_bundle
 from forkhunt.cli.outcome import convert_result, format_divergence, format_nodes, format_result
 from forkhunt.cli.output import JsonOption, print_result
-from forkhunt.cli.steps import convert_step
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import encode_scenario, format_scenario
 from forkhunt.model.toml_writer import format_pairs, format_value
-from forkhunt.simulator.oracle import Divergence
-from forkhunt.simulator.simulator import Simulator, create_simulator
-from forkhunt.simulator.trace import Step
-from forkhunt.triage.attribution import find_causal_deviation
+
+if TYPE_CHECKING:
+    from forkhunt.simulator.oracle import Divergence
+    from forkhunt.simulator.simulator import Simulator
+    from forkhunt.simulator.trace import Step
 
 _MAX_RULE_LINES: Final = 12
 _MAX_INPUT_LINES: Final = 5
@@ -23,6 +25,8 @@ _MAX_INPUT_LINES: Final = 5
 
 def run_explain(bundle_path: BundleArgument, as_json: JsonOption = False) -> None:
     """Show who finalized what, the steps that led there, and where the clients first behaved differently."""
+    from forkhunt.simulator.simulator import create_simulator
+
     opened = open_bundle(bundle_path, prefers_minimized=True)
     bundle, protocol, reproduction, scenario = opened
     simulator = create_simulator(protocol, bundle.builds)
@@ -94,6 +98,9 @@ def _find_deviation(
     simulator: Simulator, scenario: Scenario, divergence: Divergence
 ) -> dict[str, Any] | None:
     """Return the causal deviation, with the steps of its node at that time as evidence."""
+    from forkhunt.cli.steps import convert_step
+    from forkhunt.triage.attribution import find_causal_deviation
+
     deviation = find_causal_deviation(simulator, scenario, divergence)
     if deviation is None:
         return None

@@ -1,5 +1,6 @@
 """The entry point: loads the requested command, and maps its outcome to an exit code."""
 
+import gc
 import os
 import sys
 import traceback
@@ -14,7 +15,8 @@ from forkhunt.model.errors import InputError, UnavailableError
 
 # Name: ("module:attribute" under forkhunt.cli, summary). The attribute is a command function or a
 # `typer.Typer` group. A command sets its exit code by raising `typer.Exit`. Only the requested
-# module is imported, because those that import the simulator take seconds to load.
+# module is imported. It imports the simulator, aiohttp and cryptography inside the functions that
+# use them, so that the help, a usage error and the other commands of its group do not wait for them.
 COMMANDS: Final = {
     "demo": ("demo:run_demo", "Find seeded bugs in the bundled clients, then verify the fixes."),
     "run": ("run:run_campaign_file", "Run a campaign on a local cluster, and exit with its verdict."),
@@ -31,10 +33,15 @@ COMMANDS: Final = {
     "minimize": ("minimize:run_minimize", "Shrink a bundle's scenario, and name its cause."),
     "explain": ("explain:run_explain", "Describe a bundle in one screen."),
 }
+# Imports create mostly objects that stay alive, which the default of 700 would scan many times.
+_COLLECTION_THRESHOLD: Final = 50_000
 
 
 def main() -> None:
     """Run the command line of this process, and exit."""
+    # numpy's BLAS would start one spinning thread per core on import, and nothing here uses it.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    gc.set_threshold(_COLLECTION_THRESHOLD)
     try:
         exit_code = run_command(sys.argv[1:])
     except BrokenPipeError:
@@ -44,6 +51,7 @@ def main() -> None:
     except OSError:
         # The error message itself could not be written.
         exit_code = output.EXIT_INTERNAL_ERROR
+    gc.freeze()  # Skips the full collections of the interpreter's shutdown.
     sys.exit(exit_code)
 
 

@@ -10,7 +10,6 @@ from forkhunt.cli.bundles import EXIT_NOT_REPRODUCED, BundleArgument, open_bundl
 from forkhunt.cli.output import JsonOption, print_error, print_progress, print_result
 from forkhunt.model.errors import InputError
 from forkhunt.triage.bundle import write_bundle
-from forkhunt.triage.engine import create_engine
 
 
 def run_minimize(
@@ -19,6 +18,8 @@ def run_minimize(
     as_json: JsonOption = False,
 ) -> None:
     """Shrink the scenario while it diverges at the same height. Exits with 3 if it does not reproduce."""
+    from forkhunt.triage.engine import create_engine
+
     bundle, protocol, original, _ = open_bundle(bundle_path, prefers_minimized=False)
     if original is None:
         raise InputError(f"bundle {bundle_path} holds a report; only a divergence can be minimized")

@@ -12,13 +12,8 @@ from forkhunt.cli import output
 from forkhunt.cli.cluster_options import DEFAULT_DIRECTORY, CoordinatorsOption, EngineOption, JobsOption
 from forkhunt.cluster import disk, processes
 from forkhunt.cluster.config import Address, Cluster, parse_address
-from forkhunt.cluster.coordinator.server import serve_coordinator
 from forkhunt.cluster.launcher import create_listener
-from forkhunt.cluster.serving import run_until_stopped
-from forkhunt.cluster.storage.server import serve_storage
-from forkhunt.cluster.worker.agent import serve_worker
 from forkhunt.cluster.worker.jobs import DEFAULT_ENGINE
-from forkhunt.cluster.worker.pool import ExecutorPool
 from forkhunt.model.errors import InputError
 
 ClusterOption = Annotated[
@@ -55,6 +50,9 @@ def run_storage(
     as_json: output.JsonOption = False,
 ) -> None:
     """Run a storage node. It answers only after it has caught up from both of the others."""
+    from forkhunt.cluster.serving import run_until_stopped
+    from forkhunt.cluster.storage.server import serve_storage
+
     cluster = Cluster(cluster_directory, storage=storage or ())
     with _run_node(directory, parent_id, as_json):
         listener = _get_listener(cluster.storage, index, listen, descriptor)
@@ -72,6 +70,9 @@ def run_coordinator(
     as_json: output.JsonOption = False,
 ) -> None:
     """Run a coordinator. Its directory holds only a cache of builds."""
+    from forkhunt.cluster.coordinator.server import serve_coordinator
+    from forkhunt.cluster.serving import run_until_stopped
+
     cluster = Cluster(cluster_directory, storage=storage or ())
     with _run_node(directory, parent_id, as_json):
         listener = _get_listener(cluster.coordinators, index, listen, descriptor)
@@ -94,6 +95,10 @@ def run_worker(
     as_json: output.JsonOption = False,
 ) -> None:
     """Run a worker. Its directory holds only a cache of builds."""
+    from forkhunt.cluster.serving import run_until_stopped
+    from forkhunt.cluster.worker.agent import serve_worker
+    from forkhunt.cluster.worker.pool import ExecutorPool
+
     cluster = Cluster(cluster_directory, coordinators=coordinators or ())
     host_name = host_name or socket.gethostname()
     if "/" in host_name or len(host_name) > 255:

@@ -1,13 +1,17 @@
 """The outcome of one simulated run, as JSON and as text."""
 
+from __future__ import annotations
+
 from collections.abc import Iterable, Sequence
 from itertools import groupby, zip_longest
-from typing import Any, Final
+from typing import TYPE_CHECKING, Any, Final
 
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario
-from forkhunt.simulator.oracle import Divergence
-from forkhunt.simulator.result import RunResult
+
+if TYPE_CHECKING:
+    from forkhunt.simulator.oracle import Divergence
+    from forkhunt.simulator.result import RunResult
 
 _SHOWN_VALUE_SIZE: Final = 32
 

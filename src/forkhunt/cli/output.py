@@ -1,6 +1,7 @@
 """What commands print. Results go to stdout and everything else to stderr."""
 
 import json
+import re
 import sys
 from os import PathLike
 from typing import Annotated, Final
@@ -15,14 +16,15 @@ EXIT_INTERNAL_ERROR: Final = 70
 EXIT_INTERRUPTED: Final = 130
 EXIT_BROKEN_PIPE: Final = 141
 
+_NOT_PRINTABLE_ASCII: Final = re.compile(r"[^ -~\n\t]")
+
 JsonOption = Annotated[bool, typer.Option("--json", help="Print one JSON object on stdout.")]
 
 
 def escape_text(text: str) -> str:
     """Replace the characters that a terminal would interpret, except newline and tab, with escapes."""
-    return "".join(
-        character if character.isprintable() or character in "\n\t" else ascii(character)[1:-1]
-        for character in text
+    return _NOT_PRINTABLE_ASCII.sub(
+        lambda match: match[0] if match[0].isprintable() else ascii(match[0])[1:-1], text
     )
 
 

@@ -1,11 +1,13 @@
 """`forkhunt replay`: run a bundle's scenario again, on its own builds or on others."""
 
+from __future__ import annotations
+
 import json
 import sys
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack
 from pathlib import Path
-from typing import Annotated, Any, Final
+from typing import TYPE_CHECKING, Annotated, Any, Final
 
 import typer
 
@@ -13,15 +15,13 @@ from forkhunt.cli.bundles import EXIT_NOT_REPRODUCED, BundleArgument, OpenBundle
 from forkhunt.cli.files import load_campaign
 from forkhunt.cli.outcome import convert_result, format_indexes, format_result
 from forkhunt.cli.output import JsonOption, print_progress, print_result
-from forkhunt.cli.steps import convert_step, format_log_lines
 from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
-from forkhunt.simulator.result import RunResult
-from forkhunt.simulator.run import NEVER
-from forkhunt.simulator.simulator import Simulator, create_simulator
-from forkhunt.simulator.trace import Step
-from forkhunt.triage.reproduction import is_reproduced
-from forkhunt.triage.tally import list_reports
+
+if TYPE_CHECKING:
+    from forkhunt.simulator.result import RunResult
+    from forkhunt.simulator.simulator import Simulator
+    from forkhunt.simulator.trace import Step
 
 STANDARD_OUTPUT: Final = Path("-")
 
@@ -46,6 +46,9 @@ def run_replay(
     as_json: JsonOption = False,
 ) -> None:
     """Replay a bundle. Exits with 3 if it does not reproduce on its own builds."""
+    from forkhunt.simulator.run import NEVER
+    from forkhunt.simulator.simulator import create_simulator
+
     if as_json and trace_path == STANDARD_OUTPUT:
         raise InputError("--json and --trace - both need stdout; give --trace a file")
     opened = open_bundle(bundle_path, prefers_minimized=minimized)
@@ -83,6 +86,9 @@ def run_replay(
 
 def count_reproduced(opened: OpenBundle, results: Sequence[RunResult], is_own_builds: bool) -> int:
     """Count the `results` that show what the bundle recorded."""
+    from forkhunt.triage.reproduction import is_reproduced
+    from forkhunt.triage.tally import list_reports
+
     reproduction, report = opened.reproduction, opened.bundle.report
     if reproduction is not None and is_own_builds:
         return sum(is_reproduced(result, reproduction) for result in results)
@@ -113,6 +119,8 @@ def _run_observed(
     simulator: Simulator, opened: OpenBundle, log_node: int | None, trace_path: Path | None, stop_event: int
 ) -> tuple[RunResult, list[str]]:
     """Run once, streaming the trace to `trace_path`. Returns the result and the log of `log_node`."""
+    from forkhunt.cli.steps import convert_step, format_log_lines
+
     log: list[str] = []
     with ExitStack() as stack:
         trace_file = sys.stdout if trace_path == STANDARD_OUTPUT else None
@@ -131,6 +139,8 @@ def _run_observed(
 
 def _compare_progress(opened: OpenBundle, result: RunResult, lines: list[str]) -> dict[str, Any]:
     """Tell a fix from a build that merely no longer gets as far as the bundle's own builds do."""
+    from forkhunt.simulator.simulator import create_simulator
+
     own = create_simulator(opened.protocol, opened.bundle.builds).run(opened.scenario)
     missed_rules = sorted(own.fired_rules - result.fired_rules)
     height = opened.reproduction.height if opened.reproduction else 0

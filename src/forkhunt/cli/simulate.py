@@ -1,8 +1,10 @@
 """`forkhunt simulate`: one scenario, without a cluster."""
 
+from __future__ import annotations
+
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
@@ -16,11 +18,10 @@ from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.protocols import load_protocol
-from forkhunt.simulator.result import RunResult
-from forkhunt.simulator.simulator import SIMULATOR_VERSION, create_simulator
 from forkhunt.triage.bundle import Bundle, write_bundle
-from forkhunt.triage.reproduction import create_reproduction
-from forkhunt.triage.tally import list_reports
+
+if TYPE_CHECKING:
+    from forkhunt.simulator.result import RunResult
 
 
 def run_simulate(
@@ -32,6 +33,8 @@ def run_simulate(
     as_json: JsonOption = False,
 ) -> None:
     """Run one scenario. Exits with 0 whether or not it diverges."""
+    from forkhunt.simulator.simulator import create_simulator
+
     campaign, builds = load_campaign(campaign_path)
     scenario = load_scenario(scenario_path, builds)
     if scenario.protocol != campaign.protocol:
@@ -54,6 +57,10 @@ def _create_bundle(
     protocol: Protocol, builds: Mapping[str, Build], scenario: Scenario, result: RunResult
 ) -> Bundle | None:
     """Return a bundle of the first divergence in `result`, or else of its first report."""
+    from forkhunt.simulator.simulator import SIMULATOR_VERSION
+    from forkhunt.triage.reproduction import create_reproduction
+    from forkhunt.triage.tally import list_reports
+
     original = create_reproduction(scenario, result, result.divergences[0]) if result.divergences else None
     report = next(
         (
