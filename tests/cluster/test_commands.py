@@ -139,6 +139,6 @@ def test_long_running_cluster(tmp_path, call_command, monkeypatch):
 
 
 def test_gate_imports_no_slow_library():
-    code = "import sys, forkhunt.cli.main, forkhunt.cli.gate; print(*sys.modules)"
+    code = "import sys, forkhunt.cli.main, forkhunt.cli.gate, forkhunt.cli.files; print(*sys.modules)"
     modules = subprocess.run([sys.executable, "-c", code], capture_output=True, text=True, check=True).stdout
     assert {"aiohttp", "asyncio", "cryptography", "numba", "numpy", "rich"}.isdisjoint(modules.split())

@@ -8,7 +8,7 @@ import typer
 
 from forkhunt.builder.build import build_clients
 from forkhunt.builder.recipes import list_protocols
-from forkhunt.cli.files import load_build, load_campaign
+from forkhunt.cli.files import load_build, load_campaign, validate_build_size
 from forkhunt.cli.output import JsonOption, print_progress, print_result
 from forkhunt.model.build import RuntimeName
 from forkhunt.model.errors import InputError
@@ -72,6 +72,7 @@ def run_pack(
     """Pack a dynamically linked executable with its loader and libraries into one build."""
     from forkhunt.runtimes.native.archive import pack_executable
 
+    validate_build_size(executable)
     write_atomically(output, pack_executable(executable, libraries or ()))
     build = load_build(output)
     print_result(build._asdict(), f"{build.digest[:16]}  {build.path}", as_json)

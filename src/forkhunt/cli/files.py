@@ -1,12 +1,11 @@
 """Loading of campaign, scenario and build files."""
 
-import hashlib
 from collections.abc import Collection
 from pathlib import Path
 from typing import Final
 
 from forkhunt.cli.documents import open_document
-from forkhunt.model.build import Build, RuntimeName
+from forkhunt.model.build import Build, RuntimeName, compute_file_digest
 from forkhunt.model.campaign import MAX_BUILD_SIZE, Campaign, convert_campaign
 from forkhunt.model.documents import FieldError
 from forkhunt.model.errors import InputError
@@ -26,17 +25,21 @@ _RUNTIMES_BY_MAGIC_NUMBER: Final[dict[bytes, RuntimeName]] = {
 }
 
 
-def load_campaign(path: Path) -> tuple[Campaign, dict[str, Build]]:
-    """Return the campaign at `path`, and its builds by client name."""
+def load_campaign(path: Path, *, validates_protocol: bool = True) -> tuple[Campaign, dict[str, Build]]:
+    """Return the campaign at `path`, and its builds by client name.
+
+    `validates_protocol` loads the protocol's plug-in, which can take a second.
+    """
     with open_document(path, MAX_CAMPAIGN_SIZE) as document:
         campaign = convert_campaign(document)
-        _load_named_protocol(campaign.protocol)
         builds = {}
         for name, build_file in campaign.builds.items():
             try:
                 builds[name] = load_build(path.parent / build_file.path, build_file.runtime)
             except InputError as error:
                 raise FieldError(("builds", name, "path"), str(error)) from None
+        if validates_protocol:
+            _load_named_protocol(campaign.protocol)
         return campaign, builds
 
 
@@ -59,14 +62,23 @@ def load_build(path: Path, runtime: RuntimeName | None = None) -> Build:
     """
     if not path.is_file():
         raise InputError(f"build {path} does not exist or is not a regular file")
-    if path.stat().st_size > MAX_BUILD_SIZE:
-        raise InputError(f"build {path} is larger than the limit of {MAX_BUILD_SIZE} bytes")
-    content = path.read_bytes()
-    actual = _RUNTIMES_BY_MAGIC_NUMBER.get(content[:4])
+    validate_build_size(path)
+    with path.open("rb") as file:
+        magic_number = file.read(4)
+    actual = _RUNTIMES_BY_MAGIC_NUMBER.get(magic_number)
     if actual is None or runtime not in (None, actual):
         expected = runtime or "wasm or native"
-        raise InputError(f"build {path} is not a {expected} build: it starts with {content[:4]!r}")
-    return Build(hashlib.sha256(content).hexdigest(), actual, path.resolve())
+        raise InputError(f"build {path} is not a {expected} build: it starts with {magic_number!r}")
+    return Build(compute_file_digest(path), actual, path.resolve())
+
+
+def validate_build_size(path: Path) -> None:
+    """Raise `InputError` if the file at `path` exceeds `MAX_BUILD_SIZE`."""
+    if (size := path.stat().st_size) > MAX_BUILD_SIZE:
+        raise InputError(
+            f"build {path} is larger than the limit of {MAX_BUILD_SIZE} bytes: it has {size}; "
+            "strip its debug information"
+        )
 
 
 def _load_named_protocol(name: str) -> Protocol:

@@ -8,7 +8,7 @@ import typer
 from forkhunt.cli import cluster_options as options
 from forkhunt.cli import output
 from forkhunt.cli.cluster_text import format_verdict
-from forkhunt.cluster.api import EXIT_CODES, Reason, Verdict
+from forkhunt.cluster.api import EXIT_CODES, BuildReference, CampaignStatus, Reason, Verdict
 from forkhunt.cluster.client import ClusterClient
 from forkhunt.model.errors import UnavailableError
 
@@ -33,15 +33,26 @@ def query_gate(
 
 def _get_file_verdict(client: ClusterClient, path: Path) -> Verdict:
     """Return the verdict of the file's campaign, or of the latest with the same builds and gate options."""
-    from forkhunt.cli.campaign_spec import load_spec  # It loads the protocol's plug-in, which is slow.
+    from forkhunt.cli.files import load_campaign
 
-    spec, _ = load_spec(path)
+    # A verdict is for the digests of the builds, under any version of the plug-in, which is slow to load.
+    campaign, builds = load_campaign(path, validates_protocol=False)
+    references = {name: BuildReference(build.digest, build.runtime) for name, build in builds.items()}
     matches = [
         status
         for status in client.list_campaigns()
-        if (status.spec.build_set, status.spec.gate) == (spec.build_set, spec.gate)
+        if (status.spec.build_set.protocol, status.spec.build_set.builds, status.spec.gate)
+        == (campaign.protocol, references, campaign.gate)
     ]
     if not matches:
+        load_campaign(path)  # Reports a misspelled protocol.
         message = f"no campaign has run with the builds and gate options of {path}"
         return Verdict("incomplete", reasons=[Reason("open", message)])
-    return max(matches, key=lambda status: (status.spec == spec, status.started_at)).verdict
+    file_options = (campaign.duration_s, campaign.scenarios, campaign.seed, campaign.search)
+
+    def get_priority(status: CampaignStatus) -> tuple[bool, float]:
+        spec = status.spec
+        options = (spec.duration_s, spec.scenario_limit, spec.seed, spec.search)
+        return options == file_options, status.started_at
+
+    return max(matches, key=get_priority).verdict

@@ -1,5 +1,6 @@
 """Client builds."""
 
+import hashlib
 from pathlib import Path
 from typing import Literal, NamedTuple
 
@@ -12,3 +13,9 @@ class Build(NamedTuple):
     digest: str
     runtime: RuntimeName
     path: Path
+
+
+def compute_file_digest(path: Path) -> str:
+    """Return the `digest` of the file at `path`, in constant memory."""
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()

@@ -14,7 +14,7 @@ from forkhunt.model.work import SearchOptions
 
 CAMPAIGN_VERSION: Final = 1
 MAX_BUILDS: Final = 16
-MAX_BUILD_SIZE: Final = 1 << 28
+MAX_BUILD_SIZE: Final = 1 << 30
 MIN_NODES: Final = 4
 MAX_SEED: Final = (1 << 63) - 1
 MAX_DURATION_S: Final = 365 * 86_400

@@ -4,29 +4,29 @@
 """
 
 import hashlib
-import io
 import zipfile
 import zlib
 from collections.abc import Mapping
 from dataclasses import dataclass, field, fields
 from importlib import metadata
 from pathlib import Path
-from typing import Annotated, Final
+from typing import IO, Annotated, Final
 
 import msgspec
 
-from forkhunt.model.build import Build, RuntimeName
+from forkhunt.model.build import Build, RuntimeName, compute_file_digest
 from forkhunt.model.campaign import MAX_BUILD_SIZE, MAX_BUILDS
 from forkhunt.model.errors import InputError
 from forkhunt.model.finding import Cause, Report, Reproduction
 from forkhunt.model.scenario import Record
-from forkhunt.runtimes.atomic_file import write_atomically
+from forkhunt.runtimes.atomic_file import commit_file, create_temporary_file
 from forkhunt.runtimes.cache import get_cache_directory
 
 BUNDLE_VERSION: Final = 1
 BUNDLE_SUFFIX: Final = ".bundle"
 MAX_MANIFEST_SIZE: Final = 1 << 26
 
+_CHUNK_SIZE: Final = 1 << 20
 _MANIFEST_NAME: Final = "manifest.json"
 # What `zipfile` and `msgspec` raise for damaged input. RuntimeError includes RecursionError.
 _CORRUPTION_ERRORS: Final = (
@@ -93,25 +93,44 @@ def write_bundle(path: Path, bundle: Bundle) -> None:
         builds={name: _BuildEntry(build.digest, build.runtime) for name, build in bundle.builds.items()},
         **{name: getattr(bundle, name) for name in _SHARED_FIELDS},
     )
-    members = {_MANIFEST_NAME: msgspec.json.encode(manifest, order="deterministic")}
-    for _, build in sorted(bundle.builds.items()):
-        content = build.path.read_bytes()
-        if hashlib.sha256(content).hexdigest() != build.digest:
-            raise InputError(f"build {build.path} has changed since it was loaded")
-        members[f"builds/{build.digest}"] = content
-    buffer = io.BytesIO()
-    with zipfile.ZipFile(buffer, "w") as archive:
-        for name, content in members.items():
-            # An explicit ZipInfo has a fixed timestamp.
-            archive.writestr(zipfile.ZipInfo(name), content, zipfile.ZIP_DEFLATED, compresslevel=1)
-    write_atomically(path, buffer.getvalue())
+    builds = {build.digest: build for _, build in sorted(bundle.builds.items())}
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with create_temporary_file(path.parent, 0o666) as temporary_path:
+        with zipfile.ZipFile(temporary_path, "w") as archive:
+            with _create_member(archive, _MANIFEST_NAME) as member:
+                member.write(msgspec.json.encode(manifest, order="deterministic"))
+            for digest, build in builds.items():
+                with build.path.open("rb") as file, _create_member(archive, f"builds/{digest}") as member:
+                    if _copy_with_digest(file, member) != digest:
+                        raise InputError(f"build {build.path} has changed since it was loaded")
+        commit_file(temporary_path, path)
+
+
+def _create_member(archive: zipfile.ZipFile, name: str) -> IO[bytes]:
+    # An explicit ZipInfo has a fixed timestamp.
+    info = zipfile.ZipInfo(name)
+    info.compress_type = zipfile.ZIP_DEFLATED
+    # Python 3.13 names it `compress_level`, and keeps this name as an alias.
+    info._compresslevel = 1  # type: ignore[attr-defined]
+    return archive.open(info, "w")
+
+
+def _copy_with_digest(source: IO[bytes], target: IO[bytes] | None) -> str:
+    """Return the SHA-256 of `source`, and copy it to `target`, if given."""
+    hasher = hashlib.sha256()
+    while chunk := source.read(_CHUNK_SIZE):
+        hasher.update(chunk)
+        if target is not None:
+            target.write(chunk)
+    return hasher.hexdigest()
 
 
 def read_bundle(path: Path) -> Bundle:
     """Return the verified bundle at `path`. Its builds are extracted into the cache."""
     try:
         with zipfile.ZipFile(path) as archive:
-            manifest = _decode_manifest(_read_member(archive, _MANIFEST_NAME, MAX_MANIFEST_SIZE))
+            with _open_member(archive, _MANIFEST_NAME, MAX_MANIFEST_SIZE) as member:
+                manifest = _decode_manifest(member.read(MAX_MANIFEST_SIZE + 1))
             builds = {name: _extract_build(archive, entry) for name, entry in manifest.builds.items()}
         return Bundle(builds=builds, **{name: getattr(manifest, name) for name in _SHARED_FIELDS})
     except (InputError, OSError) as error:
@@ -127,7 +146,7 @@ def _decode_manifest(data: bytes) -> _Manifest:
     return msgspec.json.decode(data, type=_Manifest)
 
 
-def _read_member(archive: zipfile.ZipFile, name: str, max_size: int) -> bytes:
+def _open_member(archive: zipfile.ZipFile, name: str, max_size: int) -> IO[bytes]:
     if name not in archive.NameToInfo:
         raise zipfile.BadZipFile(f"member {name} is missing")
     info = archive.getinfo(name)
@@ -136,15 +155,23 @@ def _read_member(archive: zipfile.ZipFile, name: str, max_size: int) -> bytes:
     # `zipfile` bounds the output of a sized read only for these two methods.
     if info.compress_type not in (zipfile.ZIP_STORED, zipfile.ZIP_DEFLATED):
         raise zipfile.BadZipFile(f"member {name} uses compression method {info.compress_type}")
-    with archive.open(info) as member:
-        return member.read(info.file_size + 1)
+    return archive.open(info)
 
 
 def _extract_build(archive: zipfile.ZipFile, entry: _BuildEntry) -> Build:
-    content = _read_member(archive, f"builds/{entry.digest}", MAX_BUILD_SIZE)
-    if hashlib.sha256(content).hexdigest() != entry.digest:
-        raise zipfile.BadZipFile(f"build {entry.digest} does not match its digest")
+    def verify_member(target: IO[bytes] | None) -> None:
+        with _open_member(archive, f"builds/{entry.digest}", MAX_BUILD_SIZE) as member:
+            if _copy_with_digest(member, target) != entry.digest:
+                raise zipfile.BadZipFile(f"build {entry.digest} does not match its digest")
+
     path = get_cache_directory("builds") / entry.digest
-    if not path.exists() or path.read_bytes() != content:
-        write_atomically(path, content, mode=0o777 if entry.runtime == "native" else 0o666)
+    if path.exists() and compute_file_digest(path) == entry.digest:
+        # A damaged bundle must fail on this machine too, and not only where the cache is empty.
+        verify_member(None)
+    else:
+        mode = 0o777 if entry.runtime == "native" else 0o666
+        with create_temporary_file(path.parent, mode) as temporary_path:
+            with temporary_path.open("wb") as file:
+                verify_member(file)
+            commit_file(temporary_path, path)
     return Build(entry.digest, entry.runtime, path)

@@ -25,25 +25,25 @@ class Image:
     """`files` is by path in the client's file system."""
 
     def __init__(self, build: bytes, name: str) -> None:
-        data = bytearray(build_stub())
-        entries = {}
-        for path, content in unpack_build(build, name).items():
-            offset = len(data)
-            data += content + bytes(-len(content) % PAGE_SIZE)
-            elf = None
-            if path == EXECUTABLE_PATH or content.startswith(ELF_MAGIC):
-                elf = parse_elf(content, name if path == EXECUTABLE_PATH else f"{path} in {name}")
-                for start, end in elf.code_ranges:
-                    code = replace_instructions(content[start:end])
-                    data[offset + start : offset + start + len(code)] = code
-            entries[path] = offset, len(content), elf
-
         self.descriptor = os.memfd_create("forkhunt-image", os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
         weakref.finalize(self, os.close, self.descriptor)
+        entries = {}
         with os.fdopen(self.descriptor, "wb", closefd=False) as file:
-            file.write(data)
+            file.write(build_stub())
+            for path, content in unpack_build(build, name).items():
+                offset = file.tell()
+                file.writelines([content, bytes(-len(content) % PAGE_SIZE)])
+                elf = None
+                if path == EXECUTABLE_PATH or content.startswith(ELF_MAGIC):
+                    elf = parse_elf(content, name if path == EXECUTABLE_PATH else f"{path} in {name}")
+                    for start, end in elf.code_ranges:
+                        file.seek(offset + min(start, len(content)))
+                        file.write(replace_instructions(content[start:end]))
+                    file.seek(0, os.SEEK_END)
+                entries[path] = offset, len(content), elf
+
         fcntl.fcntl(self.descriptor, fcntl.F_ADD_SEALS, fcntl.F_SEAL_WRITE | fcntl.F_SEAL_SHRINK)
-        view = memoryview(mmap.mmap(self.descriptor, len(data), mmap.MAP_PRIVATE, mmap.PROT_READ))
+        view = memoryview(mmap.mmap(self.descriptor, 0, mmap.MAP_PRIVATE, mmap.PROT_READ))
         self.files = {
             path: ImageFile(offset, view[offset : offset + size], elf)
             for path, (offset, size, elf) in entries.items()

@@ -14,6 +14,7 @@ import wasmtime
 from llvmlite import binding as llvm
 
 from forkhunt.model.build import Build
+from forkhunt.model.campaign import MAX_BUILD_SIZE
 from forkhunt.model.errors import InputError
 from forkhunt.runtimes import interface
 from forkhunt.runtimes.cache import get_cache_directory
@@ -21,7 +22,6 @@ from forkhunt.runtimes.wasm import layout
 from forkhunt.runtimes.wasm.binary import HEADER
 from forkhunt.runtimes.wasm.rewriter import ModuleInfo, rewrite_module
 
-_MODULE_SIZE_LIMIT: Final = 1 << 28
 # These are nondeterministic, hold state that a snapshot would miss, or are unknown to the decoder.
 _DISABLED_FEATURES: Final = (
     "wasm_threads",
@@ -90,11 +90,11 @@ def _compute_compiler_digest() -> str:
 def _read_build(build: Build) -> bytes:
     try:
         with build.path.open("rb") as file:
-            content = file.read(_MODULE_SIZE_LIMIT + 1)
+            content = file.read(MAX_BUILD_SIZE + 1)
     except OSError as error:
         raise InputError(f"it cannot be read: {error.strerror}") from error
-    if len(content) > _MODULE_SIZE_LIMIT:
-        raise InputError(f"it exceeds the limit of {_MODULE_SIZE_LIMIT} bytes")
+    if len(content) > MAX_BUILD_SIZE:
+        raise InputError(f"it exceeds the limit of {MAX_BUILD_SIZE} bytes")
     if (digest := hashlib.sha256(content).hexdigest()) != build.digest:
         raise InputError(f"its SHA-256 is {digest}, expected {build.digest}")
     if not content.startswith(HEADER):
