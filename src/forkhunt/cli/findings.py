@@ -35,13 +35,14 @@ def list_findings(
     client = options.create_client(directory, identity, coordinators)
     findings = list(client.list_findings(campaign))
     reports = [] if campaign is None else client.list_reports(campaign)
+    if as_json:
+        output.print_json({"findings": findings, "reports": reports})
+        return
     lines = [
         *map(format_finding, findings),
         *(f"{item.id} ({item.kind}): {item.message}" for item in reports),
     ]
-    output.print_result(
-        {"findings": findings, "reports": reports}, "\n".join(lines) or "no findings", as_json
-    )
+    output.print_text("\n".join(lines) or "no findings")
 
 
 @app.command("show")

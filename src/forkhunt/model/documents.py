@@ -74,7 +74,7 @@ def _fold_case(value: Any, info: inspect.Type, path: KeyPath) -> Any:
         case inspect.Metadata(type=inner), _:
             return _fold_case(value, inner, path)
         case inspect.UnionType(types=members), _:
-            for member in members:
+            for member in [member for member in members if _has_tag(value, member)] or members:
                 value = _fold_case(value, member, path)
         case inspect.LiteralType(values=spellings), _:
             return match_case(value, spellings)
@@ -83,6 +83,12 @@ def _fold_case(value: Any, info: inspect.Type, path: KeyPath) -> Any:
         case inspect.StructType() as struct, dict():
             return _fold_struct_case(value, struct, path)
     return value
+
+
+def _has_tag(value: Any, info: inspect.Type) -> bool:
+    if not isinstance(info, inspect.StructType) or info.tag_field is None or not isinstance(value, dict):
+        return False
+    return value.get(info.tag_field) == info.tag
 
 
 def _fold_struct_case(table: dict[str, Any], info: inspect.StructType, path: KeyPath) -> dict[str, Any]:
