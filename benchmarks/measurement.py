@@ -1,0 +1,56 @@
+"""Wall time, CPU time and peak memory of a command."""
+
+import json
+import os
+import statistics
+import subprocess
+import sys
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+# Linux counts a parent's peak memory in that of its child, so a minimal process starts the command.
+LAUNCHER = """
+import os, sys, time
+started_at = time.perf_counter()
+_, status, usage = os.wait4(os.posix_spawn(sys.argv[1], sys.argv[1:], os.environ), 0)
+seconds = [time.perf_counter() - started_at, usage.ru_utime + usage.ru_stime]
+print("\\n", [*seconds, usage.ru_maxrss / 1024, os.waitstatus_to_exitcode(status)], file=sys.stderr)
+"""
+
+
+class Measurement(NamedTuple):
+    wall_seconds: float
+    cpu_seconds: float
+    peak_mib: float
+    exit_code: int
+    stdout: str
+    stderr: str
+
+
+def measure_command(
+    command: Sequence[object], exit_code: int = 0, variables: Mapping[str, str] | None = None
+) -> Measurement:
+    """Run `command`, with the extra environment `variables`, and expect `exit_code`."""
+    # An installed package has bytecode and buffers its output.
+    ignored_names = ("PYTHONDONTWRITEBYTECODE", "PYTHONUNBUFFERED")
+    environment = {name: value for name, value in os.environ.items() if name not in ignored_names}
+    process = subprocess.run(
+        [sys.executable, "-S", "-c", LAUNCHER, *map(str, command)],
+        capture_output=True,
+        text=True,
+        check=True,
+        env={**environment, **(variables or {})},
+    )
+    stderr, _, usage = process.stderr.rstrip().rpartition("\n")
+    measurement = Measurement(*json.loads(usage), process.stdout, stderr)
+    if measurement.exit_code != exit_code:
+        raise RuntimeError(
+            f"{command[:8]} exited with {measurement.exit_code}, expected {exit_code}: {stderr[-2000:]}"
+        )
+    return measurement
+
+
+def format_range(values: Sequence[float], digit_count: int = 2) -> str:
+    """Return the median, with the minimum and maximum if there are several `values`."""
+    median, minimum, maximum = (f"{pick(values):.{digit_count}f}" for pick in (statistics.median, min, max))
+    return f"{median} ({minimum} to {maximum})" if len(values) > 1 else median
