@@ -41,6 +41,8 @@ from forkhunt.protocols.nerova.genesis import ProposerChoice
 RoundKind = Literal["idle", "near", "commit", "split", "decoy", "overturn"]
 
 _CRASH_POINTS: Final = ("prevote", "precommit", "precommit", "precommit", "sync", "write")
+# A node that locks has logged its prevote, the lock and its precommit before it decides (spec section 9).
+_VOTE_WRITE_COUNT: Final = 3
 # Paddings of real votes, which only a height with several rounds provides.
 _OBSERVED_PADDINGS: Final[tuple[Padding, ...]] = ("other_value", "other_round", "other_type")
 # The share of heights that treat half of the honest power as the quorum. If every node's threshold is
@@ -183,6 +185,21 @@ class RoundPlanner:
                 disk: DiskFault = "tear" if point == "write" or random.random() < 0.5 else "lose"
                 self.rules.append(Crash(at=at, nodes=nodes, down_ms=down_ms, disk=disk))
 
+    def _tear_logs(self) -> None:
+        """Interrupt the quorum's first write of the round, so that its later records follow a recovery."""
+        if not self._deciders and self._random.random() < self._crash_rate / 3:
+            self.rules.append(
+                Crash(at=self._match("write"), nodes=sort_nodes(self.quorum), down_ms=1, disk="tear")
+            )
+
+    def _interrupt_decision(self, group: Sequence[int], block: BlockChoice) -> None:
+        """Let `group` decide too, but crash it at one of the file operations that record the decision."""
+        random = self._random
+        self._vote("precommit", group, block)
+        at = Match(self._height, self.round, "write", skip=_VOTE_WRITE_COUNT + random.choice((0, 0, 0, 1, 2)))
+        disk: DiskFault = random.choice(("keep", "tear", "lose"))
+        self.rules.append(Crash(at=at, nodes=sort_nodes(group), down_ms=1, disk=disk))
+
     def _end_round(self, prevoted: Iterable[int], precommitted: Iterable[int]) -> None:
         """Give the other nodes nil votes. Some locked nodes miss the precommits, and must skip ahead."""
         random = self._random
@@ -207,12 +224,16 @@ class RoundPlanner:
     def _plan_idle(self) -> None:
         self.rules.append(Drop(at=self._match("proposal")))
         self._crash(node for node in self._locks if node not in self._deciders)
+        self._tear_logs()
         self._end_round((), ())
 
     def _plan_near(self) -> None:
         random, wave = self._random, self._choose_block(0.2)
         minority = self.minority
         lockers = random.choice(((), minority[:1], minority, minority, self._choose_subset(minority)))
+        if self._locks and random.random() < 0.6:
+            # Earlier locks survive, so that later rounds meet locks of different ages.
+            lockers = tuple(node for node in lockers if node not in self._locks)
         has_prevote_quorum = random.random() < 0.75
         voters = self._list_voters(wave.block, self._order[::-1]) if has_prevote_quorum else minority
         informed = {*voters, *lockers}
@@ -221,6 +242,7 @@ class RoundPlanner:
         self._vote("prevote", lockers, wave.block)
         self._vote("precommit", precommitted, wave.block)
         self._crash(lockers)
+        self._tear_logs()
         self._note_wave(wave.block, lockers if has_prevote_quorum else ())
         self._end_round(lockers, precommitted)
         if random.random() < 0.3:
@@ -229,7 +251,8 @@ class RoundPlanner:
             self._forge(self._match("prevote", 1), minority, blocks)
 
     def _plan_commit(self) -> None:
-        wave = self._choose_block(0.4)
+        # After two waves, returning to the first makes its lockers replace a lock by an equal one.
+        wave = self._choose_block(0.8, self._last_block) if len(self._waves) > 1 else self._choose_block(0.4)
         # Nodes with an earlier lock come first, so that replacing a lock is on the boundary too.
         lockers = self._take_quorum(sorted(self._order, key=lambda node: node not in self._locks))
         deciders = tuple(lockers[-1:])
@@ -238,7 +261,10 @@ class RoundPlanner:
         )
         self._vote("prevote", lockers, wave.block)
         self._vote("precommit", deciders, wave.block)
-        self._crash(lockers[:-1])
+        if lockers[:-1] and self._random.random() < self._crash_rate / 4:
+            self._interrupt_decision(lockers[:-1], wave.block)
+        else:
+            self._crash(lockers[:-1])
         self._note_wave(wave.block, lockers)
         self._deciders += deciders
         self._end_round(lockers, deciders)

@@ -43,7 +43,7 @@ def _generate_script(random: Random) -> list[RoundKind]:
     """Return rounds that leave locks behind, one that decides, and one that contests the decision."""
     earlier: tuple[RoundKind, ...] = ("near", "near", "near", "near", "idle")
     deciding: tuple[RoundKind, ...] = ("commit", "split", "near", "decoy")
-    script = random.choices(earlier, k=random.choices((0, 1, 2), (6, 3, 1.5))[0])
+    script = random.choices(earlier, k=random.choices((0, 1, 2), (5, 3, 2))[0])
     script += random.choices(deciding, (10, 5, 3, 1))
     if script[-1] == "decoy":
         return script
