@@ -1,7 +1,11 @@
 import socket
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from cluster_harness import ThreadCluster
+from cluster_harness import TIMEOUT_S, ThreadCluster, wait_until
+
+from forkhunt.cluster.client import MAX_CONCURRENT_HANDSHAKES
 
 
 def test_client_reuses_its_connection_until_the_coordinator_restarts(
@@ -24,3 +28,26 @@ def test_client_reuses_its_connection_until_the_coordinator_restarts(
     cluster.start_nodes("coordinator-1")
     client.get_health()
     assert len(addresses) == 2
+
+
+def test_queued_requests_share_connections_instead_of_opening_one_each(
+    cluster: ThreadCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    attempts = []
+    is_reachable = threading.Event()
+    create_connection = socket.create_connection
+
+    def delay_connection(address: tuple[str, int], timeout_s: float) -> socket.socket:
+        attempts.append(address)
+        if len(attempts) > 1:
+            is_reachable.wait(TIMEOUT_S)
+        return create_connection(address, timeout_s)
+
+    monkeypatch.setattr(socket, "create_connection", delay_connection)
+    client = cluster.connect_client("coordinator-1")
+    with ThreadPoolExecutor(20) as pool:
+        replies = [pool.submit(client.get_health) for _ in range(20)]
+        wait_until(lambda: sum(reply.done() for reply in replies) >= 20 - MAX_CONCURRENT_HANDSHAKES)
+        is_reachable.set()
+    assert all(reply.result() for reply in replies)
+    assert len(attempts) <= 1 + MAX_CONCURRENT_HANDSHAKES

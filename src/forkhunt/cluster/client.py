@@ -28,6 +28,8 @@ READ_TIMING: Final = (5.0, 0.15)
 WRITE_TIMING: Final = (15.0, 0.5)
 TRANSFER_TIMING: Final = (150.0, 5.0)
 MAX_IDLE_CONNECTIONS: Final = 256
+# Requests that queue during an outage share connections afterwards, instead of each paying for a handshake.
+MAX_CONCURRENT_HANDSHAKES: Final = 2
 
 
 class ConnectionPool:
@@ -38,26 +40,45 @@ class ConnectionPool:
         self._address = address
         self._server_name = server_name
         self._idle: list[http.client.HTTPConnection] = []
+        self._handshake_count = 0
+        self._has_changed = threading.Condition()
         weakref.finalize(self, _close_connections, self._idle)
 
     def send_request(self, method: str, path: str, body: bytes | None, timeout_s: float) -> bytes:
         """Return the body of a successful reply. The request must be idempotent. Thread-safe."""
         try:
-            connection = self._idle.pop()
-        except IndexError:
-            pass
-        else:
+            if connection := self._take_connection(timeout_s):
+                try:
+                    return self._use_connection(connection, method, path, body, timeout_s)
+                except (OSError, http.client.HTTPException) as error:
+                    with self._has_changed:
+                        _close_connections(self._idle)
+                    # Any other error can mean that the server restarted while the connection was idle.
+                    if isinstance(error, TimeoutError):
+                        raise
+                with self._has_changed:
+                    self._handshake_count += 1
             try:
-                return self._use_connection(connection, method, path, body, timeout_s)
-            except (OSError, http.client.HTTPException) as error:
-                _close_connections(self._idle)
-                # Any other error can mean that the server restarted while the connection was idle.
-                if isinstance(error, TimeoutError):
-                    raise UnavailableError(f"{self._address}: {error}") from None
-        try:
-            return self._use_connection(self._open_connection(timeout_s), method, path, body, timeout_s)
+                connection = self._open_connection(timeout_s)
+            finally:
+                with self._has_changed:
+                    self._handshake_count -= 1
+                    self._has_changed.notify()
+            return self._use_connection(connection, method, path, body, timeout_s)
         except (OSError, http.client.HTTPException) as error:
             raise UnavailableError(f"{self._address}: {error}") from None
+
+    def _take_connection(self, timeout_s: float) -> http.client.HTTPConnection | None:
+        """Return an idle connection, or None after reserving a handshake."""
+        with self._has_changed:
+            if not self._has_changed.wait_for(
+                lambda: self._idle or self._handshake_count < MAX_CONCURRENT_HANDSHAKES, timeout_s
+            ):
+                raise TimeoutError("timed out")
+            if self._idle:
+                return self._idle.pop()
+            self._handshake_count += 1
+            return None
 
     def _open_connection(self, timeout_s: float) -> http.client.HTTPConnection:
         connection = http.client.HTTPConnection(*self._address)
@@ -84,7 +105,9 @@ class ConnectionPool:
             raise
         # http.client would reopen a closed connection without TLS.
         if connection.sock is not None and len(self._idle) < MAX_IDLE_CONNECTIONS:
-            self._idle.append(connection)
+            with self._has_changed:
+                self._idle.append(connection)
+                self._has_changed.notify()
         else:
             connection.close()
         if response.status != 200:
