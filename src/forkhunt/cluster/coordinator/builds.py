@@ -1,10 +1,13 @@
 """Builds: saved on two storage nodes, and cached here so that workers do not read them from storage."""
 
 import asyncio
-from collections.abc import AsyncIterable, Sequence
-from functools import partial
+from collections.abc import AsyncIterable, Callable, Sequence
+from functools import cache, partial
 from pathlib import Path
 from typing import Final
+
+from aiohttp import web
+from aiohttp.abc import AbstractStreamWriter
 
 from forkhunt.cluster.blobs import BlobStore
 from forkhunt.cluster.coordinator import quorum
@@ -14,6 +17,23 @@ from forkhunt.model.errors import UnavailableError
 
 SAVE_TIMEOUT_S: Final = 120.0
 DOWNLOAD_HEDGE_DELAY_S: Final = 2.0
+# More transfers at once finish no sooner in total, but each delays the queries and makes its worker hedge.
+MAX_WORKER_TRANSFERS: Final = 4
+# A worker waits for a slot this long at most. A slow or paused worker holds one for no longer.
+TRANSFER_SLOT_TIMEOUT_S: Final = 10.0
+
+
+class _TransferResponse(web.FileResponse):
+    def __init__(self, path: Path, release_slot: Callable[[], None]):
+        super().__init__(path)
+        self._release_slot = release_slot
+
+    async def prepare(self, request: web.BaseRequest) -> AbstractStreamWriter | None:
+        """aiohttp sends the whole file in this call."""
+        try:
+            return await super().prepare(request)
+        finally:
+            self._release_slot()
 
 
 class BuildCache:
@@ -22,6 +42,24 @@ class BuildCache:
     def __init__(self, directory: Path, nodes: Sequence[Peer]):
         self._store = BlobStore(directory)
         self._nodes = nodes
+        self._transfer_slots = asyncio.Semaphore(MAX_WORKER_TRANSFERS)
+
+    async def start_transfer(self, digest: str) -> web.FileResponse:
+        """Return the response that sends a build to a worker, once a slot is free."""
+        try:
+            async with asyncio.timeout(TRANSFER_SLOT_TIMEOUT_S):
+                await self._transfer_slots.acquire()
+        except TimeoutError:
+            raise UnavailableError(
+                f"all {MAX_WORKER_TRANSFERS} slots for build transfers are in use"
+            ) from None
+        release_slot = cache(self._transfer_slots.release)  # Only the first call has an effect.
+        asyncio.get_running_loop().call_later(TRANSFER_SLOT_TIMEOUT_S, release_slot)
+        try:
+            return _TransferResponse(await self.fetch_build(digest), release_slot)
+        except BaseException:
+            release_slot()
+            raise
 
     async def fetch_build(self, digest: str) -> Path:
         """Return a verified local copy of a build."""

@@ -155,7 +155,10 @@ class Coordinator:
         )
 
     async def _get_build(self, call: Call) -> web.FileResponse:
-        return web.FileResponse(await self._builds.fetch_build(call.request.match_info["digest"]))
+        digest = call.request.match_info["digest"]
+        if call.identity.role == "worker":
+            return await self._builds.start_transfer(digest)
+        return web.FileResponse(await self._builds.fetch_build(digest))
 
     async def _put_build(self, call: Call) -> dict[str, str]:
         digest = call.request.match_info["digest"]
