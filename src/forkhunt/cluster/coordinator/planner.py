@@ -24,8 +24,12 @@ from forkhunt.cluster.tasks import (
 BASE_EVENT_BUDGET: Final = 3_000_000
 # A unit grows by one base budget for each this many executors, which keeps the fleet near 30 units a second.
 EXECUTORS_PER_BASE_BUDGET: Final = 90
-# A unit pins its corpus, so its duration bounds how late new coverage reaches a worker.
-MAX_BUDGET_FACTOR: Final = 10
+# A unit pins its corpus and reports at its end, so new coverage needs up to two durations to reach a worker.
+MAX_BUDGET_FACTOR: Final = 4
+# Beyond 1,000 workers that limit rises, which keeps the scheduler below 100 units a second.
+WORKERS_PER_BUDGET_FACTOR: Final = 250
+# Early units are short, because each round of the slow start lasts as long as a unit.
+COMPLETED_UNITS_PER_BUDGET_STEP: Final = 500
 MIN_SCENARIO_LIMIT: Final = 4
 # Slow start: until the first causes are known, every unit on a hot bug ends with candidates.
 INITIAL_UNIT_WINDOW: Final = 64
@@ -88,6 +92,10 @@ class UnitPlanner:
         self.open_unit_count = campaign.open_unit_count
         self._state = state
         self._executor_count = fleet.executor_count
+        self._max_factor = min(
+            max(MAX_BUDGET_FACTOR, len(fleet.workers) // WORKERS_PER_BUDGET_FACTOR),
+            1 + campaign.completed_unit_count // COMPLETED_UNITS_PER_BUDGET_STEP,
+        )
         self._stream = stream
         self._next_part = campaign.next_part
         limit = campaign.spec.scenario_limit
@@ -121,7 +129,7 @@ class UnitPlanner:
             seed=campaign.spec.seed,
             first_part=self._next_part,
             part_count=part_count,
-            event_budget=BASE_EVENT_BUDGET * min(MAX_BUDGET_FACTOR, math.ceil(size / part_count)),
+            event_budget=BASE_EVENT_BUDGET * min(self._max_factor, math.ceil(size / part_count)),
             scenario_limit=scenario_limit,
             options=campaign.spec.search,
             corpus=self._state.get_snapshot(campaign.get_corpus_feed()),
