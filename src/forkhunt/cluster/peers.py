@@ -21,6 +21,8 @@ DEFAULT_TIMEOUT_S: Final = 3.0
 TRANSFER_TIMEOUT_S: Final = 30.0
 # A TLS handshake costs a server as much as dozens of requests, so idle connections are kept.
 KEEPALIVE_S: Final = 1800.0
+# One for a waiting poll and one for the rest. Without a limit, a slow server gets more and more handshakes.
+WORKER_CONNECTIONS_PER_SERVER: Final = 2
 MAX_SILENCE_S: Final = 60.0
 FIRST_RETRY_DELAY_S: Final = 0.02
 
@@ -72,7 +74,10 @@ class Peer:
 def create_session(cluster: Cluster, identity: str) -> aiohttp.ClientSession:
     """Return a connection pool that authenticates as `identity`."""
     connector = aiohttp.TCPConnector(
-        ssl=cluster.create_tls_context(identity), limit=0, keepalive_timeout=KEEPALIVE_S
+        ssl=cluster.create_tls_context(identity),
+        limit=0,
+        limit_per_host=WORKER_CONNECTIONS_PER_SERVER if identity == "worker" else 0,
+        keepalive_timeout=KEEPALIVE_S,
     )
     return aiohttp.ClientSession(connector=connector)
 

@@ -55,7 +55,7 @@ class Agent:
     async def run_tasks(self) -> None:
         """Run until cancelled."""
         async with asyncio.TaskGroup() as group:
-            group.create_task(self._link.watch_preferred_coordinators())
+            group.create_task(self._link.watch_coordinators())
             while True:
                 reply = await call_with_retries(self._send_poll, MAX_POLL_RETRY_DELAY_S)
                 for assignment in reply.assignments:

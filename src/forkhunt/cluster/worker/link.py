@@ -7,11 +7,18 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import lru_cache, partial
 from pathlib import Path
-from typing import Final, TypeVar
+from typing import Any, Final, TypeVar
 
 from forkhunt.cluster.api import BuildSet
 from forkhunt.cluster.blobs import BlobStore
-from forkhunt.cluster.peers import TRANSFER_TIMEOUT_S, Peer, call_hedged, call_with_retries
+from forkhunt.cluster.peers import (
+    TRANSFER_TIMEOUT_S,
+    Peer,
+    call_hedged,
+    call_with_retries,
+    cancel_futures,
+    discard_outcome,
+)
 from forkhunt.cluster.storage.messages import Position, covers_lengths
 from forkhunt.cluster.tasks import FeedRequest, PollReply, PollRequest, Snapshot, Submission
 from forkhunt.cluster.worker.pool import FeedVersion
@@ -24,6 +31,8 @@ DOWNLOAD_HEDGE_DELAY_S: Final = 30.0
 MAX_RETRY_DELAY_S: Final = 2.0
 POLL_MARGIN_S: Final = 3.0
 CACHED_FEED_COUNT: Final = 16
+# The share of poll intervals in which a standby coordinator is probed.
+STANDBY_PROBE_SHARE: Final = 0.15
 
 _logger = logging.getLogger(__name__)
 
@@ -45,10 +54,12 @@ class CoordinatorLink:
         self.poll_interval_s = 1.0
         self._coordinators = coordinators
         self._index = 0
-        self._failure_count = 0
+        # The first poll gets the longest timeout: a whole fleet of unknown size may be starting.
+        self._failure_count = MAX_TIMEOUT_FACTOR
         # Immutable data is read from any coordinator, which spreads the bulk of the traffic.
         self._read_index = hash(worker) % len(coordinators)
         self._store = BlobStore(directory / "builds")
+        self._requests: set[asyncio.Task[Any]] = set()
         self._build_paths: dict[str, Path] = {}
         self._get_feed = lru_cache(CACHED_FEED_COUNT)(_CachedFeed)
 
@@ -58,27 +69,40 @@ class CoordinatorLink:
         # With fixed timeouts, a fleet that connects at once abandons handshakes faster than they finish.
         timeout_s = (2 * poll.interval_s + POLL_MARGIN_S) * min(1 + self._failure_count, MAX_TIMEOUT_FACTOR)
         try:
-            reply = await self._coordinators[index].post("/v1/work/poll", poll, PollReply, timeout_s)
-        except UnavailableError as error:
-            _logger.warning("poll failed: %s", error)
+            async with asyncio.timeout(timeout_s):
+                peer = self._coordinators[index]
+                reply = await self._shield_request(
+                    peer, "/v1/work/poll", poll, PollReply, timeout_s + TRANSFER_TIMEOUT_S
+                )
+        except (UnavailableError, TimeoutError) as error:
+            message = str(error) or f"coordinator {index} gave no reply in {timeout_s:g} s"
+            _logger.warning("poll failed: %s", message)
             self._index = (index + 1) % len(self._coordinators)
             self._failure_count += 1
-            raise
+            raise UnavailableError(message) from None
         self._failure_count = 0
         self.poll_interval_s = reply.interval_s
         return reply
 
-    async def watch_preferred_coordinators(self) -> None:
-        """Return to an earlier coordinator once it works again. Runs until cancelled."""
+    async def watch_coordinators(self) -> None:
+        """Return to an earlier coordinator once it works, and stay connected to all. Runs until cancelled."""
+        try:
+            await asyncio.gather(*map(self._watch_coordinator, range(len(self._coordinators))))
+        finally:
+            cancel_futures(self._requests)
+
+    async def _watch_coordinator(self, index: int) -> None:
         while True:
             await asyncio.sleep(self.poll_interval_s * random.uniform(0.5, 1.5))
-            for index in range(self._index):
+            # With a standby connection, a failover does not make the whole fleet handshake at once.
+            is_standby_due = not self._failure_count and random.random() < STANDBY_PROBE_SHARE
+            if index < self._index or (index > self._index and is_standby_due):
                 with suppress(UnavailableError):
                     # A probe that gives up early wastes a handshake of a coordinator that is overloaded.
                     peer = self._coordinators[index]
-                    async with peer.open_request("GET", "/v1/health", None, TRANSFER_TIMEOUT_S):
-                        self._index = index
-                        break
+                    async with peer.open_request("GET", "/v1/health", None, TRANSFER_TIMEOUT_S) as response:
+                        await response.read()
+                        self._index = min(self._index, index)
 
     async def submit_result(self, submission: Submission) -> None:
         """Return once a coordinator has saved `submission`, however long that takes."""
@@ -124,9 +148,19 @@ class CoordinatorLink:
     async def _post(self, index: int, path: str, body: object, reply_type: type[T]) -> T:
         return await self._call(
             index,
-            lambda peer: peer.post(path, body, reply_type, TRANSFER_TIMEOUT_S),
+            lambda peer: self._shield_request(peer, path, body, reply_type, TRANSFER_TIMEOUT_S),
             2 * self.poll_interval_s,
         )
+
+    def _shield_request(
+        self, peer: Peer, path: str, body: object, reply_type: type[T], timeout_s: float
+    ) -> Awaitable[T]:
+        """Send a request that outlives its caller. Cancelling it would waste its connection's handshake."""
+        task = asyncio.create_task(peer.post(path, body, reply_type, timeout_s))
+        self._requests.add(task)
+        task.add_done_callback(self._requests.discard)
+        task.add_done_callback(discard_outcome)
+        return asyncio.shield(task)
 
     async def _call(self, index: int, call: Callable[[Peer], Awaitable[T]], hedge_delay_s: float) -> T:
         async def call_peer(peer: Peer) -> tuple[Peer, T]:
