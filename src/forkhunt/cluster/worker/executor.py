@@ -3,6 +3,7 @@
 Usage: python -m forkhunt.cluster.worker.executor MODULE:FACTORY PARENT_ID
 """
 
+import gc
 import hashlib
 import os
 import sys
@@ -135,6 +136,7 @@ def serve_jobs(factory_path: str) -> None:
     # The slow import overlaps the wait for the first job, which reports an error in it.
     with suppress(Exception):
         resolve_name(factory_path)
+    gc.freeze()  # Full collections then skip the imported libraries.
     runner = JobRunner(factory_path)
     while header := sys.stdin.buffer.read(FRAME_HEADER.size):
         job = msgspec.msgpack.decode(sys.stdin.buffer.read(*FRAME_HEADER.unpack(header)), type=Job)
