@@ -1,0 +1,93 @@
+"""Simulated workers: the real agent and protocol, with executors that sleep. Many share one process."""
+
+import asyncio
+import hashlib
+import logging
+import random
+import time
+from collections.abc import AsyncIterable
+from contextlib import AsyncExitStack
+from pathlib import Path
+from typing import BinaryIO, NamedTuple
+
+import msgspec
+from fleet_store import STATISTICS
+
+from forkhunt.cluster import peers, processes, serving, tasks
+from forkhunt.cluster.blobs import BlobStore
+from forkhunt.cluster.config import Cluster
+from forkhunt.cluster.worker.agent import Agent
+from forkhunt.cluster.worker.jobs import Job
+from forkhunt.cluster.worker.link import CoordinatorLink
+from forkhunt.cluster.worker.pool import ExecutorPool, FeedVersion
+from forkhunt.model import work
+
+EXECUTORS_PER_AGENT = 4
+EVENTS_PER_SECOND = 1_000_000
+CORPUS_ENTRIES_PER_SECOND = 2
+
+
+class Part(NamedTuple):
+    """One search on one executor. Times are from the machine's monotonic clock."""
+
+    agent: int
+    start: float
+    end: float
+    corpus_length: int
+
+
+class SleepingPool(ExecutorPool):
+    def __init__(self, agent: int, agent_count: int, output: BinaryIO):
+        super().__init__(EXECUTORS_PER_AGENT, "")
+        self._agent, self._agent_count, self._output = agent, agent_count, output
+
+    async def run_job(
+        self, job: Job, corpus: FeedVersion | None, known: FeedVersion | None
+    ) -> tuple[tasks.Outcome, float]:
+        async with self._slots:
+            seconds = job.task.event_budget / EVENTS_PER_SECOND * random.uniform(0.8, 1.2)
+            start = time.monotonic()
+            part = Part(self._agent, start, start + seconds, sum(job.task.corpus.lengths.values()))
+            self._output.write(msgspec.json.encode(part) + b"\n")
+            await asyncio.sleep(seconds)
+        has_entry = random.random() < CORPUS_ENTRIES_PER_SECOND * seconds / (self._agent_count * self.size)
+        entries = (work.CorpusEntry(bytes(2000), (random.getrandbits(62),)),) if has_entry else ()
+        return tasks.Explored(work.ExploreResult(STATISTICS, entries)), seconds
+
+
+class DiscardingStore(BlobStore):
+    """Verifies a download and keeps none of it, because a whole fleet's builds do not fit on one disk."""
+
+    async def write_blob(self, digest: str, chunks: AsyncIterable[bytes]) -> None:
+        hasher = hashlib.sha256()
+        async for chunk in chunks:
+            hasher.update(chunk)
+        assert hasher.hexdigest() == digest
+        (self._directory / digest).touch()
+
+
+def run_agents(directory: Path, indexes: range, agent_count: int) -> None:
+    async def run_all(output: BinaryIO) -> None:
+        cluster = Cluster(directory)
+        async with AsyncExitStack() as stack:
+            agents = []
+            for index in indexes:
+                session = await stack.enter_async_context(peers.create_session(cluster, "worker"))
+                name = f"machine-{index}/0"
+                cache_directory = directory / "agents" / str(index)
+                link = CoordinatorLink(peers.connect_coordinators(session, cluster), cache_directory, name)
+                link._store = DiscardingStore(cache_directory / "builds")
+                agents.append(Agent(name, link, SleepingPool(index, agent_count, output), None))
+            await asyncio.gather(*(agent.run_tasks() for agent in agents))
+
+    processes.raise_open_file_limit()
+    logging.basicConfig(filename=directory / "agents.log", format="%(asctime)s %(message)s")
+    with (directory / f"parts-{indexes.start}.log").open("wb", buffering=0) as output:
+        serving.run_until_stopped(run_all(output))
+
+
+def read_parts(directory: Path) -> list[Part]:
+    decoder = msgspec.json.Decoder(Part)
+    return [
+        part for path in directory.glob("parts-*.log") for part in decoder.decode_lines(path.read_bytes())
+    ]

@@ -1,0 +1,88 @@
+"""Runs one campaign on a cluster of several machines, under 200 gate queries a second, and records it.
+
+Usage: PYTHONPATH=tests python benchmarks/fleet_load.py CLUSTER BUGGY.toml CORRECT.toml OUTPUT SECONDS
+
+Beside it run 10 list queries and one write a second, and a campaign on correct builds whose verdict
+alternates between `clean` and `incomplete`. `fleet_report.py` reads the output.
+"""
+
+import argparse
+import random
+import time
+from collections.abc import Callable
+from contextlib import closing, suppress
+from functools import partial
+from pathlib import Path
+
+import msgspec
+from history.events import COORDINATORS, FAILOVER, CorrectBuilds, Recorder, Request, get_time
+from history.load import SMALL_SCENARIO_LIMIT, Load, LoadOptions
+from history.nodes import wait_until_healthy
+from history.recording_client import RecordingClient
+from history.releases import Release, Releases
+
+from forkhunt.cli.campaign_spec import load_spec
+from forkhunt.cluster.client import ClusterClient
+from forkhunt.cluster.config import Cluster
+from forkhunt.cluster.processes import raise_open_file_limit
+from forkhunt.model.errors import UnavailableError
+
+GATE_QUERIES_PER_SECOND = 200
+LIST_QUERIES_PER_SECOND = 10
+
+
+class FleetLoad(Load):
+    """Leaves the fleet to one campaign, so that its throughput can be measured."""
+
+    def start_campaigns(self) -> str:
+        self._recorder.record_event(CorrectBuilds(self._releases.correct.get_builds_key()))
+        correct = self._start_campaign(self._releases.correct, SMALL_SCENARIO_LIMIT, uploads_builds=True)
+        measured = self._start_campaign(self._releases.buggy[0], None, uploads_builds=True)
+
+        def choose_query(send_request: Callable[..., Request], generator: random.Random) -> Callable:
+            route = generator.choice([FAILOVER, generator.choice(COORDINATORS)])
+            return partial(send_request, route, generator.choice([correct, measured]))
+
+        for rate, choose_request in (
+            (GATE_QUERIES_PER_SECOND, partial(choose_query, self.client.query_gate)),
+            (LIST_QUERIES_PER_SECOND, partial(choose_query, self.client.list_findings)),
+            (self._options.writes_per_second, self._choose_write),
+        ):
+            self._submit(partial(self._send_at_rate, rate, choose_request, random.Random(rate)))
+        return measured
+
+
+def load_release(path: Path) -> Release:
+    spec, builds = load_spec(path, scenario_count=1)
+    return Release(spec, {name: str(build.path) for name, build in builds.items()})
+
+
+def run_load(arguments: argparse.Namespace) -> None:
+    cluster = Cluster(arguments.cluster)
+    wait_until_healthy(cluster)
+    admin = ClusterClient(cluster, "admin")
+    releases = Releases(load_release(arguments.correct), [load_release(arguments.buggy)], [])
+    with closing(Recorder(arguments.output / "requests.jsonl.gz")) as recorder:
+        client = RecordingClient(arguments.cluster, recorder)
+        load = FleetLoad(client, recorder, releases, LoadOptions(arguments.seed))
+        campaign = load.start_campaigns()
+        deadline = get_time() + arguments.seconds
+        with (arguments.output / "status.log").open("wb", buffering=0) as file:
+            while get_time() < deadline:
+                with suppress(UnavailableError):
+                    sample = (get_time(), admin.get_campaign(campaign), list(admin.list_findings(campaign)))
+                    file.write(msgspec.json.encode(sample) + b"\n")
+                time.sleep(1)
+        load.repeat_until_ok(client.stop_campaign, FAILOVER, campaign)
+        load.stop()
+        load.audit_cluster()
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    for name in ("cluster", "buggy", "correct", "output"):
+        parser.add_argument(name, type=Path)
+    parser.add_argument("seconds", type=float)
+    parser.add_argument("--seed", type=int, default=1)
+    raise_open_file_limit()
+    run_load(parser.parse_args())

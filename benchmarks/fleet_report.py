@@ -1,0 +1,138 @@
+"""Prints the figures of a campaign on real machines, and checks its history.
+
+Usage: PYTHONPATH=tests python benchmarks/fleet_report.py DIRECTORY [--warm-up-s 90]
+
+DIRECTORY has a subdirectory for each machine, with the output of `fleet_load.py` or `fleet_engine.py`.
+A machine whose node was killed has the Unix time of the kill in `killed.log`. A server has `usage.log`,
+with lines of the Unix time, the node's CPU ticks and resident pages, and the machine's CPU ticks.
+"""
+
+import argparse
+import os
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+
+import msgspec
+from fleet_engine import CALLS_NAME, Call
+from fleet_figures import compute_overlap_s, format_coverage_delay, format_latencies
+from history.checker import check_history, select_events
+from history.events import Event, Request, UnitFinished, load_history
+
+from forkhunt.cluster.api import CampaignStatus, Finding
+
+Sample = tuple[float, CampaignStatus, list[Finding]]
+CLOCK_ERROR_S = 0.1
+RECOVERY_STEP_S = 5
+RECOVERY_S = 60
+
+
+def compute_rate(calls: Iterable[Call], start: float, end: float) -> float:
+    """Return the scenarios per second, with those of each search spread evenly over its duration."""
+    searches = (call for call in calls if call.kind == "explore")
+    shares = (
+        call.scenario_count * compute_overlap_s(call, start, end) / (call.end - call.start)
+        for call in searches
+    )
+    return sum(shares) / (end - start)
+
+
+def print_efficiency(
+    workers: dict[Path, list[Call]], samples: Sequence[Sample], start: float, end: float
+) -> None:
+    rates = []
+    for calls in workers.values():
+        if runs := [call for call in calls if call.kind == "standalone"]:
+            rates.append(sum(run.scenario_count for run in runs) / sum(run.end - run.start for run in runs))
+    capacity = sum(rates) / len(rates) * len(workers)
+    print(
+        f"standalone: {capacity:.0f} scenarios/s; {len(rates)} of {len(workers)} workers measured,", end=" "
+    )
+    print(f"{min(rates):.1f} to {max(rates):.1f} each")
+    for name, first_time in (("after the warm-up", start), ("from the start", samples[0][0])):
+        first, *_, last = (sample for sample in samples if first_time <= sample[0] <= end)
+        count = last[1].statistics.unique_scenario_count - first[1].statistics.unique_scenario_count
+        rate = count / (last[0] - first[0])
+        print(f"{name}: {rate:.0f} unique scenarios/s were saved, {rate / capacity:.1%} of standalone")
+    seconds: Counter[str] = Counter()
+    for call in (call for calls in workers.values() for call in calls):
+        seconds[call.kind] += compute_overlap_s(call, start, end)
+    shares = {kind: f"{value / (end - start) / len(workers):.1%}" for kind, value in seconds.items() if value}
+    print(f"executor time after the warm-up: {shares}")
+
+
+def print_findings(samples: Sequence[Sample]) -> None:
+    listed_at = {finding.id: time for time, _, findings in reversed(samples) for finding in findings}
+    print(f"{samples[-1][1].statistics.unique_scenario_count} unique scenarios; findings by time of saving:")
+    for finding in sorted(samples[-1][2], key=lambda finding: listed_at[finding.id]):
+        print(
+            f"  {listed_at[finding.id] - samples[0][0]:.0f} s, {finding.hit_count} hits, {finding.id},",
+            f"{finding.clients}: {finding.summary}",
+        )
+
+
+def print_usage(directory: Path, start: float, end: float) -> None:
+    for path in sorted(directory.glob("*/usage.log")):
+        rows = [row for line in path.read_text().splitlines() if len(row := [*map(float, line.split())]) == 4]
+        first, *_, last = (row for row in rows if start <= row[0] <= end)
+        ticks = (last[0] - first[0]) * os.sysconf("SC_CLK_TCK")
+        print(
+            f"{path.parent.name}: process {(last[1] - first[1]) / ticks:.2f} cores,",
+            f"machine {(last[3] - first[3]) / ticks:.2f} cores,",
+            f"peak {max(row[2] for row in rows) * os.sysconf('SC_PAGESIZE') / (1 << 20):.0f} MiB",
+        )
+
+
+def print_latencies(events: Sequence[Event], name: str, start: float, end: float) -> None:
+    queries = [
+        request
+        for request in select_events(events, Request)
+        if request.operation == "gate" and request.end > start and request.start < end
+    ]
+    print(f"gate {name}, {len(queries) / (end - start):.0f} queries/s:")
+    for route in sorted({query.route for query in queries}):
+        group = [query for query in queries if query.route == route]
+        refused_count = sum(query.outcome != "ok" for query in group)
+        print(f"  {route}: {format_latencies([q.end - q.start for q in group])}, {refused_count} refused")
+
+
+def print_report(directory: Path, warm_up_s: float) -> None:
+    workers = {
+        path.parent: msgspec.json.Decoder(Call).decode_lines(path.read_bytes())
+        for path in directory.glob(f"*/{CALLS_NAME}")
+    }
+    [status_path] = directory.glob("*/status.log")
+    samples = msgspec.json.Decoder(Sample).decode_lines(status_path.read_bytes())
+    kill_times = {path.parent: float(path.read_text()) for path in directory.glob("*/killed.log")}
+    start, end = samples[0][0] + warm_up_s, min(kill_times.values())
+    print(f"{len(kill_times)} nodes were killed at {end - samples[0][0]:.0f} s,", end=" ")
+    print(
+        f"within {max(kill_times.values()) - end:.2f} s. It ran for {samples[-1][0] - samples[0][0]:.0f} s."
+    )
+    print_efficiency(workers, samples, start, end)
+    searches = [call for calls in workers.values() for call in calls if call.kind == "explore"]
+    print(f"a corpus of {max(call.corpus_length for call in searches)} entries is in use everywhere", end=" ")
+    print(format_coverage_delay(searches, samples[0][0], end))
+    print_findings(samples)
+    print_usage(directory, start, end)
+    events = load_history(directory)
+    print_latencies(events, "after the warm-up", start, end)
+    print_latencies(events, "after the kills", end, samples[-1][0])
+    survivors = [call for path, calls in workers.items() if path not in kill_times for call in calls]
+    steps = [end + offset for offset in range(0, RECOVERY_S, RECOVERY_STEP_S)]
+    before = compute_rate(survivors, start, end)
+    shares = [f"{compute_rate(survivors, time, time + RECOVERY_STEP_S) / before:.0%}" for time in steps]
+    print(f"the survivors' rate in steps of {RECOVERY_S // len(steps)} s after the kills: {' '.join(shares)}")
+    units = select_events(events, UnitFinished)
+    print(f"{len(units)} units, of which {len(units) - len({unit.unit for unit in units})} were repeats")
+    print(f"verdicts: {Counter(request.verdict for request in select_events(events, Request))}")
+    violations = check_history(events, CLOCK_ERROR_S)
+    print(f"violations: {Counter(violation.kind for violation in violations)} {violations[:3]}")
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path)
+    parser.add_argument("--warm-up-s", type=float, default=90)
+    arguments = parser.parse_args()
+    print_report(arguments.directory, arguments.warm_up_s)
