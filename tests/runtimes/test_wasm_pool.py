@@ -216,3 +216,23 @@ def test_memory_returns_to_the_operating_system(load_client):
     assert 4 << 20 < get_resident_size() - baseline < 12 << 20
     run_instances(10_000, 1)
     assert get_resident_size() - baseline < 1 << 20
+
+
+def test_pages_past_the_size_of_later_runs_return_to_the_operating_system(load_client):
+    runtime = load_client("""
+        (drop (memory.grow (local.get $input)))
+        (memory.fill (i32.const 200000) (i32.const 1) (i32.shl (local.get $input) (i32.const 15)))""")
+
+    def run_instances(count: int, page_count: int) -> None:
+        for seed in range(count):
+            instance = runtime.start(seed)
+            run_command(instance, page_count)
+            assert not instance.get_failure()
+            instance.stop()
+
+    run_instances(96, 4)
+    baseline = get_resident_size()
+    run_instances(1, 120)
+    assert get_resident_size() - baseline > 3 << 20
+    run_instances(32, 4)
+    assert get_resident_size() - baseline < 1 << 20

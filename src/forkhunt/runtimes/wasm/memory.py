@@ -29,6 +29,9 @@ RETAINED_GROWTH: Final = 8 << 20
 # copies that runs no longer change. One is dropped after _IDLE_LIMIT such samples in a row.
 _SAMPLE_INTERVAL: Final = 8
 _IDLE_LIMIT: Final = 8
+# Every _TRIM_INTERVAL-th reset drops the pages past the last run's size, which no sample sees. Otherwise
+# each slot would keep those of its largest run ever.
+_TRIM_INTERVAL: Final = 16
 _PROT_NONE: Final = 0
 _PROT_READ_WRITE: Final = mmap.PROT_READ | mmap.PROT_WRITE
 _MADV_DONTNEED: Final = mmap.MADV_DONTNEED
@@ -136,6 +139,9 @@ def reset_memory(context: int, pagemap_descriptor: int) -> None:
     read_pagemap(context, pagemap_descriptor, size // page_size)
     reset_count = load_int64(context + layout.RESET_COUNT) + 1
     store_int64(context + layout.RESET_COUNT, reset_count)
+    trim_end = min(retained_size, load_int64(context + layout.MAXIMUM_MEMORY_SIZE))
+    if reset_count % _TRIM_INTERVAL == 0 and size < trim_end:
+        _drop_range(context, size, trim_end)
     is_sampled = reset_count % _SAMPLE_INTERVAL == 0
     # Adjacent pages are rewritten together.
     run_start = 0
