@@ -80,6 +80,8 @@ def find_causal_deviation(
     )
     groups = group_deviations(simulator.run(scenario, has_shadows=True).deviations, divergence.height)
     if symptom.is_fork:
+        # Any change to an earlier or harmless output shifts the timing, which makes it look causal.
+        groups = [alike for alike in groups if alike[0].is_decisive] or groups
         groups.sort(key=lambda alike: not is_new_deviation(alike[0], known))
     else:
         groups.sort(key=lambda alike: symptom.difference not in alike[0].behavior)

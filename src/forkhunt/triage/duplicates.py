@@ -26,7 +26,7 @@ from forkhunt.triage.symptoms import Symptom, are_related, find_symptom, list_sy
 from forkhunt.triage.triggers import describe_scenario, list_unrelated_rules, match_trigger, remove_rules
 
 _SAMPLED_NODE_COUNT: Final = 2
-_MAX_TESTED_DEVIATIONS: Final = 4
+_MAX_TESTED_DEVIATIONS: Final = 2
 
 
 class Explanation(NamedTuple):
@@ -115,12 +115,19 @@ def _explain_fork(
     for alike in groups:
         if is_new_deviation(alike[0], known) and is_causal(simulator, scenario, height, symptom, alike):
             return Explanation(None, scenario)
-    for alike in groups[:_MAX_TESTED_DEVIATIONS]:
-        cause = _match_deviation(alike[0], present)
-        if cause is not None and is_causal(simulator, scenario, height, symptom, alike):
+    matches = [(alike, cause) for alike in groups if (cause := _match_deviation(alike[0], present))]
+    for alike, cause in matches[:_MAX_TESTED_DEVIATIONS]:
+        if is_causal(simulator, scenario, height, symptom, alike):
             return _qualify_match(simulator, scenario, alike[0], cause)
+    for alike, cause in matches:
+        # A substitute with a bug of its own, or a second known deviation, can keep the fork.
+        if alike[0].is_decisive and alike[0].height == height:
+            return Explanation(cause, scenario, is_doubtful=True)
+    has_vote = any(alike[0].is_decisive and alike[0].height == height for alike in groups)
     return Explanation(
-        None if groups else next((cause for cause in present if not cause.clients), None), scenario
+        None if has_vote else next((cause for cause in present if not cause.clients), None),
+        scenario,
+        bool(groups),
     )
 
 

@@ -35,10 +35,10 @@ from forkhunt.triage.tally import Tally
 _RUN_COST_EVENTS: Final = 1000
 # A node that fails can burn a whole step's fuel first.
 _FAILURE_COST_EVENTS: Final = 20_000
-_MAX_STEERING_ATTEMPTS: Final = 8
+_RETRY_SHARE: Final = 0.7
 # The share of full units that send a doubtful duplicate to analysis: one fork, which costs about a
-# unit, and up to two differences in execution, which cost a twentieth each.
-_DOUBT_SHARES: Final = ((True, 0.15), (False, 1.0), (False, 0.5))
+# fifth of a unit, and up to two differences in execution, which cost a twentieth each.
+_DOUBT_SHARES: Final = ((True, 0.6), (False, 1.0), (False, 0.5))
 
 
 class LocalEngine:
@@ -62,21 +62,22 @@ class LocalEngine:
         tally = Tally(self.simulator, request.known)
         budget = self._compute_cost(tally) + request.event_budget
         samples: list[AuditSample] = []
+        retry: Scenario | None = None
         while (
             self._compute_cost(tally) < budget
             and tally.counts["scenario_count"] != request.scenario_limit
             and len(tally.candidates) < request.candidate_limit
         ):
-            for _ in range(_MAX_STEERING_ATTEMPTS):
-                scenario = search.choose_scenario()
-                if (steered := steering.steer_scenario(scenario)) is not None:
-                    scenario = steered
-                    break
-            result = search.run_scenario(scenario)
-            for cause in tally.add_run(scenario, result, is_unique=True):
+            scenario = retry or steering.choose_scenario(search.choose_scenario)
+            result, retry = search.run_scenario(scenario), None
+            causes = tally.add_run(scenario, result, is_unique=True)
+            for cause in causes:
                 search.note_divergence(cause)
                 if cause is not None:
                     steering.note_hit(cause)
+            # The client that diverged was not compared at later heights, so a second bug may be hidden.
+            if causes and causes[0] and not causes[0].is_fork and search.random.random() < _RETRY_SHARE:
+                retry = steering.remove_trigger(scenario, causes[0], result.divergences[0].height)
             if not samples:
                 samples.append(
                     AuditSample(encode_scenario(scenario), result.trace_digest, result.step_digests)

@@ -1,7 +1,7 @@
 """Steers the search away from known causes, so that a frequent bug neither hides nor starves others."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from random import Random
 from typing import Final
 
@@ -12,7 +12,8 @@ from forkhunt.triage.triggers import describe_scenario, match_trigger, remove_ru
 
 # A trigger is removed only while it yields hits: a broad one would otherwise block other bugs.
 _PRIOR_RUN_COUNT: Final = 2
-_TOLERATED_HIT_RATE: Final = 0.03
+_TOLERATED_HIT_RATE: Final = 0.08
+_MAX_ATTEMPTS: Final = 8
 
 
 class Steering:
@@ -28,6 +29,20 @@ class Steering:
         """Count a duplicate of `cause`."""
         self._hit_counts[cause] += 1
 
+    def remove_trigger(self, scenario: Scenario, cause: Cause, height: int) -> Scenario | None:
+        """Return `scenario` without the rules through which `cause` can have fired at `height`, if any."""
+        indexes = match_trigger(cause.trigger, describe_scenario(self._protocol, scenario)) or []
+        indexes = [index for index in indexes if (scenario.rules[index].at.height or 0) <= height]
+        return remove_rules(scenario, indexes) if indexes else None
+
+    def choose_scenario(self, draw_scenario: Callable[[], Scenario]) -> Scenario:
+        """Return the first drawn scenario that can be steered, or else the last."""
+        for _ in range(_MAX_ATTEMPTS):
+            scenario = draw_scenario()
+            if (steered := self.steer_scenario(scenario)) is not None:
+                return steered
+        return scenario
+
     def steer_scenario(self, scenario: Scenario) -> Scenario | None:
         """Return `scenario` without most known triggers, or None if its header is one."""
         if not self._known:
@@ -39,7 +54,9 @@ class Steering:
             if indexes is None:
                 continue
             hit_count, run_count = self._hit_counts[cause], self._run_counts[cause]
-            hit_rate = (hit_count + cause.hit_rate * _PRIOR_RUN_COUNT) / (run_count + _PRIOR_RUN_COUNT)
+            # `hit_rate` is measured near a minimal scenario, where any needed coincidence is likely.
+            prior_hit_count = _PRIOR_RUN_COUNT * cause.hit_rate * cause.is_sufficient
+            hit_rate = (hit_count + prior_hit_count) / (run_count + _PRIOR_RUN_COUNT)
             if self._random.random() * hit_rate < _TOLERATED_HIT_RATE:
                 self._run_counts[cause] += 1
             elif indexes:

@@ -94,10 +94,11 @@ class Tally:
         """Make one duplicate a candidate: its evidence could also fit another, rarer bug."""
         hits = [item for item in self._doubtful_hits if item[0].is_fork == is_fork]
         if hits:
-            # Each cause is equally likely, however many hits it has.
-            cause, hit = random.choices(
-                hits, [1 / self.duplicates[cause.signature].hit_count for cause, _ in hits]
-            )[0]
+            # Each cause is equally likely, however many hits it has, and short runs are cheap to analyze.
+            costs = [
+                self.duplicates[cause.signature].hit_count * hit.result.event_count for cause, hit in hits
+            ]
+            cause, hit = random.choices(hits, [1 / cost for cost in costs])[0]
             self._doubtful_hits.remove((cause, hit))
             self.candidates.append(create_reproduction(*hit))
             duplicate = self.duplicates[cause.signature]
