@@ -25,6 +25,8 @@ _SHADOW_SHARE: Final = 0.7
 # Each kind of deviation gets this many bursts in a campaign, and then a few: a corpus outlives its builds.
 _MAX_BURSTS: Final = 8
 _LATE_BURST_SHARE: Final = 0.03
+# A burst gives up after this many divergences with other causes.
+_MAX_MASKED_COUNT: Final = 6
 # Bursts pause while they have more than this share of a unit's events.
 _MAX_BURST_EVENT_SHARE: Final = 0.5
 
@@ -36,7 +38,12 @@ class Search:
     """One work unit's search. It is a pure function of its arguments."""
 
     def __init__(
-        self, simulator: Simulator, seed: int, options: SearchOptions, corpus: Sequence[CorpusEntry]
+        self,
+        simulator: Simulator,
+        seed: int,
+        options: SearchOptions,
+        corpus: Sequence[CorpusEntry],
+        known: Sequence[Cause] = (),
     ) -> None:
         self._simulator, self._strategy = simulator, options.strategy
         self.random = Random(seed)
@@ -46,7 +53,10 @@ class Search:
         self._parents: defaultdict[int, list[bytes]] = defaultdict(list)
         self.new_entries: list[CorpusEntry] = []
         self._seen: set[int] = set()
+        # A burst could only find these again.
+        self._unconditional_causes = [cause for cause in known if not cause.trigger]
         self._lead: Lead | None = None
+        self._masked_count = 0
         self._burst: Iterator[Scenario] = iter(())
         self._event_count = self._burst_event_count = 0
         names = simulator.client_names
@@ -108,6 +118,9 @@ class Search:
         if self._lead is not None and (cause is None or self._lead.is_explained_by(cause)):
             self._add_entry(self._lead.scenario, map(self._lead.compute_feature, range(_MAX_BURSTS)))
             self._burst = iter(())
+        self._masked_count += 1
+        if self._masked_count >= _MAX_MASKED_COUNT:
+            self._burst = iter(())
 
     def _add_entry(self, scenario: Scenario, features: Iterable[int]) -> None:
         if new_features := tuple(feature for feature in features if feature not in self._seen):
@@ -124,10 +137,14 @@ class Search:
         # A node's later deviations are mostly effects of its first.
         firsts = {deviation.node: deviation for deviation in reversed(deviations)}.values()
         leads = [create_lead(self._generator, scenario, deviation) for deviation in firsts]
+        leads = [lead for lead in leads if not any(map(lead.is_explained_by, self._unconditional_causes))]
+        if not leads:
+            return
         lead = min(leads, key=self._count_bursts)
         burst_count = self._count_bursts(lead)
         if burst_count < _MAX_BURSTS:
             self._add_entry(scenario, [lead.compute_feature(burst_count)])
         elif self.random.random() >= _LATE_BURST_SHARE:
             return
+        self._masked_count = 0
         self._lead, self._burst = lead, generate_burst(self._generator, self._mutator, lead)

@@ -3,7 +3,7 @@
 A shared client and symptom is never enough: a rare bug can have both in common with a frequent one.
 """
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from typing import Final, NamedTuple
 
 from msgspec import structs
@@ -87,8 +87,22 @@ def _qualify_match(
     return Explanation(cause, scenario, find_same_deviation(result, deviation) is None)
 
 
+def _sample_nodes(scenario: Scenario, divergence: Divergence) -> set[int]:
+    """Return a few nodes of each client on each side."""
+    groups = (
+        [node for node in side.nodes if scenario.clients[node] == client]
+        for side in divergence.sides
+        for client in side.clients
+    )
+    return {node for nodes in groups for node in nodes[:_SAMPLED_NODE_COUNT]}
+
+
 def _explain_fork(
-    simulator: Simulator, scenario: Scenario, divergence: Divergence, symptom: Symptom, known: Sequence[Cause]
+    simulator: Simulator,
+    scenario: Scenario,
+    divergence: Divergence,
+    known: Sequence[Cause],
+    frequent: Container[str],
 ) -> Explanation:
     """Find a known deviation that the fork depends on."""
     if not simulator.protocol.has_comparable_outputs:
@@ -97,20 +111,23 @@ def _explain_fork(
     present = [cause for cause in known if match_trigger(cause.trigger, features) is not None]
     if not present:
         return Explanation(None, scenario)
-    # A side that only its own client would finalize explains the fork, and a few shadows show that.
-    sampled = {
-        node
-        for side in divergence.sides
-        if len(side.clients) == 1
-        for node in side.nodes[:_SAMPLED_NODE_COUNT]
-    }
-    for deviation in (
-        simulator.run(scenario, has_shadows=True, shadowed_nodes=sampled).deviations if sampled else ()
+    sampled = simulator.run(scenario, has_shadows=True, shadowed_nodes=_sample_nodes(scenario, divergence))
+    decisive = [found for found in sampled.deviations if found.height == height and found.is_decisive]
+    for deviation, *_ in (
+        ()
+        if any(is_new_deviation(found, known) for found in decisive)
+        else group_deviations(decisive, height)
     ):
-        is_alone = deviation.height == height and len(deviation.clients) < len(deviation.other_clients)
         cause = _match_deviation(deviation, present)
+        if cause is not None and cause.signature in frequent:
+            return Explanation(cause, scenario, is_doubtful=True)
+        # A side that only its own client would finalize explains the fork.
+        is_alone = len(deviation.clients) < len(deviation.other_clients) and any(
+            side.clients == (deviation.client,) and deviation.node in side.nodes for side in divergence.sides
+        )
         if cause is not None and is_alone and deviation.behavior.startswith(FINALIZATION_PREFIX):
             return _qualify_match(simulator, scenario, deviation, cause)
+    symptom = list_symptoms(simulator.protocol, divergence)[0]
     groups = group_deviations(simulator.run(scenario, has_shadows=True).deviations, height)
     for alike in groups:
         if is_new_deviation(alike[0], known) and is_causal(simulator, scenario, height, symptom, alike):
@@ -132,9 +149,16 @@ def _explain_fork(
 
 
 def explain_divergence(
-    simulator: Simulator, scenario: Scenario, divergence: Divergence, known: Sequence[Cause]
+    simulator: Simulator,
+    scenario: Scenario,
+    divergence: Divergence,
+    known: Sequence[Cause],
+    frequent: Container[str] = (),
 ) -> Explanation:
-    """Test the `known` causes against one divergence of `scenario`."""
+    """Test the `known` causes against one divergence of `scenario`.
+
+    A fork that shows the deviation of a `frequent` signature is its doubtful duplicate without more runs.
+    """
     symptoms, height = list_symptoms(simulator.protocol, divergence), divergence.height
     # The most specific trigger first: its removal is the narrowest experiment.
     known = sorted(
@@ -144,7 +168,7 @@ def explain_divergence(
     if not known:
         return Explanation(None, scenario)
     if symptoms[0].is_fork:
-        found = _explain_fork(simulator, truncated, divergence, symptoms[0], known)
+        found = _explain_fork(simulator, truncated, divergence, known, frequent)
     else:
         found = _explain_execution(simulator, truncated, height, symptoms, known)
     return found._replace(remainder=structs.replace(found.remainder, heights=scenario.heights))

@@ -57,7 +57,7 @@ class LocalEngine:
 
     def explore(self, request: ExploreRequest) -> ExploreResult:
         """Generate and run scenarios."""
-        search = Search(self.simulator, request.seed, request.options, request.corpus)
+        search = Search(self.simulator, request.seed, request.options, request.corpus, request.known)
         steering = Steering(search.random, self.simulator.protocol, request.known)
         tally = Tally(self.simulator, request.known)
         budget = self._compute_cost(tally) + request.event_budget

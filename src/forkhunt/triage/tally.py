@@ -76,7 +76,9 @@ class Tally:
                 )
         hit_causes = []
         for divergence in result.divergences:
-            cause, _, is_doubtful = explain_divergence(self._simulator, scenario, divergence, self._known)
+            cause, _, is_doubtful = explain_divergence(
+                self._simulator, scenario, divergence, self._known, self.duplicates
+            )
             hit_causes.append(cause)
             if cause is None:
                 self.candidates.append(create_reproduction(scenario, result, divergence))
