@@ -8,6 +8,7 @@ from typing import Any, Final, NamedTuple
 
 from forkhunt.model.daemon import Daemon
 from forkhunt.model.errors import InputError
+from forkhunt.model.formatter import Formatter
 from forkhunt.model.scenario import Match, Nodes, Rule, Scenario
 
 # How two finalized values differ when the nodes decided differently, rather than executed differently.
@@ -127,6 +128,10 @@ class Protocol(ABC):
     def describe_state(self, code: int) -> str:
         """Name the part of a STATE code that restricts votes, such as a lock, or return ""."""
         return ""
+
+    def create_formatter(self, scenario: Scenario) -> Formatter:
+        """Return what decodes the messages, transactions and values of `scenario` for people."""
+        return Formatter(self, scenario)
 
     def generate_genesis(self, random: Random, scenario: Scenario) -> Any:
         """Return a genesis for the nodes of `scenario`."""

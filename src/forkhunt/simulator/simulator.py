@@ -96,6 +96,10 @@ class Simulator:
                     return summarize_run(run, reason)
                 checkpoints.append((Checkpoint(run), run.adversary_calls.copy()))
 
+    def get_history(self) -> MessageHistory:
+        """Return the messages of the last run. The next run invalidates it."""
+        return MessageHistory(self._memory)
+
     def list_leaders(self, scenario: Scenario, height: int) -> dict[int, int]:
         """Return the node that opens each round of `height`, by round. Runs `scenario` unless recorded."""
         if scenario is not self.recorded_scenario:

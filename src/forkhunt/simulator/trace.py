@@ -3,6 +3,8 @@
 import ctypes
 from typing import NamedTuple
 
+import numpy as np
+
 from forkhunt.model import abi
 from forkhunt.simulator import state
 from forkhunt.simulator.run import Run
@@ -12,6 +14,7 @@ class Step(NamedTuple):
     """One call of a client. Records are (kind, argument, payload), as in spec/abi.md.
 
     `outputs` ends where a crash cut the batch. `event_count` is the run's total after this step.
+    `shadow_outputs` has, by client name, what each running shadow of the node made of the same inputs.
     """
 
     step_index: int
@@ -23,6 +26,7 @@ class Step(NamedTuple):
     outputs: list[tuple[int, int, bytes]]
     has_crashed: bool
     log: bytes
+    shadow_outputs: dict[str, list[tuple[int, int, bytes]]]
 
 
 def read_step(run: Run) -> Step | None:
@@ -39,7 +43,16 @@ def read_step(run: Run) -> Step | None:
         node=node,
         client=run.client_names[row["client"]],
         inputs=abi.decode_records(memory.scratch[8 : 8 + memory["inbox_length"]].tobytes()),
-        outputs=abi.decode_records(ctypes.string_at(int(row["outbox_address"]), int(row["outbox_length"]))),
+        outputs=_read_outbox(row),
         has_crashed=bool(row["status"] == state.DOWN),
         log=run.instances[node].read_log(),
+        shadow_outputs={
+            run.client_names[shadow["client"]]: _read_outbox(shadow)
+            for shadow in memory.nodes[row["first_shadow"] :][: row["shadow_count"]]
+            if shadow["status"] == state.RUNNING
+        },
     )
+
+
+def _read_outbox(row: np.void) -> list[tuple[int, int, bytes]]:
+    return abi.decode_records(ctypes.string_at(int(row["outbox_address"]), int(row["outbox_length"])))

@@ -39,9 +39,20 @@ def describe_value_difference(expected: tuple[bytes, bytes], actual: tuple[bytes
     return "a different state root"
 
 
+def get_result_name(detail: bytes, index: int) -> str:
+    """Name the result of transaction `index` in the `detail` of a finalization."""
+    codes = detail[_RESULTS_OFFSET:]
+    return _RESULT_NAMES.get(codes[index], "unknown") if index < len(codes) else "no result"
+
+
+def get_type_name(data: bytes) -> str:
+    """Name a message's type."""
+    return _TYPE_NAMES.get(data[:1], "junk")
+
+
 def describe_message(data: bytes) -> str:
     """Name a message's type and, for a vote, whether it is nil."""
-    name = _TYPE_NAMES.get(data[:1], "junk")
+    name = get_type_name(data)
     if name in ("prevote", "precommit") and len(data) == codec.VOTE_SIZE:
         return f"{name} for {'nil' if codec.decode_vote(data).block_id == codec.NIL else 'a block'}"
     return name

@@ -20,6 +20,7 @@ from forkhunt.protocols.nerova import (
 from forkhunt.protocols.nerova.adversary import Coalition, has_forged_signature
 from forkhunt.protocols.nerova.daemon import NerovaDaemon
 from forkhunt.protocols.nerova.forgery import BlockChoice, Forgery
+from forkhunt.protocols.nerova.formatter import NerovaFormatter
 
 
 def _list_forge_rules(scenario: Scenario) -> list[tuple[int, Forge]]:
@@ -66,6 +67,9 @@ class Nerova(Protocol):
 
     def describe_state(self, code: int) -> str:
         return "while locked" if code // 4 % 3 else ""
+
+    def create_formatter(self, scenario: Scenario) -> NerovaFormatter:
+        return NerovaFormatter(self, scenario)
 
     def generate_genesis(self, random: Random, scenario: Scenario) -> genesis.Genesis:
         return payloads.generate_genesis(random, scenario)

@@ -10,6 +10,7 @@ from forkhunt.model.protocol import HeaderLayout, History, PayloadFeatures, Prot
 from forkhunt.model.scenario import Scenario, Submit, replace_rule
 from forkhunt.protocols.raft import commands, genesis
 from forkhunt.protocols.raft.episodes import Episode
+from forkhunt.protocols.raft.formatter import RaftFormatter
 
 
 class Raft(Protocol):
@@ -54,6 +55,9 @@ class Raft(Protocol):
     def has_forged_signature(self, scenario: Scenario, history: History, data: bytes) -> bool:
         # Raft trusts its peers, so only a message that fails the checksum is within its fault model.
         return data[:4] == zlib.crc32(data[4:]).to_bytes(4, "little")
+
+    def create_formatter(self, scenario: Scenario) -> RaftFormatter:
+        return RaftFormatter(self, scenario)
 
     def generate_genesis(self, random: Random, scenario: Scenario) -> genesis.Genesis:
         return genesis.generate_genesis(random, len(scenario.clients))
