@@ -28,6 +28,11 @@ class OpenBundle(NamedTuple):
     reproduction: Reproduction | None
     scenario: Scenario
 
+    @property
+    def is_minimized(self) -> bool:
+        """Whether `scenario` is the bundle's minimized one."""
+        return self.reproduction is not None and self.reproduction is self.bundle.minimized
+
 
 def open_bundle(path: Path, *, prefers_minimized: bool) -> OpenBundle:
     """Read the bundle at `path`, and decode one of its scenarios."""

@@ -2,11 +2,12 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Sequence
-from itertools import groupby, zip_longest
+from collections.abc import Sequence
+from itertools import zip_longest
 from typing import TYPE_CHECKING, Any, Final
 
-from forkhunt.model.protocol import Protocol
+from forkhunt.model.formatter import format_indexes, format_nodes
+from forkhunt.model.protocol import INSTEAD_OF, Protocol
 from forkhunt.model.scenario import Scenario
 
 if TYPE_CHECKING:
@@ -76,10 +77,11 @@ def format_divergence(divergence: Divergence, protocol: Protocol) -> list[str]:
     values = _abbreviate_values([side.value for side in divergence.sides])
     for side, value in zip(divergence.sides, values, strict=True):
         lines.append(f"  {value}  {', '.join(side.clients)}: {format_nodes(side.nodes)}")
-    differences = {
-        protocol.describe_value_difference((first.value, first.detail), (side.value, side.detail))
-        for side in divergence.sides[1:]
-    }
+    differences = set()
+    for side in divergence.sides[1:]:
+        text = protocol.describe_value_difference((first.value, first.detail), (side.value, side.detail))
+        # Only this form has a direction.
+        differences.add(f"{text} on {format_nodes(side.nodes)}" if INSTEAD_OF in text else text)
     return [*lines, f"  Difference: {'; '.join(sorted(differences))}"]
 
 
@@ -100,17 +102,3 @@ def format_failures(result: RunResult) -> list[str]:
         f"Client failure of {client}, {format_nodes(nodes)}: " + message.rstrip().replace("\n", "\n  ")
         for (client, message), nodes in groups.items()
     ]
-
-
-def format_nodes(nodes: Sequence[int]) -> str:
-    """Return a phrase such as `nodes 0-3, 7`."""
-    return f"{'node' if len(nodes) == 1 else 'nodes'} {format_indexes(nodes)}"
-
-
-def format_indexes(indexes: Iterable[int]) -> str:
-    """Return `indexes` sorted, with runs as ranges."""
-    runs = [
-        [index for _, index in group]
-        for _, group in groupby(enumerate(sorted(set(indexes))), key=lambda item: item[1] - item[0])
-    ]
-    return ", ".join(f"{run[0]}-{run[-1]}" if len(run) > 1 else str(run[0]) for run in runs)

@@ -28,6 +28,11 @@ def escape_text(text: str) -> str:
     )
 
 
+def escape_line(text: str) -> str:
+    """Like `escape_text`, but also escape newlines, so that `text` cannot pose as several lines."""
+    return escape_text(text).replace("\n", "\\n")
+
+
 def print_json(value: object) -> None:
     """Print `value`, which can contain records and paths, as one line of ASCII JSON."""
     print(json.dumps(msgspec.to_builtins(value, enc_hook=_convert_path)), flush=True)

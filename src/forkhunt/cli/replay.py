@@ -7,13 +7,13 @@ import sys
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any, Final
+from typing import TYPE_CHECKING, Annotated, Final
 
 import typer
 
 from forkhunt.cli.bundles import EXIT_NOT_REPRODUCED, BundleArgument, OpenBundle, open_bundle
 from forkhunt.cli.files import load_campaign
-from forkhunt.cli.outcome import convert_result, format_indexes, format_result
+from forkhunt.cli.outcome import convert_result, format_result
 from forkhunt.cli.output import JsonOption, print_progress, print_result
 from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
@@ -46,6 +46,7 @@ def run_replay(
     as_json: JsonOption = False,
 ) -> None:
     """Replay a bundle. Exits with 3 if it does not reproduce on its own builds."""
+    from forkhunt.cli.fix_check import check_fix
     from forkhunt.simulator.run import NEVER
     from forkhunt.simulator.simulator import create_simulator
 
@@ -71,11 +72,16 @@ def run_replay(
     output = convert_result(first, first.get_divergence(reproduction.height) if reproduction else None)
     output |= {"replay_count": repeat, "reproduced_count": reproduced_count, "own_builds": is_own_builds}
     lines = [*log, *format_result(first, scenario, protocol)]
-    lines.append(f"Reproduced in {reproduced_count} of {repeat} replays.")
+    if log_node is not None and not log:
+        lines.insert(0, f"Node {log_node} logged nothing.")
+    if first.ending != "stopped":
+        lines.append(f"Reproduced in {reproduced_count} of {repeat} replays.")
     if log_node is not None:
         output["log"] = log
     if not is_own_builds and reproduced_count == 0 and first.ending != "stopped":
-        output |= _compare_progress(opened, first, lines)
+        check, reasons = check_fix(opened, builds, first)
+        output |= check._asdict()
+        lines += reasons
     if trace_path == STANDARD_OUTPUT:
         print_progress("\n".join(lines))
     else:
@@ -119,8 +125,9 @@ def _run_observed(
     simulator: Simulator, opened: OpenBundle, log_node: int | None, trace_path: Path | None, stop_event: int
 ) -> tuple[RunResult, list[str]]:
     """Run once, streaming the trace to `trace_path`. Returns the result and the log of `log_node`."""
-    from forkhunt.cli.steps import convert_step, format_log_lines
+    from forkhunt.cli.steps import RecordDecoder, format_log_lines
 
+    decoder = RecordDecoder(opened.protocol, opened.scenario)
     log: list[str] = []
     with ExitStack() as stack:
         trace_file = sys.stdout if trace_path == STANDARD_OUTPUT else None
@@ -129,31 +136,9 @@ def _run_observed(
 
         def observe_step(step: Step) -> None:
             if trace_file:
-                print(json.dumps(convert_step(step, opened.protocol)), file=trace_file)
+                print(json.dumps(decoder.convert_step(step)), file=trace_file)
             if step.node == log_node:
                 log.extend(format_log_lines(step))
 
         on_step = observe_step if trace_file or log_node is not None else None
         return simulator.run(opened.scenario, on_step=on_step, stop_event_count=stop_event), log
-
-
-def _compare_progress(opened: OpenBundle, result: RunResult, lines: list[str]) -> dict[str, Any]:
-    """Tell a fix from a build that merely no longer gets as far as the bundle's own builds do."""
-    from forkhunt.simulator.simulator import create_simulator
-
-    own = create_simulator(opened.protocol, opened.bundle.builds).run(opened.scenario)
-    missed_rules = sorted(own.fired_rules - result.fired_rules)
-    height = opened.reproduction.height if opened.reproduction else 0
-    sides = [
-        side for divergence in own.divergences if divergence.height == height for side in divergence.sides
-    ]
-    missed_nodes = sorted(
-        node for side in sides for node in side.nodes if result.finalized_heights.get(node, 0) < height
-    )
-    if missed_rules:
-        lines.append(f"Inconclusive: rules {format_indexes(missed_rules)} fire only on the bundle's builds.")
-    if missed_nodes:
-        lines.append(f"Inconclusive: nodes {format_indexes(missed_nodes)} no longer reach height {height}.")
-    if is_reached := not missed_rules and not missed_nodes:
-        lines.append("The scenario got as far as on the bundle's builds, and the same rules fired.")
-    return {"reached_state": is_reached, "missed_rules": missed_rules, "missed_nodes": missed_nodes}

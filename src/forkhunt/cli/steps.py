@@ -1,11 +1,16 @@
-"""The steps of a trace as JSON, with their records decoded (spec/abi.md)."""
+"""The records of a trace (spec/abi.md), decoded as JSON and as text."""
 
+from functools import lru_cache
 from typing import Any, Final
 
 from forkhunt.model import abi
 from forkhunt.model.protocol import Protocol
+from forkhunt.model.scenario import Scenario
 from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.trace import Step
+
+# (kind, argument, payload)
+Record = tuple[int, int, bytes]
 
 # Kind: (its name, the name of its argument).
 _RECORD_NAMES: Final = {
@@ -23,34 +28,98 @@ _RECORD_NAMES: Final = {
     abi.FINALIZE: ("finalize", None),
     abi.STATE: ("state", None),
 }
+_CACHED_MESSAGE_COUNT: Final = 4096
 
 
-def convert_step(step: Step, protocol: Protocol) -> dict[str, Any]:
-    """Return the JSON object for `step`."""
-    return step._asdict() | {
-        "inputs": [convert_record(*record, protocol) for record in step.inputs],
-        "outputs": [convert_record(*record, protocol) for record in step.outputs],
-        "log": step.log.decode(errors="replace"),
-    }
+class RecordDecoder:
+    """Decodes the records of one scenario's runs, which the kernel has validated."""
+
+    def __init__(self, protocol: Protocol, scenario: Scenario) -> None:
+        self.protocol, self.formatter = protocol, protocol.create_formatter(scenario)
+        # By instance: the node index that its messages carry, which differs for a twin.
+        self.identities = (*range(len(scenario.clients)), *scenario.twins)
+        # Every receiver of a broadcast gets the same bytes.
+        self._format_message = lru_cache(_CACHED_MESSAGE_COUNT)(self.formatter.format_message)
+
+    def get_position(self, kind: int, payload: bytes) -> tuple[int, int]:
+        """Return the height and round of a message, or the height of a finalization and 0."""
+        if kind == abi.FINALIZE:
+            return abi.FINALIZE_HEADER.unpack_from(payload)[0], 0
+        layout = self.protocol.header_layout
+        fields = payload[layout.height_offset :][:8], payload[layout.round_offset :][:4]
+        return int.from_bytes(fields[0], "little"), int.from_bytes(fields[1], "little")
+
+    def is_vote(self, message: bytes) -> bool:
+        """Test whether `message` has one of the protocol's vote types."""
+        layout = self.protocol.header_layout
+        return any(code in layout.vote_types for code in message[layout.type_offset :][:1])
+
+    def format_content(self, node: int, record: Record) -> str:
+        """Describe the payload of a record of `node`, or return "" if only its bytes can be shown."""
+        kind, argument, payload = record
+        match kind:
+            case abi.MESSAGE | abi.SEND:
+                sender = argument if kind == abi.MESSAGE else self.identities[node]
+                position = _format_position(*self.get_position(kind, payload))
+                return f"{position} {self._format_message(sender, payload)}"
+            case abi.SUBMIT:
+                return self.formatter.format_transaction(payload)
+            case abi.TIMER | abi.SET_TIMER | abi.CANCEL_TIMER:
+                return self.formatter.format_timer(argument)
+            case abi.FINALIZE:
+                return self.formatter.format_value(decode_finalization(node, "", payload).value)
+            case abi.STATE:
+                height, round_number, code = abi.STATE_PAYLOAD.unpack(payload)
+                return f"{_format_position(height, round_number)}, {self.formatter.format_state(code)}"
+        return ""
+
+    def format_record(self, node: int, record: Record) -> str:
+        """Describe an input, a send or a finalization of `node`, as a predicate."""
+        kind, argument, payload = record
+        content = self.format_content(node, record)
+        match kind:
+            case abi.MESSAGE:
+                return f"receives {content} from node {argument}"
+            case abi.SEND:
+                return f"sends {content}"
+            case abi.FINALIZE:
+                return f"finalizes {content} at height {self.get_position(kind, payload)[0]}"
+            case abi.SUBMIT:
+                return f"is handed {content}"
+        return f"handles {content}" if kind == abi.TIMER else "starts"
+
+    def convert_step(self, step: Step) -> dict[str, Any]:
+        """Return the JSON object for `step`."""
+        fields = step._asdict() | {
+            "inputs": [self._convert_record(step.node, record) for record in step.inputs],
+            "outputs": [self._convert_record(step.node, record) for record in step.outputs],
+            "log": step.log.decode(errors="replace"),
+        }
+        del fields["shadow_outputs"]
+        return fields
+
+    def _convert_record(self, node: int, record: Record) -> dict[str, Any]:
+        kind, argument, payload = record
+        name, argument_name = _RECORD_NAMES[kind]
+        fields: dict[str, Any] = {"kind": name}
+        if argument_name is not None:
+            fields[argument_name] = "all" if kind == abi.SEND and argument == abi.BROADCAST else argument
+        if kind in (abi.MESSAGE, abi.SEND):
+            fields["message"] = self.protocol.describe_message(payload)
+            fields["height"], fields["round"] = self.get_position(kind, payload)
+        elif kind == abi.FINALIZE:
+            finalization = decode_finalization(node, "", payload)
+            fields |= {"height": finalization.height, "value": finalization.value.hex()}
+        elif kind == abi.SET_TIMER:
+            fields["delay_ms"] = int.from_bytes(payload, "little")
+        if text := self.format_content(node, record):
+            fields["text"] = text
+        return fields | {"payload": payload.hex()}
 
 
-def convert_record(kind: int, argument: int, payload: bytes, protocol: Protocol) -> dict[str, Any]:
-    """Return the JSON object for one record that the kernel has validated."""
-    name, argument_name = _RECORD_NAMES[kind]
-    record: dict[str, Any] = {"kind": name}
-    if argument_name is not None:
-        record[argument_name] = "all" if kind == abi.SEND and argument == abi.BROADCAST else argument
-    if kind in (abi.MESSAGE, abi.SEND):
-        layout = protocol.header_layout
-        record["message"] = protocol.describe_message(payload)
-        record["height"] = int.from_bytes(payload[layout.height_offset :][:8], "little")
-        record["round"] = int.from_bytes(payload[layout.round_offset :][:4], "little")
-    elif kind == abi.FINALIZE:
-        finalization = decode_finalization(0, "", payload)
-        record |= {"height": finalization.height, "value": finalization.value.hex()}
-    elif kind == abi.SET_TIMER:
-        record["delay_ms"] = int.from_bytes(payload, "little")
-    return record | {"payload": payload.hex()}
+def _format_position(height: int, round_number: int) -> str:
+    """Return a position such as `h3 r0`."""
+    return f"h{height} r{round_number}"
 
 
 def format_log_lines(step: Step) -> list[str]:

@@ -1,0 +1,1 @@
+"""What `forkhunt explain` finds out about a bundle, and its text and HTML forms."""

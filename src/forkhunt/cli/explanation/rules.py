@@ -1,0 +1,106 @@
+"""A scenario in words."""
+
+from collections.abc import Collection
+from typing import Final
+
+from forkhunt.model import scenario as model
+from forkhunt.model.formatter import Formatter, format_nodes, format_payload
+from forkhunt.model.scenario import Nodes, Rule, Scenario
+from forkhunt.simulator.rule_table import compile_rules, is_timed
+
+_DISK_EFFECTS: Final = {
+    "lose": "unsynced writes are lost",
+    "tear": "unsynced writes are torn",
+    "keep": "unsynced writes are kept",
+    "wipe": "the disk is erased",
+}
+_DIRECTIONS: Final = {"both": "to and from", "inbound": "to", "outbound": "from"}
+
+
+def format_cluster(scenario: Scenario) -> list[str]:
+    """Return lines with the nodes and the settings that differ from the defaults."""
+    groups: dict[str, list[int]] = {}
+    for node, client in enumerate(scenario.clients):
+        groups.setdefault(client, []).append(node)
+    stakes = list(scenario.stakes)
+    lines = ["; ".join(f"{client}: {format_nodes(nodes)}" for client, nodes in groups.items())]
+    lines.append(f"stake {stakes[0]} each" if len(set(stakes)) == 1 else f"stakes: {stakes}")
+    if scenario.byzantine:
+        lines[-1] += f"; Byzantine: {format_nodes(scenario.byzantine)}"
+    lines += [
+        f"node {index} is a twin of node {node}"
+        for index, node in enumerate(scenario.twins, len(scenario.clients))
+    ]
+    if scenario.network != model.Network():
+        lines.append(f"network: {format_payload(scenario.network)}")
+    if scenario.genesis is not None and (genesis := format_payload(scenario.genesis)) != "{}":
+        lines.append(f"genesis: {genesis}")
+    return lines
+
+
+def format_rules(formatter: Formatter, fired_rules: Collection[int]) -> list[str]:
+    """Return one numbered sentence for each rule of the formatter's scenario."""
+    transactions = compile_rules(formatter.scenario, formatter.protocol).transactions
+    lines = []
+    for index, rule in enumerate(formatter.scenario.rules):
+        if isinstance(rule, model.Submit) and not transactions[index]:
+            text = f"A forged message carries the transaction {format_payload(rule.transaction)}"
+        else:
+            text = _format_rule(formatter, rule, transactions.get(index, b""))
+            text += " (never fired)" * (index not in fired_rules)
+        lines.append(f"{index}. {text}")
+    return lines
+
+
+def _format_receivers(nodes: Nodes | None) -> str:
+    return "all nodes" if nodes is None else format_nodes(nodes)
+
+
+def _format_match(at: model.Match) -> str:
+    """Return a singular noun phrase for the outputs that `at` selects."""
+    text = " ".join(
+        part
+        for part in (
+            f"h{at.height}" * (at.height is not None),
+            f"r{at.round}" * (at.round is not None),
+            at.type or "message",
+        )
+        if part
+    )
+    text += "" if at.senders is None else f" of {format_nodes(at.senders)}"
+    return text + f" from {at.time_ms} ms on" * bool(at.time_ms) + f", skipping {at.skip}" * bool(at.skip)
+
+
+def _format_rule(formatter: Formatter, rule: Rule, transaction: bytes) -> str:
+    if isinstance(rule, model.NetworkRule):
+        text = f"{model.get_action(rule).capitalize()} each {_format_match(rule.at)}"
+        text += "" if rule.receivers is None else f" to {format_nodes(rule.receivers)}"
+        if isinstance(rule, model.Delay | model.Reorder | model.Duplicate):
+            text += f" by {'up to ' * isinstance(rule, model.Reorder)}{rule.delay_ms} ms"
+        return f"{text}, for {rule.duration_ms} ms"
+    owner = "its own" if isinstance(rule, model.Crash) else "the"
+    trigger = (
+        f"At {rule.at.time_ms} ms" if is_timed(rule) else f"After {owner} first {_format_match(rule.at)}"
+    )
+    match rule:
+        case model.Partition():
+            effect = f"cut traffic {_DIRECTIONS[rule.direction]} {format_nodes(rule.nodes)}"
+            effect += f" for {rule.duration_ms} ms"
+        case model.Crash():
+            effect = f"crash {format_nodes(rule.nodes)} for {rule.down_ms} ms ({_DISK_EFFECTS[rule.disk]})"
+            effect += f" and restart as {rule.client}" * (rule.client is not None)
+        case model.Pause():
+            effect = f"pause {format_nodes(rule.nodes)} for {rule.duration_ms} ms"
+        case model.Skew():
+            effect = f"move the clock of {format_nodes(rule.nodes)} by {rule.offset_ms:+} ms"
+        case model.Submit():
+            effect = f"hand node {rule.node} {formatter.format_transaction(transaction)}"
+        case model.Corrupt():
+            effect = f"send {_format_receivers(rule.receivers)} a copy with "
+            effect += f"{rule.delete_count} bytes at offset {rule.offset} "
+            effect += f"replaced by 0x{rule.insert}" if rule.insert else "deleted"
+        case model.Forge():
+            effect = f"forge to {_format_receivers(rule.receivers)} {formatter.format_forgery(rule.forgery)}"
+    if isinstance(rule, model.InjectionRule) and rule.delay_ms:
+        effect += f", {rule.delay_ms} ms later"
+    return f"{trigger}, {effect}"

@@ -1,0 +1,105 @@
+"""Tells a fix from a build on which the scenario merely no longer provokes the bug."""
+
+from collections.abc import Mapping
+from typing import Final, NamedTuple
+
+from forkhunt.cli.bundles import OpenBundle
+from forkhunt.cli.steps import Record, RecordDecoder
+from forkhunt.model import abi
+from forkhunt.model.build import Build
+from forkhunt.model.formatter import format_indexes, format_nodes
+from forkhunt.simulator.result import RunResult
+from forkhunt.simulator.simulator import create_simulator
+from forkhunt.simulator.trace import Step
+
+# A node's first shadow is the next client by name, and a space sorts before any character of a name.
+_OLD_SUFFIX: Final = " (old)"
+
+
+class FixCheck(NamedTuple):
+    """`evidence` is a vote or decision that a replaced build would still make in the new run."""
+
+    reached_state: bool
+    evidence: str | None
+    missed_rules: list[int]
+    missed_nodes: list[int]
+
+
+def check_fix(
+    opened: OpenBundle, builds: Mapping[str, Build], result: RunResult
+) -> tuple[FixCheck, list[str]]:
+    """Judge `result`, which `builds` gave without reproducing the bundle. Also returns lines that say why."""
+    own = create_simulator(opened.protocol, opened.bundle.builds).run(opened.scenario)
+    missed_rules = sorted(own.fired_rules - result.fired_rules)
+    divergence = own.get_divergence(opened.reproduction.height) if opened.reproduction else None
+    if divergence is not None:
+        required = {node: divergence.height for side in divergence.sides for node in side.nodes}
+    else:
+        required = dict.fromkeys((failure.node for failure in own.failures), 1) | own.finalized_heights
+    missed_nodes = sorted(
+        node
+        for node, height in required.items()
+        if result.finalized_heights.get(node, 0) < height and node not in opened.scenario.byzantine
+    )
+    has_shadows = divergence is not None and opened.protocol.has_comparable_outputs
+    evidence = _find_old_behavior(opened, builds, divergence.height) if divergence and has_shadows else None
+
+    problems = []
+    if missed_nodes:
+        problems.append(f"the run no longer gets as far on {format_nodes(missed_nodes)}")
+    if has_shadows and evidence is None:
+        problems.append("on this run's inputs the bundle's builds vote and finalize as the new ones do")
+    # A fix changes what follows the bug, and so which later rules fire.
+    if missed_rules and evidence is None:
+        problems.append(f"rules {format_indexes(missed_rules)} fire only on the bundle's builds")
+    if problems:
+        lines = [f"Inconclusive: {problem}." for problem in problems]
+    elif evidence is not None:
+        lines = [f"The scenario reached the state that mattered: {evidence}"]
+    else:
+        lines = ["The scenario got as far as on the bundle's builds, and the same rules fired."]
+    if result.divergences:
+        lines.append(f"These builds diverge at another height: {result.divergences[0].height}.")
+    return FixCheck(not problems, evidence, missed_rules, missed_nodes), lines
+
+
+def _find_old_behavior(opened: OpenBundle, builds: Mapping[str, Build], height: int) -> str | None:
+    """Run `builds` with the replaced builds as shadows, and describe the first vote or decision to differ.
+
+    The shadow gets the inputs of the new run, so a difference shows that this run still has the trigger.
+    """
+    protocol, scenario = opened.protocol, opened.scenario
+    old_builds = {
+        name + _OLD_SUFFIX: build
+        for name, build in opened.bundle.builds.items()
+        if name in builds and build.digest != builds[name].digest
+    }
+    decoder = RecordDecoder(protocol, scenario)
+    new_outputs: set[tuple[int, Record]] = set()
+    old_outputs: dict[tuple[int, Record], tuple[int, str]] = {}
+
+    def select_decisive(outputs: list[Record]) -> list[Record]:
+        return [
+            (kind, 0, payload)
+            for kind, _, payload in outputs
+            if (kind == abi.FINALIZE or (kind == abi.SEND and decoder.is_vote(payload)))
+            and decoder.get_position(kind, payload)[0] <= height
+        ]
+
+    def collect_outputs(step: Step) -> None:
+        new_outputs.update((step.node, record) for record in select_decisive(step.outputs))
+        # A crash cuts the node's outputs, but not those of its shadows.
+        for record in (
+            []
+            if step.has_crashed
+            else select_decisive(step.shadow_outputs.get(step.client + _OLD_SUFFIX, []))
+        ):
+            old_outputs.setdefault((step.node, record), (step.time_ms, step.client))
+
+    simulator = create_simulator(protocol, {**builds, **old_builds})
+    simulator.run(scenario, has_shadows=True, on_step=collect_outputs)
+    for (node, record), (time_ms, client) in old_outputs.items():
+        if (node, record) not in new_outputs:
+            action = decoder.format_record(node, record)
+            return f"at {time_ms} ms on node {node}, the bundle's {client} {action}; the new build does not."
+    return None
