@@ -1,7 +1,7 @@
 """`forkhunt explain`: one screen, or one page, about a bundle."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Final
 
 import typer
 
@@ -9,6 +9,8 @@ from forkhunt.cli.bundles import EXIT_NOT_REPRODUCED, BundleArgument, open_bundl
 from forkhunt.cli.outcome import convert_result
 from forkhunt.cli.output import JsonOption, escape_line, print_progress, print_result
 from forkhunt.model.scenario_codec import format_scenario
+
+_MAX_LINE_LENGTH: Final = 320
 
 
 def run_explain(
@@ -42,7 +44,7 @@ def run_explain(
         "html": html_path,
     }
     paragraphs = (
-        "\n  ".join(map(escape_line, [section.title, *section.select_lines(section.line_limit)]))
+        "\n  ".join(map(_format_line, [section.title, *section.select_lines(section.line_limit)]))
         for section in explanation.sections
     )
     print_result(output, "\n\n".join(paragraphs), as_json)
@@ -51,3 +53,7 @@ def run_explain(
             f"error: the bundle's divergence at height {opened.reproduction.height} did not reproduce"
         )
         raise typer.Exit(EXIT_NOT_REPRODUCED)
+
+
+def _format_line(line: str) -> str:
+    return escape_line(line[:_MAX_LINE_LENGTH]) + "... (see --json)" * (len(line) > _MAX_LINE_LENGTH)

@@ -113,10 +113,11 @@ def _explain_execution(simulator: Simulator, decoder: RecordDecoder, divergence:
     """Call it right after the run that gave `divergence`, whose messages it reads."""
     if list_symptoms(simulator.protocol, divergence)[0].is_fork:
         return []
-    values = {
-        f"{', '.join(side.clients)} ({format_nodes(side.nodes)})": (side.value, side.detail)
-        for side in divergence.sides
-    }
+    sides = divergence.sides
+    labels = [", ".join(side.clients) for side in sides]
+    if len(set(labels)) < len(labels):
+        labels = [format_nodes(side.nodes) for side in sides]
+    values = {label: (side.value, side.detail) for label, side in zip(labels, sides, strict=True)}
     return decoder.formatter.explain_execution(simulator.get_history(), divergence.height, values)
 
 
@@ -174,7 +175,7 @@ def _format_heading(opened: OpenBundle) -> Section:
         return Section(
             "This bundle is not minimized; `forkhunt minimize` shrinks it and names its cause.", []
         )
-    return Section(f"Finding {bundle.finding_id or bundle.cause.signature}: {bundle.cause.summary}", [])
+    return Section(f"{bundle.finding_id or bundle.cause.signature}: {bundle.cause.summary}", [])
 
 
 def _format_difference(difference: Difference) -> Section:
@@ -203,5 +204,5 @@ def _format_comparison(comparison: Comparison) -> list[str]:
 
 def _format_no_difference(opened: OpenBundle, divergence: Divergence | None) -> Section:
     is_compared = divergence is not None and opened.protocol.has_comparable_outputs
-    line = "None: on equal inputs all builds gave equal outputs, so they may share the bug."
+    line = "None found: no build voted or finalized alone on equal inputs, so they may share the bug."
     return Section("First difference:", [line] * is_compared)

@@ -17,6 +17,7 @@ from forkhunt.model.scenario_codec import format_scenario
 
 _MAX_ROW_COUNT: Final = 400
 _MAX_SECTION_LINES: Final = 400
+_MAX_GROUP_LENGTH: Final = 18
 _POLICY: Final = "default-src 'none'; style-src 'unsafe-inline'"
 _LEGEND: Final = (
     ("sender", "sender"),
@@ -87,12 +88,15 @@ def _add_diagram(parent: Element, explanation: Explanation) -> None:
     _add(header, "th", "ms", "time")
     for lane in lanes:
         cell = _add(header, "th", classes="lane byzantine" if lane.is_byzantine else f"lane side-{lane.side}")
-        _add(cell, "b", format_nodes(lane.nodes))
+        _add(cell, "b", _format_group(lane.nodes), title=format_nodes(lane.nodes))
         _add(cell, "span", "Byzantine" if lane.is_byzantine else ", ".join(lane.clients))
     _add(header, "th", "Event")
     table_body = _add(table, "tbody")
     for index in shown:
         _add_row(table_body, rows[index], lanes, is_marked=index == marked)
+    if any(len(lane.nodes) > 1 for lane in lanes):
+        _add(parent, "h2", "Lanes, from the left")
+        _add_lines(parent, [f"{', '.join(lane.clients)}: {format_nodes(lane.nodes)}" for lane in lanes])
 
 
 def _find_marked_row(explanation: Explanation, rows: Sequence[Row]) -> int | None:
@@ -137,4 +141,10 @@ def _add_row(parent: Element, row: Row, lanes: Sequence[Lane], *, is_marked: boo
     description = _add(line, "td", classes="text")
     _add(description, "span", "forged " * event.is_injected + event.text)
     if len(lanes[row.lane].nodes) > 1:
-        _add(description, "small", format_nodes(sorted(row.nodes)))
+        nodes = sorted(row.nodes)
+        _add(description, "small", _format_group(nodes), title=format_nodes(nodes))
+
+
+def _format_group(nodes: Sequence[int]) -> str:
+    text = format_nodes(nodes)
+    return text if len(text) <= _MAX_GROUP_LENGTH else f"{len(nodes)} nodes"

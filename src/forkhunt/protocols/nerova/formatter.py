@@ -127,13 +127,13 @@ class NerovaFormatter(Formatter):
                 text = f"Block {block.height}, transaction {index}: {self.format_transaction(transaction)}"
                 transaction_lines.append((bool(others), f"{text} -> {results['expected']}{''.join(others)}"))
         # Of many transactions, the ones with differing results and the latest ones matter most.
-        shown = sorted(transaction_lines, key=lambda line: line[0])[-_MAX_LISTED_COUNT:]
+        ranking = sorted(range(len(transaction_lines)), key=lambda index: transaction_lines[index][0])
         signers = [codec.decode_vote(vote).signer for vote in block.parent_certificate.votes]
         matching = [label for label, (value, _) in values.items() if value == expected.value]
         return [
             f"Block {height}: proposer {self._format_address(block.proposer)}, timestamp {block.timestamp}, "
             f"parent certificate of {format_nodes(signers)}",
-            *(text for _, text in shown),
+            *(transaction_lines[index][1] for index in sorted(ranking[-_MAX_LISTED_COUNT:])),
             "Expected changes: " + _join_first(list(self._format_changes(before, _list_state(ledger)))),
             f"The plug-in's reference ledger agrees with {'; '.join(matching) or 'no side'}.",
         ]
