@@ -27,7 +27,7 @@ def _advance_progress(progress: int, address: int, finalized_height: int) -> int
 
 @compile_function
 def store_shadow_outputs(state: State, shadow_index: int, node: Row, finalized_height: int) -> None:
-    """Store a shadow's outputs. If its node crashed, file operations stop at the same point."""
+    """Store a shadow's outputs. If its node crashed, they stop at the same point."""
     limit = offset = 0
     while offset < node.outbox_length:
         limit = _advance_progress(limit, node.outbox_address + offset, finalized_height)
@@ -39,11 +39,12 @@ def store_shadow_outputs(state: State, shadow_index: int, node: Row, finalized_h
         header = load_int64(address)
         kind = header & 0xFFFF
         progress = _advance_progress(progress, address, finalized_height)
-        if kind == abi.SEND:
+        is_applied = node.status == RUNNING or progress <= limit
+        if kind == abi.SEND and is_applied:
             store_message(state, shadow_index, address + 8, header >> 32)
-        elif kind == abi.FINALIZE:
+        elif kind == abi.FINALIZE and is_applied:
             store_finalization(state, shadow_index, header, address + 8)
-        elif abi.WRITE <= kind <= abi.SYNC and (node.status == RUNNING or progress <= limit):
+        elif abi.WRITE <= kind <= abi.SYNC and is_applied:
             store_disk_record(state, shadow_index, header, address + 8)
         elif kind == abi.WRITE and progress - limit < (header >> 32) - 8:
             # One write of this client can be several of the node's.
