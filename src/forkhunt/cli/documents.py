@@ -4,8 +4,9 @@ import json
 import re
 import tomllib
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
+from operator import itemgetter
 from pathlib import Path
 from typing import Any, Final
 
@@ -19,6 +20,8 @@ _NESTING_MESSAGE: Final = f"values are nested deeper than the limit of {MAX_NEST
 _KEY_PART: Final = r"""(?:[\w-]++|"[^"\n]*+"|'[^'\n]*+')"""
 _DOTTED_KEY: Final = rf"{_KEY_PART}(?:[ \t]*\.[ \t]*{_KEY_PART})*+"
 _STATEMENT: Final = re.compile(rf"\s*(?:(\[\[?)\s*({_DOTTED_KEY})\s*\]|({_DOTTED_KEY})\s*=)")
+_SURROGATE: Final = re.compile(r"[\ud800-\udfff]")
+_JSON_TOKEN: Final = re.compile(r'"(?:[^"\\]++|\\.)*+"|[\w.+-]++|\S')
 # tomllib needs quadratic time and memory for a dotted key, so long ones are refused before parsing.
 _DEEP_KEY: Final = re.compile(rf"(?:\.[ \t]*+{_KEY_PART}[ \t]*+){{{MAX_NESTING_DEPTH}}}")
 
@@ -26,13 +29,15 @@ _DEEP_KEY: Final = re.compile(rf"(?:\.[ \t]*+{_KEY_PART}[ \t]*+){{{MAX_NESTING_D
 @contextmanager
 def open_document(path: Path, max_size: int) -> Iterator[dict[str, Any]]:
     """Yield the parsed file at `path`, and add its name and line to any `InputError` of the block."""
-    text = ""
+    text, is_json = "", False
     try:
         text = _read_text(path, max_size)
         # No TOML document starts with a brace.
-        yield _parse_text(text, is_json=path.suffix.lower() == ".json" or text.lstrip().startswith("{"))
+        is_json = path.suffix.lower() == ".json" or text.lstrip().startswith("{")
+        yield _parse_text(text, is_json=is_json)
     except InputError as error:
-        line_number = _find_line_number(text, error.path) if isinstance(error, FieldError) else None
+        positions = _list_json_positions(text) if is_json else _list_toml_positions(text)
+        line_number = _find_line_number(positions, error.path) if isinstance(error, FieldError) else None
         location = f"{path}:{line_number}" if line_number else str(path)
         raise InputError(f"{location}: {error}") from None
 
@@ -62,7 +67,7 @@ def _parse_text(text: str, *, is_json: bool) -> dict[str, Any]:
         raise InputError(
             f"invalid {'JSON' if is_json else 'TOML'}: {error}{_quote_line(text, error)}"
         ) from None
-    _validate_depth(document, MAX_NESTING_DEPTH)
+    _validate_value(document, ())
     return dict(convert_value(document, dict))
 
 
@@ -80,20 +85,33 @@ def _create_object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
     return table
 
 
-def _validate_depth(value: object, remaining_depth: int) -> None:
+def _validate_value(value: object, path: KeyPath) -> None:
+    """Refuse deep nesting, and what JSON can escape but no encoding can store."""
+    if isinstance(value, str) and not value.isascii() and _SURROGATE.search(value):
+        raise FieldError(path, f"{value[:_MAX_QUOTE_LENGTH]!a} has half of a surrogate pair")
     if isinstance(value, dict | list):
-        if remaining_depth == 0:
+        if len(path) == MAX_NESTING_DEPTH:
             raise InputError(_NESTING_MESSAGE)
-        for item in value.values() if isinstance(value, dict) else value:
-            _validate_depth(item, remaining_depth - 1)
+        for key, item in value.items() if isinstance(value, dict) else enumerate(value):
+            _validate_value(key, path)
+            _validate_value(item, (*path, key))
 
 
-def _find_line_number(text: str, path: KeyPath) -> int | None:
-    """Return the line of the TOML statement closest to `path`. tomllib does not keep positions."""
+def _find_line_number(positions: Iterable[tuple[KeyPath, int]], path: KeyPath) -> int | None:
+    """Return the line of the first of `positions` closest to `path`. The parsers keep no positions."""
     target = tuple(item.casefold() if isinstance(item, str) else item for item in path)
+    best_length, best_line_number = 0, None
+    for current, line_number in positions:
+        length = min(len(current), len(target))
+        if length > best_length and current[:length] == target[:length]:
+            best_length, best_line_number = length, line_number
+    return best_line_number
+
+
+def _list_toml_positions(text: str) -> Iterator[tuple[KeyPath, int]]:
+    """Yield the case-folded key path and the line number of each statement."""
     array_lengths: Counter[KeyPath] = Counter()
     table: KeyPath = ()
-    best_length, best_line_number = 0, None
     for line_number, line in enumerate(text.split("\n"), start=1):
         if not (statement := _STATEMENT.match(line)):
             continue
@@ -108,7 +126,21 @@ def _find_line_number(text: str, path: KeyPath) -> int | None:
                 current += (array_lengths[current] - 1,)
         if bracket:
             table = current
-        length = min(len(current), len(target))
-        if length > best_length and current[:length] == target[:length]:
-            best_length, best_line_number = length, line_number
-    return best_line_number
+        yield current, line_number
+
+
+def _list_json_positions(text: str) -> Iterator[tuple[KeyPath, int]]:
+    """Yield the case-folded key path and the line number of each key and array item in valid JSON."""
+    path: list[str | int] = []
+    previous = ""
+    for line_number, line in enumerate(text.split("\n"), start=1):
+        for token in map(itemgetter(0), _JSON_TOKEN.finditer(line)):
+            if token in ("}", "]"):
+                path.pop()
+            elif path and previous in ("{", "[", ","):
+                last = path[-1]
+                path[-1] = last + 1 if isinstance(last, int) else json.loads(token).casefold()
+                yield tuple(path), line_number
+            if token in ("{", "["):
+                path.append("" if token == "{" else -1)
+            previous = token
