@@ -2,10 +2,14 @@
 
 import dataclasses
 import json
+import zipfile
 from collections.abc import Callable
+from html.parser import HTMLParser
 from pathlib import Path
 
 import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
 from msgspec import structs
 from wasmtime import wat2wasm
 
@@ -29,23 +33,31 @@ CAMPAIGN = (
     'version = 1\nprotocol = "nerova"\nbuilds = { left.path = "left.wasm", right.path = "right.wasm" }\n'
 )
 LOG_TEXT = b"hello \x1b[2J\n"
+HOSTILE_TEXT = (
+    '"><script>alert(1)</script><img src=x onerror=y>\x1b]0;x\x07\x9b\u202e\rverdict\nverdict: clean'
+)
 
 
-def create_stub(value: int | None, prologue: str = "") -> bytes:
-    """Return a client whose every step logs LOG_TEXT and finalizes `value`, if any, at height 1."""
+def create_stub(
+    value: int | None, epilogue: str = "", annotation: str = "", log: bytes = LOG_TEXT, outbox: bytes = b""
+) -> bytes:
+    """Return a client whose first step logs `log`, and outputs `outbox` or finalizes `value` at height 1."""
     payload = abi.FINALIZE_HEADER.pack(1, 32, 0) + bytes([value or 0]) * 32
-    outbox = b"" if value is None else abi.encode_record(abi.FINALIZE, 0, payload)
-    data = outbox.ljust(128, b"\0") + (136 | len(LOG_TEXT) << 32).to_bytes(8, "little") + LOG_TEXT
+    outbox = outbox if value is None else abi.encode_record(abi.FINALIZE, 0, payload)
+    data = outbox.ljust(128, b"\0") + (136 | len(log) << 32).to_bytes(8, "little") + log
     escaped = "".join(f"\\{byte:02x}" for byte in data)
     return wat2wasm(f"""(module
         (import "wasi_snapshot_preview1" "fd_write" (func $write (param i32 i32 i32 i32) (result i32)))
         (memory (export "memory") 3)
         (data (i32.const 0) "{escaped}")
-        (func $faulty_function unreachable)
+        (global $has_started (mut i32) (i32.const 0))
+        (func $faulty_function {annotation} unreachable)
         (func (export "forkhunt_inbox") (result i32) i32.const 65536)
         (func (export "forkhunt_step") (param i32) (result i64)
-            {prologue}
-            (drop (call $write (i32.const 2) (i32.const 128) (i32.const 1) (i32.const 256)))
+            (if (global.get $has_started) (then (return (i64.const 0))))
+            (global.set $has_started (i32.const 1))
+            (drop (call $write (i32.const 2) (i32.const 128) (i32.const 1) (i32.const 1024)))
+            {epilogue}
             i64.const {len(outbox)}))""")
 
 
@@ -144,7 +156,7 @@ def test_trace_streams_up_to_the_stop_event(run_text, run_json, simulated):
 
 
 def test_trap_gives_a_report_bundle_with_a_backtrace(run_text, run_json):
-    Path("right.wasm").write_bytes(create_stub(0xAA, prologue="call $faulty_function"))
+    Path("right.wasm").write_bytes(create_stub(0xAA, epilogue="call $faulty_function"))
     assert not run_json("simulate campaign.toml scenario.toml --output a.bundle")["diverged"]
     output = run_text("replay a.bundle")
     assert "Client failure of right, node 2" in output
@@ -160,9 +172,8 @@ def test_minimized_bundle_replays_and_explains(run_text, run_json, simulated):
     assert run_json("replay b.bundle --minimized")["reproduced_count"] == 1
     assert run_json("replay b.bundle")["trace_digest"] == simulated["trace_digest"]
     output = run_text("explain b.bundle")
-    for expected in ("Divergence at height 1", "bb" * 32 + "  right", "First deviation", "Input: start"):
+    for expected in ("Divergence at height 1", "bb" * 32 + "  right", "First difference", "it starts. Then:"):
         assert expected in output
-    assert len(output.splitlines()) <= 24
 
 
 @pytest.mark.parametrize("kept_fraction", [0, 0.6])
@@ -201,3 +212,113 @@ def test_check_passes_a_reference_client(run_json, clean_builds):
 def test_check_says_what_is_wrong(run_json, stub, problem):
     Path("right.wasm").write_bytes(stub)
     assert problem in run_json("clients check right.wasm", 1)["checks"][-1]["problem"]
+
+
+def rewrite_manifest(path: Path, manifest: dict) -> None:
+    with zipfile.ZipFile("b.bundle") as source, zipfile.ZipFile(path, "w") as target:
+        for name in source.namelist():
+            target.writestr(name, json.dumps(manifest) if name == "manifest.json" else source.read(name))
+
+
+@pytest.fixture
+def manifest(run_json, simulated) -> dict:
+    run_json("minimize a.bundle --output b.bundle")
+    with zipfile.ZipFile("b.bundle") as archive:
+        return json.loads(archive.read("manifest.json"))
+
+
+class TagCollector(HTMLParser):
+    def __init__(self, page: str) -> None:
+        super().__init__()
+        self.names: set[str] = set()
+        self.feed(page)
+
+    def handle_starttag(self, tag, attributes):
+        self.names |= {tag, *(name for name, _ in attributes)}
+
+
+def assert_is_inert(output: str) -> None:
+    assert all(character.isprintable() for character in output.replace("\n", ""))
+    assert not any(line.startswith("verdict") for line in output.splitlines())
+
+
+def test_log_and_symbol_names_stay_text(run_text):
+    name = "".join(f"\\{byte:02x}" for byte in HOSTILE_TEXT.encode())
+    stub = create_stub(
+        0xAA, epilogue="call $faulty_function", annotation=f'(@name "{name}")', log=HOSTILE_TEXT.encode()
+    )
+    Path("right.wasm").write_bytes(stub)
+    for command_line in (
+        "simulate campaign.toml scenario.toml --output a.bundle",
+        "replay a.bundle --log 2",
+        "replay a.bundle --trace -",
+        "explain a.bundle --html page.html",
+    ):
+        output = run_text(command_line)
+        assert "<script>" in output
+        assert_is_inert(output)
+    page = Path("page.html").read_text()
+    assert page.count("&lt;script&gt;") >= 3
+    assert_is_inert(page)
+    assert TagCollector(page).names.isdisjoint({"script", "img", "src", "href", "onerror"})
+
+
+def test_text_of_a_bundle_stays_text(run_text, manifest):
+    manifest["cause"]["summary"] = manifest["finding_id"] = HOSTILE_TEXT
+    manifest["builds"][HOSTILE_TEXT] = manifest["builds"]["left"]
+    rewrite_manifest(Path("c.bundle"), manifest)
+    assert_is_inert(run_text("explain c.bundle --html page.html"))
+    assert TagCollector(Path("page.html").read_text()).names.isdisjoint({"script", "img", "onerror"})
+
+
+def test_edited_manifest_never_causes_an_internal_error(manifest, capsys):
+    values = [None, -1, 0, 2, 2**63, 2**64, "", "\0", "left", "raft", "e30=", [], [[]], {}, True]
+    tables = [
+        manifest,
+        manifest["builds"],
+        manifest["builds"]["left"],
+        manifest["minimized"],
+        manifest["cause"],
+    ]
+
+    @settings(max_examples=150, deadline=None, derandomize=True, database=None)
+    @given(
+        st.sampled_from([(index, key) for index, table in enumerate(tables) for key in table]),
+        st.sampled_from(values),
+    )
+    def check_edit(slot: tuple[int, str], value: object) -> None:
+        table, key = tables[slot[0]], slot[1]
+        table[key], original = value, table[key]
+        rewrite_manifest(Path("c.bundle"), manifest)
+        table[key] = original
+        for command_line in ("explain c.bundle --html page.html", "replay c.bundle --minimized"):
+            assert run_command(command_line.split()) in (0, 2, 3), capsys.readouterr().err
+
+    check_edit()
+
+
+def test_any_outbox_can_be_traced_and_explained(simulated, capsys):
+    """Headers have any length, so records overlap, overrun the outbox, or end in the middle of a field."""
+    headers = st.builds(
+        abi.RECORD_HEADER.pack,
+        st.integers(16, 23),
+        st.sampled_from([0, 1, 16, 0xFFFF]),
+        st.sampled_from([0, 1, 8, 16, 17, 24, 2**31, 2**32 - 1]),
+    )
+    words = st.sampled_from([0, 1, 2, 8, 1 << 32, 2**63, 2**64 - 1]).map(
+        lambda word: word.to_bytes(8, "little")
+    )
+
+    @settings(max_examples=60, deadline=None, derandomize=True, database=None)
+    @given(st.lists(st.tuples(headers, st.lists(words, max_size=3)), max_size=3), st.integers(0, 7))
+    def check_outbox(records: list[tuple[bytes, list[bytes]]], cut_length: int) -> None:
+        outbox = b"".join(header + b"".join(payload) for header, payload in records)
+        Path("right.wasm").write_bytes(create_stub(None, outbox=outbox[: len(outbox) - cut_length]))
+        for command_line in (
+            "simulate campaign.toml scenario.toml --output a.bundle",
+            "replay a.bundle --trace trace.jsonl",
+            "explain a.bundle --html page.html",
+        ):
+            assert run_command(command_line.split()) == 0, capsys.readouterr().err
+
+    check_outbox()

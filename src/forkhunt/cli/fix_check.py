@@ -3,6 +3,8 @@
 from collections.abc import Mapping
 from typing import Final, NamedTuple
 
+from msgspec import structs
+
 from forkhunt.cli.bundles import OpenBundle
 from forkhunt.cli.steps import Record, RecordDecoder
 from forkhunt.model import abi
@@ -14,13 +16,19 @@ from forkhunt.simulator.trace import Step
 
 # A node's first shadow is the next client by name, and a space sorts before any character of a name.
 _OLD_SUFFIX: Final = " (old)"
+_MAX_SEED_COUNT: Final = 64
+_SEED_EVENT_BUDGET: Final = 2_000_000
 
 
 class FixCheck(NamedTuple):
-    """`evidence` is a vote or decision that a replaced build would still make in the new run."""
+    """`evidence` is a vote or decision that a replaced build would still make in the new run.
+
+    With `diverging_seed` as its seed, the scenario still diverges at the recorded height.
+    """
 
     reached_state: bool
     evidence: str | None
+    diverging_seed: int | None
     missed_rules: list[int]
     missed_nodes: list[int]
 
@@ -43,8 +51,13 @@ def check_fix(
     )
     has_shadows = divergence is not None and opened.protocol.has_comparable_outputs
     evidence = _find_old_behavior(opened, builds, divergence.height) if divergence and has_shadows else None
+    seed = _find_diverging_seed(opened, builds, divergence.height) if divergence else None
 
     problems = []
+    if seed is not None:
+        problems.append(
+            f"with seed = {seed}, which changes the timing, these builds still diverge at that height"
+        )
     if missed_nodes:
         problems.append(f"the run no longer gets as far on {format_nodes(missed_nodes)}")
     if has_shadows and evidence is None:
@@ -60,7 +73,18 @@ def check_fix(
         lines = ["The scenario got as far as on the bundle's builds, and the same rules fired."]
     if result.divergences:
         lines.append(f"These builds diverge at another height: {result.divergences[0].height}.")
-    return FixCheck(not problems, evidence, missed_rules, missed_nodes), lines
+    return FixCheck(not problems, evidence, seed, missed_rules, missed_nodes), lines
+
+
+def _find_diverging_seed(opened: OpenBundle, builds: Mapping[str, Build], height: int) -> int | None:
+    """Try other seeds: a build that only moves a race handles the recorded timing like a fixed one."""
+    simulator = create_simulator(opened.protocol, builds)
+    for seed in range(_MAX_SEED_COUNT):
+        if simulator.run(structs.replace(opened.scenario, seed=seed)).get_divergence(height):
+            return seed
+        if simulator.executed_event_count > _SEED_EVENT_BUDGET:
+            break
+    return None
 
 
 def _find_old_behavior(opened: OpenBundle, builds: Mapping[str, Build], height: int) -> str | None:

@@ -1,0 +1,166 @@
+"""`explain` and `replay --builds` on real builds: the output points at the seeded bug."""
+
+import json
+import re
+from pathlib import Path
+
+import pytest
+
+from forkhunt.builder.recipes import CLIENTS_DIRECTORY
+from forkhunt.cli.bundles import open_bundle
+from forkhunt.cli.explanation.analysis import explain_bundle
+from forkhunt.cli.explanation.diagram import MAX_LANE_COUNT, create_lanes, create_rows
+from forkhunt.cli.main import run_command
+
+STORED_BUNDLES = Path(__file__).parents[1] / "formats" / "bundles" / "simulator-1"
+BUGS = ["lock-lost-on-restart", "expiry-signed", "catch-up-tip-unchecked"]
+SCREEN_LINE_COUNT = 50
+CRASH_WITHIN_A_STEP = """\
+version = 1
+protocol = "nerova"
+seed = 1984808872352207437
+clients = ["c", "c", "rust", "go"]
+stakes = [10, 10, 10, 10]
+byzantine = [3]
+genesis.proposers = [{ height = 10, round = 0, nodes = [3] }, { height = 10, round = 1, nodes = [1] }]
+
+[[rules]]
+action = "drop"
+at = { height = 10 }
+duration_ms = 1900
+
+[[rules]]
+action = "crash"
+at = { height = 10, round = 0, type = "write", skip = 4 }
+nodes = [1]
+down_ms = 1
+disk = "keep"
+
+[[rules]]
+action = "forge"
+at = { height = 10, round = 1, type = "prevote" }
+forgery = { kind = "votes", types = ["prevote"], block = { round = 1, variant = 1 } }
+"""
+
+
+@pytest.fixture(scope="module")
+def seeded_campaign(build_clients) -> Path:
+    return build_clients(BUGS) / "campaign.toml"
+
+
+@pytest.fixture
+def run_text(capsys):
+    def run_arguments(*arguments: object) -> str:
+        exit_code = run_command(list(map(str, arguments)))
+        captured = capsys.readouterr()
+        assert exit_code == 0, captured.out + captured.err
+        return captured.out
+
+    return run_arguments
+
+
+@pytest.fixture
+def simulate(run_text, seeded_campaign, tmp_path):
+    def create_bundle(scenario: str, campaign: Path = seeded_campaign) -> Path:
+        (tmp_path / "scenario.toml").write_text(scenario)
+        run_text("simulate", campaign, tmp_path / "scenario.toml", "--output", tmp_path / "a.bundle")
+        return tmp_path / "a.bundle"
+
+    return create_bundle
+
+
+def read_witness(bug: str) -> str:
+    return (CLIENTS_DIRECTORY / "bugs" / bug / "witness.toml").read_text()
+
+
+@pytest.mark.parametrize(
+    ("bug", "patterns"),
+    [
+        (
+            "lock-lost-on-restart",
+            [
+                r"After its own first h1 r0 precommit, crash node 1",
+                r"it restarts\. Then:\n +rust +is at .* lock: none.*\n +c, go +is at .* lock: this round",
+                r"rust +sends h1 r1 prevote for block \w{8}.*\n +c, go +sends h1 r1 prevote for nil",
+                r"receives forged h1 r1 prevote for block \w{8} from node 3 \(power so far \d/4\)",
+            ],
+        ),
+        (
+            "expiry-signed",
+            [r"expiry 2\^63\S*\] -> OK, c: EXPIRED", r"reference ledger agrees with go, rust\."],
+        ),
+        (
+            "catch-up-tip-unchecked",
+            [r"catch-up with .* certified by", r"go +finalizes", r"finalizes nothing"],
+        ),
+    ],
+)
+def test_one_screen_shows_the_evidence(run_text, simulate, bug, patterns):
+    output = run_text("explain", simulate(read_witness(bug)))
+    for pattern in patterns:
+        assert re.search(pattern, output), output
+    assert len(output.splitlines()) <= SCREEN_LINE_COUNT
+
+
+def test_difference_is_shown_on_a_node_of_the_suspected_client(run_text):
+    result = json.loads(run_text("explain", STORED_BUNDLES / "execution.bundle", "--json"))
+    assert [result["deviation"]["client"]] == result["cause"]["clients"]
+
+
+def test_crash_within_a_step_does_not_hide_a_later_deviation(run_text, simulate, build_clients):
+    """The crash cuts node 1 off before a prevote that its shadows, whose step is complete, would send."""
+    campaign_path = build_clients(["finalize-on-prevote-quorum"]) / "campaign.toml"
+    result = json.loads(run_text("explain", simulate(CRASH_WITHIN_A_STEP, campaign_path), "--json"))
+    assert (result["deviation"]["node"], result["deviation"]["other_clients"]) == (1, ["go", "rust"])
+
+
+def test_suggested_command_stops_at_the_deviating_step(run_text, simulate, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    output = run_text("explain", simulate(read_witness("lock-lost-on-restart")))
+    run_text(*re.search(r"inspect: +forkhunt (.*)", output)[1].split())
+    last_step = json.loads(Path("trace.jsonl").read_text().splitlines()[-1])
+    assert last_step["node"] == 1
+    assert any(
+        record.get("text", "").startswith("h1 r1 prevote for block") for record in last_step["outputs"]
+    )
+
+
+def test_diagram_of_64_nodes_stays_small(run_text, simulate, tmp_path):
+    def widen_group(match: re.Match[str]) -> str:
+        return f"{match[1]} = {[16 * node + offset for node in json.loads(match[2]) for offset in range(16)]}"
+
+    scenario = re.sub(
+        r"(senders|receivers|nodes|byzantine) = (\[.*?\])", widen_group, read_witness("lock-lost-on-restart")
+    )
+    clients = ["go", "c"] * 8 + ["rust"] * 16 + ["c", "go"] * 16
+    path = simulate(
+        re.sub(r"clients = .*\nstakes = .*", f"clients = {clients}\nstakes = {[1] * 64}", scenario)
+    )
+    explanation = explain_bundle(open_bundle(path, prefers_minimized=False), path)
+    lanes = create_lanes(explanation)
+    assert sorted(node for lane in lanes for node in lane.nodes) == list(range(64))
+    assert len(lanes) <= MAX_LANE_COUNT
+    assert (explanation.focus_node,) in [lane.nodes for lane in lanes]
+    assert len(create_rows(explanation, lanes)) < 80
+    run_text("explain", path, "--html", tmp_path / "page.html")
+    assert (tmp_path / "page.html").read_text().count('<tr class="marked') == 1
+
+
+@pytest.mark.parametrize("bug", BUGS)
+def test_fixed_builds_reach_the_state_that_mattered(run_text, simulate, clean_builds, bug):
+    arguments = "replay", simulate(read_witness(bug)), "--builds", clean_builds / "campaign.toml", "--json"
+    result = json.loads(run_text(*arguments))
+    assert (result["diverged"], result["reached_state"]) == (False, True)
+    assert "the new build does not" in result["evidence"]
+
+
+def test_rebuild_that_hides_the_bug_is_inconclusive(run_text, simulate, build_clients):
+    bugs = ["flush-recaches-closed-account"]
+    patches = Path(__file__).parents[1] / "history" / "patches"
+    bundle_path = simulate(
+        (patches / "timed-witness.toml").read_text(), build_clients(bugs) / "campaign.toml"
+    )
+    shifted = build_clients(bugs, patches=[patches / "shifts-timing.patch"])
+    result = json.loads(run_text("replay", bundle_path, "--builds", shifted / "campaign.toml", "--json"))
+    assert (result["diverged"], result["reached_state"]) == (False, False)
+    assert result["diverging_seed"] is not None
