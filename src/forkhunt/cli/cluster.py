@@ -22,6 +22,7 @@ app = typer.Typer()
 AddressesOption = Annotated[
     list[str] | None, typer.Option(metavar="HOST:PORT", help="Repeat for each node. [default: local ports]")
 ]
+IdentityArgument = Annotated[str, typer.Argument(metavar="NAME", help="The identity in tls/NAME.pem.")]
 
 
 @app.command("init")
@@ -58,6 +59,44 @@ def create_identity(
         raise InputError(f"{client!r} is not a valid client name")
     path = issue_certificate(directory / "tls", name.lower(), role, client)
     output.print_result({"path": path}, str(path), as_json)
+
+
+@app.command("renew")
+def renew_identity(
+    name: IdentityArgument,
+    directory: options.ClusterOption = options.DEFAULT_DIRECTORY,
+    as_json: output.JsonOption = False,
+) -> None:
+    """Replace tls/NAME.pem. The previous certificate stays valid until `revoke NAME --previous`."""
+    from forkhunt.cluster.certificates import renew_certificate
+
+    tls_directory = Cluster(directory).get_identity_path("ca").parent
+    with disk.lock_directory(directory):
+        path = renew_certificate(tls_directory, name.lower())
+    output.print_result({"path": path}, str(path), as_json)
+
+
+@app.command("revoke")
+def revoke_identity(
+    name: IdentityArgument,
+    keeps_current: Annotated[
+        bool, typer.Option("--previous", help="Revoke only the certificates that `renew` replaced.")
+    ] = False,
+    directory: options.ClusterOption = options.DEFAULT_DIRECTORY,
+    as_json: output.JsonOption = False,
+) -> None:
+    """Revoke the certificates of NAME in tls/ca.pem. A node enforces that file from its next start."""
+    from forkhunt.cluster.certificates import revoke_certificates
+
+    path = Cluster(directory).get_identity_path("ca")
+    with disk.lock_directory(directory):
+        numbers = revoke_certificates(path.parent, name.lower(), keeps_current=keeps_current)
+    text = (
+        f"certificates revoked in {path}: {len(numbers)}\n"
+        "a node accepts them until you copy that file to it and restart it"
+    )
+    result = {"path": path, "serial_numbers": [f"{number:x}" for number in numbers]}
+    output.print_result(result, text, as_json)
 
 
 @app.command("up")

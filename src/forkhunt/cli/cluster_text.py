@@ -1,13 +1,17 @@
 """Verdicts, campaigns and findings as text."""
 
-from forkhunt.cluster.api import CampaignStatus, Finding, Verdict
+from forkhunt.cluster.api import CampaignStatus, Finding, Reason, Verdict
+
+
+def format_reason(reason: Reason) -> str:
+    """Return the message of `reason`, and in brackets the subject to waive."""
+    return reason.message + (f" [{reason.subject}]" if reason.subject else "")
 
 
 def format_verdict(verdict: Verdict) -> str:
     """Return the verdict's name on the first line, and what lies behind it on the others."""
     lines: list[str] = [verdict.verdict]
-    for reason in verdict.reasons:
-        lines.append(f"  {reason.message}" + (f" [{reason.subject}]" if reason.subject else ""))
+    lines += [f"  {format_reason(reason)}" for reason in verdict.reasons]
     lines += [f"  {finding}" for finding in verdict.findings]
     lines += [f"  {kind} reports: {count}" for kind, count in sorted(verdict.report_counts.items())]
     lines += [f"  waived by {waiver.actor}: {waiver.subject}: {waiver.reason}" for waiver in verdict.waivers]

@@ -21,6 +21,7 @@ COMMANDS: Final = {
     "demo": ("demo:run_demo", "Find seeded bugs in the bundled clients, then verify the fixes."),
     "run": ("run:run_campaign_file", "Run a campaign on a local cluster, and exit with its verdict."),
     "gate": ("gate:query_gate", "Print the verdict of a campaign, and exit with it."),
+    "dashboard": ("dashboard:open_dashboard", "Serve a cluster's dashboard to a browser on this machine."),
     "campaign": ("campaign:app", "Start, extend, inspect or stop campaigns on a cluster."),
     "findings": ("findings:app", "List, export, merge or split findings, and waive obstacles."),
     "cluster": ("cluster:app", "Create, start, inspect, stop, back up or restore a cluster."),

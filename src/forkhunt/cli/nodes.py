@@ -1,6 +1,9 @@
 """`forkhunt storage`, `coordinator` and `worker`: one node each, in the foreground until SIGTERM."""
 
+import logging
+import os
 import socket
+import sys
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -10,7 +13,7 @@ import typer
 
 from forkhunt.cli import output
 from forkhunt.cli.cluster_options import DEFAULT_DIRECTORY, CoordinatorsOption, EngineOption, JobsOption
-from forkhunt.cluster import disk, processes
+from forkhunt.cluster import disk, logs, processes
 from forkhunt.cluster.config import Address, Cluster, parse_address
 from forkhunt.cluster.launcher import create_listener
 from forkhunt.cluster.worker.jobs import DEFAULT_ENGINE
@@ -34,9 +37,15 @@ StorageOption = Annotated[
     list[str] | None,
     typer.Option("--storage", metavar="HOST:PORT", help="Overrides cluster.json. Give all three, in order."),
 ]
+LogFormatOption = Annotated[
+    logs.LogFormat | None,
+    typer.Option("--log-format", case_sensitive=False, help="[default: text on a terminal, else json]"),
+]
 # The launcher passes a listening socket, and its process id if the node is to die with it.
 DescriptorOption = Annotated[int | None, typer.Option("--listen-fd", hidden=True)]
 ParentOption = Annotated[int | None, typer.Option("--parent-id", hidden=True)]
+
+_logger = logging.getLogger(__name__)
 
 
 def run_storage(
@@ -46,6 +55,7 @@ def run_storage(
     listen: ListenOption = None,
     storage: StorageOption = None,
     descriptor: DescriptorOption = None,
+    log_format: LogFormatOption = None,
     parent_id: ParentOption = None,
     as_json: output.JsonOption = False,
 ) -> None:
@@ -54,7 +64,7 @@ def run_storage(
     from forkhunt.cluster.storage.server import serve_storage
 
     cluster = Cluster(cluster_directory, storage=storage or ())
-    with _run_node(directory, parent_id, as_json):
+    with _run_node(f"storage-{index}", directory, log_format, parent_id, as_json):
         listener = _get_listener(cluster.storage, index, listen, descriptor)
         run_until_stopped(serve_storage(cluster, index, directory, listener))
 
@@ -66,17 +76,19 @@ def run_coordinator(
     listen: ListenOption = None,
     storage: StorageOption = None,
     descriptor: DescriptorOption = None,
+    log_format: LogFormatOption = None,
     parent_id: ParentOption = None,
     as_json: output.JsonOption = False,
 ) -> None:
     """Run a coordinator. Its directory holds only a cache of builds."""
     from forkhunt.cluster.coordinator.server import serve_coordinator
     from forkhunt.cluster.serving import run_until_stopped
+    from forkhunt.web.assets import create_asset_routes
 
     cluster = Cluster(cluster_directory, storage=storage or ())
-    with _run_node(directory, parent_id, as_json):
+    with _run_node(f"coordinator-{index}", directory, log_format, parent_id, as_json):
         listener = _get_listener(cluster.coordinators, index, listen, descriptor)
-        run_until_stopped(serve_coordinator(cluster, directory, listener))
+        run_until_stopped(serve_coordinator(cluster, directory, listener, create_asset_routes()))
 
 
 def run_worker(
@@ -90,7 +102,11 @@ def run_worker(
     campaign: Annotated[
         str | None, typer.Option("--campaign", metavar="ID", help="Search only for this campaign.")
     ] = None,
+    metrics_listen: Annotated[
+        str | None, typer.Option("--metrics-listen", metavar="HOST:PORT", help="Serve /metrics to readers.")
+    ] = None,
     engine: EngineOption = DEFAULT_ENGINE,
+    log_format: LogFormatOption = None,
     parent_id: ParentOption = None,
     as_json: output.JsonOption = False,
 ) -> None:
@@ -104,17 +120,27 @@ def run_worker(
     if "/" in host_name or len(host_name) > 255:
         raise InputError(f"invalid host name {host_name!r}: expected at most 255 characters, without /")
     pool = ExecutorPool(job_count or processes.get_core_count(), engine)
-    with _run_node(directory, parent_id, as_json):
-        run_until_stopped(serve_worker(cluster, directory, pool, host_name, campaign))
+    with _run_node(f"worker-{host_name}", directory, log_format, parent_id, as_json):
+        listener = None if metrics_listen is None else create_listener(parse_address(metrics_listen))
+        run_until_stopped(serve_worker(cluster, directory, pool, host_name, campaign, listener))
 
 
 @contextmanager
-def _run_node(directory: Path, parent_id: int | None, as_json: bool) -> Iterator[None]:
+def _run_node(
+    name: str, directory: Path, log_format: logs.LogFormat | None, parent_id: int | None, as_json: bool
+) -> Iterator[None]:
     if parent_id is not None:
         processes.exit_with_parent(parent_id)
     processes.raise_open_file_limit()
+    logs.configure_logging(log_format or ("text" if sys.stderr.isatty() else "json"), name)
     with disk.lock_directory(directory):
-        yield
+        _logger.info("node started", extra={"pid": os.getpid(), "directory": directory})
+        try:
+            yield
+        except Exception as error:
+            _logger.error("node failed", extra={"error": repr(error)})
+            raise
+    _logger.info("node stopped")
     output.print_result({"stopped": True}, "stopped", as_json)
 
 

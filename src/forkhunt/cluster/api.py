@@ -6,6 +6,7 @@ from typing import Annotated, Final, Literal
 import msgspec
 from msgspec import Meta, Struct
 
+from forkhunt.cluster.timeline import Bucket
 from forkhunt.model.build import RuntimeName
 from forkhunt.model.campaign import MAX_DURATION_S, MAX_SEED, GateOptions
 from forkhunt.model.finding import Cause, Report, ReportKind, Reproduction
@@ -150,6 +151,23 @@ class FindingPage(Struct):
 
     findings: list[Finding]
     next: str | None
+
+
+class FindingGroups(Struct):
+    """`counts` is by client and status. `findings` is one page of the `match_count` that a query selects."""
+
+    reader_client: str | None
+    counts: dict[str, dict[FindingStatus, int]]
+    match_count: int
+    findings: list[Finding]
+
+
+class TimelineReply(Struct):
+    """A campaign's buckets, oldest first, and the coverage of its corpus now."""
+
+    bucket_width_s: int
+    buckets: list[Bucket]
+    feature_count: int
 
 
 class FindingDetail(Struct):

@@ -165,6 +165,11 @@ class ClusterClient:
             yield from page.findings
             after = page.next
 
+    def list_reproducing_findings(self, campaign: str) -> list[api.Finding]:
+        """Return the first 100 findings that reproduce on the builds of a campaign."""
+        path = f"/v1/campaigns/{_quote(campaign)}/findings?status=reproduces"
+        return self._get(path, api.FindingGroups).findings
+
     def get_finding(self, finding: str, campaign: str | None = None) -> api.FindingDetail:
         """Return a finding with both of its forms."""
         return self._get(

@@ -13,6 +13,7 @@ CONFIG_NAME: Final = "cluster.json"
 STORAGE_COUNT: Final = 3
 
 Role = Literal["reader", "worker", "admin", "coordinator", "storage"]
+READERS: Final[tuple[Role, ...]] = ("reader", "admin")
 
 
 class Address(NamedTuple):
@@ -78,6 +79,9 @@ class Cluster:
                 load(path)
             except OSError as error:
                 raise InputError(f"cannot load the certificate {path}: {error.strerror}") from None
+        # Lists are part of ca.pem. With this flag and no list, OpenSSL would reject every peer.
+        if context.cert_store_stats()["crl"]:
+            context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
         return context
 
 

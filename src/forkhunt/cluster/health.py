@@ -28,7 +28,7 @@ class NodeStatus(msgspec.Struct):
 
 
 def get_node_statuses(cluster: Cluster, identity: str) -> list[NodeStatus]:
-    """Return the storage nodes' states, then the coordinators'. `identity` must be an admin."""
+    """Return the storage nodes' states, then the coordinators'. `identity` is an admin or coordinator."""
     tls = cluster.create_tls_context(identity)
 
     def get_status(name: str, address: Address) -> NodeStatus:

@@ -57,6 +57,13 @@ class Call(NamedTuple):
             raise RequestError(400, f"invalid request body: {error}") from None
         return body
 
+    def read_query(self, query_type: type[T]) -> T:
+        """Return the validated query parameters."""
+        try:
+            return msgspec.convert(dict(self.request.query), query_type, strict=False)
+        except msgspec.ValidationError as error:
+            raise RequestError(400, f"invalid query: {error}") from None
+
 
 class Route(NamedTuple):
     """`handler` returns a response, or a value to encode."""
@@ -113,7 +120,7 @@ async def serve_routes(
 
         return handle_request
 
-    application = web.Application(client_max_size=max_body_size, middlewares=[_convert_errors])
+    application = web.Application(client_max_size=max_body_size, middlewares=[convert_errors])
     for route in routes:
         application.router.add_route(route.method, route.path, create_handler(route))
     # Nothing is acknowledged before it is durable, so shutdown need not wait for open requests.
@@ -137,7 +144,6 @@ def run_until_stopped(main: Coroutine[Any, Any, None]) -> None:
         with suppress(asyncio.CancelledError):
             await task
 
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     # A full collection stalls a coordinator for as long as it takes to visit its whole state.
     gc.set_threshold(20_000, 20, 100)
     uvloop.run(run_main())
@@ -152,9 +158,10 @@ def _get_identity(request: web.Request) -> Identity:
 
 
 @web.middleware
-async def _convert_errors(
+async def convert_errors(
     request: web.Request, handler: Callable[[web.Request], Awaitable[web.StreamResponse]]
 ) -> web.StreamResponse:
+    """Turn the expected exceptions of `handler` into error replies."""
     try:
         return await handler(request)
     except RequestError as error:

@@ -61,10 +61,14 @@ class CampaignClosed(BaseRecord):
 
 
 class UnitIssued(BaseRecord):
-    """Saved before any worker receives `task`. `elapsed_s` is how long the campaign has had workers."""
+    """Saved before any worker receives `task`. `elapsed_s` is how long the campaign has had workers.
+
+    `feature_count` is the coverage of the corpus at that time.
+    """
 
     task: ExploreTask
     elapsed_s: float
+    feature_count: int = 0
 
 
 class TaskAdded(BaseRecord):

@@ -105,6 +105,7 @@ def _issue_unit(state: State, record: records.UnitIssued) -> None:
     campaign.next_part = max(campaign.next_part, task.first_part + task.part_count)
     campaign.elapsed_s = max(campaign.elapsed_s, record.elapsed_s)
     campaign.open_unit_count += 1
+    campaign.timeline.add_unit(task.id, record.elapsed_s, record.feature_count)
     campaign.reserved_count += (task.scenario_limit or 0) * task.part_count
     _add_task(state.builds[task.build_set], task)
 
@@ -175,6 +176,7 @@ def _count_unit(
         campaign.explored_count += statistics.scenario_count
         campaign.reserved_count -= (task.scenario_limit or 0) * task.part_count
         campaign.open_unit_count -= 1
+        campaign.timeline.complete_unit(task.id, statistics)
         campaign.completed_unit_count += 1
         campaign.quarantined_unit_count -= was_quarantined
 

@@ -1,5 +1,6 @@
 """Turns what workers submit into records."""
 
+import logging
 from collections.abc import Iterable
 from typing import Final
 
@@ -38,6 +39,8 @@ MAX_MESSAGE_LENGTH: Final = 2000
 AUDITS_PER_SECOND: Final = 1.0
 AUDIT_BURST: Final = 100
 
+_logger = logging.getLogger(__name__)
+
 
 class ResultRecorder:
     """Every method is harmless to repeat, here or on another coordinator."""
@@ -73,6 +76,7 @@ def save_confirmed_occurrences(log: ReplicatedLog, state: State) -> bool:
         generation = int(pending.occurrence.finding in state.findings)
         workers = tuple(sorted(pending.confirmed_by.values()))
         log.append_record(records.OccurrenceSaved(pending.occurrence, workers, generation))
+        _logger.info("finding confirmed", extra={"finding": pending.occurrence.finding})
     return bool(confirmed)
 
 

@@ -203,7 +203,10 @@ class Scheduler:
                 task = next(filter(None, (item.create_unit(waiter.poll) for item in planners)), None)
                 if task is None:
                     break
-                self._log.append_record(records.UnitIssued(task, self.get_elapsed_s(task.campaign)))
+                feature_count = self._state.count_features(self._state.campaigns[task.campaign])
+                self._log.append_record(
+                    records.UnitIssued(task, self.get_elapsed_s(task.campaign), feature_count)
+                )
                 self._assign_task(task, waiter)
                 has_issued = True
         return has_issued

@@ -1,6 +1,7 @@
 """The coordinator's program and its HTTP API (docs/http-api.md)."""
 
 import asyncio
+import logging
 import socket
 import time
 from collections.abc import Sequence
@@ -13,10 +14,11 @@ from aiohttp import web
 
 from forkhunt.cluster import api
 from forkhunt.cluster.blobs import DIGEST_ROUTE
-from forkhunt.cluster.config import Cluster, Role
+from forkhunt.cluster.config import READERS, Cluster, Role
 from forkhunt.cluster.coordinator import checkpoint, decisions, gate, records, views
 from forkhunt.cluster.coordinator.builds import BuildCache
 from forkhunt.cluster.coordinator.log import ReplicatedLog
+from forkhunt.cluster.coordinator.monitoring import Monitor
 from forkhunt.cluster.coordinator.reducer import apply_record
 from forkhunt.cluster.coordinator.results import ResultRecorder
 from forkhunt.cluster.coordinator.salvage import salvage_findings
@@ -30,10 +32,11 @@ from forkhunt.cluster.tasks import FeedRequest, PollRequest, ScenarioTask, Submi
 from forkhunt.model.campaign import CAMPAIGN_VERSION, convert_campaign
 from forkhunt.model.finding import Report, Reproduction
 
-READERS: Final[tuple[Role, ...]] = ("reader", "admin")
 WORKERS: Final[tuple[Role, ...]] = ("worker",)
 ADMINS: Final[tuple[Role, ...]] = ("admin",)
 MAX_POSITIONS: Final = 256
+
+_logger = logging.getLogger(__name__)
 
 
 class _FindingQuery(msgspec.Struct, forbid_unknown_fields=True):
@@ -42,15 +45,19 @@ class _FindingQuery(msgspec.Struct, forbid_unknown_fields=True):
     campaign: str | None = None
 
 
-async def serve_coordinator(cluster: Cluster, directory: Path, listener: socket.socket) -> None:
+async def serve_coordinator(
+    cluster: Cluster, directory: Path, listener: socket.socket, page_routes: Sequence[Route] = ()
+) -> None:
     """Run a coordinator with its cache in `directory`, which the caller has locked, until cancelled."""
     tls = cluster.create_tls_context("coordinator", is_server=True)
     async with create_session(cluster, "coordinator") as session:
         nodes = connect_storage(session, cluster)
         state = await checkpoint.load_checkpoint(nodes)
         coordinator = Coordinator(nodes, state, directory)
+        monitor = Monitor(cluster, coordinator.log, state, coordinator.scheduler)
+        routes = [*coordinator.get_routes(), *monitor.get_routes(), *page_routes]
         async with (
-            serve_routes(coordinator.get_routes(), listener, tls, msgspec.json, api.MAX_BODY_SIZE),
+            serve_routes(routes, listener, tls, msgspec.json, api.MAX_BODY_SIZE),
             asyncio.TaskGroup() as group,
         ):
             group.create_task(coordinator.log.serve_waiters())
@@ -73,7 +80,7 @@ class Coordinator:
     def get_routes(self) -> list[Route]:
         """Return the API."""
         return [
-            Route("GET", "/v1/health", READERS + WORKERS, self._get_health),
+            Route("GET", "/v1/health", (*READERS, *WORKERS, "coordinator"), self._get_health),
             Route("GET", "/v1/gate/{campaign}", READERS, self._get_verdict),
             Route("GET", "/v1/campaigns", READERS, self._list_campaigns),
             Route("GET", "/v1/campaigns/{campaign}", READERS, self._get_campaign),
@@ -129,10 +136,7 @@ class Coordinator:
         return api.ReportDetail(added.id, report, self.state.builds[added.build_set].build_set)
 
     async def _read_finding_query(self, call: Call) -> tuple[_FindingQuery, CampaignState | None]:
-        try:
-            query = msgspec.convert(dict(call.request.query), _FindingQuery, strict=False)
-        except msgspec.ValidationError as error:
-            raise RequestError(400, f"invalid query: {error}") from None
+        query = call.read_query(_FindingQuery)
         await self.log.synchronize()
         return query, None if query.campaign is None else self.state.get_campaign(query.campaign)
 
@@ -175,7 +179,7 @@ class Coordinator:
                 await self._builds.save_build(build.digest)
             build_set = spec.build_set.get_id()
             await self._save_record(
-                records.CampaignStarted(campaign_id, build_set, spec, call.identity.name, time.time())
+                records.CampaignStarted(campaign_id, build_set, spec, call.identity.name, time.time()), call
             )
         return await self._read_status(campaign_id, call)
 
@@ -183,7 +187,7 @@ class Coordinator:
         campaign = await self._read_campaign(call)
         if campaign.close_reason is None:
             elapsed_s = self.scheduler.get_elapsed_s(campaign.id)
-            await self._save_record(records.CampaignClosed(campaign.id, "stopped", elapsed_s))
+            await self._save_record(records.CampaignClosed(campaign.id, "stopped", elapsed_s), call)
         return await self._read_status(campaign.id, call)
 
     async def _submit_scenarios(self, call: Call) -> api.CampaignStatus:
@@ -206,15 +210,16 @@ class Coordinator:
         await self.log.synchronize()
         if request.id not in self.state.decisions:
             decision = decisions.create_decision(self.state, request, call.identity.name)
-            await self._save_record(records.DecisionMade(decision))
+            await self._save_record(records.DecisionMade(decision), call)
         decision = self.state.decisions[request.id]
         if (decision.action, decision.subject) != (request.action, request.subject):
             raise RequestError(409, f"id {request.id!r} belongs to another decision")
         return decision
 
-    async def _save_record(self, record: records.LogRecord) -> None:
+    async def _save_record(self, record: records.LogRecord, call: Call) -> None:
         self.log.append_record(record)
         await self.log.save_records()
+        _logger.info("admin request saved", extra={"actor": call.identity.name, "path": call.request.path})
         self.scheduler.request_pass()
 
     async def _serve_poll(self, call: Call) -> object:

@@ -16,6 +16,7 @@ from forkhunt.cluster.coordinator.records import (
 from forkhunt.cluster.errors import RequestError
 from forkhunt.cluster.storage.messages import Lengths, Position
 from forkhunt.cluster.tasks import Snapshot, Task, get_kind
+from forkhunt.cluster.timeline import Timeline
 from forkhunt.model.work import Statistics
 
 # A finding is saved after this many processes have each replayed each of its forms this often.
@@ -41,6 +42,7 @@ class CampaignState(Struct):
     quarantined_unit_count: int = 0
     # Unfinished units whose seeds another coordinator also issued. Their scenarios are not unique.
     repeated_units: set[str] = set()
+    timeline: Timeline = field(default_factory=Timeline)
 
     def get_corpus_feed(self) -> str:
         """Return the corpus's name. It leaves out the digests, so that later releases inherit it."""
@@ -144,6 +146,11 @@ class State(Struct):
         """Return the build sets with the digests of `build_set`, under any client names."""
         key = self.builds[build_set].digest_key
         return [builds for builds in self.builds.values() if builds.digest_key == key]
+
+    def count_features(self, campaign: CampaignState) -> int:
+        """Return the coverage of the corpus that `campaign` uses."""
+        feed = self.feeds.get(campaign.get_corpus_feed())
+        return len(feed.features) if feed else 0
 
     def get_snapshot(self, feed: str) -> Snapshot:
         """Return the current version of `feed`. That of known causes is named after its build set."""

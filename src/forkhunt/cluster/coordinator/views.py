@@ -98,7 +98,7 @@ def describe_finding(state: State, saved: OccurrenceSaved, campaign: CampaignSta
         atom_count=occurrence.atom_count,
         minimized_atom_count=occurrence.minimized_atom_count,
         merged_into=get_merge_target(state, finding),
-        status=_get_finding_status(state, builds, finding) if campaign else None,
+        status=get_finding_status(state, builds, finding) if campaign else None,
         first_hit_cpu_seconds=builds.first_hit_cpu_seconds.get(finding),
     )
 
@@ -138,7 +138,8 @@ def _is_visible(saved: OccurrenceSaved, client: str | None) -> bool:
     return client is None or client in saved.occurrence.cause.clients
 
 
-def _get_finding_status(state: State, builds: BuildState, finding: str) -> FindingStatus | None:
+def get_finding_status(state: State, builds: BuildState, finding: str) -> FindingStatus | None:
+    """Return what is known about `finding` on `builds`."""
     all_builds = state.get_equivalent_builds(builds.id)
     if any(finding in other.saved for other in all_builds):
         return "reproduces"

@@ -1,16 +1,19 @@
-"""The storage node's program. Only coordinators can write, and only servers and admins can read."""
+"""The storage node's program. Only coordinators can write, and only servers and admins can read data."""
 
 import asyncio
+import shutil
 import socket
 from pathlib import Path
 from typing import Final
 
 import msgspec
 from aiohttp import web
+from prometheus_client import Metric
 
 from forkhunt.cluster.blobs import DIGEST_ROUTE
 from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.errors import RequestError
+from forkhunt.cluster.metrics import create_metric, create_metrics_route
 from forkhunt.cluster.peers import connect_storage, create_session
 from forkhunt.cluster.serving import Call, Route, serve_routes
 from forkhunt.cluster.storage.messages import ExchangeRequest, Position, PullRequest
@@ -76,14 +79,26 @@ def _create_routes(node: StorageNode) -> list[Route]:
             await asyncio.to_thread(commit_file, path, checkpoint_path)
         return None
 
+    async def collect_metrics() -> list[Metric]:
+        status = node.serve_pull(PullRequest((0, 0, 0), None))
+        disk_usage = shutil.disk_usage(node.directory)
+        return [
+            create_metric("storage_ready", "Whether the node has caught up.", status.is_ready),
+            create_metric("storage_records", "Records on disk.", sum(status.lengths.values())),
+            create_metric("storage_builds", "Builds on disk.", len(status.builds)),
+            create_metric("storage_free_bytes", "Free space in the file system.", disk_usage.free),
+            create_metric("storage_capacity_bytes", "Size of the file system.", disk_usage.total),
+        ]
+
     build_path = f"/v1/builds/{DIGEST_ROUTE}"
     return [
         Route("POST", "/v1/exchange", ["coordinator"], exchange_entries),
-        Route("POST", "/v1/pull", ["storage", "admin"], serve_pull),
+        Route("POST", "/v1/pull", ["storage", "coordinator", "admin"], serve_pull),
         Route("POST", "/v1/entries", ["coordinator", "storage"], read_entries),
         Route("GET", build_path, ["coordinator", "storage", "admin"], read_build),
         Route("PUT", build_path, ["coordinator"], write_build),
         Route("POST", f"{build_path}/acknowledge", ["coordinator"], acknowledge_build),
         Route("GET", "/v1/checkpoint", ["coordinator"], read_checkpoint),
         Route("PUT", "/v1/checkpoint", ["coordinator"], write_checkpoint),
+        create_metrics_route(collect_metrics),
     ]

@@ -3,17 +3,23 @@
 import asyncio
 import logging
 import secrets
+import socket
+from collections import Counter
 from collections.abc import Sequence
-from contextlib import suppress
+from contextlib import AsyncExitStack, suppress
 from pathlib import Path
 from typing import Final
 
+import msgspec
 from msgspec import structs
+from prometheus_client import Metric
 
 from forkhunt.cluster import tasks
 from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.errors import RequestError
+from forkhunt.cluster.metrics import create_metric, create_metrics_route
 from forkhunt.cluster.peers import call_with_retries, connect_coordinators, create_session
+from forkhunt.cluster.serving import serve_routes
 from forkhunt.cluster.storage.messages import Position
 from forkhunt.cluster.tasks import Assignment, Explored, ExploreTask, Failed, Outcome
 from forkhunt.cluster.worker.jobs import Job
@@ -29,13 +35,23 @@ _logger = logging.getLogger(__name__)
 
 
 async def serve_worker(
-    cluster: Cluster, directory: Path, pool: ExecutorPool, host_name: str, campaign: str | None = None
+    cluster: Cluster,
+    directory: Path,
+    pool: ExecutorPool,
+    host_name: str,
+    campaign: str | None = None,
+    metrics_listener: socket.socket | None = None,
 ) -> None:
     """Run a worker with its cache in `directory`, which the caller has locked, until cancelled."""
     name = f"{host_name}/{secrets.token_hex(4)}"
-    async with create_session(cluster, "worker") as session, pool.run_executors():
+    async with create_session(cluster, "worker") as session, pool.run_executors(), AsyncExitStack() as stack:
         link = CoordinatorLink(connect_coordinators(session, cluster), directory, name)
-        await Agent(name, link, pool, campaign).run_tasks()
+        agent = Agent(name, link, pool, campaign)
+        if metrics_listener is not None:
+            routes = [create_metrics_route(agent.collect_metrics)]
+            tls = cluster.create_tls_context("worker", is_server=True)
+            await stack.enter_async_context(serve_routes(routes, metrics_listener, tls, msgspec.json, 1))
+        await agent.run_tasks()
 
 
 class Agent:
@@ -51,6 +67,9 @@ class Agent:
         self._suspended_count = 0
         self._consecutive_failure_count = 0
         self._has_capacity = asyncio.Event()
+        # By kind of task and result.
+        self._task_counts: Counter[tuple[str, str]] = Counter()
+        self._cpu_seconds = 0.0
 
     async def run_tasks(self) -> None:
         """Run until cancelled."""
@@ -67,6 +86,15 @@ class Agent:
                     with suppress(TimeoutError):
                         async with asyncio.timeout(reply.interval_s):
                             await self._has_capacity.wait()
+
+    async def collect_metrics(self) -> list[Metric]:
+        """Return this worker's metrics."""
+        return [
+            create_metric("worker_executors", "Executor processes.", self._pool.size),
+            create_metric("worker_idle_executors", "Executors without a task.", self._count_free_executors()),
+            create_metric("worker_tasks_total", "Finished tasks.", self._task_counts, ("kind", "result")),
+            create_metric("worker_cpu_seconds_total", "CPU time of finished tasks.", self._cpu_seconds),
+        ]
 
     def _count_free_executors(self) -> int:
         return max(0, self._pool.size - self._suspended_count - sum(self._demands.values()))
@@ -92,8 +120,10 @@ class Agent:
             task, outcomes[0] if part_count == 1 else _merge_parts(outcomes), sum(cpu for _, cpu in results)
         )
         del self._demands[task.id]
+        self._task_counts[tasks.get_kind(task), "failed" if isinstance(outcome, Failed) else "completed"] += 1
+        self._cpu_seconds += sum(cpu for _, cpu in results)
         if isinstance(outcome, Failed):
-            _logger.error("task %s failed: %s", task.id, outcome.message)
+            _logger.error("task failed", extra={"task": task.id, "error": outcome.message})
             self._link.distrust_builds()
             await self._back_off()
         else:

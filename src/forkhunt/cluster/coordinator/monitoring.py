@@ -1,0 +1,135 @@
+"""The read-only routes behind the dashboard and Prometheus (docs/http-api.md)."""
+
+import asyncio
+import time
+from collections.abc import Iterator
+from typing import Final, get_args
+
+from prometheus_client import Metric
+
+from forkhunt.cluster import api
+from forkhunt.cluster.config import READERS, Cluster
+from forkhunt.cluster.coordinator import gate
+from forkhunt.cluster.coordinator.finding_index import FindingIndex, GroupQuery
+from forkhunt.cluster.coordinator.log import ReplicatedLog
+from forkhunt.cluster.coordinator.scheduler import Scheduler
+from forkhunt.cluster.coordinator.state import CampaignState, State
+from forkhunt.cluster.health import NodeStatus, get_node_statuses
+from forkhunt.cluster.metrics import create_metric, create_metrics_route
+from forkhunt.cluster.serving import Call, Route
+from forkhunt.model.errors import UnavailableError
+
+# Probing opens a connection to every server, so all readers share one probe.
+PROBE_INTERVAL_S: Final = 2.0
+_CAMPAIGN_COUNTERS: Final = {
+    "scenarios": "scenario_count",
+    "deliveries": "delivery_count",
+    "lags": "lag_count",
+    "stalls": "stall_count",
+    "client_failures": "client_failure_count",
+}
+
+
+class Monitor:
+    """Computes everything when it is requested, so it costs other requests nothing."""
+
+    def __init__(self, cluster: Cluster, log: ReplicatedLog, state: State, scheduler: Scheduler):
+        self._cluster = cluster
+        self._log = log
+        self._state = state
+        self._scheduler = scheduler
+        self._index = FindingIndex(state)
+        self._probe_lock = asyncio.Lock()
+        self._probe_expires_at = 0.0
+        self._nodes: list[NodeStatus] = []
+
+    def get_routes(self) -> list[Route]:
+        """Return this part of the API."""
+        return [
+            Route("GET", "/v1/campaigns/{campaign}/timeline", READERS, self._get_timeline),
+            Route("GET", "/v1/campaigns/{campaign}/findings", READERS, self._query_findings),
+            Route("GET", "/v1/nodes", READERS, self._list_nodes),
+            create_metrics_route(self._collect_metrics),
+        ]
+
+    async def _read_campaign(self, call: Call) -> CampaignState:
+        await self._log.synchronize()
+        return self._state.get_campaign(call.request.match_info["campaign"])
+
+    async def _get_timeline(self, call: Call) -> api.TimelineReply:
+        campaign = await self._read_campaign(call)
+        timeline = campaign.timeline
+        return api.TimelineReply(
+            timeline.bucket_width_s, timeline.buckets, self._state.count_features(campaign)
+        )
+
+    async def _query_findings(self, call: Call) -> api.FindingGroups:
+        query = call.read_query(GroupQuery)
+        return await self._index.query_findings(await self._read_campaign(call), query, call.identity.client)
+
+    async def _list_nodes(self, call: Call) -> dict[str, list[NodeStatus]]:
+        """Needs no majority: it is most useful when there is none."""
+        async with self._probe_lock:
+            if time.monotonic() >= self._probe_expires_at:
+                self._nodes = await asyncio.to_thread(get_node_statuses, self._cluster, "coordinator")
+                self._probe_expires_at = time.monotonic() + PROBE_INTERVAL_S
+        return {"nodes": self._nodes}
+
+    async def _collect_metrics(self) -> list[Metric]:
+        started_at = time.monotonic()
+        verdicts: list[api.Verdict] | None
+        try:
+            await self._log.synchronize()
+            verdicts = await asyncio.gather(
+                *(gate.read_verdict(self._log, self._state, key) for key in self._state.campaigns)
+            )
+        except UnavailableError:
+            verdicts = None  # Without a majority, no verdict is exported: the last one could be stale.
+        worker_count, executor_count = self._scheduler.count_workers()
+        return [
+            create_metric("majority", "Whether two storage nodes answered.", verdicts is not None),
+            create_metric("read_seconds", "Time taken to read the verdicts.", time.monotonic() - started_at),
+            create_metric("applied_records", "Records applied.", sum(self._state.applied.values())),
+            create_metric("workers", "Workers that poll this coordinator.", worker_count),
+            create_metric("executors", "Executors of those workers.", executor_count),
+            *(self._describe_campaigns(verdicts) if verdicts else ()),
+        ]
+
+    def _describe_campaigns(self, verdicts: list[api.Verdict]) -> Iterator[Metric]:
+        state = self._state
+        pairs = [(state.campaigns[verdict.campaign or ""], verdict) for verdict in verdicts]
+        campaigns = [campaign for campaign, _ in pairs]
+        names = [name for name in get_args(api.VerdictName) if name != "unavailable"]
+        yield create_metric(
+            "campaign_verdict",
+            "1 for the campaign's verdict.",
+            {(item.id, name): verdict.verdict == name for item, verdict in pairs for name in names},
+            ("campaign", "verdict"),
+        )
+        gauges: dict[tuple[str, str], list[float]] = {
+            ("open", "Whether the campaign issues units."): [item.close_reason is None for item in campaigns],
+            ("elapsed_seconds", "Time with workers."): [item.elapsed_s for item in campaigns],
+            ("features", "Coverage features in the corpus."): [*map(state.count_features, campaigns)],
+            ("findings", "Saved findings that reproduce."): [verdict.finding_count for verdict in verdicts],
+        }
+        for (name, description), values in gauges.items():
+            samples = {(item.id,): value for item, value in zip(campaigns, values, strict=True)}
+            yield create_metric(f"campaign_{name}", description, samples, ("campaign",))
+        for name, field in _CAMPAIGN_COUNTERS.items():
+            samples = {(item.id,): getattr(item.statistics, field) for item in campaigns}
+            yield create_metric(f"campaign_{name}_total", f"The campaign's {field}.", samples, ("campaign",))
+        tables = {
+            ("faults_total", "Rules that fired."): [item.statistics.fired_counts for item in campaigns],
+            ("reports", "Distinct reports."): [verdict.report_counts for verdict in verdicts],
+            ("tasks", "Unfinished tasks."): [
+                {kind: len(tasks) for kind, tasks in state.builds[item.build_set].tasks.items()}
+                for item in campaigns
+            ],
+        }
+        for (name, description), rows in tables.items():
+            counts = {
+                (item.id, kind): count
+                for item, row in zip(campaigns, rows, strict=True)
+                for kind, count in row.items()
+            }
+            yield create_metric(f"campaign_{name}", description, counts, ("campaign", "kind"))

@@ -1,0 +1,52 @@
+// The verdict banner. It shows a verdict only while the request that returned it is recent.
+
+import { createElement, getElement, setChildren } from "./dom.js";
+
+const MAX_AGE_MS = 10_000;
+const EXPIRY_CHECK_INTERVAL_MS = 250;
+
+let requestTime = null;
+
+/** Either clock can hide an age: the monotonic one stops during a suspend, and the other can be set back. */
+export const readClocks = () => [Date.now(), performance.now()];
+const isExpired = (time) => readClocks().some((now, index) => now - time[index] > MAX_AGE_MS);
+
+function renderBanner(name, lines) {
+  getElement("verdict").dataset.state = name;
+  document.title = `${name} · forkhunt`;
+  setChildren("verdict-name", name);
+  setChildren("reasons", ...lines.map((line) => createElement("li", ...line)));
+}
+
+/** Show `name`, which is not a verdict of the gate, in place of the last verdict. */
+export function withdrawVerdict(name, message) {
+  requestTime = null;
+  renderBanner(name, [[message]]);
+}
+
+/** Show `verdict`, which a request that was sent at `time` returned. */
+export function renderVerdict(verdict, time) {
+  requestTime = time;
+  const lines = verdict.reasons.map(({ message, subject }) => [message, " ", createElement("code", subject ?? "")]);
+  if (verdict.verdict === "clean") lines.push(["no divergence on these builds, no work left, and all minimums met"]);
+  for (const { actor, reason, subject } of verdict.waivers) {
+    lines.push([`waived by ${actor}: ${reason} `, createElement("code", subject)]);
+  }
+  renderBanner(verdict.verdict, lines);
+  const builds = Object.entries(verdict.builds).flatMap(([client, digest]) => {
+    const abbreviation = createElement("dd", createElement("code", digest.slice(0, 16)));
+    abbreviation.title = digest;
+    return [createElement("dt", client), abbreviation];
+  });
+  setChildren("builds", ...builds);
+  setChildren("updated", `Read at ${new Date(time[0]).toLocaleTimeString()}`);
+  expireVerdict();
+}
+
+function expireVerdict() {
+  if (requestTime && isExpired(requestTime)) {
+    withdrawVerdict("unavailable", `no verdict was read in the last ${MAX_AGE_MS / 1000} seconds`);
+  }
+}
+
+setInterval(expireVerdict, EXPIRY_CHECK_INTERVAL_MS);

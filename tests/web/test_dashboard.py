@@ -1,0 +1,106 @@
+"""The dashboard in Chromium, through the proxy, on a cluster with real sockets."""
+
+import re
+
+import pytest
+from cluster_harness import STORAGE_NODES, ScriptedWorker
+from playwright.sync_api import Error, expect
+
+from forkhunt.cluster import tasks
+from forkhunt.cluster.certificates import issue_certificate
+from forkhunt.model.finding import Report
+from forkhunt.model.work import ExploreResult, Statistics
+
+MARKUP = '<img src=x onerror="document.title=1"></td><script>document.title=1</script>'
+
+
+def test_blocked_campaign_shows_untrusted_text_as_text(cluster, start_proxy, page):
+    worker = ScriptedWorker(cluster)
+    campaign = worker.save_finding(MARKUP)
+    cluster.admin.submit_scenarios(campaign, [b"stalls"])
+    report = Report(kind="stall", key="key", message=MARKUP, client="beta", scenario=b"stalls")
+    result = ExploreResult(Statistics(stall_count=7, fired_counts={MARKUP: 1234}), reports=(report,))
+    worker.submit_outcome(worker.take_task(tasks.ScenarioTask), tasks.Explored(result))
+    url, requested_urls = start_proxy(), []
+    page.on("request", lambda request: requested_urls.append(request.url))
+    page.goto(url)
+
+    expect(page.locator("#verdict-name")).to_have_text("blocked")
+    expect(page.locator("#reasons")).to_contain_text("saved findings that reproduce on these builds: 1")
+    for panel in ("#finding-list", "#reports", "#faults"):
+        expect(page.locator(panel)).to_contain_text(MARKUP)
+    expect(page.locator("#finding-list tbody tr")).to_have_count(1)
+    expect(page.locator("#reports tr", has_text="Stalls").locator("td")).to_have_text(["Stalls", "1", "7"])
+    expect(page.locator("#nodes .node", has_text=re.compile(r"-\dready"))).to_have_count(6)
+    assert page.locator("main img, main script").count() == 0
+    assert all(requested.startswith(url) for requested in requested_urls)
+    with pytest.raises(Error, match="TrustedHTML"):
+        page.evaluate("document.body.innerHTML = '<b>markup</b>'")
+
+
+def test_findings_are_paged_filtered_and_limited_to_the_reader(cluster, start_proxy, page):
+    worker = ScriptedWorker(cluster)
+    for index in range(11):
+        worker.save_finding(f"bug-{index}")
+    page.goto(start_proxy())
+    expect(page.locator("#page-range")).to_have_text(re.compile("^1.10 of 11$"))
+    page.get_by_role("button", name="Next").click()
+    expect(page.locator("#finding-list tbody tr")).to_have_count(1)
+    page.get_by_label("Status").select_option("reproduces")
+    expect(page.locator("#finding-list")).to_contain_text("bug-10")
+    expect(page.locator("#page-range")).to_have_text(re.compile("^1.1 of 1$"))
+    page.get_by_label("Client").select_option("beta")
+    expect(page.locator("#finding-list")).to_have_text("No findings.")
+
+    issue_certificate(cluster.directory / "tls", "beta-team", "reader", "beta")
+    page.goto(start_proxy("beta-team"))
+    expect(page.locator("#finding-list")).to_have_text("No findings.")
+    expect(page.locator("#verdict-name")).to_have_text("blocked")
+    assert "alpha" not in page.locator("#findings").inner_text()
+
+
+def test_clean_is_withdrawn_when_a_refresh_fails(cluster, start_proxy, page):
+    ScriptedWorker(cluster).run_clean_campaign()
+    page.goto(start_proxy())
+    verdict = page.locator("#verdict-name")
+    expect(verdict).to_have_text("clean")
+
+    cluster.stop_nodes(*STORAGE_NODES[:2])
+    expect(verdict).to_have_text("unavailable")
+    expect(page).to_have_title(re.compile("^unavailable"))
+    expect(page.locator("#details")).to_have_class("stale")
+    expect(page.locator("#nodes .node", has_text="storage-0")).to_contain_text("unavailable")
+
+    cluster.start_nodes(*STORAGE_NODES[:2])
+    expect(verdict).to_have_text("clean")
+    cluster.nodes["proxy-reader"].pause()
+    expect(verdict).to_have_text("unavailable")
+
+
+def test_clean_expires_after_a_suspend(cluster, start_proxy, page):
+    ScriptedWorker(cluster).run_clean_campaign()
+    page.goto(start_proxy())
+    expect(page.locator("#verdict-name")).to_have_text("clean")
+    # No request succeeds or fails from here on, and the wall clock jumps by an hour.
+    page.evaluate(
+        "() => { fetch = () => new Promise(() => {}); const now = Date.now; Date.now = () => now() + 3.6e6 }"
+    )
+    expect(page.locator("#reasons")).to_contain_text("no verdict was read")
+    expect(page.locator("#verdict-name")).to_have_text("unavailable")
+
+
+def test_page_stays_on_its_campaign_and_fails_over(cluster, start_proxy, page):
+    url, worker = start_proxy(), ScriptedWorker(cluster)
+    page.goto(url)
+    verdict = page.locator("#verdict-name")
+    expect(verdict).to_have_text("no campaign")
+    worker.run_clean_campaign()
+    expect(verdict).to_have_text("clean")
+
+    later_campaign = worker.save_finding("bug")
+    cluster.stop_nodes("coordinator-2")
+    expect(page.locator("#reasons")).to_contain_text("unfinished recheck tasks: 1")
+    page.get_by_label("Campaign").select_option(later_campaign)
+    expect(verdict).to_have_text("blocked")
+    page.goto(f"{url}#campaign-unknown")
+    expect(verdict).to_have_text("no campaign")
