@@ -1,0 +1,21 @@
+# docs/deployment.md says what to do about each alert.
+groups:
+  - name: forkhunt
+    rules:
+      - alert: ForkhuntGateUnavailable
+        expr: absent(forkhunt_majority == 1)
+        for: 1m
+      - alert: ForkhuntStorageDegraded
+        expr: (sum(forkhunt_storage_ready) or vector(0)) < 3
+        for: 5m
+      - alert: ForkhuntCoordinatorDown
+        expr: up{job="forkhunt-coordinator"} == 0
+        for: 5m
+      - alert: ForkhuntDiskAlmostFull
+        expr: forkhunt_storage_free_bytes / forkhunt_storage_capacity_bytes < 0.1
+        for: 5m
+      - alert: ForkhuntNoWorkers
+        expr: sum(forkhunt_workers) == 0 and max(forkhunt_campaign_open) == 1
+        for: 5m
+      - alert: ForkhuntTasksFail
+        expr: sum by (instance) (increase(forkhunt_worker_tasks_total{result="failed"}[15m])) > 3
