@@ -1,5 +1,6 @@
 import dataclasses
 import json
+import os
 import subprocess
 import sys
 import zipfile
@@ -120,6 +121,12 @@ def test_oversized_member_is_rejected(bundle_path, monkeypatch):
     monkeypatch.setattr(bundle_module, "MAX_BUILD_SIZE", 4)
     with pytest.raises(InputError, match="the limit is 4"):
         read_bundle(bundle_path)
+
+
+def test_pipe_is_rejected_without_reading_it(tmp_path):
+    os.mkfifo(tmp_path / "pipe")
+    with pytest.raises(InputError, match="not a regular file"):
+        read_bundle(tmp_path / "pipe")
 
 
 def test_import_does_not_load_numba():

@@ -128,6 +128,9 @@ def _copy_with_digest(source: IO[bytes], target: IO[bytes] | None) -> str:
 def read_bundle(path: Path) -> Bundle:
     """Return the verified bundle at `path`. Its builds are extracted into the cache."""
     try:
+        # `zipfile` reads to the end of the file, which a device or a pipe may never reach.
+        if not path.is_file():
+            raise InputError("it does not exist or is not a regular file")
         with zipfile.ZipFile(path) as archive:
             with _open_member(archive, _MANIFEST_NAME, MAX_MANIFEST_SIZE) as member:
                 manifest = _decode_manifest(member.read(MAX_MANIFEST_SIZE + 1))
