@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 from forkhunt.cli.explanation.timeline import Event
 from forkhunt.cli.steps import RecordDecoder
+from forkhunt.model import abi
 from forkhunt.model.formatter import format_nodes
 
 
@@ -20,8 +21,9 @@ class _Line:
 def format_node_view(events: Iterable[Event], decoder: RecordDecoder, weights: Sequence[int]) -> list[str]:
     """Return a line for each action in one node's `events`, and for each message received between two."""
     lines: list[_Line] = []
-    # Both are by text, and since the last start. The line of a repeated message only counts it again.
-    open_lines: dict[tuple[str, bool], _Line] = {}
+    # The lines that a message with equal text joins: those since the node's last other action.
+    open_lines: dict[tuple[str, str, bool], _Line] = {}
+    # By exact message, since the last start. A repeated one is only counted on its first line.
     first_lines: dict[tuple[str, int, bytes], _Line] = {}
     voters: dict[str, set[int]] = {}
     pending_timer = None
@@ -32,8 +34,9 @@ def format_node_view(events: Iterable[Event], decoder: RecordDecoder, weights: S
         elif event.kind in ("receive", "send") and identity in first_lines:
             first_lines[identity].peers += [event.peer] * (event.kind == "receive")
         else:
-            line = open_lines.get((event.text, event.is_injected)) if event.kind == "receive" else None
-            if event.kind != "receive":
+            key = event.kind, event.text, event.is_injected
+            line = open_lines.get(key)
+            if line is None and event.kind != "receive":
                 open_lines.clear()
                 # Most timers only cause a resend. The others explain the action of their step.
                 if pending_timer is not None and pending_timer.event_count == event.event_count:
@@ -42,8 +45,8 @@ def format_node_view(events: Iterable[Event], decoder: RecordDecoder, weights: S
             if line is None:
                 lines.append(line := _Line(event))
             first_lines[identity] = line
-            if event.kind == "receive":
-                open_lines[event.text, event.is_injected] = line
+            if event.kind in ("receive", "send"):
+                open_lines[key] = line
                 line.peers.append(event.peer)
             elif event.kind == "restart":
                 first_lines.clear()
@@ -58,8 +61,10 @@ def format_node_view(events: Iterable[Event], decoder: RecordDecoder, weights: S
 
 def _format_line(line: _Line, total_weight: int) -> str:
     event = line.event
+    if event.kind == "send":
+        return f"sends {event.text}" + f" to {format_nodes(line.peers)}" * (abi.BROADCAST not in line.peers)
     if event.kind != "receive":
-        return f"sends {event.text}" if event.kind == "send" else event.text
+        return event.text
     text = f"receives {'forged ' * event.is_injected}{event.text} from {format_nodes(line.peers)}"
     text += f", {len(line.peers)} messages" * (len(line.peers) > len(set(line.peers)))
     return text + f" (power so far {line.power}/{total_weight})" * (line.power is not None)

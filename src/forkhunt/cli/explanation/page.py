@@ -12,6 +12,7 @@ from xml.etree.ElementTree import Element, SubElement, tostring
 from forkhunt.cli.explanation.analysis import Explanation
 from forkhunt.cli.explanation.diagram import Lane, Row, create_lanes, create_rows
 from forkhunt.cli.output import escape_line
+from forkhunt.model import abi
 from forkhunt.model.formatter import format_nodes
 from forkhunt.model.scenario_codec import format_scenario
 
@@ -93,7 +94,12 @@ def _add_diagram(parent: Element, explanation: Explanation) -> None:
     _add(header, "th", "Event")
     table_body = _add(table, "tbody")
     for index in shown:
-        _add_row(table_body, rows[index], lanes, is_marked=index == marked)
+        event = rows[index].event
+        is_last_height = (
+            event.kind == "finalize"
+            and explanation.decoder.get_position(abi.FINALIZE, event.payload)[0] == last
+        )
+        _add_row(table_body, rows[index], lanes, {"marked": index == marked, "decisive": is_last_height})
     if any(len(lane.nodes) > 1 for lane in lanes):
         _add(parent, "h2", "Lanes, from the left")
         _add_lines(parent, [f"{', '.join(lane.clients)}: {format_nodes(lane.nodes)}" for lane in lanes])
@@ -113,10 +119,10 @@ def _find_marked_row(explanation: Explanation, rows: Sequence[Row]) -> int | Non
     return next(marked, None)
 
 
-def _add_row(parent: Element, row: Row, lanes: Sequence[Lane], *, is_marked: bool) -> None:
+def _add_row(parent: Element, row: Row, lanes: Sequence[Lane], highlights: dict[str, bool]) -> None:
     event = row.event
     is_message = event.kind in ("send", "receive")
-    flags = {"marked": is_marked, "late": row.is_late, "forged": event.is_injected, event.kind: True}
+    flags = highlights | {"late": row.is_late, "forged": event.is_injected, event.kind: True}
     line = _add(parent, "tr", classes=" ".join(name for name, is_set in flags.items() if is_set))
     _add(line, "td", str(event.time_ms), "time")
     span = [row.lane, *row.expected, *row.received]

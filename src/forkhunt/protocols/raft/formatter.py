@@ -10,8 +10,8 @@ from forkhunt.protocols.raft import commands
 
 # The checksum, type, height and round come before the protobuf `Message`.
 _ENVELOPE_SIZE: Final = 17
-# By protobuf field number. The term is the envelope's round.
-_SCALAR_NAMES: Final = {5: "log term", 6: "index", 8: "commit", 10: "reject", 11: "reject hint"}
+# By protobuf field number.
+_SCALAR_NAMES: Final = {4: "term", 5: "log term", 6: "index", 8: "commit", 10: "reject", 11: "reject hint"}
 _ENTRIES_FIELD: Final = 7
 _VARINT, _LENGTH_DELIMITED = 0, 2
 
