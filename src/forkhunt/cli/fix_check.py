@@ -99,7 +99,7 @@ def _find_old_behavior(opened: OpenBundle, builds: Mapping[str, Build], height: 
         if name in builds and build.digest != builds[name].digest
     }
     decoder = RecordDecoder(protocol, scenario)
-    new_outputs: set[tuple[int, Record]] = set()
+    new_times: dict[tuple[int, Record], int] = {}
     old_outputs: dict[tuple[int, Record], tuple[int, str]] = {}
 
     def select_decisive(outputs: list[Record]) -> list[Record]:
@@ -111,7 +111,8 @@ def _find_old_behavior(opened: OpenBundle, builds: Mapping[str, Build], height: 
         ]
 
     def collect_outputs(step: Step) -> None:
-        new_outputs.update((step.node, record) for record in select_decisive(step.outputs))
+        for record in select_decisive(step.outputs):
+            new_times.setdefault((step.node, record), step.time_ms)
         # A crash cuts the node's outputs, but not those of its shadows.
         for record in (
             []
@@ -123,7 +124,9 @@ def _find_old_behavior(opened: OpenBundle, builds: Mapping[str, Build], height: 
     simulator = create_simulator(protocol, {**builds, **old_builds})
     simulator.run(scenario, has_shadows=True, on_step=collect_outputs)
     for (node, record), (time_ms, client) in old_outputs.items():
-        if (node, record) not in new_outputs:
+        new_time_ms = new_times.get((node, record))
+        # A premature decision is wrong even if the same value is decided later.
+        if new_time_ms is None or (record[0] == abi.FINALIZE and time_ms < new_time_ms):
             action = decoder.format_record(node, record)
             return f"at {time_ms} ms on node {node}, the bundle's {client} {action}; the new build does not."
     return None
