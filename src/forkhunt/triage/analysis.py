@@ -29,15 +29,19 @@ from forkhunt.triage.minimizer import Minimizer
 from forkhunt.triage.reproduction import create_reproduction
 from forkhunt.triage.symptoms import list_symptoms
 from forkhunt.triage.triggers import (
+    count_rules,
     describe_scenario,
     is_distinctive,
     is_part_of,
+    is_self_contained,
     match_trigger,
     widen_trigger,
 )
 
 _PROBE_COUNT: Final = 30
 _MAX_PROBE_ATTEMPTS: Final = 150
+# The probes keep the crashes and the tiny cluster, so they miss a coincidence that lies in those.
+_MAX_INCOMPLETE_HIT_RATE: Final = 0.5
 # A widened trigger is a guess, so it never counts as sufficient.
 _WIDENED_HIT_RATE: Final = 0.15
 
@@ -66,7 +70,10 @@ def _add_hit_rate(simulator: Simulator, scenario: Scenario, cause: Cause) -> Cau
             continue
         if len(outcomes) == _PROBE_COUNT:
             break
-    return structs.replace(cause, hit_rate=sum(outcomes) / max(1, len(outcomes)))
+    hit_rate = sum(outcomes) / max(1, len(outcomes))
+    if not is_self_contained(cause.trigger):
+        hit_rate = min(hit_rate, _MAX_INCOMPLETE_HIT_RATE)
+    return structs.replace(cause, hit_rate=hit_rate)
 
 
 def _describe_execution(simulator: Simulator, hit: Hit, known: Sequence[Cause]) -> Cause:
@@ -91,11 +98,15 @@ def _find_same_cause(simulator: Simulator, hit: Hit, form: Cause, known: Sequenc
         is_alike = (cause.clients, cause.deviation) == (form.clients, form.deviation)
         if is_alike and form.is_sufficient >= cause.is_sufficient and is_part_of(form.trigger, cause.trigger):
             return cause
-    # A bug that fires reliably is not explained by one that needs a coincidence.
+    # A bug that needs a coincidence explains no form that fires reliably, or that needs one more rule.
     eligible = [
         cause
         for cause in known
-        if cause.clients == form.clients and cause.is_sufficient >= form.is_sufficient
+        if cause.clients == form.clients
+        and (
+            cause.is_sufficient
+            or not (form.is_sufficient or count_rules(form.trigger) > count_rules(cause.trigger))
+        )
     ]
     return explain_divergence(simulator, hit.scenario, hit.divergence, eligible).cause
 

@@ -113,6 +113,16 @@ def is_distinctive(trigger: tuple[str, ...]) -> bool:
     return not _CRASH.issuperset(trigger)
 
 
+def count_rules(trigger: tuple[str, ...]) -> int:
+    """Return how many kinds of rule `trigger` needs."""
+    return len(_parse_trigger(trigger)[1])
+
+
+def is_self_contained(trigger: tuple[str, ...]) -> bool:
+    """Test whether `trigger` names an input that can diverge alone: the moment of a crash is unnamed."""
+    return count_rules(trigger) > 0 and _CRASH.isdisjoint(trigger)
+
+
 def list_unrelated_rules(trigger: tuple[str, ...], features: PayloadFeatures) -> list[int]:
     """Return the rules that have features, but none of those of `trigger`."""
     needed = frozenset[str]().union(*_parse_trigger(trigger)[1])
