@@ -64,3 +64,6 @@ No divergence was ever traced to an adapter or to the harness.
 A scenario took about 4 ms at 5 nodes, 14 ms at 16 and 164 ms at 64, with 400, 1,800 and 7,200 events. The guess that Go's
 boot dominates was wrong: the boot states fit the cache (26 MB), and 50 to 87% of the profile is in the kernel's calls to
 the clients. The adapters were not optimized.
+
+A first million scenarios, 78% of them with 4 to 7 nodes, had no divergence either (284 with lag, 489 stalls, 8,545
+core-seconds).

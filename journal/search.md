@@ -41,3 +41,29 @@ run for each cell, so differences under about 20% are noise. No held-out bug was
 A Paxos plug-in written from the guide alone forgot its accepted value on restart, and 3,000 scenarios returned `clean`.
 Independent faults rarely meet at one height. The default schedule now loses one message type of a height and restarts
 most nodes during it, which finds that bug within the same 3,000.
+
+## The untuned measurement, and what it showed
+
+The 15 held-out bugs were first run at commit d6236b7 (the figures are in docs/benchmarks.md). They missed three targets: 86%
+of all bugs and 67% of the held-out ones in 2 core-hours, 8.9 times Twins, and 1.4 times `unguided`. Only then were they
+read. Every figure after this point is tuned on them.
+
+**Alone,** three were mostly missed. Each needed a history that the planner could express but almost never drew: a crash
+while the decision is being recorded, a torn write in a round before the lock, and a lock on one block that is renewed
+after a quorum for another. With those added, they take about 20, 15 and 55 core-seconds.
+
+**Together,** triage was the problem, not the generator. The rows are single 12-process runs of 0.57 core-hours with all 43
+bugs, cumulative, counting only forms that diverge with their bug alone. Runs of one version differ by about 2 bugs.
+
+| Change | Bugs | Analyses that ended at a known fork |
+|---|---|---|
+| Start | 31 | 871, in 838 core-seconds |
+| Forks with only known deviations are doubtful duplicates; steering needs observed hits; rerun without the trigger | 33 | 238, in 321 |
+| Fewer runs for a cause that the unit has seen; no bursts for known behaviors | 33 | 225, in 287 |
+| A trigger with a crash, or with no rule, is never sufficient; an extra rule is another cause | 37 | 212, in 330 |
+
+- Substitution assumes that the substitute is correct. With five voting bugs in each client it almost never is.
+- Steering was the largest hidden cost. Probes near a minimal scenario rated `crash; block reward` as certain, so crashes
+  were removed from a quarter of all scenarios, and another quarter were redrawn for having unequal rewards.
+- I expected bursts to dominate the CPU. They are a third of the runs and 3% of the time. Recognizing duplicate forks is 25%.
+- Forbidding a fork's minimization to introduce known deviations gave 36 bugs, no better, and was left out.
