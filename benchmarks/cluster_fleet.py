@@ -169,5 +169,7 @@ if __name__ == "__main__":
     parser.add_argument("--directory", type=Path, help="for the cluster; by default a temporary one")
     add_store_options(parser)
     arguments = parser.parse_args()
+    if arguments.build_mb:
+        arguments.findings = 0  # New builds would need rechecks, which the simulated executors cannot run.
     with tempfile.TemporaryDirectory() as temporary_directory:
         run_benchmark(arguments.directory or Path(temporary_directory), arguments)

@@ -42,16 +42,19 @@ class Call(msgspec.Struct, array_like=True):
     corpus_length: int = 0
     new_entry_count: int = 0
     candidate_count: int = 0
+    # The CPU time of the process since its start.
+    total_cpu_s: float = 0.0
 
 
-def record_call(kind: str, start: float, *counts: int) -> None:
+def record_call(kind: str, start: float, *counts: float) -> None:
     with Path(os.environ[PATH_VARIABLE]).with_name(CALLS_NAME).open("ab") as file:
         file.write(msgspec.json.encode(Call(kind, round(start, 3), round(get_time(), 3), *counts)) + b"\n")
 
 
 def record_search(kind: str, start: float, request: ExploreRequest, result: ExploreResult) -> None:
     counts = result.statistics.unique_scenario_count, result.statistics.delivery_count
-    record_call(kind, start, *counts, len(request.corpus), len(result.corpus), len(result.candidates))
+    lengths = len(request.corpus), len(result.corpus), len(result.candidates)
+    record_call(kind, start, *counts, *lengths, round(time.process_time(), 3))
 
 
 class TimedEngine:

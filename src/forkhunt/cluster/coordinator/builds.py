@@ -1,6 +1,7 @@
 """Builds: saved on two storage nodes, and cached here so that workers do not read them from storage."""
 
 import asyncio
+import time
 from collections.abc import AsyncIterable, Callable, Sequence
 from functools import cache, partial
 from pathlib import Path
@@ -21,6 +22,8 @@ DOWNLOAD_HEDGE_DELAY_S: Final = 2.0
 MAX_WORKER_TRANSFERS: Final = 4
 # A worker waits for a slot this long at most. A slow or paused worker holds one for no longer.
 TRANSFER_SLOT_TIMEOUT_S: Final = 10.0
+# A worker verifies what it receives, so the cached file is not hashed again for each one.
+VERIFICATION_INTERVAL_S: Final = 10.0
 
 
 class _TransferResponse(web.FileResponse):
@@ -43,6 +46,7 @@ class BuildCache:
         self._store = BlobStore(directory)
         self._nodes = nodes
         self._transfer_slots = asyncio.Semaphore(MAX_WORKER_TRANSFERS)
+        self._verified_paths: dict[str, tuple[Path, float]] = {}
 
     async def start_transfer(self, digest: str) -> web.FileResponse:
         """Return the response that sends a build to a worker, once a slot is free."""
@@ -56,7 +60,11 @@ class BuildCache:
         release_slot = cache(self._transfer_slots.release)  # Only the first call has an effect.
         asyncio.get_running_loop().call_later(TRANSFER_SLOT_TIMEOUT_S, release_slot)
         try:
-            return _TransferResponse(await self.fetch_build(digest), release_slot)
+            path, expires_at = self._verified_paths.get(digest, (None, 0.0))
+            if path is None or time.monotonic() > expires_at:
+                path = await self.fetch_build(digest)
+                self._verified_paths[digest] = path, time.monotonic() + VERIFICATION_INTERVAL_S
+            return _TransferResponse(path, release_slot)
         except BaseException:
             release_slot()
             raise

@@ -27,7 +27,8 @@ from forkhunt.model.errors import UnavailableError
 T = TypeVar("T")
 
 MAX_TIMEOUT_FACTOR: Final = 4
-DOWNLOAD_HEDGE_DELAY_S: Final = 30.0
+# A download fails by itself when its data stops. A second one would only take bandwidth from the first.
+DOWNLOAD_HEDGE_DELAY_S: Final = 600.0
 MAX_RETRY_DELAY_S: Final = 2.0
 POLL_MARGIN_S: Final = 3.0
 CACHED_FEED_COUNT: Final = 16
