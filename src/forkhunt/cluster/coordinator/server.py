@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Annotated, Final
 
 import msgspec
+import zstandard
 from aiohttp import web
 
 from forkhunt.cluster import api
@@ -35,6 +36,9 @@ from forkhunt.model.finding import Report, Reproduction
 WORKERS: Final[tuple[Role, ...]] = ("worker",)
 ADMINS: Final[tuple[Role, ...]] = ("admin",)
 MAX_POSITIONS: Final = 256
+# Every new worker reads the whole corpus, so pages are compressed, a few at a time (journal/fleet.md).
+MAX_CONCURRENT_FEED_PAGES: Final = 2
+MIN_THREADED_PAGE_SIZE: Final = 64 << 10
 
 _logger = logging.getLogger(__name__)
 
@@ -76,6 +80,7 @@ class Coordinator:
         self.scheduler = Scheduler(self.log, state)
         self._recorder = ResultRecorder(self.log, state)
         self._builds = BuildCache(directory / "builds", nodes)
+        self._feed_slots = asyncio.Semaphore(MAX_CONCURRENT_FEED_PAGES)
 
     def get_routes(self) -> list[Route]:
         """Return the API."""
@@ -238,7 +243,7 @@ class Coordinator:
             raise RequestError(413, f"{len(positions)} positions exceed the limit of {MAX_POSITIONS}")
         return await self.log.read_payloads(positions)
 
-    async def _read_feed(self, call: Call) -> dict[int, list[bytes]]:
+    async def _read_feed(self, call: Call) -> bytes:
         request = await call.read_body(FeedRequest)
         name, lengths = request.snapshot.feed, request.snapshot.lengths
         # Items are immutable, so a read from storage is needed only for those that are missing here.
@@ -246,6 +251,14 @@ class Coordinator:
             await self.log.synchronize()
             if not covers_lengths(self.state.get_snapshot(name).lengths, lengths):
                 raise RequestError(404, f"feed {name!r} has no such version")
+        async with self._feed_slots:
+            page = msgspec.msgpack.encode(self._get_feed_page(request))
+            if len(page) < MIN_THREADED_PAGE_SIZE:
+                return zstandard.compress(page)
+            return await asyncio.to_thread(zstandard.compress, page)
+
+    def _get_feed_page(self, request: FeedRequest) -> dict[int, list[bytes]]:
+        name, lengths = request.snapshot.feed, request.snapshot.lengths
         page: dict[int, list[bytes]] = {}
         size = 0
         for stream, length in lengths.items():

@@ -9,6 +9,9 @@ from functools import lru_cache, partial
 from pathlib import Path
 from typing import Any, Final, TypeVar
 
+import msgspec
+import zstandard
+
 from forkhunt.cluster.api import BuildSet
 from forkhunt.cluster.blobs import BlobStore
 from forkhunt.cluster.peers import (
@@ -32,6 +35,8 @@ DOWNLOAD_HEDGE_DELAY_S: Final = 600.0
 MAX_RETRY_DELAY_S: Final = 2.0
 POLL_MARGIN_S: Final = 3.0
 CACHED_FEED_COUNT: Final = 16
+# A larger read is slow when the coordinators are busy with such reads, and hedging would multiply them.
+MAX_HEDGED_FEED_ITEMS: Final = 100
 # The share of poll intervals in which a standby coordinator is probed.
 STANDBY_PROBE_SHARE: Final = 0.15
 
@@ -122,7 +127,10 @@ class CoordinatorLink:
         async with feed.lock:
             while not covers_lengths(feed.get_lengths(), snapshot.lengths):
                 request = FeedRequest(snapshot, feed.get_lengths())
-                page = await self._post(self._read_index, "/v1/work/feeds", request, dict[int, list[bytes]])
+                missing_count = sum(snapshot.lengths.values()) - sum(request.start.values())
+                hedge_delay_s = TRANSFER_TIMEOUT_S if missing_count > MAX_HEDGED_FEED_ITEMS else None
+                data = await self._post(self._read_index, "/v1/work/feeds", request, bytes, hedge_delay_s)
+                page = msgspec.msgpack.decode(zstandard.decompress(data), type=dict[int, list[bytes]])
                 for stream, items in page.items():
                     feed.items.setdefault(stream, []).extend(items)
         return FeedVersion(snapshot, feed.items)
@@ -146,11 +154,13 @@ class CoordinatorLink:
             self._read_index, lambda peer: peer.download_blob(digest, self._store), DOWNLOAD_HEDGE_DELAY_S
         )
 
-    async def _post(self, index: int, path: str, body: object, reply_type: type[T]) -> T:
+    async def _post(
+        self, index: int, path: str, body: object, reply_type: type[T], hedge_delay_s: float | None = None
+    ) -> T:
         return await self._call(
             index,
             lambda peer: self._shield_request(peer, path, body, reply_type, TRANSFER_TIMEOUT_S),
-            2 * self.poll_interval_s,
+            hedge_delay_s or 2 * self.poll_interval_s,
         )
 
     def _shield_request(
