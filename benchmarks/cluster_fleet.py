@@ -122,7 +122,8 @@ def measure_steady_state(local: LocalCluster, campaign: str, arguments: argparse
 
 def run_benchmark(directory: Path, arguments: argparse.Namespace) -> None:
     initialize_cluster(directory)
-    if not (directory / "storage-0").exists():
+    # The preloaded records are of a campaign on the small builds.
+    if not arguments.build_mb and not (directory / "storage-0").exists():
         write_store(directory / "storage-0", arguments)
         for index in (1, 2):
             shutil.copytree(directory / "storage-0", directory / f"storage-{index}")
@@ -169,7 +170,5 @@ if __name__ == "__main__":
     parser.add_argument("--directory", type=Path, help="for the cluster; by default a temporary one")
     add_store_options(parser)
     arguments = parser.parse_args()
-    if arguments.build_mb:
-        arguments.findings = 0  # New builds would need rechecks, which the simulated executors cannot run.
     with tempfile.TemporaryDirectory() as temporary_directory:
         run_benchmark(arguments.directory or Path(temporary_directory), arguments)

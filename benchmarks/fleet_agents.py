@@ -64,6 +64,10 @@ class DiscardingStore(BlobStore):
             hasher.update(chunk)
         assert hasher.hexdigest() == digest
         (self._directory / digest).touch()
+        self.digests.add(digest)
+
+    async def verify_blob(self, digest: str) -> Path | None:
+        return self._directory / digest if digest in self.digests else None
 
 
 def run_agents(directory: Path, indexes: range, agent_count: int) -> None:
