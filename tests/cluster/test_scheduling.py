@@ -83,3 +83,23 @@ def test_unit_gets_exactly_its_snapshots_without_retracted_causes(tmp_path, monk
     assert (first.corpus, older.corpus) == ((a, b, c), (a,))
     assert first.known == older.known == (real,)
     assert first.seed != older.seed
+
+
+def test_duration_starts_when_the_first_unit_completes(cluster, worker):
+    campaign = cluster.start_campaign(scenario_limit=None, duration_s=1e-6)
+    unit = worker.take_task(tasks.ExploreTask)
+    for _ in range(3):
+        worker.poll_tasks(0)
+    status = cluster.admin.get_campaign(campaign)
+    assert (status.elapsed_s, status.close_reason) == (0, None)
+
+    worker.complete_unit(unit)
+    worker.poll_tasks(0)
+    assert cluster.admin.get_campaign(campaign).close_reason == "duration"
+
+
+def test_elapsed_time_advances_while_no_unit_is_issued(cluster, worker):
+    campaign = cluster.start_campaign(scenario_limit=None, duration_s=3600)
+    worker.complete_unit(worker.take_task(tasks.ExploreTask))
+    worker.poll_tasks(0)
+    assert cluster.connect_client(worker.coordinator).get_campaign(campaign).elapsed_s > 0

@@ -74,7 +74,7 @@ class Scheduler:
         self._has_news.set()
 
     def get_elapsed_s(self, campaign_id: str) -> float:
-        """Return for how long a campaign has had workers."""
+        """Return for how long a campaign has had workers since it completed its first unit."""
         return max(self._elapsed_s.get(campaign_id, 0.0), self._state.campaigns[campaign_id].elapsed_s)
 
     async def run_passes(self) -> None:
@@ -162,7 +162,8 @@ class Scheduler:
         for campaign in self._state.campaigns.values():
             if campaign.close_reason is not None or campaign_filters.isdisjoint([None, campaign.id]):
                 continue
-            elapsed_s = self.get_elapsed_s(campaign.id) + (step_s if campaign.next_part else 0.0)
+            # The first units also load the builds and, with an empty cache, compile the simulator.
+            elapsed_s = self.get_elapsed_s(campaign.id) + (step_s if campaign.completed_unit_count else 0.0)
             self._elapsed_s[campaign.id] = elapsed_s
             if reason := planner.get_close_reason(campaign, elapsed_s):
                 self._log.append_record(records.CampaignClosed(campaign.id, reason, elapsed_s))

@@ -112,7 +112,11 @@ class Coordinator:
     async def _read_status(self, campaign_id: str, call: Call) -> api.CampaignStatus:
         verdict = await gate.read_verdict(self.log, self.state, campaign_id)
         campaign = self.state.campaigns[campaign_id]
-        return views.describe_campaign(self.state, campaign, verdict, call.identity.client)
+        status = views.describe_campaign(self.state, campaign, verdict, call.identity.client)
+        if campaign.close_reason is None:
+            # The saved time advances only with new units, and triage can hold those back for minutes.
+            status.elapsed_s = self.scheduler.get_elapsed_s(campaign_id)
+        return status
 
     async def _get_health(self, call: Call) -> api.Health:
         await self.log.synchronize()
