@@ -10,11 +10,32 @@ from forkhunt.builder.recipes import CLIENTS_DIRECTORY
 from forkhunt.cli.bundles import open_bundle
 from forkhunt.cli.explanation.analysis import explain_bundle
 from forkhunt.cli.explanation.diagram import MAX_LANE_COUNT, create_lanes, create_rows
+from forkhunt.cli.fix_check import check_fix
 from forkhunt.cli.main import run_command
+from forkhunt.simulator.simulator import create_simulator
 
 STORED_BUNDLES = Path(__file__).parents[1] / "formats" / "bundles" / "simulator-1"
 BUGS = ["lock-lost-on-restart", "expiry-signed", "catch-up-tip-unchecked"]
 SCREEN_LINE_COUNT = 50
+STALL_AT_A_VALIDATOR_CHANGE = """\
+version = 1
+protocol = "nerova"
+seed = 6104808917228657016
+heights = 8
+clients = ["c", "rust", "c"]
+stakes = [10, 10, 10]
+genesis = { max_validators = 1 }
+
+[[rules]]
+action = "submit"
+at = { height = 4, type = "finalize", senders = [0] }
+transaction = { sender = "node:0", steps = [{ kind = "unbond" }] }
+
+[[rules]]
+action = "drop"
+at = { time_ms = 121 }
+duration_ms = 2000
+"""
 CRASH_WITHIN_A_STEP = """\
 version = 1
 protocol = "nerova"
@@ -164,3 +185,20 @@ def test_rebuild_that_hides_the_bug_is_inconclusive(run_text, simulate, build_cl
     result = json.loads(run_text("replay", bundle_path, "--builds", shifted / "campaign.toml", "--json"))
     assert (result["diverged"], result["reached_state"]) == (False, False)
     assert result["diverging_seed"] is not None
+
+
+def test_stall_of_correct_builds_points_to_the_protocol(run_text, simulate, clean_builds):
+    output = run_text("explain", simulate(STALL_AT_A_VALIDATOR_CHANGE, clean_builds / "campaign.toml"))
+    assert "No build (c, go, rust) finishes this scenario" in output
+    assert "The nodes that are ahead have no voting power" in output
+    assert "nodes 1-2 (c, rust): finalized height 1; power 0/10 at height 2; sent nothing" in output
+    assert "node 0 (c): finalized height 6; power 0/10 at height 7; last sent at" in output
+
+
+def test_fix_check_is_inconclusive_while_the_run_still_stalls(run_text, simulate, clean_builds):
+    bundle_path = simulate(STALL_AT_A_VALIDATOR_CHANGE, clean_builds / "campaign.toml")
+    opened = open_bundle(bundle_path, prefers_minimized=False)
+    result = create_simulator(opened.protocol, opened.bundle.builds).run(opened.scenario)
+    check, lines = check_fix(opened, opened.bundle.builds, result)
+    assert not check.reached_state
+    assert lines == ["Inconclusive: the run does not finish on these builds either (stall)."]

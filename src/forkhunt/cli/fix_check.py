@@ -16,6 +16,7 @@ from forkhunt.simulator.trace import Step
 
 # A node's first shadow is the next client by name, and a space sorts before any character of a name.
 _OLD_SUFFIX: Final = " (old)"
+_UNFINISHED: Final = ("lag", "stall")
 _MAX_SEED_COUNT: Final = 64
 _SEED_EVENT_BUDGET: Final = 2_000_000
 
@@ -58,6 +59,8 @@ def check_fix(
         problems.append(
             f"with seed = {seed}, which changes the timing, these builds still diverge at that height"
         )
+    if own.ending in _UNFINISHED and result.ending in _UNFINISHED and divergence is None:
+        problems.append(f"the run does not finish on these builds either ({result.ending})")
     if missed_nodes:
         problems.append(f"the run no longer gets as far on {format_nodes(missed_nodes)}")
     if has_shadows and evidence is None:
@@ -70,7 +73,7 @@ def check_fix(
     elif evidence is not None:
         lines = [f"The scenario reached the state that mattered: {evidence}"]
     else:
-        lines = ["The scenario got as far as on the bundle's builds, and the same rules fired."]
+        lines = ["The scenario got at least as far as on the bundle's builds, and the same rules fired."]
     if result.divergences:
         lines.append(f"These builds diverge at another height: {result.divergences[0].height}.")
     return FixCheck(not problems, evidence, seed, missed_rules, missed_nodes), lines

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from forkhunt.cli.bundles import OpenBundle
 from forkhunt.cli.explanation.difference import Comparison, Difference, find_difference
+from forkhunt.cli.explanation.liveness import explain_liveness
 from forkhunt.cli.explanation.node_view import format_node_view
 from forkhunt.cli.explanation.rules import format_cluster, format_rules
 from forkhunt.cli.explanation.timeline import Event, TimelineRecorder
@@ -80,6 +81,7 @@ def explain_bundle(opened: OpenBundle, path: Path) -> Explanation:
         Section(outcome[0], [line.removeprefix("  ") for line in outcome[1:]], 40)
         if divergence
         else Section("Outcome:", "\n".join(outcome).split("\n"), 40),
+        Section("Why it did not finish:", explain_liveness(simulator, scenario, result, bundle.builds), 8),
         Section(
             f"{form} scenario (h is height, r is round):",
             format_cluster(scenario) + format_rules(decoder.formatter, result.fired_rules),

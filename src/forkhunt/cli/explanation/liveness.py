@@ -1,0 +1,94 @@
+"""Evidence on whether a stall or lag is the fault of one client, or follows from the protocol."""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from msgspec import structs
+
+from forkhunt.model import abi
+from forkhunt.model.formatter import format_nodes
+from forkhunt.model.scenario import Scenario
+from forkhunt.simulator.history import decode_finalization
+from forkhunt.simulator.result import RunResult
+from forkhunt.simulator.simulator import Simulator
+from forkhunt.simulator.trace import Step
+
+
+class _Group(NamedTuple):
+    """Nodes that finalized `height`. `has_power` is for the height after it."""
+
+    height: int
+    has_power: bool
+
+
+def explain_liveness(
+    simulator: Simulator, scenario: Scenario, result: RunResult, client_names: Iterable[str]
+) -> list[str]:
+    """Describe where the honest nodes stopped, and how `scenario` ends on each of `client_names` alone."""
+    if result.ending not in ("lag", "stall") or result.divergences or not result.finalized_heights:
+        return []
+    return [*_compare_clients(simulator, scenario, client_names), *_locate_nodes(simulator, scenario, result)]
+
+
+def _compare_clients(simulator: Simulator, scenario: Scenario, client_names: Iterable[str]) -> list[str]:
+    finishing, stuck = [], []
+    for name in sorted(client_names):
+        result = simulator.run(structs.replace(scenario, clients=(name,) * len(scenario.clients)))
+        if result.ending == "finished" and not result.failures:
+            finishing.append(name)
+        else:
+            stuck.append(name)
+    if not finishing:
+        return [
+            f"No build ({', '.join(stuck)}) finishes this scenario when every node runs it, "
+            "which points to the protocol or the scenario, not to one client."
+        ]
+    if not stuck:
+        return [f"Each build ({', '.join(finishing)}) finishes this scenario when every node runs it."]
+    return [
+        f"The scenario finishes if every node runs {' or '.join(finishing)}, "
+        f"but not if every node runs {' or '.join(stuck)}."
+    ]
+
+
+def _locate_nodes(simulator: Simulator, scenario: Scenario, result: RunResult) -> list[str]:
+    # By the height whose finalization chose them.
+    weight_changes = {0: tuple(simulator.protocol.get_initial_weights(scenario))}
+    last_send_times_ms: dict[int, int] = {}
+
+    def record_step(step: Step) -> None:
+        for kind, _, payload in step.outputs if step.node in result.finalized_heights else ():
+            if kind == abi.SEND:
+                last_send_times_ms[step.node] = step.time_ms
+            elif kind == abi.FINALIZE:
+                report = decode_finalization(step.node, step.client, payload)
+                if report.weights:
+                    weight_changes[report.height] = report.weights
+
+    def get_next_weights(height: int) -> dict[int, int]:
+        return dict(enumerate(weight_changes[max(key for key in weight_changes if key <= height)]))
+
+    simulator.run(scenario, on_step=record_step)
+    groups: dict[_Group, list[int]] = {}
+    for node, height in sorted(result.finalized_heights.items()):
+        groups.setdefault(_Group(height, get_next_weights(height).get(node, 0) > 0), []).append(node)
+
+    lines = []
+    lowest = min(groups).height
+    ahead = [group for group in groups if group.height > lowest]
+    if ahead and not any(group.has_power for group in ahead):
+        lines.append(
+            "The nodes that are ahead have no voting power, so none of their votes shows the others "
+            "that they are behind."
+        )
+    for group, nodes in sorted(groups.items()):
+        weights = get_next_weights(group.height)
+        clients = ", ".join(sorted({scenario.clients[node] for node in nodes}))
+        power = f"{sum(weights.get(node, 0) for node in nodes)}/{sum(weights.values())}"
+        times_ms = [last_send_times_ms[node] for node in nodes if node in last_send_times_ms]
+        activity = f"last sent at {max(times_ms)} ms" if times_ms else "sent nothing"
+        lines.append(
+            f"{format_nodes(nodes)} ({clients}): finalized height {group.height}; "
+            f"power {power} at height {group.height + 1}; {activity}"
+        )
+    return lines
