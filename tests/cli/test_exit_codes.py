@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import sys
+from importlib.metadata import version
 
 import pytest
 import typer
@@ -72,3 +73,8 @@ def test_closed_stdout_exits_with_141():
 
 def test_control_characters_are_escaped():
     assert escape_text("é\t\x1b]0;title\x07\r\x9b\u202e\n") == "é\t\\x1b]0;title\\x07\\r\\x9b\\u202e\n"
+
+
+def test_version_is_printed(capsys):
+    assert run_command(["--version"]) == 0
+    assert capsys.readouterr().out == f"forkhunt {version('forkhunt')}\n"

@@ -70,3 +70,8 @@ def test_error_leaves_no_earlier_report(cluster, tmp_path):
     arguments = ["gate", "campaign-unknown", "--wait", "--cluster", cluster.directory, "--markdown", path]
     assert run_command([*map(str, arguments)]) == 2
     assert path.read_text() == ""
+
+
+def test_argument_that_is_no_id_and_no_file_names_both(cluster, capsys):
+    assert run_command(["gate", "895956a6e380d7f8", "--cluster", str(cluster.directory)]) == 2
+    assert "neither a campaign id nor an existing file" in capsys.readouterr().err

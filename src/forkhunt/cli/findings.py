@@ -9,7 +9,7 @@ import typer
 from forkhunt.cli import cluster_options as options
 from forkhunt.cli import output
 from forkhunt.cli.cluster_text import format_finding
-from forkhunt.cluster.api import Decision, DecisionRequest
+from forkhunt.cluster.api import BuildSet, Decision, DecisionRequest
 from forkhunt.cluster.client import ClusterClient
 from forkhunt.cluster.export import open_exporter
 from forkhunt.triage.bundle import BUNDLE_SUFFIX
@@ -17,6 +17,7 @@ from forkhunt.triage.bundle import BUNDLE_SUFFIX
 app = typer.Typer()
 
 FindingArgument = Annotated[str, typer.Argument(metavar="FINDING", help="A finding id.")]
+ItemArgument = Annotated[str, typer.Argument(metavar="ID", help="The id of a finding or a report.")]
 CampaignOption = Annotated[
     str | None, typer.Option("--campaign", metavar="ID", help="Add what holds on this campaign's builds.")
 ]
@@ -47,15 +48,19 @@ def list_findings(
 
 @app.command("show")
 def show_finding(
-    finding: FindingArgument,
+    item: ItemArgument,
     campaign: CampaignOption = None,
     directory: options.ClusterOption = options.DEFAULT_DIRECTORY,
     identity: options.IdentityOption = None,
     coordinators: options.CoordinatorsOption = None,
     as_json: output.JsonOption = False,
 ) -> None:
-    """Print a finding's cause, split, builds and history."""
-    detail = options.create_client(directory, identity, coordinators).get_finding(finding, campaign)
+    """Print a finding's cause, split, builds and history, or a report's message and builds."""
+    client = options.create_client(directory, identity, coordinators)
+    if item.startswith("report-"):
+        _show_report(client, item, as_json)
+        return
+    detail = client.get_finding(item, campaign)
     split = zip(detail.minimized.values, detail.minimized.clients, strict=False)
     lines = [
         format_finding(detail.finding),
@@ -63,7 +68,7 @@ def show_finding(
         f"deviation: {detail.cause.deviation}",
         f"trigger: {', '.join(detail.cause.trigger) or 'none'}",
         *(f"finalized by {', '.join(clients)}: {value}" for value, clients in split),
-        *(f"build {name}: {build.digest}" for name, build in detail.build_set.builds.items()),
+        *_format_builds(detail.build_set),
         f"replayed by: {', '.join(detail.confirmed_by)}",
         *map(_format_decision, detail.decisions),
     ]
@@ -72,7 +77,7 @@ def show_finding(
 
 @app.command("export")
 def export_bundle(
-    item: Annotated[str, typer.Argument(metavar="ID", help="The id of a finding or a report.")],
+    item: ItemArgument,
     path: Annotated[
         Path | None, typer.Option("--output", metavar="BUNDLE", help="[default: ID.bundle]")
     ] = None,
@@ -130,6 +135,19 @@ def waive_obstacle(
     """Accept an obstacle to `clean`, for these builds only. A finding that reproduces cannot be waived."""
     client = options.create_client(directory, identity, coordinators)
     _make_decision(client, "waive", subject, reason, campaign, as_json)
+
+
+def _show_report(client: ClusterClient, report_id: str, as_json: bool) -> None:
+    detail = client.get_report(report_id)
+    lines = [
+        f"{detail.id} ({detail.report.kind}): {detail.report.message}",
+        *_format_builds(detail.build_set),
+    ]
+    output.print_result(detail, "\n".join(lines), as_json)
+
+
+def _format_builds(build_set: BuildSet) -> list[str]:
+    return [f"build {name}: {build.digest}" for name, build in build_set.builds.items()]
 
 
 def _make_decision(

@@ -16,7 +16,7 @@ from forkhunt.cli.cluster_text import format_progress, format_verdict
 from forkhunt.cluster.api import EXIT_CODES, BuildReference, CampaignStatus, Reason, Verdict
 from forkhunt.cluster.client import ClusterClient
 from forkhunt.model.campaign import parse_duration
-from forkhunt.model.errors import UnavailableError
+from forkhunt.model.errors import InputError, UnavailableError
 
 POLL_INTERVAL_S: Final = 1.0
 PROGRESS_INTERVAL_S: Final = 60.0
@@ -57,8 +57,12 @@ def query_gate(
     query: Callable[[], Reply]
     if campaign.startswith("campaign-") and not Path(campaign).is_file():
         query = partial(client.get_campaign if timeout_s or report_paths else client.get_verdict, campaign)
-    else:
+    elif Path(campaign).exists():
         query = _create_file_query(client, Path(campaign))
+    else:
+        raise InputError(
+            f"{campaign!r} is neither a campaign id nor an existing file; see `forkhunt campaign list`"
+        )
     reply = _wait_for_reply(query, timeout_s) if timeout_s else _send_query(query)
     if report_paths:
         _write_reports(client, reply, junit_path, markdown_path)

@@ -6,7 +6,7 @@ import sys
 import traceback
 from collections.abc import Sequence
 from pkgutil import resolve_name
-from typing import Final
+from typing import Annotated, Final
 
 import typer
 
@@ -92,7 +92,7 @@ def _describe_error(error: BaseException) -> tuple[str, int]:
 def _create_app(requested_name: str | None) -> typer.Typer:
     app = typer.Typer(
         help="Find, minimize and replay disagreements between clients of one agreement protocol.",
-        callback=lambda: None,
+        callback=_handle_options,
         add_completion=False,
         rich_markup_mode=None,
         context_settings={"help_option_names": ["-h", "--help"]},
@@ -104,6 +104,22 @@ def _create_app(requested_name: str | None) -> typer.Typer:
         else:
             app.command(name, short_help=summary)(command)
     return app
+
+
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        from importlib.metadata import version
+
+        output.print_text(f"forkhunt {version('forkhunt')}")
+        raise typer.Exit
+
+
+def _handle_options(
+    _: Annotated[
+        bool, typer.Option("--version", callback=_print_version, is_eager=True, help="Print the version.")
+    ] = False,
+) -> None:
+    pass
 
 
 def _reject_command() -> None:

@@ -1,7 +1,9 @@
 """`forkhunt run`."""
 
+import math
 import signal
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated, Any, Final
 
@@ -18,6 +20,12 @@ from forkhunt.cluster.worker.jobs import DEFAULT_ENGINE
 from forkhunt.model.errors import InputError
 
 PROGRESS_INTERVAL_S: Final = 2.0
+REPEAT_INTERVAL_S: Final = 30.0
+STARTUP_NOTE_DELAY_S: Final = 10.0
+STARTUP_NOTE: Final = (
+    "no result yet: the executors load the builds, and with an empty cache they compile the simulator, "
+    "which can take a minute; the campaign's duration starts after that"
+)
 
 
 def run_campaign_file(
@@ -62,17 +70,31 @@ def run_with_progress(
         raise InputError(f"{path} sets neither duration nor scenarios; give --duration or --scenarios")
     job_count = job_count or get_core_count()
     output.print_progress(f"{spec.get_id()}: {', '.join(builds)} on {job_count} executors")
-    next_line_at = time.monotonic() + PROGRESS_INTERVAL_S
+    return run_campaign(spec, builds, directory, job_count, ProgressPrinter().print_status, engine)
 
-    def report_progress(status: CampaignStatus, new_findings: list[Finding]) -> None:
-        nonlocal next_line_at
+
+class ProgressPrinter:
+    """Prints a campaign's progress on stderr, and repeats an unchanged line only rarely."""
+
+    def __init__(self, get_time: Callable[[], float] = time.monotonic) -> None:
+        self._get_time = get_time
+        self._printed_at = get_time()
+        self._startup_note_at = self._printed_at + STARTUP_NOTE_DELAY_S
+        self._last_line = ""
+
+    def print_status(self, status: CampaignStatus, new_findings: list[Finding]) -> None:
+        """Print each of `new_findings`, and `status` if a line is due."""
         for finding in new_findings:
             output.print_progress(f"saved {finding.id}: {finding.summary}")
-        if time.monotonic() >= next_line_at or status.is_settled:
-            next_line_at = time.monotonic() + PROGRESS_INTERVAL_S
-            output.print_progress(format_progress(status))
-
-    return run_campaign(spec, builds, directory, job_count, report_progress, engine)
+        now, line = self._get_time(), format_progress(status)
+        interval_s = REPEAT_INTERVAL_S if line == self._last_line else PROGRESS_INTERVAL_S
+        if now >= self._printed_at + interval_s or status.is_settled:
+            self._printed_at, self._last_line = now, line
+            output.print_progress(line)
+        if now >= self._startup_note_at:
+            self._startup_note_at = math.inf
+            if not status.cpu_seconds and not status.is_settled:
+                output.print_progress(STARTUP_NOTE)
 
 
 def describe_result(result: RunResult) -> dict[str, Any]:
@@ -101,5 +123,7 @@ def format_result(result: RunResult) -> str:
         lines += ["", format_finding(finding), f"  {result.bundles[finding.id]}"]
     for report in result.reports:
         lines += ["", f"{report.id} ({report.kind}): {report.message}", f"  {result.bundles[report.id]}"]
+    if any(report.kind in ("stall", "lag") for report in result.reports):
+        lines += ["", "`forkhunt explain BUNDLE` shows whether a stall or lag is specific to one client."]
     verdict = structs.replace(result.status.verdict, findings=[], report_counts={})
     return "\n".join([*lines, "", f"verdict: {format_verdict(verdict)}"])

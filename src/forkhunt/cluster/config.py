@@ -51,7 +51,10 @@ class Cluster:
         try:
             file = msgspec.json.decode(path.read_text(encoding="utf-8-sig"), type=ConfigFile)
         except FileNotFoundError:
-            raise InputError(f"{path} does not exist; create it with `forkhunt cluster init`") from None
+            raise InputError(
+                f"{path} does not exist; pass the cluster's directory as --cluster, "
+                "or create a cluster with `forkhunt cluster up` or `forkhunt cluster init`"
+            ) from None
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise InputError(f"{path}: {error}") from None
         self.directory = directory
