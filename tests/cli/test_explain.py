@@ -36,6 +36,33 @@ action = "drop"
 at = { time_ms = 121 }
 duration_ms = 2000
 """
+FORK_BEYOND_THE_FAULT_BUDGET = """\
+version = 1
+protocol = "nerova"
+heights = 3
+clients = ["c", "go", "rust"]
+stakes = [1, 1, 8]
+byzantine = [2]
+genesis.proposers = [{ height = 1, round = 0, nodes = [2] }]
+
+[[rules]]
+action = "drop"
+at = { height = 1, senders = [2] }
+receivers = [0]
+duration_ms = 1000
+
+[[rules]]
+action = "forge"
+at = { height = 1, type = "proposal" }
+receivers = [0]
+forgery = { kind = "proposal", block = { round = 0, variant = 1 } }
+
+[[rules]]
+action = "forge"
+at = { height = 1, type = "proposal" }
+receivers = [0]
+forgery = { kind = "votes", types = ["precommit"], block = { round = 0, variant = 1 } }
+"""
 CRASH_WITHIN_A_STEP = """\
 version = 1
 protocol = "nerova"
@@ -202,3 +229,8 @@ def test_fix_check_is_inconclusive_while_the_run_still_stalls(run_text, simulate
     check, lines = check_fix(opened, opened.bundle.builds, result)
     assert not check.reached_state
     assert lines == ["Inconclusive: the run does not finish on these builds either (stall)."]
+
+
+def test_lag_after_a_fork_beyond_the_fault_budget_is_named(run_text, simulate, clean_builds):
+    output = run_text("explain", simulate(FORK_BEYOND_THE_FAULT_BUDGET, clean_builds / "campaign.toml"))
+    assert re.search(r"different values at height 1, .* fault budget \(power 8/10 ", output), output

@@ -1,6 +1,6 @@
 """Evidence on whether a stall or lag is the fault of one client, or follows from the protocol."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 from msgspec import structs
@@ -55,6 +55,7 @@ def _locate_nodes(simulator: Simulator, scenario: Scenario, result: RunResult) -
     # By the height whose finalization chose them.
     weight_changes = {0: tuple(simulator.protocol.get_initial_weights(scenario))}
     last_send_times_ms: dict[int, int] = {}
+    values: dict[int, set[bytes]] = {}
 
     def record_step(step: Step) -> None:
         for kind, _, payload in step.outputs if step.node in result.finalized_heights else ():
@@ -62,6 +63,7 @@ def _locate_nodes(simulator: Simulator, scenario: Scenario, result: RunResult) -
                 last_send_times_ms[step.node] = step.time_ms
             elif kind == abi.FINALIZE:
                 report = decode_finalization(step.node, step.client, payload)
+                values.setdefault(report.height, set()).add(report.value)
                 if report.weights:
                     weight_changes[report.height] = report.weights
 
@@ -76,7 +78,16 @@ def _locate_nodes(simulator: Simulator, scenario: Scenario, result: RunResult) -
     lines = []
     lowest = min(groups).height
     ahead = [group for group in groups if group.height > lowest]
-    if ahead and not any(group.has_power for group in ahead):
+    # The run has no divergence, so the oracle has discarded any such height that it did not report.
+    split_heights = {height for height, distinct in values.items() if len(distinct) > 1}
+    if fork_height := min(split_heights - {report.height for report in result.contradictions}, default=0):
+        weights = get_next_weights(fork_height - 1)
+        lines.append(
+            f"Honest nodes finalized different values at height {fork_height}, after the Byzantine nodes "
+            f"exceeded the fault budget (power {_format_power(scenario.byzantine, weights)} at that height). "
+            "That is outside the fault model, so it is not a divergence."
+        )
+    elif ahead and not any(group.has_power for group in ahead):
         lines.append(
             "The nodes that are ahead have no voting power, so none of their votes shows the others "
             "that they are behind."
@@ -84,7 +95,7 @@ def _locate_nodes(simulator: Simulator, scenario: Scenario, result: RunResult) -
     for group, nodes in sorted(groups.items()):
         weights = get_next_weights(group.height)
         clients = ", ".join(sorted({scenario.clients[node] for node in nodes}))
-        power = f"{sum(weights.get(node, 0) for node in nodes)}/{sum(weights.values())}"
+        power = _format_power(nodes, weights)
         times_ms = [last_send_times_ms[node] for node in nodes if node in last_send_times_ms]
         activity = f"last sent at {max(times_ms)} ms" if times_ms else "sent nothing"
         lines.append(
@@ -92,3 +103,7 @@ def _locate_nodes(simulator: Simulator, scenario: Scenario, result: RunResult) -
             f"power {power} at height {group.height + 1}; {activity}"
         )
     return lines
+
+
+def _format_power(nodes: Iterable[int], weights: Mapping[int, int]) -> str:
+    return f"{sum(weights.get(node, 0) for node in nodes)}/{sum(weights.values())}"
