@@ -1,6 +1,6 @@
 """Messages per core-second of the same 64-host voting traffic on forkhunt and on turmoil.
 
-Usage: python benchmarks/turmoil_peer.py [--heights 5000] [--repeats 3]
+Usage: python benchmarks/turmoil_peer.py [--heights 2500] [--repeats 3]
 
 Both sides run turmoil/voting, and each figure counts the CPU time of a whole process, start-up included.
 turmoil runs with every setting in the tables below; compare with its best.
@@ -77,7 +77,7 @@ def compare_simulators(directory: Path, network: str, heights: int, repeat_count
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--heights", type=int, default=5000)
+    parser.add_argument("--heights", type=int, default=2500)
     parser.add_argument("--repeats", type=int, default=3)
     arguments = parser.parse_args()
     variables = {"CARGO_TARGET_DIR": str(TARGET_DIRECTORY)}
