@@ -74,4 +74,18 @@ replay in client code, 13% in Linux, 12% in the kernel's compiled code and 12% i
 
 ## Worker memory
 
-MEMORY
+The first hour-long run was not flat. `/proc/PID/smaps` showed a steady heap, and growing anonymous mappings, many of them
+protected: pages past a pooled slot's current size. The idle-page samples look only below that size, so each of some 340
+slots kept the pages of its largest run ever, up to 8 MiB. Now every 16th reset drops them.
+
+| Executor, resident MiB at minute | 5 | 15 | 30 | 60 | Growth from 5 to 30 |
+|---|---|---|---|---|---|
+| Before | 749 | 862 | 957 | 1032 | 208 |
+| After | 513 | 561 | 586 | Not run | 73 |
+
+Compare the growth, not the levels: the first run's heap was 155 MiB larger, because it started on an empty numba cache.
+In that hour the agent reached 63 MiB and the largest coordinator 79, and the storage nodes stayed at 54.
+
+The change adds 47,000 page faults to 19 million deliveries (80,000 against 33,000). The search took 27.9 to 30.2 s with it
+and 20.7 to 32.1 s without, so the noise hides its cost; the share of system time stayed at 10%. No other interval was tried.
+The remaining growth was not broken down. The pool's high-water mark and the corpus are the known candidates.

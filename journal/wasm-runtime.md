@@ -86,7 +86,8 @@ Without comparing, one large scenario would make all later resets slow. So every
 is unchanged in eight such samples is dropped. Pages that each run rewrites with equal content then fault once in 64
 runs, which accounts for Go's 1.9 faults per start. I first used exponential backoff to avoid those faults, and removed
 it on reasoning, not measurement: the delay grows until it matches a page's reuse interval, so rarely used pages would
-stay for good. Pages more than 8 MiB past the image are dropped at `stop`.
+stay for good. Pages more than 8 MiB past the image are dropped at `stop`, and nearer ones past the last run's size
+at every 16th reset ([command-speed.md](command-speed.md#worker-memory)).
 
 Marking dirty pages in software was not tried, as it adds work to every store. A forked child must reopen the pagemap,
 or it resets its parent's pages. With no usable pagemap, every page counts as private.
