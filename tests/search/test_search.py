@@ -10,7 +10,7 @@ from random import Random
 import pytest
 
 from forkhunt.fuzzer.baselines import BASELINES
-from forkhunt.fuzzer.escalation import Lead, generate_burst
+from forkhunt.fuzzer.escalation import BurstTarget, generate_burst
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.mutators import Mutator
 from forkhunt.model.groups import get_honest_nodes
@@ -46,7 +46,7 @@ def generate_scenarios(protocol_name: str, options: SearchOptions) -> Iterator[S
         yield (scenario := generator.generate_scenario(node_count))
         if index % 10 == 0:
             height = generator.random.randint(1, options.heights)
-            yield from generate_burst(generator, mutator, Lead(scenario, height, NAMES[0], ""))
+            yield from generate_burst(generator, mutator, BurstTarget(scenario, height, NAMES[0], ""))
         for _ in range(3):
             yield (scenario := mutator.mutate(scenario))
 

@@ -23,7 +23,7 @@ def _generate_base(generator: Generator, node_count: int, *, has_byzantine: bool
     return generator.protocol.generate_transactions(generator.random, scenario)
 
 
-def _flip_coins(generator: Generator, count: int) -> Nodes:
+def _sample_group(generator: Generator, count: int) -> Nodes:
     return sort_nodes(node for node in range(count) if generator.random.random() < 0.5) or (0,)
 
 
@@ -37,15 +37,13 @@ def _partition_messages(at: Match, side: Nodes, instance_count: int) -> list[Rul
 
 
 def generate_random(generator: Generator, node_count: int) -> Scenario:
-    """Jepsen-style faults: partitions, delays and crashes of coin-flip groups at random times."""
+    """Jepsen-style faults: partitions, delays and crashes of uniformly random groups at random times."""
     random = generator.random
     scenario = _generate_base(generator, node_count, has_byzantine=False)
     rules: list[Rule] = []
     for _ in range(random.randint(1, 10)):
-        at, nodes = (
-            Match(time_ms=random.randrange(400 * scenario.heights)),
-            _flip_coins(generator, node_count),
-        )
+        at = Match(time_ms=random.randrange(400 * scenario.heights))
+        nodes = _sample_group(generator, node_count)
         duration_ms = random.randint(1, _WINDOW_MS)
         faults: tuple[Rule, ...] = (
             Partition(at=at, nodes=nodes, duration_ms=duration_ms),
@@ -63,10 +61,10 @@ def generate_twins(generator: Generator, node_count: int) -> Scenario:
     instance_count = node_count + len(scenario.byzantine)
     height = random.randint(1, scenario.heights)
     rules: list[Rule] = []
-    side = _flip_coins(generator, instance_count)
+    side = _sample_group(generator, instance_count)
     for round_number in range(_ROUND_COUNT):
         # The paper samples both static scenarios and ones that change between rounds.
-        side = _flip_coins(generator, instance_count) if random.random() < 0.5 else side
+        side = _sample_group(generator, instance_count) if random.random() < 0.5 else side
         rules += _partition_messages(Match(height, round_number), side, instance_count)
         if scenario.byzantine and round_number < 3:
             scenario = generator.protocol.choose_leader(scenario, height, round_number, scenario.byzantine)
@@ -85,12 +83,10 @@ def generate_byzzfuzz(generator: Generator, node_count: int) -> Scenario:
     steps = [Match(height, number, name) for number in range(3) for name in step_names]
     rules: list[Rule] = []
     for _ in range(random.randint(0, 2)):
-        rules += _partition_messages(random.choice(steps), _flip_coins(generator, node_count), node_count)
+        rules += _partition_messages(random.choice(steps), _sample_group(generator, node_count), node_count)
     for _ in range(random.randint(1, 2) if scenario.byzantine else 0):
-        at, receivers = (
-            structs.replace(random.choice(steps), senders=scenario.byzantine),
-            _flip_coins(generator, node_count),
-        )
+        at = structs.replace(random.choice(steps), senders=scenario.byzantine)
+        receivers = _sample_group(generator, node_count)
         rules.append(Drop(at=at, receivers=receivers, duration_ms=_WINDOW_MS))
         rules += protocol.generate_small_mutation(random, at, receivers)
     return structs.replace(scenario, rules=(*scenario.rules, *rules))

@@ -21,7 +21,7 @@ from forkhunt.simulator.state import FEATURE_CAPACITY
 _BURST_SIZE: Final = 32
 
 
-class Lead(NamedTuple):
+class BurstTarget(NamedTuple):
     """In `scenario`, `suspect` was the minority that showed `behavior` at `height`, or did not."""
 
     scenario: Scenario
@@ -41,18 +41,18 @@ class Lead(NamedTuple):
         return int.from_bytes(hashlib.sha256(key).digest()[:7], "little") | FEATURE_CAPACITY
 
 
-def create_lead(generator: Generator, scenario: Scenario, deviation: Deviation) -> Lead:
-    """Return the lead of `deviation`. Between two equally large sides it draws one."""
+def create_target(generator: Generator, scenario: Scenario, deviation: Deviation) -> BurstTarget:
+    """Return the target of `deviation`. Between two equally large sides it draws one."""
     sides = generator.random.sample((deviation.clients, deviation.other_clients), 2)
     suspect = generator.random.choice(min(sides, key=len))
-    return Lead(scenario, min(max(deviation.height, 1), scenario.heights), suspect, deviation.behavior)
+    return BurstTarget(scenario, min(max(deviation.height, 1), scenario.heights), suspect, deviation.behavior)
 
 
-def generate_burst(generator: Generator, mutator: Mutator, lead: Lead) -> Iterator[Scenario]:
-    """Yield the scenarios that escalate `lead`. Each ends at the height that it attacks."""
+def generate_burst(generator: Generator, mutator: Mutator, target: BurstTarget) -> Iterator[Scenario]:
+    """Yield the scenarios that escalate `target`. Each ends at the height that it attacks."""
     random, protocol, names = generator.random, generator.protocol, generator.names
     for index in range(_BURST_SIZE):
-        scenario, height = lead.scenario, lead.height
+        scenario, height = target.scenario, target.height
         keeps_rules = index % 8 == 0
         if not keeps_rules:
             # Half keep the transactions. The others are cheaper, and enough if the ledger plays no part.
@@ -64,5 +64,5 @@ def generate_burst(generator: Generator, mutator: Mutator, lead: Lead) -> Iterat
         scenario = structs.replace(scenario, heights=height, seed=generate_seed(random))
         if keeps_rules and index:
             scenario = mutator.mutate(scenario)
-        scenario = assign_clients(random, scenario, names, lead.suspect, 1.0)
+        scenario = assign_clients(random, scenario, names, target.suspect, 1.0)
         yield scenario if keeps_rules else protocol.replace_schedules(random, scenario)

@@ -45,11 +45,12 @@ def assign_clients(
     clients = [
         suspect if suspect and random.random() < share else random.choice(names) for _ in scenario.stakes
     ]
-    # The lightest nodes with stake, so that the other builds do not dilute the suspect's power.
     honest = shuffle_nodes(random, get_honest_nodes(scenario))
-    honest.sort(
-        key=lambda node: scenario.stakes[node] or MAX_UINT64 if suspect else not scenario.stakes[node]
-    )
+    if suspect:
+        # The lightest nodes with stake first, so that the other builds do not dilute the suspect's power.
+        honest.sort(key=lambda node: scenario.stakes[node] or MAX_UINT64)
+    else:
+        honest.sort(key=lambda node: not scenario.stakes[node])
     for node, name in zip(honest, random.sample(names, len(names)), strict=False):
         clients[node] = name
     return structs.replace(scenario, clients=tuple(clients))

@@ -7,7 +7,7 @@ from random import Random
 from typing import Final
 
 from forkhunt.fuzzer.baselines import BASELINES
-from forkhunt.fuzzer.escalation import Lead, create_lead, generate_burst
+from forkhunt.fuzzer.escalation import BurstTarget, create_target, generate_burst
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.mutators import Mutator
 from forkhunt.model.finding import Cause
@@ -25,7 +25,7 @@ _SHADOW_SHARE: Final = 0.7
 # Each kind of deviation gets this many bursts in a campaign, and then a few: a corpus outlives its builds.
 _MAX_BURSTS: Final = 8
 _LATE_BURST_SHARE: Final = 0.03
-# A burst gives up after this many divergences with other causes.
+# A burst ends after this many divergences with other causes.
 _MAX_MASKED_COUNT: Final = 6
 # Bursts pause while they have more than this share of a unit's events.
 _MAX_BURST_EVENT_SHARE: Final = 0.5
@@ -52,29 +52,33 @@ class Search:
         self._is_guided = options.strategy == "guided"
         self._parents: defaultdict[int, list[bytes]] = defaultdict(list)
         self.new_entries: list[CorpusEntry] = []
-        self._seen: set[int] = set()
-        # A burst could only find these again.
+        self._seen_features: set[int] = set()
+        # A burst for the behavior of such a cause could only find it again.
         self._unconditional_causes = [cause for cause in known if not cause.trigger]
-        self._lead: Lead | None = None
+        self._target: BurstTarget | None = None
         self._masked_count = 0
         self._burst: Iterator[Scenario] = iter(())
         self._event_count = self._burst_event_count = 0
         names = simulator.client_names
         has_shadows = self._is_guided and simulator.protocol.has_comparable_outputs and len(names) > 1
         self._shadow_node_count = max(len(names), min(options.node_counts)) if has_shadows else 0
-        for entry in corpus if self._is_guided else ():
+        if self._is_guided:
+            self._load_corpus(corpus)
+        simulator.reset_features(feature for feature in self._seen_features if feature < FEATURE_CAPACITY)
+
+    def _load_corpus(self, corpus: Sequence[CorpusEntry]) -> None:
+        for entry in corpus:
             clients = _decode_clients(entry.scenario)
             # A corpus outlives its campaign, whose clients may have had other names.
-            if set(clients) == set(names):
+            if set(clients) == set(self._simulator.client_names):
                 self._parents[len(clients)].append(entry.scenario)
-                self._seen.update(entry.features)
-        simulator.reset_features(feature for feature in self._seen if feature < FEATURE_CAPACITY)
+                self._seen_features.update(entry.features)
 
     def choose_scenario(self) -> Scenario:
         """Return the next scenario. The size is drawn before the parent, so the corpus cannot skew it."""
         if (scenario := next(self._burst, None)) is not None:
             return scenario
-        self._lead = None
+        self._target = None
         node_count = self._generator.choose_node_count()
         if self._strategy in BASELINES:
             return BASELINES[self._strategy](self._generator, node_count)
@@ -89,13 +93,13 @@ class Search:
         """Run `scenario`, add it to the corpus if it reached new coverage, and follow its deviations."""
         # The first run of a unit is its audit sample, whose trace digest shadows would change.
         has_shadows = (
-            self._lead is None
+            self._target is None
             and self._event_count > 0
             and len(scenario.clients) <= self._shadow_node_count
             and scenario.heights <= self._generator.options.heights
             and self.random.random() < _SHADOW_SHARE
         )
-        collects_features = self._is_guided and self._lead is None
+        collects_features = self._is_guided and self._target is None
         result = self._simulator.run(scenario, collects_features=collects_features, has_shadows=has_shadows)
         features, deviations = result.new_features, result.deviations
         if has_shadows and (
@@ -104,7 +108,7 @@ class Search:
             # Whatever is reported must come from a run that a replay repeats.
             result = self._simulator.run(scenario)
         self._event_count += result.event_count
-        if self._lead is not None:
+        if self._target is not None:
             self._burst_event_count += result.event_count
         elif features:
             self._add_entry(scenario, features)
@@ -113,38 +117,43 @@ class Search:
             self._start_burst(scenario, deviations)
         return result
 
-    def note_divergence(self, cause: Cause | None) -> None:
-        """End the burst, unless the last run diverged for a known `cause` that is not its lead's."""
-        if self._lead is not None and (cause is None or self._lead.is_explained_by(cause)):
-            self._add_entry(self._lead.scenario, map(self._lead.compute_feature, range(_MAX_BURSTS)))
+    def record_divergence(self, cause: Cause | None) -> None:
+        """End the burst if `cause` is unknown or its target's own, or after too many other causes."""
+        if self._target is None:
+            return
+        if cause is None or self._target.is_explained_by(cause):
+            # Mark all of the target's bursts as spent, for later work units too.
+            self._add_entry(self._target.scenario, map(self._target.compute_feature, range(_MAX_BURSTS)))
             self._burst = iter(())
         self._masked_count += 1
         if self._masked_count >= _MAX_MASKED_COUNT:
             self._burst = iter(())
 
     def _add_entry(self, scenario: Scenario, features: Iterable[int]) -> None:
-        if new_features := tuple(feature for feature in features if feature not in self._seen):
-            self._seen.update(new_features)
+        if new_features := tuple(feature for feature in features if feature not in self._seen_features):
+            self._seen_features.update(new_features)
             self.new_entries.append(CorpusEntry(encode_scenario(scenario), new_features))
 
-    def _count_bursts(self, lead: Lead) -> int:
-        return sum(lead.compute_feature(index) in self._seen for index in range(_MAX_BURSTS))
+    def _count_bursts(self, target: BurstTarget) -> int:
+        return sum(target.compute_feature(index) in self._seen_features for index in range(_MAX_BURSTS))
 
     def _start_burst(self, scenario: Scenario, deviations: Sequence[Deviation]) -> None:
         """Escalate the kind of deviation that has had the fewest bursts."""
         if self._burst_event_count > _MAX_BURST_EVENT_SHARE * self._event_count:
             return
         # A node's later deviations are mostly effects of its first.
-        firsts = {deviation.node: deviation for deviation in reversed(deviations)}.values()
-        leads = [create_lead(self._generator, scenario, deviation) for deviation in firsts]
-        leads = [lead for lead in leads if not any(map(lead.is_explained_by, self._unconditional_causes))]
-        if not leads:
+        first_deviations = {deviation.node: deviation for deviation in reversed(deviations)}.values()
+        targets = [create_target(self._generator, scenario, deviation) for deviation in first_deviations]
+        targets = [
+            target for target in targets if not any(map(target.is_explained_by, self._unconditional_causes))
+        ]
+        if not targets:
             return
-        lead = min(leads, key=self._count_bursts)
-        burst_count = self._count_bursts(lead)
+        target = min(targets, key=self._count_bursts)
+        burst_count = self._count_bursts(target)
         if burst_count < _MAX_BURSTS:
-            self._add_entry(scenario, [lead.compute_feature(burst_count)])
+            self._add_entry(scenario, [target.compute_feature(burst_count)])
         elif self.random.random() >= _LATE_BURST_SHARE:
             return
         self._masked_count = 0
-        self._lead, self._burst = lead, generate_burst(self._generator, self._mutator, lead)
+        self._target, self._burst = target, generate_burst(self._generator, self._mutator, target)

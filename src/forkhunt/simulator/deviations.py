@@ -39,6 +39,11 @@ class Deviation(NamedTuple):
     is_decisive: bool
     is_consensus: bool
 
+    @property
+    def is_minority(self) -> bool:
+        """Whether fewer clients produce the output than do not."""
+        return len(self.clients) < len(self.other_clients)
+
 
 def _describe_finalization(protocol: Protocol, actual: np.void, shadow_outputs: Table) -> tuple[str, bool]:
     payload = read_payload(actual)

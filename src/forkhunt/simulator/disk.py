@@ -32,7 +32,9 @@ def _list_durable_operations(operations: Iterable[Operation], fault: DiskFault, 
             durable += unsynced.pop(operation[1], ())
         else:
             unsynced[operation[1]].append(operation)
-    for file, later in unsynced.items() if fault != "lose" else ():
+    if fault == "lose":
+        return durable
+    for file, later in unsynced.items():
         durable += _tear_operations(later, Random(seed << 16 | file)) if fault == "tear" else later
     return durable
 

@@ -40,7 +40,8 @@ from forkhunt.triage.triggers import (
 
 _PROBE_COUNT: Final = 30
 _MAX_PROBE_ATTEMPTS: Final = 150
-# The probes keep the crashes and the tiny cluster, so they miss a coincidence that lies in those.
+# Probes keep the minimal scenario's crashes and nodes, so they overrate a trigger that depends on those.
+# This cap is below the threshold of `Cause.is_sufficient`.
 _MAX_INCOMPLETE_HIT_RATE: Final = 0.5
 # A widened trigger is a guess, so it never counts as sufficient.
 _WIDENED_HIT_RATE: Final = 0.15
@@ -88,15 +89,23 @@ def _is_same_form(left: Cause, right: Cause) -> bool:
     return (left.clients, left.deviation, left.trigger) == (right.clients, right.deviation, right.trigger)
 
 
+def _is_generalization(form: Cause, cause: Cause) -> bool:
+    """Test whether `cause` is a special case of `form`. An empty trigger would generalize every cause."""
+    return (
+        bool(form.trigger)
+        and (form.clients, form.deviation) == (cause.clients, cause.deviation)
+        and (form.is_sufficient or not cause.is_sufficient)
+        and is_part_of(form.trigger, cause.trigger)
+    )
+
+
 def _find_same_cause(simulator: Simulator, hit: Hit, form: Cause, known: Sequence[Cause]) -> Cause | None:
     """Return the known cause of which the minimal `hit` is another form."""
     for cause in known:
         if _is_same_form(cause, form) or cause.signature == form.signature:
             return cause
-    for cause in known if form.trigger else ():
-        # The known form was a special case of this one.
-        is_alike = (cause.clients, cause.deviation) == (form.clients, form.deviation)
-        if is_alike and form.is_sufficient >= cause.is_sufficient and is_part_of(form.trigger, cause.trigger):
+    for cause in known:
+        if _is_generalization(form, cause):
             return cause
     # A bug that needs a coincidence explains no form that fires reliably, or that needs one more rule.
     eligible = [
@@ -111,6 +120,11 @@ def _find_same_cause(simulator: Simulator, hit: Hit, form: Cause, known: Sequenc
     return explain_divergence(simulator, hit.scenario, hit.divergence, eligible).cause
 
 
+def _copy_signature(form: Cause, same: Cause | None) -> Cause:
+    """Return `form` as another trigger of the cause `same`, if there is one."""
+    return form if same is None else structs.replace(form, signature=same.signature, summary=same.summary)
+
+
 def _name_execution_cause(simulator: Simulator, minimal: Hit, known: Sequence[Cause]) -> Cause:
     form = _describe_execution(simulator, minimal, known)
     same = _find_same_cause(simulator, minimal, form, known)
@@ -122,7 +136,7 @@ def _name_execution_cause(simulator: Simulator, minimal: Hit, known: Sequence[Ca
         general_form = form if general == minimal else _describe_execution(simulator, general, known)
         if general_form.clients == form.clients:
             same = _find_same_cause(simulator, general, general_form, known) or general_form
-    return form if same is None else structs.replace(form, signature=same.signature, summary=same.summary)
+    return _copy_signature(form, same)
 
 
 def _name_fork_cause(simulator: Simulator, minimal: Hit, known: Sequence[Cause]) -> Cause:
@@ -141,22 +155,23 @@ def _name_fork_cause(simulator: Simulator, minimal: Hit, known: Sequence[Cause])
     cause = create_cause(
         simulator.protocol, scenario, (deviation.client,), goal.deviation.behavior, is_fork=True
     )
-    for other in known if is_distinctive(cause.trigger) else ():
-        # A wrong tally shows in whichever vote or decision it tips first.
-        if other.is_fork and (other.clients, other.trigger) == (cause.clients, cause.trigger):
-            cause = structs.replace(cause, signature=other.signature, summary=other.summary)
-            break
+    if is_distinctive(cause.trigger):
+        # A wrong vote count shows in whichever vote or decision it changes first, so the deviation varies.
+        forks = (other for other in known if other.is_fork and other.clients == cause.clients)
+        cause = _copy_signature(
+            cause, next((other for other in forks if other.trigger == cause.trigger), None)
+        )
     return _add_hit_rate(simulator, minimal.scenario, cause) if cause.trigger else cause
 
 
 def analyze_hit(simulator: Simulator, hit: Hit, known: Sequence[Cause]) -> Analysis:
     """Attribute `hit` to a known cause, or minimize it and name its cause."""
-    reliable = [cause for cause in known if cause.is_sufficient]
-    same, remainder, _ = explain_divergence(simulator, hit.scenario, hit.divergence, reliable)
+    sufficient = [cause for cause in known if cause.is_sufficient]
+    same, remainder, _ = explain_divergence(simulator, hit.scenario, hit.divergence, sufficient)
     if same is not None:
         return Analysis(same)
     if remainder != hit.scenario:
-        # Start without the known triggers, or the minimizer could slide to one of their causes.
+        # Start without the known triggers, or the minimizer could switch to one of their causes.
         result = simulator.run(remainder)
         if (divergence := result.get_divergence(hit.divergence.height)) is not None:
             hit = Hit(remainder, result, divergence)
@@ -172,7 +187,7 @@ def analyze_hit(simulator: Simulator, hit: Hit, known: Sequence[Cause]) -> Analy
         wider = explain_divergence(simulator, hit.scenario, hit.divergence, known)
         if wider.cause is None:
             features = describe_scenario(simulator.protocol, wider.remainder)
-            cause = structs.replace(cause, trigger=widen_trigger(cause.trigger, features))
-            cause = structs.replace(cause, hit_rate=min(cause.hit_rate, _WIDENED_HIT_RATE))
+            trigger = widen_trigger(cause.trigger, features)
+            cause = structs.replace(cause, trigger=trigger, hit_rate=min(cause.hit_rate, _WIDENED_HIT_RATE))
     has_new_trigger = not any(_is_same_form(cause, other) for other in known)
     return Analysis(cause, create_reproduction(*minimal), has_new_trigger=has_new_trigger)

@@ -32,7 +32,7 @@ def group_deviations(deviations: Iterable[Deviation], height: int) -> list[list[
     """Group equal behaviors of equal clients up to `height`, the likeliest cause of a fork first."""
 
     def compute_rank(deviation: Deviation) -> tuple[int, ...]:
-        # With several bugs planted, a shadow can be the wrong one, so trust the widest margin.
+        # With several buggy builds, a shadow can be the wrong one, so trust the widest margin.
         margin = len(deviation.other_clients) - len(deviation.clients)
         return not deviation.is_consensus, -margin, deviation.height != height, not deviation.is_decisive
 
@@ -44,10 +44,9 @@ def group_deviations(deviations: Iterable[Deviation], height: int) -> list[list[
 
 
 def is_new_deviation(deviation: Deviation, known: Iterable[Cause]) -> bool:
-    """Test whether one client alone casts a vote or makes a decision that no `known` cause describes."""
+    """Test whether `deviation` is a vote or decision of a minority that no `known` cause describes."""
     behaviors = {cause.deviation for cause in known if cause.clients == (deviation.client,)}
-    is_alone = len(deviation.clients) < len(deviation.other_clients)
-    return is_alone and deviation.is_decisive and behaviors.isdisjoint(list_behaviors(deviation))
+    return deviation.is_minority and deviation.is_decisive and behaviors.isdisjoint(list_behaviors(deviation))
 
 
 def list_behaviors(deviation: Deviation) -> tuple[str, str]:
@@ -56,11 +55,11 @@ def list_behaviors(deviation: Deviation) -> tuple[str, str]:
 
 
 def is_causal(
-    simulator: Simulator, scenario: Scenario, height: int, symptom: Symptom, alike: list[Deviation]
+    simulator: Simulator, scenario: Scenario, height: int, symptom: Symptom, group: list[Deviation]
 ) -> bool:
     """Test whether the symptom disappears once the deviating nodes run one of the other clients."""
-    nodes = {deviation.node for deviation in alike}
-    variants = (replace_client(scenario, nodes, client) for client in alike[0].other_clients)
+    nodes = {deviation.node for deviation in group}
+    variants = (replace_client(scenario, nodes, client) for client in group[0].other_clients)
     return any(
         find_symptom(simulator.protocol, simulator.run(variant), height, symptom) is None
         for variant in variants
@@ -74,20 +73,19 @@ def find_causal_deviation(
 
     Where a fork has several, one that is not yet `known` comes first, or it would never be reported.
     """
-    scenario, symptom = (
-        truncate_scenario(scenario, divergence.height),
-        list_symptoms(simulator.protocol, divergence)[0],
-    )
+    scenario = truncate_scenario(scenario, divergence.height)
+    symptom = list_symptoms(simulator.protocol, divergence)[0]
     groups = group_deviations(simulator.run(scenario, has_shadows=True).deviations, divergence.height)
     if symptom.is_fork:
         # Any change to an earlier or harmless output shifts the timing, which makes it look causal.
-        groups = [alike for alike in groups if alike[0].is_decisive] or groups
-        groups.sort(key=lambda alike: not is_new_deviation(alike[0], known))
+        groups = [group for group in groups if group[0].is_decisive] or groups
+        groups.sort(key=lambda group: not is_new_deviation(group[0], known))
     else:
-        groups.sort(key=lambda alike: symptom.difference not in alike[0].behavior)
-    for alike in groups[:_MAX_SUBSTITUTIONS] if len(groups) > 1 else ():
-        if is_causal(simulator, scenario, divergence.height, symptom, alike):
-            return alike[0]
+        groups.sort(key=lambda group: symptom.difference not in group[0].behavior)
+    if len(groups) > 1:
+        for group in groups[:_MAX_SUBSTITUTIONS]:
+            if is_causal(simulator, scenario, divergence.height, symptom, group):
+                return group[0]
     return groups[0][0] if groups else None
 
 
@@ -98,8 +96,10 @@ def _attribute_execution(
     symptoms = list_symptoms(simulator.protocol, divergence)
     # Shadows give the exact answer, since a substituted client can also change the schedule.
     for deviation in simulator.run(scenario, has_shadows=True).deviations:
-        for symptom in symptoms if len(deviation.clients) < len(deviation.other_clients) else ():
-            is_on_side = deviation.height == divergence.height and deviation.node in symptom.side.nodes
+        if not deviation.is_minority or deviation.height != divergence.height:
+            continue
+        for symptom in symptoms:
+            is_on_side = deviation.node in symptom.side.nodes
             if is_on_side and deviation.behavior == FINALIZATION_PREFIX + symptom.difference:
                 return symptom, set(deviation.clients)
     options = []

@@ -54,14 +54,13 @@ def _explain_execution(
             if cause.is_sufficient or are_related(found.difference, cause.deviation)
         )
         symptom = next((found for found in related if set(cause.clients) & set(found.side.clients)), None)
-        indexes = None if symptom is None else match_trigger(cause.trigger, features)
-        if symptom is None or indexes is None:
+        if symptom is None or (indexes := match_trigger(cause.trigger, features)) is None:
             continue
         # With no rule to remove, test the converse: that the hit needs no payload either.
         variant = remove_rules(scenario, indexes or list(features.by_rule))
         is_diverging = find_symptom(protocol, simulator.run(variant), height, symptom) is not None
         if is_diverging != bool(indexes):
-            return Explanation(cause, scenario, not cause.is_sufficient)
+            return Explanation(cause, scenario, is_doubtful=not cause.is_sufficient)
         if indexes:
             scenario, features = variant, describe_scenario(protocol, variant)
     return Explanation(None, scenario)
@@ -84,7 +83,7 @@ def _qualify_match(
     if variant == scenario:
         return Explanation(cause, scenario)
     result = simulator.run(variant, has_shadows=True, shadowed_nodes=(deviation.node,))
-    return Explanation(cause, scenario, find_same_deviation(result, deviation) is None)
+    return Explanation(cause, scenario, is_doubtful=find_same_deviation(result, deviation) is None)
 
 
 def _sample_nodes(scenario: Scenario, divergence: Divergence) -> set[int]:
@@ -97,55 +96,86 @@ def _sample_nodes(scenario: Scenario, divergence: Divergence) -> set[int]:
     return {node for nodes in groups for node in nodes[:_SAMPLED_NODE_COUNT]}
 
 
+def _is_decisive_at(deviation: Deviation, height: int) -> bool:
+    return deviation.is_decisive and deviation.height == height
+
+
+def _is_isolated_decision(deviation: Deviation, divergence: Divergence) -> bool:
+    """Test whether `deviation` is the decision of a side that only its own client would finalize."""
+    has_own_side = any(
+        side.clients == (deviation.client,) and deviation.node in side.nodes for side in divergence.sides
+    )
+    return has_own_side and deviation.is_minority and deviation.behavior.startswith(FINALIZATION_PREFIX)
+
+
+def _explain_by_sampling(
+    simulator: Simulator,
+    scenario: Scenario,
+    divergence: Divergence,
+    known: Sequence[Cause],
+    triggered: Sequence[Cause],
+    seen_signatures: Container[str],
+) -> Explanation | None:
+    """Shadow only a few nodes, which is cheap. Return None if that is inconclusive."""
+    result = simulator.run(scenario, has_shadows=True, shadowed_nodes=_sample_nodes(scenario, divergence))
+    decisive = [found for found in result.deviations if _is_decisive_at(found, divergence.height)]
+    if any(is_new_deviation(found, known) for found in decisive):
+        return None
+    for deviation, *_ in group_deviations(decisive, divergence.height):
+        cause = _match_deviation(deviation, triggered)
+        if cause is None:
+            continue
+        if cause.signature in seen_signatures:
+            return Explanation(cause, scenario, is_doubtful=True)
+        if _is_isolated_decision(deviation, divergence):
+            return _qualify_match(simulator, scenario, deviation, cause)
+    return None
+
+
+def _explain_by_substitution(
+    simulator: Simulator,
+    scenario: Scenario,
+    divergence: Divergence,
+    known: Sequence[Cause],
+    triggered: Sequence[Cause],
+) -> Explanation:
+    """Shadow every node, and test whether the fork disappears when the deviating ones run another client."""
+    height, symptom = divergence.height, list_symptoms(simulator.protocol, divergence)[0]
+    groups = group_deviations(simulator.run(scenario, has_shadows=True).deviations, height)
+    for group in groups:
+        if is_new_deviation(group[0], known) and is_causal(simulator, scenario, height, symptom, group):
+            return Explanation(None, scenario)
+    matches = [(group, cause) for group in groups if (cause := _match_deviation(group[0], triggered))]
+    for group, cause in matches[:_MAX_TESTED_DEVIATIONS]:
+        if is_causal(simulator, scenario, height, symptom, group):
+            return _qualify_match(simulator, scenario, group[0], cause)
+    for group, cause in matches:
+        # A substitute with a bug of its own, or a second known deviation, can keep the fork.
+        if _is_decisive_at(group[0], height):
+            return Explanation(cause, scenario, is_doubtful=True)
+    if any(_is_decisive_at(group[0], height) for group in groups):
+        return Explanation(None, scenario)
+    # All builds vote and decide alike at `height`, so only a cause that they share can match.
+    shared = next((cause for cause in triggered if not cause.clients), None)
+    return Explanation(shared, scenario, is_doubtful=bool(groups))
+
+
 def _explain_fork(
     simulator: Simulator,
     scenario: Scenario,
     divergence: Divergence,
     known: Sequence[Cause],
-    frequent: Container[str],
+    seen_signatures: Container[str],
 ) -> Explanation:
     """Find a known deviation that the fork depends on."""
     if not simulator.protocol.has_comparable_outputs:
         return Explanation(next((c for c in known if is_explained(simulator, scenario, c)), None), scenario)
-    features, height = describe_scenario(simulator.protocol, scenario), divergence.height
-    present = [cause for cause in known if match_trigger(cause.trigger, features) is not None]
-    if not present:
+    features = describe_scenario(simulator.protocol, scenario)
+    triggered = [cause for cause in known if match_trigger(cause.trigger, features) is not None]
+    if not triggered:
         return Explanation(None, scenario)
-    sampled = simulator.run(scenario, has_shadows=True, shadowed_nodes=_sample_nodes(scenario, divergence))
-    decisive = [found for found in sampled.deviations if found.height == height and found.is_decisive]
-    for deviation, *_ in (
-        ()
-        if any(is_new_deviation(found, known) for found in decisive)
-        else group_deviations(decisive, height)
-    ):
-        cause = _match_deviation(deviation, present)
-        if cause is not None and cause.signature in frequent:
-            return Explanation(cause, scenario, is_doubtful=True)
-        # A side that only its own client would finalize explains the fork.
-        is_alone = len(deviation.clients) < len(deviation.other_clients) and any(
-            side.clients == (deviation.client,) and deviation.node in side.nodes for side in divergence.sides
-        )
-        if cause is not None and is_alone and deviation.behavior.startswith(FINALIZATION_PREFIX):
-            return _qualify_match(simulator, scenario, deviation, cause)
-    symptom = list_symptoms(simulator.protocol, divergence)[0]
-    groups = group_deviations(simulator.run(scenario, has_shadows=True).deviations, height)
-    for alike in groups:
-        if is_new_deviation(alike[0], known) and is_causal(simulator, scenario, height, symptom, alike):
-            return Explanation(None, scenario)
-    matches = [(alike, cause) for alike in groups if (cause := _match_deviation(alike[0], present))]
-    for alike, cause in matches[:_MAX_TESTED_DEVIATIONS]:
-        if is_causal(simulator, scenario, height, symptom, alike):
-            return _qualify_match(simulator, scenario, alike[0], cause)
-    for alike, cause in matches:
-        # A substitute with a bug of its own, or a second known deviation, can keep the fork.
-        if alike[0].is_decisive and alike[0].height == height:
-            return Explanation(cause, scenario, is_doubtful=True)
-    has_vote = any(alike[0].is_decisive and alike[0].height == height for alike in groups)
-    return Explanation(
-        None if has_vote else next((cause for cause in present if not cause.clients), None),
-        scenario,
-        bool(groups),
-    )
+    sampled = _explain_by_sampling(simulator, scenario, divergence, known, triggered, seen_signatures)
+    return sampled or _explain_by_substitution(simulator, scenario, divergence, known, triggered)
 
 
 def explain_divergence(
@@ -153,22 +183,22 @@ def explain_divergence(
     scenario: Scenario,
     divergence: Divergence,
     known: Sequence[Cause],
-    frequent: Container[str] = (),
+    seen_signatures: Container[str] = (),
 ) -> Explanation:
     """Test the `known` causes against one divergence of `scenario`.
 
-    A fork that shows the deviation of a `frequent` signature is its doubtful duplicate without more runs.
+    A fork with the deviation of a cause in `seen_signatures` is its doubtful duplicate without more runs.
     """
     symptoms, height = list_symptoms(simulator.protocol, divergence), divergence.height
     # The most specific trigger first: its removal is the narrowest experiment.
     known = sorted(
         (c for c in known if c.is_fork == symptoms[0].is_fork), key=lambda c: -sum(map(len, c.trigger))
     )
-    truncated = truncate_scenario(scenario, height)
     if not known:
         return Explanation(None, scenario)
+    truncated = truncate_scenario(scenario, height)
     if symptoms[0].is_fork:
-        found = _explain_fork(simulator, truncated, divergence, known, frequent)
+        found = _explain_fork(simulator, truncated, divergence, known, seen_signatures)
     else:
         found = _explain_execution(simulator, truncated, height, symptoms, known)
     return found._replace(remainder=structs.replace(found.remainder, heights=scenario.heights))

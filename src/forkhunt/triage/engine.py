@@ -33,12 +33,11 @@ from forkhunt.triage.tally import Tally
 
 # What a run costs beyond its events. It also bounds a unit whose builds do nothing.
 _RUN_COST_EVENTS: Final = 1000
-# A node that fails can burn a whole step's fuel first.
+# A node that fails can consume a whole step's fuel first.
 _FAILURE_COST_EVENTS: Final = 20_000
-_RETRY_SHARE: Final = 0.7
-# The share of full units that send a doubtful duplicate to analysis: one fork, which costs about a
-# fifth of a unit, and up to two differences in execution, which cost a twentieth each.
-_DOUBT_SHARES: Final = ((True, 0.6), (False, 1.0), (False, 0.5))
+# (is_fork, share of the full units that send such a doubtful duplicate to analysis). A fork's analysis
+# costs about a fifth of a unit, and that of a difference in execution a twentieth.
+_PROMOTION_SHARES: Final = ((True, 0.6), (False, 1.0), (False, 0.5))
 
 
 class LocalEngine:
@@ -60,30 +59,30 @@ class LocalEngine:
         search = Search(self.simulator, request.seed, request.options, request.corpus, request.known)
         steering = Steering(search.random, self.simulator.protocol, request.known)
         tally = Tally(self.simulator, request.known)
-        budget = self._compute_cost(tally) + request.event_budget
+        cost_limit = self._compute_cost(tally) + request.event_budget
         samples: list[AuditSample] = []
         retry: Scenario | None = None
         while (
-            self._compute_cost(tally) < budget
+            self._compute_cost(tally) < cost_limit
             and tally.counts["scenario_count"] != request.scenario_limit
             and len(tally.candidates) < request.candidate_limit
         ):
             scenario = retry or steering.choose_scenario(search.choose_scenario)
-            result, retry = search.run_scenario(scenario), None
+            result = search.run_scenario(scenario)
             causes = tally.add_run(scenario, result, is_unique=True)
             for cause in causes:
-                search.note_divergence(cause)
+                search.record_divergence(cause)
                 if cause is not None:
-                    steering.note_hit(cause)
-            # The client that diverged was not compared at later heights, so a second bug may be hidden.
-            if causes and causes[0] and not causes[0].is_fork and search.random.random() < _RETRY_SHARE:
-                retry = steering.remove_trigger(scenario, causes[0], result.divergences[0].height)
+                    steering.record_hit(cause)
+            retry = (
+                steering.choose_retry(scenario, causes[0], result.divergences[0].height) if causes else None
+            )
             if not samples:
                 samples.append(
                     AuditSample(encode_scenario(scenario), result.trace_digest, result.step_digests)
                 )
-        spent_share = 1 - (budget - self._compute_cost(tally)) / request.event_budget
-        for is_fork, share in _DOUBT_SHARES:
+        spent_share = 1 - (cost_limit - self._compute_cost(tally)) / max(1, request.event_budget)
+        for is_fork, share in _PROMOTION_SHARES:
             if search.random.random() < share * spent_share:
                 tally.promote_doubtful_hit(search.random, is_fork=is_fork)
         return structs.replace(
@@ -117,7 +116,7 @@ class LocalEngine:
         return replays.audit_run(self.simulator, sample)
 
     def _bind_clients(self, scenario: Scenario) -> Scenario:
-        """Let current builds stand in for clients that this campaign does not have."""
+        """Replace the clients that this campaign does not have with current builds."""
         names = self.simulator.client_names
         clients = tuple(
             name if name in names else names[node % len(names)] for node, name in enumerate(scenario.clients)
@@ -140,10 +139,10 @@ class LocalEngine:
         weights = [1 / (len(parent.clients) ** 2 * parent.heights) for parent in parents]
         mutator = Mutator(Generator(random, simulator.protocol, simulator.client_names, SearchOptions()))
         tally = Tally(simulator, [request.cause])
-        budget = self._compute_cost(tally) + request.event_budget
+        cost_limit = self._compute_cost(tally) + request.event_budget
         pending = list(parents)
         while not tally.duplicates and (
-            pending or (self._compute_cost(tally) < budget and not tally.candidates)
+            pending or (self._compute_cost(tally) < cost_limit and not tally.candidates)
         ):
             scenario = pending.pop() if pending else mutator.mutate(random.choices(parents, weights)[0])
             tally.add_run(scenario, simulator.run(scenario), is_unique=False)

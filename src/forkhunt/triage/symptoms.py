@@ -43,7 +43,9 @@ def are_related(left: str, right: str) -> bool:
 def find_symptom(protocol: Protocol, result: RunResult, height: int, symptom: Symptom) -> Divergence | None:
     """Return a divergence at `height` that is also a fork, or has a related difference and client."""
     for divergence in result.divergences:
-        for found in list_symptoms(protocol, divergence) if divergence.height == height else ():
+        if divergence.height != height:
+            continue
+        for found in list_symptoms(protocol, divergence):
             has_client = found.is_fork or not set(found.side.clients).isdisjoint(symptom.side.clients)
             if has_client and are_related(found.difference, symptom.difference):
                 return divergence

@@ -20,13 +20,9 @@ from forkhunt.triage.reproduction import create_reproduction
 def list_reports(scenario: Scenario, result: RunResult) -> Iterator[tuple[ReportKind, str, str | None, str]]:
     """Yield the (kind, key, client, message) of everything notable in `result` but its divergences."""
     for failure in result.failures:
-        key = f"{failure.client}: {failure.message.partition(chr(10))[0]}"
-        yield (
-            "client_failure",
-            key,
-            failure.client,
-            f"node {failure.node} at {failure.time_ms} ms: {failure.message}",
-        )
+        first_line = failure.message.partition("\n")[0]
+        message = f"node {failure.node} at {failure.time_ms} ms: {failure.message}"
+        yield "client_failure", f"{failure.client}: {first_line}", failure.client, message
     for report in result.contradictions[:1]:
         message = f"node {report.node} finalized two values at height {report.height}"
         yield "self_contradiction", report.client, report.client, message

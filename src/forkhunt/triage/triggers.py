@@ -17,7 +17,7 @@ _HEADER_PREFIX: Final = "genesis: "
 _SEPARATOR: Final = " & "
 _CRASH: Final = frozenset({"crash"})
 _TRANSACTION: Final = frozenset({"transaction"})
-# Few bugs need fewer nodes than this but more than a handful, and minimization often stops there.
+# A smaller cluster is no feature: minimization often stops above the smallest size that a bug needs.
 _LARGE_NODE_COUNT: Final = 32
 
 

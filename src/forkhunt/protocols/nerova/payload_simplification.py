@@ -147,7 +147,9 @@ def _list_genesis_values(quantity: Quantity, preferred: tuple[Quantity, ...]) ->
 def _reset_all_transactions(scenario: Scenario) -> Iterator[Scenario]:
     """Make all transactions alike in one run, for a bug that only needs many transactions or steps."""
     submits = find_submits(scenario)
-    for step in (None, DEFAULT_STEP, Step("bond", "node:0")) if len(submits) > 2 else ():
+    if len(submits) <= 2:
+        return
+    for step in (None, DEFAULT_STEP, Step("bond", "node:0")):
         rules = list(scenario.rules)
         for index, rule in submits.items():
             steps = (replace(step, count=max(1, count_steps(rule.transaction))),) if step else (DEFAULT_STEP,)
@@ -162,8 +164,9 @@ def _drop_steps(outcome: Outcome) -> Iterator[Transaction]:
     if len(steps) > 1:
         yield from (replace(transaction, steps=fewer) for fewer in _drop_items(steps))
     for index, step in enumerate(steps):
-        for count in (1, step.count - 1) if step.count > 1 else ():
-            yield _replace_step(transaction, index, replace(step, count=count))
+        if step.count > 1:
+            for count in (1, step.count - 1):
+                yield _replace_step(transaction, index, replace(step, count=count))
     if outcome.result and len(outcome.traces) > 1:
         # The simplest transactions that are rolled back too.
         for first_step in (DEFAULT_STEP, Step(target="new:0"), Step("bond", "node:0")):

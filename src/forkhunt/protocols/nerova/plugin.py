@@ -131,8 +131,10 @@ class Nerova(Protocol):
 
     def _carry_forged_transactions(self, scenario: Scenario) -> Scenario:
         """Add a Byzantine proposal at each height that has forged transactions and no chosen proposer."""
+        if not scenario.byzantine:
+            return scenario
         planned = {choice.height for choice in genesis.get_genesis(scenario).proposers}
-        for height in transactions.get_forged_heights(scenario) if scenario.byzantine else ():
+        for height in transactions.get_forged_heights(scenario):
             if height not in planned:
                 scenario = forgery_search.replace_proposal(scenario, height, BlockChoice(variant=1))
         return scenario

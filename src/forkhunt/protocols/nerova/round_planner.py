@@ -52,8 +52,8 @@ _HALVED_SHARE: Final = 0.15
 _SPLIT_MS: Final = 220
 
 
-class _Wave(NamedTuple):
-    """A block that honest nodes prevoted in `round`."""
+class _RoundBlock(NamedTuple):
+    """A block, and the round in which honest nodes prevote it."""
 
     block: BlockChoice
     round: int
@@ -86,7 +86,7 @@ class RoundPlanner:
         self.quorum = self._take_quorum(order)
         self.minority = self._get_others(self.quorum)
         self._crash_rate = random.choice((0, 0, 0.5, 0.9, 0.9))
-        self._waves: list[_Wave] = []
+        self._prevoted: list[_RoundBlock] = []
         # What correct nodes do, if every round goes as planned.
         self._locks: dict[int, BlockChoice] = {}
         self._deciders: Nodes = ()
@@ -147,16 +147,18 @@ class RoundPlanner:
         votes = ForgedVotes(types=(vote_type,), block=block, padding=padding)
         self._forge(self._match(vote_type), receivers, votes)
 
-    def _choose_block(self, reuse_rate: float, excluded: BlockChoice | None = None) -> _Wave:
-        """Return an earlier wave, or a new block with the current round."""
+    def _choose_block(self, reuse_rate: float, excluded: BlockChoice | None = None) -> _RoundBlock:
+        """Return a block that was prevoted earlier, or a new block with the current round."""
         if self._proposer not in self._byzantine:
-            return _Wave(self._locks.get(self._proposer, BlockChoice(self.round)), self.round)
-        earlier = [wave for wave in self._waves if wave.block != excluded]
+            return _RoundBlock(self._locks.get(self._proposer, BlockChoice(self.round)), self.round)
+        earlier = [chosen for chosen in self._prevoted if chosen.block != excluded]
         if earlier and self._random.random() < reuse_rate:
             return self._random.choice(earlier)
-        return _Wave(generate_block(self._random, self.round, 0.03), self.round)
+        return _RoundBlock(generate_block(self._random, self.round, 0.03), self.round)
 
-    def _propose(self, wave: _Wave, receivers: Iterable[int], claims: Sequence[ForgedProposal] = ()) -> None:
+    def _propose(
+        self, chosen: _RoundBlock, receivers: Iterable[int], claims: Sequence[ForgedProposal] = ()
+    ) -> None:
         """Let only `receivers` have the block. `claims` go first, and correct nodes drop them."""
         receivers = sort_nodes(receivers)
         if self._proposer not in self._byzantine:
@@ -165,9 +167,9 @@ class RoundPlanner:
             if self._crash_rate:
                 self.rules.append(Duplicate(at=self._match("proposal"), delay_ms=60))
             return
-        is_justified = wave.round < self.round and self._random.random() < 0.85
-        valid_round = wave.round if is_justified else None
-        proposal = ForgedProposal(round=self.round, block=wave.block, valid_round=valid_round)
+        is_justified = chosen.round < self.round and self._random.random() < 0.85
+        valid_round = chosen.round if is_justified else None
+        proposal = ForgedProposal(round=self.round, block=chosen.block, valid_round=valid_round)
         # A restart loses stored proposals, so they are sent again.
         for at in (self._match_start(), self._match("prevote"))[: 2 if self._crash_rate else 1]:
             for forgery in (*claims, proposal):
@@ -213,8 +215,8 @@ class RoundPlanner:
             self.rules.append(Drop(at=self._match("precommit"), receivers=laggards))
         self._vote("precommit", self._get_others([*precommitted, *laggards]), None)
 
-    def _note_wave(self, block: BlockChoice, lockers: Iterable[int]) -> None:
-        self._waves.append(_Wave(block, self.round))
+    def _record_prevotes(self, block: BlockChoice, lockers: Iterable[int]) -> None:
+        self._prevoted.append(_RoundBlock(block, self.round))
         self._locks |= dict.fromkeys(lockers, block)
         self._last_block = block
 
@@ -228,44 +230,46 @@ class RoundPlanner:
         self._end_round((), ())
 
     def _plan_near(self) -> None:
-        random, wave = self._random, self._choose_block(0.2)
+        random, chosen = self._random, self._choose_block(0.2)
         minority = self.minority
         lockers = random.choice(((), minority[:1], minority, minority, self._choose_subset(minority)))
         if self._locks and random.random() < 0.6:
             # Earlier locks survive, so that later rounds meet locks of different ages.
             lockers = tuple(node for node in lockers if node not in self._locks)
         has_prevote_quorum = random.random() < 0.75
-        voters = self._list_voters(wave.block, self._order[::-1]) if has_prevote_quorum else minority
+        voters = self._list_voters(chosen.block, self._order[::-1]) if has_prevote_quorum else minority
         informed = {*voters, *lockers}
         precommitted = informed if random.random() < 0.6 else ()
-        self._propose(wave, informed)
-        self._vote("prevote", lockers, wave.block)
-        self._vote("precommit", precommitted, wave.block)
+        self._propose(chosen, informed)
+        self._vote("prevote", lockers, chosen.block)
+        self._vote("precommit", precommitted, chosen.block)
         self._crash(lockers)
         self._tear_logs()
-        self._note_wave(wave.block, lockers if has_prevote_quorum else ())
+        self._record_prevotes(chosen.block, lockers if has_prevote_quorum else ())
         self._end_round(lockers, precommitted)
         if random.random() < 0.3:
             certificate = VoteList(random.choice(("none", *_OBSERVED_PADDINGS)))
-            blocks = ForgedBlocks(round=self.round, block=wave.block, certificate=certificate)
+            blocks = ForgedBlocks(round=self.round, block=chosen.block, certificate=certificate)
             self._forge(self._match("prevote", 1), minority, blocks)
 
     def _plan_commit(self) -> None:
-        # After two waves, returning to the first makes its lockers replace a lock by an equal one.
-        wave = self._choose_block(0.8, self._last_block) if len(self._waves) > 1 else self._choose_block(0.4)
+        # After two prevoted blocks, returning to the first makes its lockers replace a lock by an equal one.
+        chosen = (
+            self._choose_block(0.8, self._last_block) if len(self._prevoted) > 1 else self._choose_block(0.4)
+        )
         # Nodes with an earlier lock come first, so that replacing a lock is on the boundary too.
         lockers = self._take_quorum(sorted(self._order, key=lambda node: node not in self._locks))
         deciders = tuple(lockers[-1:])
         self._propose(
-            wave, {*lockers, *self._list_voters(wave.block, [*lockers, *self._get_others(lockers)])}
+            chosen, {*lockers, *self._list_voters(chosen.block, [*lockers, *self._get_others(lockers)])}
         )
-        self._vote("prevote", lockers, wave.block)
-        self._vote("precommit", deciders, wave.block)
+        self._vote("prevote", lockers, chosen.block)
+        self._vote("precommit", deciders, chosen.block)
         if lockers[:-1] and self._random.random() < self._crash_rate / 4:
-            self._interrupt_decision(lockers[:-1], wave.block)
+            self._interrupt_decision(lockers[:-1], chosen.block)
         else:
             self._crash(lockers[:-1])
-        self._note_wave(wave.block, lockers)
+        self._record_prevotes(chosen.block, lockers)
         self._deciders += deciders
         self._end_round(lockers, deciders)
 
@@ -293,26 +297,26 @@ class RoundPlanner:
                 self._forge(self._match("prevote"), crashed, forgery, _SPLIT_MS)
         # The next round offers the block that is not the last one noted.
         for block in (first, second) if point == "prevote" else (second, first):
-            self._note_wave(block, quorum if block == first else ())
+            self._record_prevotes(block, quorum if block == first else ())
         self._deciders += tuple(deciders if point == "prevote" else quorum[-1:])
         self._end_round(self._honest, [*deciders, *self._deciders])
 
     def _plan_decoy(self) -> None:
-        random, wave = self._random, self._choose_block(0.4)
-        quorum = self._list_voters(wave.block, self._order)
+        random, chosen = self._random, self._choose_block(0.4)
+        quorum = self._list_voters(chosen.block, self._order)
         minority = self._get_others(quorum)
         for variant in range(3, 3 + random.choice((1, 1, 1, 2, 4))):
             decoy = ForgedProposal(round=self.round, block=BlockChoice(self.round, variant))
             self._forge(self._match_start(), minority, decoy)
-        self._propose(wave, quorum)
-        late = ForgedProposal(round=self.round + (random.random() < 0.2), block=wave.block)
+        self._propose(chosen, quorum)
+        late = ForgedProposal(round=self.round + (random.random() < 0.2), block=chosen.block)
         self._forge(self._match("prevote"), minority, late, random.choice((0, 0, 200)))
-        self._forge(self._match("prevote"), self._honest, ForgedVotes(block=wave.block))
+        self._forge(self._match("prevote"), self._honest, ForgedVotes(block=chosen.block))
 
     def _generate_claim(self, block: BlockChoice) -> ForgedProposal:
         """Return a proposal whose valid round lacks a justification."""
         random = self._random
-        valid_round = random.choice((self._waves[-1].round, random.randint(0, self.round + 1)))
+        valid_round = random.choice((self._prevoted[-1].round, random.randint(0, self.round + 1)))
         observed = VoteList(random.choice(("none", *_OBSERVED_PADDINGS)))
         justification = observed if random.random() < 0.5 else generate_vote_list(random)
         return ForgedProposal(
@@ -320,13 +324,13 @@ class RoundPlanner:
         )
 
     def _plan_overturn(self) -> None:
-        random, wave = self._random, self._choose_block(0.8, self._last_block)
+        random, chosen = self._random, self._choose_block(0.8, self._last_block)
         everyone = (*self._honest, *self._byzantine)
-        if wave.round < self.round and random.random() < 0.4:
+        if chosen.round < self.round and random.random() < 0.4:
             # A quorum of an old round completes only now.
-            late_votes = ForgedVotes(round=wave.round, block=wave.block)
+            late_votes = ForgedVotes(round=chosen.round, block=chosen.block)
             self._forge(self._match_start(), self._honest, late_votes)
-        claim_count = random.choice((0, 1, 1, 2)) if self._waves and wave.round == self.round else 0
-        self._propose(wave, everyone, [self._generate_claim(wave.block) for _ in range(claim_count)])
-        self._vote("prevote", everyone, wave.block)
-        self._vote("precommit", everyone, wave.block)
+        claim_count = random.choice((0, 1, 1, 2)) if self._prevoted and chosen.round == self.round else 0
+        self._propose(chosen, everyone, [self._generate_claim(chosen.block) for _ in range(claim_count)])
+        self._vote("prevote", everyone, chosen.block)
+        self._vote("precommit", everyone, chosen.block)

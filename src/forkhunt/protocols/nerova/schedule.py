@@ -111,10 +111,8 @@ def plan_heights(random: Random, scenario: Scenario, heights: Sequence[int]) -> 
     for height, script in scripts.items():
         weights = _predict_weights(scenario, height)
         earlier_weights = _predict_weights(scenario, height - 2)
-        has_shifted, order = (
-            weights != earlier_weights,
-            _order_nodes(random, scenario, weights, earlier_weights),
-        )
+        has_shifted = weights != earlier_weights
+        order = _order_nodes(random, scenario, weights, earlier_weights)
         planner = RoundPlanner(random, scenario, height, weights, order, has_shifted=has_shifted)
         if height == heights[0] and random.random() < (0.6 if has_shifted else 0.15):
             scenario = _align_clients(scenario, planner)
