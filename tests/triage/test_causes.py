@@ -1,15 +1,21 @@
 """One finding per cause, on real builds with seeded bugs."""
 
+from random import Random
+
 import pytest
 from msgspec import structs
 
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
 from forkhunt.cli.files import load_scenario
-from forkhunt.model.scenario import Match, Scenario, Submit
+from forkhunt.fuzzer.search import Search
+from forkhunt.model.scenario import Crash, Match, Scenario, Submit
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.work import ExploreRequest, RecheckRequest, SearchOptions
 from forkhunt.protocols.nerova.genesis import Account, Genesis
 from forkhunt.protocols.nerova.transaction_types import Step, Transaction
+from forkhunt.triage import duplicates
+from forkhunt.triage.analysis import _add_hit_rate
+from forkhunt.triage.tally import Tally
 
 BUGS = [
     "expiry-signed",
@@ -136,6 +142,66 @@ def test_steering_avoids_known_triggers(build_clients, load_engine):
         structs.replace(request, known=(analyze_witness(engine, "expiry-signed").cause,))
     )
     assert len(steered.candidates) + sum(found.hit_count for found in steered.duplicates) < hit_count / 3
+
+
+def test_scenario_runs_again_without_the_known_trigger_that_fired(engine, monkeypatch):
+    # A cause that needs a coincidence is not steered away from before its first hit.
+    known = (structs.replace(analyze_witness(engine, "expiry-signed").cause, hit_rate=0.5),)
+    scenario = create_submissions(Transaction(expiry="max"), Transaction(), Transaction(expiry="max"))
+    run_scenario, executed = Search.run_scenario, []
+
+    def record_scenario(search, chosen):
+        executed.append(chosen)
+        return run_scenario(search, chosen)
+
+    monkeypatch.setattr(Search, "choose_scenario", lambda _: scenario)
+    monkeypatch.setattr(Search, "run_scenario", record_scenario)
+    monkeypatch.setattr("forkhunt.triage.steering._RETRY_SHARE", 1.0)
+    result = engine.explore(ExploreRequest(1, 10**9, scenario_limit=3, options=SMALL, known=known))
+
+    assert [chosen.rules for chosen in executed] == [scenario.rules, scenario.rules[1:], scenario.rules[1:2]]
+    assert [duplicate.hit_count for duplicate in result.duplicates] == [2]
+
+
+def test_fork_with_only_known_deviations_is_a_doubtful_duplicate(engine, monkeypatch):
+    cause, scenario = analyze_witness(engine, "lock-round-zero").cause, load_witness("lock-round-zero")
+    divergence = engine.simulator.run(scenario).divergences[0]
+
+    def explain_fork(known, seen_signatures=()):
+        found = duplicates.explain_divergence(engine.simulator, scenario, divergence, known, seen_signatures)
+        return found.cause, found.is_doubtful
+
+    assert explain_fork([cause]) == (cause, False)
+    assert explain_fork([cause], {cause.signature}) == (cause, True)
+    # Substitution fails if the substitute has a bug of its own.
+    monkeypatch.setattr(duplicates, "is_causal", lambda *_: False)
+    assert explain_fork([cause]) == (cause, True)
+    assert explain_fork([structs.replace(cause, deviation="sends a different precommit")])[0] is None
+
+
+def test_promoted_hit_is_no_longer_a_duplicate(engine):
+    cause = structs.replace(analyze_witness(engine, "expiry-signed").cause, hit_rate=0.5)
+    tally = Tally(engine.simulator, [cause])
+    for seed in range(2):
+        scenario = create_submissions(Transaction(expiry="max"), seed=seed)
+        tally.add_run(scenario, engine.simulator.run(scenario), is_unique=True)
+
+    for expected_counts in ([1], []):
+        tally.promote_doubtful_hit(Random(1), is_fork=False)
+        result = tally.create_result()
+        assert [duplicate.hit_count for duplicate in result.duplicates] == expected_counts
+        assert not any(duplicate.sample in result.candidates for duplicate in result.duplicates)
+    assert len(result.candidates) == 2
+
+
+def test_trigger_with_a_crash_is_never_sufficient(engine):
+    cause = analyze_witness(engine, "expiry-signed").cause
+    scenario = create_submissions(Transaction(expiry="max"), node_count=4)
+    scenario = structs.replace(scenario, rules=(*scenario.rules, Crash(at=Match(5), nodes=(0,))))
+    with_crash = structs.replace(cause, trigger=("crash", *cause.trigger))
+
+    assert _add_hit_rate(engine.simulator, scenario, cause).is_sufficient
+    assert not _add_hit_rate(engine.simulator, scenario, with_crash).is_sufficient
 
 
 def test_recheck_tells_a_fix_from_a_bug_that_remains(engine, load_engine, clean_builds):

@@ -141,7 +141,7 @@ class LocalEngine:
         tally = Tally(simulator, [request.cause])
         cost_limit = self._compute_cost(tally) + request.event_budget
         pending = list(parents)
-        while not tally.duplicates and (
+        while not tally.duplicate_hits and (
             pending or (self._compute_cost(tally) < cost_limit and not tally.candidates)
         ):
             scenario = pending.pop() if pending else mutator.mutate(random.choices(parents, weights)[0])

@@ -51,7 +51,7 @@ class Steering:
         return scenario
 
     def _steer_scenario(self, scenario: Scenario) -> Scenario | None:
-        """Return `scenario` without most known triggers, or None if one of them involves no rule to remove."""
+        """Return `scenario` without most known triggers, or None if one has no rule to remove."""
         if not self._known:
             return scenario
         features = describe_scenario(self._protocol, scenario)

@@ -49,7 +49,8 @@ class Tally:
         self._fired_counts: Counter[str] = Counter()
         self._compared_counts: Counter[str] = Counter()
         self._reports: dict[tuple[str, str], Report] = {}
-        self.duplicates: dict[str, Duplicate] = {}
+        # By signature. No list is empty.
+        self.duplicate_hits: dict[str, list[Hit]] = {}
         self.candidates: list[Reproduction] = []
         self._doubtful_hits: list[tuple[Cause, Hit]] = []
 
@@ -73,34 +74,34 @@ class Tally:
         hit_causes = []
         for divergence in result.divergences:
             cause, _, is_doubtful = explain_divergence(
-                self._simulator, scenario, divergence, self._known, self.duplicates
+                self._simulator, scenario, divergence, self._known, self.duplicate_hits
             )
             hit_causes.append(cause)
+            hit = Hit(scenario, result, divergence)
             if cause is None:
-                self.candidates.append(create_reproduction(scenario, result, divergence))
+                self.candidates.append(create_reproduction(*hit))
                 continue
+            self.duplicate_hits.setdefault(cause.signature, []).append(hit)
             if is_doubtful:
-                self._doubtful_hits.append((cause, Hit(scenario, result, divergence)))
-            duplicate = self.duplicates.get(cause.signature)
-            duplicate = duplicate or Duplicate(
-                cause.signature, 0, create_reproduction(scenario, result, divergence)
-            )
-            self.duplicates[cause.signature] = structs.replace(duplicate, hit_count=duplicate.hit_count + 1)
+                self._doubtful_hits.append((cause, hit))
         return hit_causes
 
     def promote_doubtful_hit(self, random: Random, *, is_fork: bool) -> None:
-        """Make one duplicate a candidate: its evidence could also fit another, rarer bug."""
-        hits = [item for item in self._doubtful_hits if item[0].is_fork == is_fork]
-        if hits:
-            # Each cause is equally likely, however many hits it has, and short runs are cheap to analyze.
-            costs = [
-                self.duplicates[cause.signature].hit_count * hit.result.event_count for cause, hit in hits
-            ]
-            cause, hit = random.choices(hits, [1 / cost for cost in costs])[0]
-            self._doubtful_hits.remove((cause, hit))
-            self.candidates.append(create_reproduction(*hit))
-            duplicate = self.duplicates[cause.signature]
-            self.duplicates[cause.signature] = structs.replace(duplicate, hit_count=duplicate.hit_count - 1)
+        """Make one duplicate a candidate instead: its evidence could also fit another, rarer bug."""
+        doubtful = [(cause, hit) for cause, hit in self._doubtful_hits if cause.is_fork == is_fork]
+        if not doubtful:
+            return
+        # Each cause is equally likely, however many hits it has, and short runs are cheap to analyze.
+        weights = [
+            1 / (len(self.duplicate_hits[cause.signature]) * hit.result.event_count)
+            for cause, hit in doubtful
+        ]
+        cause, hit = random.choices(doubtful, weights)[0]
+        self.candidates.append(create_reproduction(*hit))
+        self._doubtful_hits.remove((cause, hit))
+        self.duplicate_hits[cause.signature].remove(hit)
+        if not self.duplicate_hits[cause.signature]:
+            del self.duplicate_hits[cause.signature]
 
     def create_result(self) -> ExploreResult:
         """Return everything counted so far."""
@@ -113,6 +114,9 @@ class Tally:
         return ExploreResult(
             structs.replace(statistics, **counts),
             candidates=tuple(self.candidates),
-            duplicates=tuple(self.duplicates.values()),
+            duplicates=tuple(
+                Duplicate(signature, len(hits), create_reproduction(*hits[0]))
+                for signature, hits in self.duplicate_hits.items()
+            ),
             reports=tuple(self._reports.values()),
         )
