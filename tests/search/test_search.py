@@ -87,15 +87,22 @@ def test_unit_is_independent_of_hash_seed_and_earlier_units(
     assert outputs[0] == outputs[1]
 
 
+@pytest.mark.parametrize(
+    ("bug", "seed_count", "factor"), [("quorum-two-f-plus-one", 8, 2), ("second-vote-after-restart", 4, 1)]
+)
 def test_feedback_finds_a_masked_bug_more_often_and_its_hits_replay(
-    build_clients: Callable[..., Path], load_engine: Callable[[Path], LocalEngine]
+    build_clients: Callable[..., Path],
+    load_engine: Callable[[Path], LocalEngine],
+    bug: str,
+    seed_count: int,
+    factor: int,
 ) -> None:
-    engine = load_engine(build_clients(["quorum-two-f-plus-one"]))
+    engine = load_engine(build_clients([bug]))
     hit_counts: Counter[str] = Counter()
     for strategy in ("guided", "unguided"):
         options = SearchOptions(strategy, (16,), (1,))
-        for seed in range(8):
+        for seed in range(seed_count):
             for candidate in engine.explore(ExploreRequest(seed, 1_500_000, None, 1000, options)).candidates:
                 hit_counts[strategy] += 1
                 assert engine.confirm(candidate, 1).reproduced_count == 1
-    assert hit_counts["guided"] > 2 * hit_counts["unguided"]
+    assert hit_counts["guided"] > factor * hit_counts["unguided"]

@@ -138,16 +138,20 @@ def test_torn_file_keeps_synced_bytes_and_any_prefix_of_the_rest():
     assert outcomes == {b"ab", b"abc", b"abcd", b"abcde"}
 
 
+@pytest.mark.parametrize("disk", ["keep", "lose"])
 @pytest.mark.parametrize("files", [range(5), [0] * 5], ids=["sparse files", "repeated growth"])
-def test_unbounded_file_growth_fails_only_its_node(files):
+def test_unbounded_file_growth_fails_only_its_node(files, disk):
     outputs = [
         abi.encode_record(abi.TRUNCATE, file, struct.pack("<Q", length))
         for file in files
         for length in (0, abi.FILE_CAPACITY)
     ]
+    if disk == "lose":
+        # Lost writes take no space, so only synced ones can exceed the capacity.
+        outputs += [abi.encode_record(abi.SYNC, file) for file in files]
     result, _ = run_script(
         lambda item: [encode_finalization(1, b"a")] if item.node else outputs,
-        model.Crash(at=Match(time_ms=5), nodes=(0,), disk="keep"),
+        model.Crash(at=Match(time_ms=5), nodes=(0,), disk=disk),
         heights=2,
     )
     assert [(failure.node, failure.message) for failure in result.failures] == [
