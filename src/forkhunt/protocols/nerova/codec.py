@@ -21,7 +21,6 @@ BLOCKS: Final = 6
 
 NIL: Final = bytes(16)
 NO_ROUND: Final = 0xFFFFFFFF
-MAX_ROUND: Final = 1023
 
 VOTE_SIZE: Final = 38
 MAX_ADDRESS_SIZE: Final = 32
@@ -255,11 +254,6 @@ def _read_certificate(reader: Reader) -> Certificate:
     return Certificate(reader.read_integer(4), _read_votes(reader))
 
 
-def decode_certificate(data: bytes) -> Certificate:
-    """Decode a certificate."""
-    return decode_whole(_read_certificate, data)
-
-
 def encode_block(block: Block) -> bytes:
     """Encode `block`."""
     return (
@@ -316,11 +310,6 @@ def encode_commit(commit: Commit) -> bytes:
 
 def _read_commit(reader: Reader) -> Commit:
     return Commit(reader.read_bytes(0, MAX_BLOCK_SIZE, "block"), _read_certificate(reader))
-
-
-def decode_commit(data: bytes) -> Commit:
-    """Decode a commit."""
-    return decode_whole(_read_commit, data)
 
 
 def encode_blocks(blocks: Blocks) -> bytes:

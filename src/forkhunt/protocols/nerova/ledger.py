@@ -38,8 +38,6 @@ from forkhunt.protocols.nerova.ledger_codec import (
 from forkhunt.protocols.nerova.validators import choose_powers, rank_nodes
 
 MAX_QUEUE_SIZE: Final = 64
-# The sections of the state root, in the order of their digests in a finalization's detail.
-SECTION_NAMES: Final = ("accounts", "results", "stakes", "queue", "validators")
 NEW_ACCOUNT: Final = (0, 0)
 
 
