@@ -87,6 +87,8 @@ def _encode_setup() -> tuple[list[HostCall], bytes]:
     handler = stub.STUB_ADDRESS + stub.HANDLER_OFFSET
     # SA_SIGINFO | SA_ONSTACK | SA_RESTORER, with every signal blocked in the handler.
     action = store_words(handler, 0x0C000004, 0, -1)
+    # SIGSYS adds SA_NODEFER and blocks nothing, so that the stub can return without rt_sigreturn.
+    actions = dict.fromkeys(_HANDLED_SIGNALS, action) | {signal.SIGSYS: store_words(handler, 0x4C000004, 0, 0)}
     mask = ~sum(1 << number - 1 for number in _HANDLED_SIGNALS)
     program = _encode_filter()
     rights = struct.pack("<Qiii", 20, socket.SOL_SOCKET, socket.SCM_RIGHTS, _LISTENER_DESCRIPTOR)
@@ -98,7 +100,7 @@ def _encode_setup() -> tuple[list[HostCall], bytes]:
         ("setrlimit", resource.RLIMIT_CORE, store_words(0, 0)),
         ("setrlimit", resource.RLIMIT_DATA, store_words(MEMORY_LIMIT, MEMORY_LIMIT)),
         ("sigaltstack", store_words(stack, 0, stub.SIGNAL_STACK_SIZE)),
-        *(("rt_sigaction", number, action, 0, 8) for number in _HANDLED_SIGNALS),
+        *(("rt_sigaction", number, address, 0, 8) for number, address in actions.items()),
         ("rt_sigprocmask", signal.SIG_SETMASK, store_words(mask), 0, 8),
         # The host's stack and vDSO hold its clock, random bytes and randomized addresses.
         ("munmap", stub.CLIENT_START, _ADDRESS_SPACE_END - stub.CLIENT_START),

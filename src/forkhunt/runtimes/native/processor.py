@@ -16,7 +16,7 @@ from forkhunt.runtimes.native.stub import RAX, RBX, RCX, RDX
 # CPUID leaf 1, EDX. Linux also passes it as AT_HWCAP.
 BASE_FEATURES: Final = 0x078BFBFF
 # What CPUID promises to clients, and what the stub uses, as /proc/cpuinfo names it.
-REQUIRED_HOST_FLAGS: Final = frozenset({"aes", "cx16", "fsgsbase", "pclmulqdq", "popcnt", "sse4_2"})
+REQUIRED_HOST_FLAGS: Final = frozenset({"aes", "cx16", "fsgsbase", "pclmulqdq", "popcnt", "sse4_2", "xsave"})
 
 
 class Trap(IntEnum):

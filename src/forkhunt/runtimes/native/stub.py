@@ -60,6 +60,7 @@ HOST_CALL: Final = struct.Struct("<7q")
 
 # Offsets from the start of struct ucontext. The siginfo follows it.
 REGISTERS_OFFSET: Final = 40
+FPU_POINTER_OFFSET: Final = 224
 SIGNAL_INFO_OFFSET: Final = 304
 _REGISTER_NAMES: Final = "r8 r9 r10 r11 r12 r13 r14 r15 rdi rsi rbp rbx rdx rax rcx rsp rip flags".split()  # noqa: SIM905
 REGISTER_COUNT: Final = len(_REGISTER_NAMES)
@@ -82,6 +83,8 @@ def _saved(register: str) -> str:
     return f"qword ptr [rsp + {REGISTERS_OFFSET + 8 * _REGISTER_NAMES.index(register)}]"
 
 
+_RESTORE_REGISTERS: Final = "\n".join(f"mov {name}, {_saved(name)}" for name in _REGISTER_NAMES[:RCX])
+
 _SOURCE: Final = f"""
 .intel_syntax noprefix
 .org {ENTRY_OFFSET}
@@ -96,8 +99,14 @@ _SOURCE: Final = f"""
     jmp run_host_calls
 
 .org {HANDLER_OFFSET}
+    mov rax, {_word(FRAME_ADDRESS)}
+    test rax, rax
+    cmovz rax, rdx
+    cmp rax, rdx
+    jne terminate                   # a nested frame: the stub itself has faulted
     mov {_word(FRAME_ADDRESS)}, rdx
     mov rsp, rdx
+    mov r15d, edi                   # the signal, kept until the return
     cmp edi, 31                     # SIGSYS
     jne notify
     cmp {_word(TIME_SLICE)}, 0
@@ -181,11 +190,30 @@ resume:
     jz trap                         # after the setup, to obtain the first frame
     mov rax, {_word(FS_BASE)}
     wrfsbase rax
-return:
+return:                             # without entering the kernel, if possible
+    cmp r15d, 31                    # any other signal has changed the signal mask
+    jne return_through_kernel
+    mov rcx, {_saved("rcx")}        # equal to rip after a syscall instruction
+    cmp rcx, {_saved("rip")}
+    jne return_through_kernel
+    test {_saved("flags")}, 0x40100 # the trap and alignment check flags would apply to the stub
+    jnz return_through_kernel
+    mov rbx, [rsp + {FPU_POINTER_OFFSET}]
+    mov eax, [rbx + 472]            # xfeatures of struct _fpx_sw_bytes
+    mov edx, [rbx + 476]
+    xrstor64 [rbx]
+    push {_saved("flags")}
+    popfq
+{_RESTORE_REGISTERS}
+    mov rsp, {_saved("rsp")}
+    jmp rcx
+return_through_kernel:
     mov eax, 15                     # rt_sigreturn
     syscall
 trap:
     ud2
+terminate:
+    hlt                             # raises SIGSEGV, which is fatal while it is blocked
 
 run_host_calls:
     mov ebx, {SHARED_ADDRESS + HOST_CALLS_OFFSET}

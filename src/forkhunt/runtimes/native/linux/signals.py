@@ -11,6 +11,7 @@ from forkhunt.runtimes.native.sandbox import Sandbox
 from forkhunt.runtimes.native.scheduler import PROCESS_ID, Scheduler, Thread
 from forkhunt.runtimes.native.stub import (
     FLAGS,
+    FPU_POINTER_OFFSET,
     RAX,
     RDI,
     RDX,
@@ -31,7 +32,6 @@ _IGNORED_BY_DEFAULT: Final = (signal.SIGCHLD, signal.SIGCONT, signal.SIGURG, sig
 _RED_ZONE_SIZE: Final = 128
 _DIRECTION_FLAG: Final = 0x400
 _MASK_OFFSET: Final = 296
-_FPU_POINTER_OFFSET: Final = 224
 # The ucontext, the siginfo, then a zeroed FXSAVE area. The real FPU state stays with the supervisor.
 _FPU_OFFSET: Final = SIGNAL_INFO_OFFSET + 128
 _FRAME_SIZE: Final = _FPU_OFFSET + 512
@@ -180,7 +180,7 @@ class Signals:
         frame = bytearray(_FRAME_SIZE)
         frame[_REGISTERS] = sandbox.frame[_REGISTERS]
         struct.pack_into("<3q", frame, 16, base, 0, size)
-        struct.pack_into("<q", frame, _FPU_POINTER_OFFSET, address + _FPU_OFFSET)
+        struct.pack_into("<q", frame, FPU_POINTER_OFFSET, address + _FPU_OFFSET)
         struct.pack_into("<qi4xi4xq", frame, _MASK_OFFSET, thread.signal_mask, number, code, detail)
         sandbox.flush_host_calls()
         try:
