@@ -66,6 +66,7 @@ class RecordingInstance:
 
 class RecordingRuntime:
     supports_snapshots = False
+    has_protocol_timers = True
 
     def __init__(self, runtime, instances):
         self._runtime, self._instances = runtime, instances

@@ -55,6 +55,7 @@ class ScriptedInstance:
 
 class ScriptedRuntime:
     supports_snapshots = False
+    has_protocol_timers = True
 
     def __init__(self, script):
         self.script, self.inputs = script, []

@@ -47,6 +47,8 @@ class Runtime(typing.Protocol):
     """One loaded build."""
 
     supports_snapshots: bool
+    # Whether a TIMER record names one timeout of the protocol, so that a shadow's expires with its node's.
+    has_protocol_timers: bool
 
     def start(self, seed: int) -> Instance:
         """Return a new instance whose randomness is a function of the 63-bit `seed`.

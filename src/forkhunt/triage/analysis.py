@@ -27,6 +27,7 @@ from forkhunt.triage.duplicates import explain_divergence
 from forkhunt.triage.goals import DeviationGoal, DivergenceGoal, ExecutionGoal, Hit
 from forkhunt.triage.minimizer import Minimizer
 from forkhunt.triage.reproduction import create_reproduction
+from forkhunt.triage.substitution import is_culprit
 from forkhunt.triage.symptoms import list_symptoms
 from forkhunt.triage.triggers import (
     count_rules,
@@ -141,7 +142,7 @@ def _name_execution_cause(simulator: Simulator, minimal: Hit, known: Sequence[Ca
 
 def _name_fork_cause(simulator: Simulator, minimal: Hit, known: Sequence[Cause]) -> Cause:
     deviation = find_causal_deviation(simulator, minimal.scenario, minimal.divergence, known)
-    if deviation is None:
+    if deviation is None or not is_culprit(simulator, minimal.scenario, deviation.client):
         return derive_plain_fork_cause(simulator, minimal.scenario)
     # Most of a fork's scenario only turns the deviation into a fork, and that is no part of the cause.
     goal = DeviationGoal(simulator, minimal, deviation)

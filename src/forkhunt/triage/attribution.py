@@ -14,13 +14,14 @@ from forkhunt.model.finding import Cause
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario
 from forkhunt.simulator.deviations import FINALIZATION_PREFIX, RESTART_SUFFIX, Deviation
-from forkhunt.simulator.oracle import Divergence
+from forkhunt.simulator.oracle import Divergence, Side
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.triage.substitution import find_forking_clients, replace_client
+from forkhunt.triage.substitution import find_forking_clients, has_exact_shadows, replace_client
 from forkhunt.triage.symptoms import Symptom, find_symptom, list_symptoms
 from forkhunt.triage.triggers import create_trigger, describe_scenario
 
 _MAX_SUBSTITUTIONS: Final = 6
+_MAX_TIE_SEED_COUNT: Final = 32
 
 
 def truncate_scenario(scenario: Scenario, height: int) -> Scenario:
@@ -89,6 +90,20 @@ def find_causal_deviation(
     return groups[0][0] if groups else None
 
 
+def _find_joining_clients(
+    simulator: Simulator, scenario: Scenario, height: int, side: Side, excluded: set[str]
+) -> set[str]:
+    """Return the clients, other than `excluded`, with which the nodes of `side` still form a side."""
+    clients = set()
+    for name in sorted(set(simulator.client_names) - excluded):
+        result = simulator.run(replace_client(scenario, side.nodes, name))
+        sides = [other for found in result.divergences if found.height == height for other in found.sides]
+        # Another client can propose another block, so the values themselves may have changed.
+        if any(set(other.nodes) == set(side.nodes) for other in sides):
+            clients.add(name)
+    return clients
+
+
 def _attribute_execution(
     simulator: Simulator, scenario: Scenario, divergence: Divergence
 ) -> tuple[Symptom, set[str]]:
@@ -102,22 +117,17 @@ def _attribute_execution(
             is_on_side = deviation.node in symptom.side.nodes
             if is_on_side and deviation.behavior == FINALIZATION_PREFIX + symptom.difference:
                 return symptom, set(deviation.clients)
-    options = []
-    for symptom in symptoms:
-        clients = set(symptom.side.clients)
-        for name in sorted(set(simulator.client_names) - clients):
-            result = simulator.run(replace_client(scenario, symptom.side.nodes, name))
-            sides = [
-                side
-                for found in result.divergences
-                if found.height == divergence.height
-                for side in found.sides
-            ]
-            # Another client can propose another block, so the values themselves may have changed.
-            if any(set(side.nodes) == set(symptom.side.nodes) for side in sides):
-                clients.add(name)
-        options.append((symptom, clients))
-    return min(options, key=lambda option: len(option[1]))
+    options = [(symptom, set(symptom.side.clients)) for symptom in symptoms]
+    # A substitute changes the schedule, which can hide a thread race on the other side and leave a tie.
+    can_break_tie = len(simulator.client_names) > 2 and not has_exact_shadows(simulator)
+    for offset in range(_MAX_TIE_SEED_COUNT if can_break_tie else 1):
+        variant = structs.replace(scenario, seed=scenario.seed ^ offset)
+        for symptom, clients in options:
+            clients |= _find_joining_clients(simulator, variant, divergence.height, symptom.side, clients)
+        best = min(options, key=lambda option: len(option[1]))
+        if all(clients == best[1] or len(clients) > len(best[1]) for _, clients in options):
+            break
+    return best
 
 
 def create_cause(
@@ -138,8 +148,8 @@ def derive_execution_cause(simulator: Simulator, scenario: Scenario, divergence:
 
 
 def derive_plain_fork_cause(simulator: Simulator, scenario: Scenario) -> Cause:
-    """Return the cause of a fork in which shadows show no deviation."""
-    if simulator.protocol.has_comparable_outputs:
+    """Return the cause of a fork in which shadows show no deviation that matters."""
+    if has_exact_shadows(simulator):
         # All builds act alike here, so they share the bug, or the protocol itself is unsafe.
         return create_cause(simulator.protocol, scenario, (), "forks", is_fork=True)
     clients = find_forking_clients(simulator, scenario)

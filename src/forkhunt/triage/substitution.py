@@ -38,6 +38,17 @@ def find_forking_clients(simulator: Simulator, scenario: Scenario) -> tuple[str,
     return tuple(name for name in names if _is_forking_alone(simulator, scenario, name, _SEED_COUNT))
 
 
+def has_exact_shadows(simulator: Simulator) -> bool:
+    """Test whether a shadow deviates only because of a bug. One with its own timers also does without."""
+    runtimes = simulator.runtimes.values()
+    return simulator.protocol.has_comparable_outputs and all(each.has_protocol_timers for each in runtimes)
+
+
+def is_culprit(simulator: Simulator, scenario: Scenario, client: str) -> bool:
+    """Test the `client` that shadows blame for the fork in `scenario`, unless they are exact."""
+    return has_exact_shadows(simulator) or _is_forking_alone(simulator, scenario, client, _SEED_COUNT)
+
+
 def is_explained(simulator: Simulator, scenario: Scenario, cause: Cause) -> bool:
     """Test whether the fork in `scenario` needs the trigger of `cause`, and spares the other clients."""
     indexes = match_trigger(cause.trigger, describe_scenario(simulator.protocol, scenario))

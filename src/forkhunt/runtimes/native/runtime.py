@@ -92,6 +92,7 @@ class NativeRuntime:
     """Implements `Runtime`. An instance's process dies with the thread that ran its first step."""
 
     supports_snapshots = False
+    has_protocol_timers = False
 
     def __init__(self, build: Build, daemon: Daemon) -> None:
         _check_host(build)

@@ -81,6 +81,7 @@ class WasmRuntime:
     """Implements `Runtime`. One thread at a time may use it."""
 
     supports_snapshots = True
+    has_protocol_timers = True
 
     def __init__(self, build: Build, *, instrumented: bool) -> None:
         try:
