@@ -10,8 +10,6 @@ import struct
 import subprocess
 import time
 import weakref
-from fcntl import ioctl
-from select import POLLIN, poll
 from typing import Final
 
 from forkhunt.runtimes.native import stub
@@ -24,19 +22,12 @@ from forkhunt.runtimes.native.confinement import (
     HostCall,
 )
 from forkhunt.runtimes.native.errors import ClientError, SandboxError, SystemCallError
+from forkhunt.runtimes.native.listener import Listener
 from forkhunt.runtimes.native.stub import CLIENT_TURN
 
 STEP_CPU_SECONDS: Final = 5.0
 BUSY_LOOP_MESSAGE: Final = "busy loop: a step exceeded its limit of calls or CPU time"
-_POLL_TIMEOUT_MS: Final = 100
 _MAX_PATH_LENGTH: Final = 4096
-
-_NOTIFY_RECEIVE: Final = 0xC0502100
-_NOTIFY_SEND: Final = 0xC0182101
-_NOTIFY_SET_FLAGS: Final = 0x40082104
-_SYNC_WAKE_UP: Final = 1
-_EMPTY_NOTIFICATION: Final = bytes(80)
-_SUCCESS_RESPONSE: Final = bytes(16)
 
 
 class Sandbox:
@@ -48,8 +39,8 @@ class Sandbox:
             try:
                 self._spawn(image_descriptor, resources)
                 self.reset_cpu_time()
+                # The first notification ends the setup, and the second has the first frame.
                 self._wait_for_notification()
-                self._finish_host_calls()
                 self.resume()
             except (OSError, ClientError) as error:
                 raise SandboxError(
@@ -87,50 +78,23 @@ class Sandbox:
         if not descriptors:
             self._finish_host_calls()
             raise ClientError("its stub did not start")
-        self._listener = descriptors[0]
-        resources.callback(os.close, self._listener)
+        resources.callback(os.close, descriptors[0])
+        self._listener = Listener(descriptors[0])
         self._memory = os.open(f"/proc/{self._child.pid}/mem", os.O_RDWR)
         resources.callback(os.close, self._memory)
-        # Wakes each side on the other's core. Before Linux 6.6 the handover is slower but the same.
-        with contextlib.suppress(OSError):
-            ioctl(self._listener, _NOTIFY_SET_FLAGS, _SYNC_WAKE_UP)
-        poller = poll()
-        poller.register(self._listener, POLLIN)
-        self._poll = poller.poll
-        self._message = bytearray(_EMPTY_NOTIFICATION)
 
     def resume(self) -> None:
         """Run the process until it traps. Raise ClientError if it dies or stays in a busy loop."""
-        words = self.words
-        words[CLIENT_TURN] = 1
-        while True:
-            try:  # noqa: SIM105  # contextlib.suppress is too slow for this path
-                ioctl(self._listener, _NOTIFY_SEND, self._message)
-            except FileNotFoundError:
-                pass
-            self._wait_for_notification()
-            if not words[CLIENT_TURN]:
-                break
-            # SIGSTOP or a cgroup freeze cancelled the notification, and the kernel has repeated it.
+        self.words[CLIENT_TURN] = 1
+        self._wait_for_notification()
+
+    def _wait_for_notification(self) -> None:
+        # SIGSTOP or a cgroup freeze cancels a notification. The kernel repeats it, in the client's turn.
+        while not self._listener.exchange_messages() or self.words[CLIENT_TURN]:
+            self._check_alive()
             self.check_cpu_time()
         if self._host_calls:
             self._finish_host_calls()
-
-    def _wait_for_notification(self) -> None:
-        message = self._message
-        while True:
-            events = self._poll(_POLL_TIMEOUT_MS)
-            if events and events[0][1] & POLLIN:
-                message[:] = _EMPTY_NOTIFICATION
-                try:
-                    ioctl(self._listener, _NOTIFY_RECEIVE, message)
-                except (FileNotFoundError, InterruptedError):
-                    continue
-                # A response starts with the notification's id.
-                message[8:24] = _SUCCESS_RESPONSE
-                return
-            self._check_alive()
-            self.check_cpu_time()
 
     def _check_alive(self) -> None:
         status = self._child.poll()
