@@ -1,6 +1,7 @@
 """The native runtime behind the event kernel's interface."""
 
 import ctypes
+import gc
 import hashlib
 import platform
 import resource
@@ -24,6 +25,9 @@ from forkhunt.runtimes.native.processor import REQUIRED_HOST_FLAGS
 # Unlike ctypes, cffi returns a defined value when a callback is interrupted before its first line.
 _FFI: Final = cffi.FFI()
 _STEP_TYPE: Final = _FFI.typeof("int64_t(*)(int64_t, int64_t, int64_t, int64_t, char **)")
+# Each connection adds objects that live as long as its node. With Python's default thresholds of
+# (700, 10, 10), collections traverse them again and again, which costs 4% of a run.
+_COLLECTION_THRESHOLDS: Final = (20_000, 3, 3)
 
 
 def _check_host(build: Build) -> None:
@@ -107,6 +111,8 @@ class NativeRuntime:
         # Each instance holds three descriptors, and a run can have several hundred instances.
         _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+        if gc.get_threshold() < _COLLECTION_THRESHOLDS:
+            gc.set_threshold(*_COLLECTION_THRESHOLDS)
 
     def start(self, seed: int) -> NativeInstance:
         return NativeInstance(Node(self._image, self._daemon, seed))
