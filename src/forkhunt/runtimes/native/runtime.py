@@ -1,6 +1,5 @@
 """The native runtime behind the event kernel's interface."""
 
-import ctypes
 import gc
 import hashlib
 import platform
@@ -24,6 +23,7 @@ from forkhunt.runtimes.native.processor import REQUIRED_HOST_FLAGS
 
 # Unlike ctypes, cffi returns a defined value when a callback is interrupted before its first line.
 _FFI: Final = cffi.FFI()
+_OUTBOX_TYPE: Final = _FFI.typeof("char[]")
 _STEP_TYPE: Final = _FFI.typeof("int64_t(*)(int64_t, int64_t, int64_t, int64_t, char **)")
 # Each connection adds objects that live as long as its node. With Python's default thresholds of
 # (700, 10, 10), collections traverse them again and again, which costs 4% of a run.
@@ -45,8 +45,10 @@ class NativeInstance:
 
     def __init__(self, node: Node) -> None:
         self._node = node
-        self._inbox = np.empty(INBOX_CAPACITY, np.uint8)
-        self.inbox_address = self._inbox.ctypes.data
+        inbox = np.empty(INBOX_CAPACITY, np.uint8)
+        # A slice of this buffer is `bytes`.
+        self._inbox = _FFI.buffer(_FFI.from_buffer(inbox))
+        self.inbox_address = inbox.ctypes.data
         self._outbox: Any = None
         self._failure = ""
         self._error: BaseException | None = None
@@ -57,12 +59,12 @@ class NativeInstance:
         if self._failure:
             return STEP_FAILED
         try:
-            records = self._node.step(ctypes.string_at(self.inbox_address, length), monotonic_ns, wall_ns)
+            records = self._node.step(self._inbox[:length], monotonic_ns, wall_ns)
         except ClientError as error:
             self._failure = self._node.console.describe_failure(str(error))
             self._node.stop()
             return STEP_FAILED
-        outbox_pointer[0] = self._outbox = _FFI.from_buffer(records)
+        outbox_pointer[0] = self._outbox = _FFI.from_buffer(_OUTBOX_TYPE, records)
         return len(records)
 
     def _store_error(self, _type: type, error: BaseException, traceback: Any) -> None:

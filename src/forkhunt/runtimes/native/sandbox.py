@@ -27,6 +27,7 @@ from forkhunt.runtimes.native.stub import CLIENT_TURN
 
 STEP_CPU_SECONDS: Final = 5.0
 BUSY_LOOP_MESSAGE: Final = "busy loop: a step exceeded its limit of calls or CPU time"
+_UNMETERED_SECONDS: Final = 0.05
 _MAX_PATH_LENGTH: Final = 4096
 
 
@@ -105,11 +106,16 @@ class Sandbox:
 
     def reset_cpu_time(self) -> None:
         """Start the interval that `check_cpu_time` limits."""
-        self._cpu_deadline = self._read_cpu_time() + STEP_CPU_SECONDS
+        self._interval_start = time.monotonic()
+        self._cpu_deadline: float | None = None
 
     def check_cpu_time(self) -> None:
         """Detect a busy loop by CPU time, which neither load nor a paused machine advances."""
-        if self._read_cpu_time() > self._cpu_deadline:
+        if self._cpu_deadline is None:
+            # Reading the CPU time takes two system calls, and nearly every step ends before it matters.
+            if time.monotonic() - self._interval_start > _UNMETERED_SECONDS:
+                self._cpu_deadline = self._read_cpu_time() + STEP_CPU_SECONDS
+        elif self._read_cpu_time() > self._cpu_deadline:
             raise ClientError(BUSY_LOOP_MESSAGE)
 
     def _read_cpu_time(self) -> float:
