@@ -88,7 +88,9 @@ def _encode_setup() -> tuple[list[HostCall], bytes]:
     # SA_SIGINFO | SA_ONSTACK | SA_RESTORER, with every signal blocked in the handler.
     action = store_words(handler, 0x0C000004, 0, -1)
     # SIGSYS adds SA_NODEFER and blocks nothing, so that the stub can return without rt_sigreturn.
-    actions = dict.fromkeys(_HANDLED_SIGNALS, action) | {signal.SIGSYS: store_words(handler, 0x4C000004, 0, 0)}
+    actions = dict.fromkeys(_HANDLED_SIGNALS, action) | {
+        signal.SIGSYS: store_words(handler, 0x4C000004, 0, 0)
+    }
     mask = ~sum(1 << number - 1 for number in _HANDLED_SIGNALS)
     program = _encode_filter()
     rights = struct.pack("<Qiii", 20, socket.SOL_SOCKET, socket.SCM_RIGHTS, _LISTENER_DESCRIPTOR)
