@@ -67,6 +67,7 @@ class RecordingInstance:
 class RecordingRuntime:
     supports_snapshots = False
     has_protocol_timers = True
+    budget_divisor = 1
 
     def __init__(self, runtime, instances):
         self._runtime, self._instances = runtime, instances

@@ -56,6 +56,7 @@ class ScriptedInstance:
 class ScriptedRuntime:
     supports_snapshots = False
     has_protocol_timers = True
+    budget_divisor = 1
 
     def __init__(self, script):
         self.script, self.inputs = script, []

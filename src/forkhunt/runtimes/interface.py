@@ -49,6 +49,8 @@ class Runtime(typing.Protocol):
     supports_snapshots: bool
     # Whether a TIMER record names one timeout of the protocol, so that a shadow's expires with its node's.
     has_protocol_timers: bool
+    # Divides the event budget of a search unit, which is sized for WebAssembly.
+    budget_divisor: int
 
     def start(self, seed: int) -> Instance:
         """Return a new instance whose randomness is a function of the 63-bit `seed`.

@@ -1,5 +1,6 @@
 """The engine: runs each kind of work unit on one set of builds."""
 
+import math
 from collections.abc import Mapping, Sequence
 from random import Random
 from typing import Final
@@ -59,7 +60,9 @@ class LocalEngine:
         search = Search(self.simulator, request.seed, request.options, request.corpus, request.known)
         steering = Steering(search.random, self.simulator.protocol, request.known)
         tally = Tally(self.simulator, request.known)
-        cost_limit = self._compute_cost(tally) + request.event_budget
+        divisor = max(runtime.budget_divisor for runtime in self.simulator.runtimes.values())
+        event_budget = math.ceil(request.event_budget / divisor)
+        cost_limit = self._compute_cost(tally) + event_budget
         samples: list[AuditSample] = []
         retry: Scenario | None = None
         while (
@@ -81,7 +84,7 @@ class LocalEngine:
                 samples.append(
                     AuditSample(encode_scenario(scenario), result.trace_digest, result.step_digests)
                 )
-        spent_share = 1 - (cost_limit - self._compute_cost(tally)) / max(1, request.event_budget)
+        spent_share = 1 - (cost_limit - self._compute_cost(tally)) / max(1, event_budget)
         for is_fork, share in _PROMOTION_SHARES:
             if search.random.random() < share * spent_share:
                 tally.promote_doubtful_hit(search.random, is_fork=is_fork)

@@ -99,6 +99,8 @@ class NativeRuntime:
 
     supports_snapshots = False
     has_protocol_timers = False
+    # A unit then takes about 20 core-seconds. Shorter ones would mostly be audits and doubtful duplicates.
+    budget_divisor = 15
 
     def __init__(self, build: Build, daemon: Daemon) -> None:
         _check_host(build)

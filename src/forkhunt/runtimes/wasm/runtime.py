@@ -82,6 +82,7 @@ class WasmRuntime:
 
     supports_snapshots = True
     has_protocol_timers = True
+    budget_divisor = 1
 
     def __init__(self, build: Build, *, instrumented: bool) -> None:
         try:
