@@ -292,6 +292,21 @@ static void make_random_calls(void) {
     }
 }
 
+/* The first call is answered by the stub, and the second by the supervisor. */
+static void check_registers(void) {
+    for (int index = 0; index < 2; index++) {
+        long result = index ? SYS_getppid : SYS_setsockopt, integer = 0x1234, vector = 0x5678;
+        char carry;
+        __asm__ volatile("mov %1, %%r15; movq %2, %%xmm9; stc; syscall; setc %3; mov %%r15, %1; movq %%xmm9, %2"
+                         : "+a"(result), "+b"(integer), "+S"(vector), "=q"(carry)
+                         : "D"(0L), "d"(0L)
+                         : "rcx", "r11", "r15", "xmm9", "memory");
+        CHECK(integer == 0x1234 && vector == 0x5678 && carry);
+    }
+    puts("done");
+}
+
+static void write_invalid_buffer(void) { syscall(SYS_write, open_socket(SOCK_STREAM, 7001, 0), 16, 1); }
 static void make_call(void) { syscall(atoi(arguments[0]), 0, 0, 0, 0, 0, 0); }
 static void create_file(void) { open(arguments[0], O_WRONLY | O_CREAT, 0644); }
 static void loop_forever(void) { while (!flag) {} }
@@ -309,7 +324,7 @@ int main(int argument_count, char **all_arguments) {
     RUN(check_descriptors); RUN(check_signals); RUN(use_files); RUN(relay_stream); RUN(echo_datagrams);
     RUN(reach_host); RUN(call_through_stub); RUN(make_call); RUN(create_file); RUN(loop_forever);
     RUN(loop_with_calls); RUN(flood_output); RUN(exhaust_memory); RUN(dereference_null); RUN(use_rdrand);
-    RUN(fail_assertion); RUN(make_random_calls);
+    RUN(fail_assertion); RUN(make_random_calls); RUN(check_registers); RUN(write_invalid_buffer);
     fflush(stdout);
     /* An exit is a client failure, so only a run on the host's kernel, which has no /client, ends. */
     while (access("/client", F_OK) == 0) pause();

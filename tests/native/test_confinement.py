@@ -38,6 +38,7 @@ def count_descriptors() -> int:
             "denied system call: open (creating '/data/x', which is not a file of the protocol)",
         ),
         ("dereference_null", "terminated by SIGSEGV"),
+        ("write_invalid_buffer", "terminated by the sandbox with SIGSEGV"),
         ("use_rdrand", "terminated by SIGILL"),
         (
             "fail_assertion",

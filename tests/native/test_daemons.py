@@ -14,6 +14,8 @@ from forkhunt.model.scenario import SCENARIO_VERSION, Crash, Match, Partition, S
 from forkhunt.protocols import load_protocol
 from forkhunt.protocols.nerova.daemon import NerovaDaemon
 from forkhunt.simulator.simulator import create_simulator
+from forkhunt.triage.attribution import derive_plain_fork_cause
+from forkhunt.triage.substitution import is_culprit
 
 CLIENTS = ("go", "rust", "c")
 PROTOCOL = load_protocol("nerova")
@@ -121,6 +123,14 @@ def test_witnesses_of_the_native_bugs_diverge_only_on_patched_builds(build_clien
         sides = [(side.value, side.detail) for side in patched.run(scenario).divergences[0].sides]
         differences.append(PROTOCOL.describe_value_difference(*sides[:2]))
     assert differences == ["different stakes", "different accounts", "different accounts"]
+
+
+def test_timing_deviation_of_a_shadow_does_not_name_a_client(build_clients):
+    directory = build_clients(["total-power-wraps"], runtime="native")
+    patched = create_simulator(PROTOCOL, load_campaign(directory / "campaign.toml")[1])
+    scenario = load_scenario(CLIENTS_DIRECTORY / "bugs/total-power-wraps/witness.toml")
+    assert not is_culprit(patched, scenario, "rust")
+    assert derive_plain_fork_cause(patched, scenario).clients == ("go",)
 
 
 def test_report_lines_become_records():

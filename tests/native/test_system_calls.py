@@ -45,7 +45,7 @@ def test_timeouts_expire_in_simulated_time(start_probe):
     assert read_fields(start_probe("wait_for_timers")) == elapsed_ms
 
 
-@pytest.mark.parametrize("function", ["check_descriptors", "check_signals"])
+@pytest.mark.parametrize("function", ["check_descriptors", "check_signals", "check_registers"])
 def test_calls_behave_as_on_the_host_kernel(start_probe, static_probe, function):
     assert subprocess.run([static_probe, function], capture_output=True, check=True).stdout == b"done\n"
     for seed in range(4):

@@ -26,7 +26,8 @@ _SYNC_WAKE_UP: Final = 1
 _CALL_FUNCTION, _ERRNO_FUNCTION, _POLL_ENTRY, _IS_RESPONSE_DUE, _MESSAGE = range(0, 40, 8)
 _MESSAGE_SIZE: Final = 80
 _FUNCTION_ADDRESSES: Final = [
-    ctypes.cast(ctypes.CDLL(None)[name], ctypes.c_void_p).value for name in ("syscall", "__errno_location")
+    ctypes.cast(ctypes.CDLL(None)[name], ctypes.c_void_p).value or 0
+    for name in ("syscall", "__errno_location")
 ]
 
 
