@@ -8,13 +8,27 @@ from contextlib import ExitStack
 PROCESS_COUNT = 3
 SCRIPT = """
 import sys
+import time
+
+from numba.extending import overload
 
 from forkhunt.runtimes.compilation import compile_function
 
 
+def get_one():
+    return 1
+
+
+@overload(get_one)
+def compile_get_one():
+    # Without a lock, the other processes miss the cache during this delay.
+    time.sleep(1)
+    return get_one
+
+
 @compile_function
 def add_one(value):
-    return value + 1
+    return value + get_one()
 
 
 print("ready", flush=True)
