@@ -122,11 +122,10 @@ def _find_problem(result: RunResult, scenario: Scenario, protocol: Protocol) -> 
 
 def _find_header_problem(protocol: Protocol, messages: Sequence[bytes]) -> str | None:
     layout = protocol.header_layout
-    header_size = max(layout.type_offset + 1, layout.height_offset + 8, layout.round_offset + 4)
     heights = set()
     for message in messages:
-        if len(message) < header_size:
-            return f"a message has {len(message)} bytes, but the header needs {header_size}"
+        if len(message) < layout.size:
+            return f"a message has {len(message)} bytes, but the header needs {layout.size}"
         if (code := message[layout.type_offset]) not in protocol.message_types.values():
             return f"a message has the type {code} at offset {layout.type_offset}, which message_types lacks"
         height = int.from_bytes(message[layout.height_offset :][:8], "little")

@@ -30,6 +30,11 @@ class HeaderLayout(NamedTuple):
     value_offset: int = 0
     vote_types: tuple[int, ...] = ()
 
+    @property
+    def size(self) -> int:
+        """The length of the shortest message that has a type, a height and a round."""
+        return max(self.type_offset + 1, self.height_offset + 8, self.round_offset + 4)
+
 
 class Message(NamedTuple):
     """A message on the simulated network. `sender` is a node index."""

@@ -95,7 +95,7 @@ class Run:
             "batch_ms": scenario.network.batch_ms,
             "target_height": scenario.heights,
             "instance_count": len(identities),
-            "header_size": max(layout.type_offset + 1, layout.height_offset + 8, layout.round_offset + 4),
+            "header_size": layout.size,
             "vote_types": sum(1 << code for code in layout.vote_types if code < 63),
             "unfinished_count": len(set(identities) - self.faulty_nodes),
             "conflict_height": state.HEIGHT_CAPACITY,
