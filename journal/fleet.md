@@ -1,0 +1,103 @@
+# The fleet
+
+[docs/fleet-performance.md](../docs/fleet-performance.md) has the current figures. The simulated runs shared a 32-core
+machine with other work, at load averages of 10 to 34. Each figure is from one run unless it says otherwise.
+
+## Unit size
+
+A unit pins its corpus and reports at its end, so coverage needs up to two unit durations to spread. Units of 30 million
+events would have taken 60 s or more for that, and each round of the slow start lasted 30 s. Units now stop growing at 12
+million events, and start at 3 million. This was reasoned, and the old size was not measured with the new benchmark.
+
+The cost is 2.5 times as many records, and a busier scheduler: 0.72 cores at 1,000 simulated workers, against 0.52
+before. On 993 real machines, the mean unit took 12.7 s, but the slowest took 30 s. The upper bound there is 65 s, which
+misses the target of 60 s. A budget that follows each worker's speed would close the gap. It is not built.
+
+At 5,000 workers that size means 420 units a second, which saturated the scheduler (run 5 below). Beyond 1,000 workers
+the limit therefore rises again, and coverage spreads more slowly.
+
+## Connection storms at 5,000 workers
+
+A handshake cost each side about 5 ms of CPU time on the loaded machine. The coordinator's profile was half
+`do_handshake` in runs 2 to 4. All agents start within a few seconds, and each row adds to the one above.
+
+| Run | Change | Result |
+|---|---|---|
+| 1 | None | Collapse: 14,648 failed polls, a coordinator at 3.6 GB, and a refused gate query that ended the run |
+| 2 | Accept one connection per iteration of the event loop | Open connections were served, but 956 agents searched after a minute. New connections waited 30 s. |
+| 3 | The first poll waits 20 s; at most four build transfers | 2,055 agents after 80 s; the backlog stayed full |
+| 4 | Timed-out requests run on, to keep their connections; standby connections | **Worse.** Each retry now opened another connection: 26,000 in all. |
+| 5 | At most two connections to each coordinator; no standby probe while polls fail | All 5,000 searched after 160 s, but the scheduler stayed saturated |
+| 6 | Larger units beyond 1,000 workers | All 5,000 searched after 72 s, and the scheduler took 0.8 cores. One of three restarted coordinators still needed 62 s. |
+
+Each side sends the CA certificate too, and Python's `ssl` cannot turn that off. OpenSSL releases the interpreter lock
+during a handshake, but uvloop calls it on the event loop. Moving it to threads was not tried.
+
+## The corpus on 1,000 real machines
+
+The first campaign on 993 workers collapsed, although 100 real and 1,000 simulated workers had not. Simulated corpus
+entries were few and small. Real ones have 7.6 kB, and every new worker reads thousands of them, as base64 in JSON. Those
+reads took longer than the hedge delay of 4 s, so workers repeated them on the other coordinators. All three stayed at 100%
+of a core and grew to 7 GB, and status queries failed for up to 27 s. The only warning at 100 workers was a peak of
+460 MiB, which was noticed and not followed up.
+
+Pages are now compressed (9.4 times on a real corpus), two at a time, and large reads are not hedged. These three
+changes were not measured apart. The campaign was restarted on the same machines:
+
+| | Before | After |
+|---|---|---|
+| Unique scenarios, about 85 s after the start | 156,000 | 1,220,000 |
+| Peak memory of a coordinator | 7.7 GiB | 1.2 GiB |
+
+The campaign on 10 workers ran before this change. The first on 100 workers did too, and lost the load generator's output.
+Its workers' logs gave 88% of the standalone rate, and the repeat gave 90.5%.
+
+On 993 workers, the executors searched for 97.1% of the time, and a search was 5% slower than standalone. That includes
+the benchmark's own hashing of every request. The killed workers ran standalone during and after the campaign, at 29.6 and
+29.4 scenarios a second, so the hosts' speed did not drift.
+
+## Large builds
+
+| Variant | Agents served per second | Gate p99 meanwhile |
+|---|---|---|
+| Four transfers at a time, each hashed | 0.65 | 31 to 72 ms |
+| Chunks of 2 MiB instead of 256 KiB, and one hash for 10 s of transfers | 0.7 | 124 to 145 ms |
+
+The larger chunks were reverted. Those runs sent each build two to three times. The first guess was hedging, but the bytes
+stayed when the hedge delay was raised: the simulated workers' cache forgot each download, so every executor repeated it.
+With that fixed, the rate was 1.5 agents a second.
+Unlimited transfers were not measured. Workers that serve each other would remove the limit, but need a listening port
+on every machine. That is not built.
+
+## Findings per bug
+
+Five bugs gave 16, 36 and 51 findings on 10, 100 and 993 workers. On 993, the first 16 were all saved within 17 s, so
+their analyses probably ran at the same time, without knowing each other's triggers. A few findings name Rust or Go for an
+unjustified precommit after a stake change, which is the C client's bug. Neither is fixed here.
+
+## Rechecks
+
+Each kept duplicate gave the recheck a new id, which discarded the one in progress. A completion now lists the
+reproductions that it ran, and the state is their union, which does not depend on the order of records. A finding with
+six later duplicates costs 10.5 million events instead of 42 million (computed). Rechecks took 2.0% of the executors' time
+on 10 workers.
+
+## Queries that queue during an outage
+
+In the history with a failover of 3.3 s, the load generator itself stalled: it started between 11 and 109 gate queries in a
+second, instead of 60. Every queued query opened a connection. The client now makes two handshakes at a time, and waiting
+requests take any connection that becomes free.
+
+**The gain is not shown.** Three alternating runs of six majority outages, each followed at once by a single fault, did not
+reproduce the miss. The worst failovers were 0.58, 0.58 and 0.84 s without the limit, and 0.83, 0.72 and 0.83 s with it.
+
+## `--scenarios N` with two schedulers
+
+Not fixed. Two coordinators can each reserve the last scenarios. The one that sees the conflict could withdraw its
+units, but a third may have handed them out already, and `clean` must wait for every unit that a worker has. An exact
+count needs consensus, which is more than a few extra scenarios are worth.
+
+## `gc.freeze` in the executor
+
+In three alternating runs of the same three units, collections took 2.3, 2.0 and 2.7% of the CPU time without it, and
+1.7, 1.8 and 1.7% with it.
