@@ -1,6 +1,5 @@
 """The native runtime behind the event kernel's interface."""
 
-import gc
 import hashlib
 import platform
 import resource
@@ -25,9 +24,6 @@ from forkhunt.runtimes.native.processor import REQUIRED_HOST_FLAGS
 _FFI: Final = cffi.FFI()
 _OUTBOX_TYPE: Final = _FFI.typeof("char[]")
 _STEP_TYPE: Final = _FFI.typeof("int64_t(*)(int64_t, int64_t, int64_t, int64_t, char **)")
-# Each connection adds objects that live as long as its node. With Python's default thresholds of
-# (700, 10, 10), collections traverse them again and again, which costs 4% of a run.
-_COLLECTION_THRESHOLDS: Final = (20_000, 3, 3)
 
 
 def _check_host(build: Build) -> None:
@@ -115,8 +111,6 @@ class NativeRuntime:
         # Each instance holds three descriptors, and a run can have several hundred instances.
         _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
-        if gc.get_threshold() < _COLLECTION_THRESHOLDS:
-            gc.set_threshold(*_COLLECTION_THRESHOLDS)
 
     def start(self, seed: int) -> NativeInstance:
         return NativeInstance(Node(self._image, self._daemon, seed))
