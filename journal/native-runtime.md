@@ -70,6 +70,32 @@ Python and its C library, 39% to the kernel, and 10% to the clients. The Python 
 6%. A step carries only 5.6 deliveries, and its fixed cost in Go or tokio is about six round trips (epoll, futex wakes,
 sysmon). The next real gain is to compile the scheduler, futexes and epoll, or to move them into the stub.
 
+## A second pass on speed
+
+The search's mix has changed: a delivery now takes 2.62 round trips and 2.69 stub answers, and the roofline is 28,300.
+Seven fixed scenarios, each variant alternating with its predecessor three times. Their digests never changed.
+
+| Change | Gain by itself, three pairs | Verdict |
+|---|---|---|
+| The stub restores the frame with `xrstor` and `jmp rcx`, without `rt_sigreturn` | 1.05, 1.05, 1.03 | Kept. `SIGSYS` must then block no signal, so the stub detects a nested frame and ends the process. |
+| Send, poll and receive in one numba function | 1.06, 1.09, 1.21 | Kept. |
+| The CPU clock is read only in steps of over 50 ms; the inbox is copied with one call | 1.00, 1.02, 1.12 | Kept; within the noise. |
+| Collection thresholds of (20000, 3, 3) | 5 to 3 µs of collection a delivery, but 2.2 to 2.0 after `gc.freeze` | Removed. Executors freeze, so only the benchmark gained. |
+| Pinning to the current core while a process starts | 1.18, 0.98, 0.84 | Rejected. Migrations fell from 160–300 to 24–88, and that did not show. |
+| `SCHED_BATCH`, so that a wake-up does not preempt | 0.92, 0.91 (two pairs) | Rejected. |
+| `taskset` for the whole run | 1.24, 1.09 (two pairs) | Not built: independent executors could choose the same core. Unexplained, and worth another look. |
+| No `poll` before the receive | Not built | A client can write the shared turn word and then spin, which would hang the supervisor. |
+
+On `speed --count 40`, with both versions running at once, the kept changes give 8,880–9,390 against 8,180–8,880: 1.02,
+1.08 and 1.09 times. That is 3.0 to 3.2 times below the roofline, so the aim of 2 is **missed** again. On this mix and at
+load averages of 15 to 40, so is the target of 10,000.
+
+The clients' processes alone take 35% of the time, about 39 µs a delivery, against a roofline of 35 µs. Within twice the
+roofline, the supervisor would have 32 µs, its kernel time included, and it uses 70. Its profile is flat: about 95 function
+calls a delivery, on caches that the client has just used. Only a compiled Linux layer can close that gap. Answering more
+calls in the stub with equal digests is hard, because each call to the supervisor advances the clock and can draw a time
+slice.
+
 ## What failed
 
 - Go crashed at start on a vDSO without version definitions, which musl and glibc accept.
@@ -94,6 +120,39 @@ another timestamp, and then deviates harmlessly. On 12 witnesses of fork bugs, w
 Substitution names no behaviour, so it merges two bugs of one client that share a trigger. With mixed runtimes, shadows
 named the right client in 20 of 20 trials, and another behaviour than WebAssembly alone in 3.
 
+The cause is that the clients choose different timeouts: 102, 104 and about 112 ms for one proposal. A WebAssembly shadow
+is told which timer expired. A native one has not reached its own, so the node's proposal counts as a deviation and ends
+the comparison before the real one. With 8 seeds for each of 11 witnesses:
+
+| Method | Right client | Wrong client | No client |
+|---|---|---|---|
+| Shadows | 78 | 10 | 0 |
+| Rejected: at its node's expiry, a shadow skips to a deadline within 3 ms. I had guessed at rounding. | 78 | 10 | 0 |
+| Kept: shadows, if the blamed client also forks alone; otherwise substitution | 80 | 0 | 8 |
+
+The 8 are all `votes-use-previous-powers`, which forks only in a mixed cluster.
+
+A campaign also blamed Rust for the thread race in C. With the shadows out, each side's nodes get the other clients.
+That changed the schedule and hid the race, so both sides tied and the first was named. A tie now tries up to 32 seeds,
+and that finding names C. `forkhunt explain` can still show a timing difference as the first one.
+
+## Why a campaign outlasts its duration
+
+- A search unit had 3 million events: 3 seconds of WebAssembly, and over 5 minutes of native builds. A campaign waits for
+  its running units. Native units now have a fifteenth of that, and `--duration 10s --jobs 1` on the unpatched daemons
+  takes 51 s instead of 355 s.
+- Each finding's original scenario is replayed 100 times, which the promise of reproduction requires. In a campaign with
+  one finding, that took 178 CPU seconds, the search 172, the analysis 40 and audits 23. This remains.
+- A frequent bug whose trigger is not sufficient is minimized at many hits, and each new signature is confirmed. A 300 s
+  campaign with all three bugs on 4 cores ran only 52 scenarios, listed the map-order bug three times, and was still
+  confirming when I stopped it after 17 minutes. This remains too.
+
+## `rename` and `unlink`
+
+They stay denied. The event kernel keeps each numbered file by itself, and a crash can cut an outbox after any record. A
+rename written as a copy and a truncation would not be atomic, so a correct client could lose data and diverge. It needs
+a directory with its own sync in the disk model. `unlink` could be a truncation, but databases use the two together.
+
 ## The seeded native bugs
 
 `forkhunt run --jobs 8 --duration 60s` on the reference mix, with all three bugs: 40 scenarios, 3,074 CPU seconds, of
@@ -107,6 +166,11 @@ which 2,063 in analysis and 806 in confirmation. Each minimized form replayed 10
 
 An earlier map-order bug, in the stake queue, had a symptom of its own. That campaign gave exactly three findings, each
 with the right client, in 1,303 CPU seconds. It was replaced because a WebAssembly bug has the same defect.
+
+With the current search, three campaigns with all three bugs (31, 58 and 52 scenarios) each found the race and the map
+order, and none found the wall clock. Only 6% of generated scenarios have both a skew of 5 s and a block reward. Alone,
+`native-reward-wall-clock` was found within 100 scenarios and minimized from 59 atoms to 2. One minimized form of each bug
+replayed 100 of 100.
 
 ## The two runtimes
 
