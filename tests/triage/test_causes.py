@@ -15,6 +15,7 @@ from forkhunt.protocols.nerova.genesis import Account, Genesis
 from forkhunt.protocols.nerova.transaction_types import Step, Transaction
 from forkhunt.triage import duplicates
 from forkhunt.triage.analysis import _add_hit_rate
+from forkhunt.triage.attribution import derive_plain_fork_cause
 from forkhunt.triage.tally import Tally
 
 BUGS = [
@@ -71,6 +72,10 @@ def test_cause_names_the_client_and_its_deviation(engine, name, client, deviatio
     assert (analysis.cause.clients, analysis.cause.deviation) == ((client,), deviation)
     assert analysis.minimized.height == candidate.height
     assert engine.confirm(analysis.minimized, 3).reproduced_count == 3
+
+
+def test_fork_without_a_deviation_names_the_client_that_forks_alone(engine):
+    assert derive_plain_fork_cause(engine.simulator, load_witness("lock-round-zero")).clients == ("go",)
 
 
 def test_signature_omits_height_seed_nodes_and_values(engine):

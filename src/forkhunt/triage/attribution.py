@@ -21,6 +21,8 @@ from forkhunt.triage.symptoms import Symptom, find_symptom, list_symptoms
 from forkhunt.triage.triggers import create_trigger, describe_scenario
 
 _MAX_SUBSTITUTIONS: Final = 6
+# The behavior of a cause in which shadows show no deviation.
+PLAIN_FORK: Final = "forks"
 _MAX_TIE_SEED_COUNT: Final = 32
 
 
@@ -149,9 +151,10 @@ def derive_execution_cause(simulator: Simulator, scenario: Scenario, divergence:
 
 def derive_plain_fork_cause(simulator: Simulator, scenario: Scenario) -> Cause:
     """Return the cause of a fork in which shadows show no deviation that matters."""
-    if has_exact_shadows(simulator):
-        # All builds act alike here, so they share the bug, or the protocol itself is unsafe.
-        return create_cause(simulator.protocol, scenario, (), "forks", is_fork=True)
+    # A shadow is no longer compared once it has gone its own way, so one client can still be at fault.
     clients = find_forking_clients(simulator, scenario)
-    behavior = "forks" if clients else "agrees with itself here, but a mixed cluster forks"
+    if has_exact_shadows(simulator) and clients in ((), simulator.client_names):
+        # All builds act alike here, so they share the bug, or the protocol itself is unsafe.
+        return create_cause(simulator.protocol, scenario, (), PLAIN_FORK, is_fork=True)
+    behavior = PLAIN_FORK if clients else "agrees with itself here, but a mixed cluster forks"
     return create_cause(simulator.protocol, scenario, clients, behavior, is_fork=True)

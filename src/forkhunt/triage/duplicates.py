@@ -14,6 +14,7 @@ from forkhunt.simulator.deviations import FINALIZATION_PREFIX, Deviation
 from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.attribution import (
+    PLAIN_FORK,
     group_deviations,
     is_causal,
     is_new_deviation,
@@ -155,9 +156,13 @@ def _explain_by_substitution(
             return Explanation(cause, scenario, is_doubtful=True)
     if any(_is_decisive_at(group[0], height) for group in groups):
         return Explanation(None, scenario)
-    # All builds vote and decide alike at `height`, so only a cause that they share can match.
-    shared = next((cause for cause in triggered if not cause.clients), None)
-    return Explanation(shared, scenario, is_doubtful=bool(groups))
+    # All builds vote and decide alike at `height`, so only a cause without a deviation can match.
+    plain = (
+        cause
+        for cause in triggered
+        if not cause.clients or (cause.deviation == PLAIN_FORK and is_explained(simulator, scenario, cause))
+    )
+    return Explanation(next(plain, None), scenario, is_doubtful=bool(groups))
 
 
 def _explain_fork(

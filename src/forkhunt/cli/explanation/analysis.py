@@ -206,5 +206,5 @@ def _format_comparison(comparison: Comparison) -> list[str]:
 
 def _format_no_difference(opened: OpenBundle, divergence: Divergence | None) -> Section:
     is_compared = divergence is not None and opened.protocol.has_comparable_outputs
-    line = "None found: no build voted or finalized alone on equal inputs, so they may share the bug."
+    line = "None found: no build voted or finalized alone while the builds could be compared."
     return Section("First difference:", [line] * is_compared)
