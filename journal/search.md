@@ -67,3 +67,5 @@ bugs, cumulative, counting only forms that diverge with their bug alone. Runs of
   were removed from a quarter of all scenarios, and another quarter were redrawn for having unequal rewards.
 - I expected bursts to dominate the CPU. They are a third of the runs and 3% of the time. Recognizing duplicate forks is 25%.
 - Forbidding a fork's minimization to introduce known deviations gave 36 bugs, no better, and was left out.
+
+In real campaigns of 2 core-hours, these changes together took the median from 37 to 40 bugs. Findings per bug stayed near 3.
