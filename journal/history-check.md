@@ -16,9 +16,20 @@ did not write the cluster. It uses only requests, replies and the executors' own
 | 4. One machine, fake engine, seed 2 | Ended early | A coordinator crashed after a clock jump. |
 | 5. Run 4 after that fix | 86, then a timeout | No violation in 22,288 `clean` replies, but no final audit. Failovers of 3.3 and 1.3 s. |
 | 6. Run 3 continued, with the fixes for runs 3 and 4 | 21 | No violation. Worst failover 0.32 s. |
+| 7. One machine, real engine, seed 1, commit 1e0724c | 200 | No violation. Worst failover 0.34 s. 19 findings in 10,707 scenarios. |
+| 8. 14 VMs, real engine, commit 1e0724c | 212 | No violation. Worst failover 0.35 s. 28 findings in 255,908 scenarios. |
 
-Two earlier runs, one local and one on VMs, were interrupted and left no result. The figures for VMs in
-`docs/promises.md` are runs 3 and 6 as one history. Those for one machine are run 2.
+Two earlier runs, one local and one on VMs, were interrupted and left no result. The figures in
+`docs/promises.md` are runs 7 and 8, each run once, by another model that did not write the cluster.
+
+Run 8 used the seeds and schedules of run 3, with 50 kills and pauses of workers instead of 40. It did not replace the
+destroyed worker. It does not repeat the overlap behind run 3's 9.2 s: a power loss of all nodes took only 7 s, so the
+storage machine was destroyed 10 s after the recovery. The 3.8 s to three copies on its replacement count from the
+start of the process. Obtaining that machine and copying the program to it took another 73 s.
+
+Two checks ran beside them. The two bundles of simulator version 1 reproduced in 100 of 100 replays of each form, with
+equal digests on the one machine and on two VMs. The native 64-node scenario gave one digest in 4 replays on the
+machine that made the builds, in 100 on each of two VMs, and in 25 on each of four more.
 
 ## What it found
 
