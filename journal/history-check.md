@@ -72,3 +72,6 @@ destroyed machine took more than 0.33 s.
   almost nothing else. A recheck of only the new reproductions needs a change to the stored state.
 - The flipped key stays in the index, so that node drops the feigned stream again at each start.
 - The hot bug fires in 91 of 300 unsteered scenarios, but in 2 to 7% once the search knows its trigger.
+
+A further local run at 19f7948, after the last changes to triage, had 110 faults (seed 2) and no violation. The worst failover took
+0.33 s, the worst repair 7.2 s, and 2,600 replays matched.
