@@ -111,10 +111,10 @@ class FakeEngine:
             return work.Confirmation(replay_count, replay_count - 1, report)
         return work.Confirmation(replay_count, replay_count)
 
-    def recheck(self, request: work.RecheckRequest) -> work.RecheckResult:
+    def recheck(self, request: work.RecheckRequest, old_builds) -> work.RecheckResult:
         self._is_fresh = False
         neighbors = [b"%d-%d" % (request.seed, index) for index in range(10_000)]
-        for scenario in (*request.scenarios, *neighbors):
+        for scenario in (*(form.scenario for form in request.forms), *neighbors):
             if self._find_bug(scenario) == request.cause.signature:
                 reproduction = create_reproduction(scenario, request.cause.signature)
                 return work.RecheckResult(create_statistics(1), reproduction)

@@ -34,8 +34,8 @@ class RecordingEngine:
     def run_scenarios(self, scenarios: Sequence[bytes], known: Sequence[Cause]) -> ExploreResult:
         return self._record_unit(scenarios, lambda: self._engine.run_scenarios(scenarios, known))
 
-    def recheck(self, request: RecheckRequest) -> RecheckResult:
-        result = self._engine.recheck(request)
+    def recheck(self, request: RecheckRequest, old_builds) -> RecheckResult:
+        result = self._engine.recheck(request, old_builds)
         if result.reproduction is None:
             self._recorder.record_event(Recheck(self._builds, request.cause.signature, get_time()))
         return result

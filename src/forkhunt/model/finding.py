@@ -4,14 +4,15 @@ from typing import Literal
 
 from forkhunt.model.scenario import Record
 
-ReportKind = Literal["stall", "lag", "client_failure", "self_contradiction", "nondeterminism"]
+ReportKind = Literal["stall", "lag", "client_failure", "self_contradiction", "nondeterminism", "deviation"]
 
 
 class Reproduction(Record):
     """A scenario, in canonical encoding, and the divergence that it gives on one set of builds.
 
     `values` are the distinct finalized values at `height`, in hexadecimal and sorted, and `clients`
-    the client names that reported each.
+    the client names that reported each. `inputs` has the bytes that the plug-in made of the scenario in
+    that run, or is empty if they were not recorded.
     """
 
     scenario: bytes
@@ -22,6 +23,7 @@ class Reproduction(Record):
     atom_count: int
     event_count: int
     simulator_version: int
+    inputs: bytes = b""
 
 
 class Cause(Record):
@@ -51,8 +53,8 @@ class Cause(Record):
 class Report(Record):
     """Anything notable that is not a divergence. Reports with equal `kind` and `key` are duplicates.
 
-    A "self_contradiction" or "nondeterminism" report forbids the verdict `clean`. `simulator_version` is
-    that of the run which gave the report.
+    `is_attributed` marks a stall or lag that experiments tied to `client`. `simulator_version` is that of
+    the run which gave the report. `inputs` and `minimized_inputs` are as in `Reproduction`.
     """
 
     kind: ReportKind
@@ -61,3 +63,20 @@ class Report(Record):
     message: str
     scenario: bytes
     simulator_version: int = 0  # 0: not recorded
+    is_attributed: bool = False
+    inputs: bytes = b""
+    minimized_scenario: bytes | None = None
+    minimized_inputs: bytes = b""
+
+    @property
+    def is_blocking(self) -> bool:
+        """Whether the report forbids `clean` under default settings. The protocol's own stalls do not."""
+        return self.kind not in ("stall", "lag") or self.is_attributed
+
+
+class KnownReport(Record):
+    """A blocking report that is already stored for these builds, so that a unit need not confirm it."""
+
+    kind: ReportKind
+    key: str
+    client: str | None

@@ -1,10 +1,11 @@
 """The work that a cluster hands to an engine. Each result is a pure function of its request."""
 
 import typing
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Literal
 
-from forkhunt.model.finding import Cause, Report, Reproduction
+from forkhunt.model.build import Build
+from forkhunt.model.finding import Cause, KnownReport, Report, Reproduction
 from forkhunt.model.scenario import Record
 
 Strategy = Literal["guided", "unguided", "random", "twins", "byzzfuzz"]
@@ -37,7 +38,8 @@ class Statistics(Record):
     """Additive counters. `unique_scenario_count` counts only scenarios that no other unit can repeat.
 
     `fired_counts` is by rule action. `compared_counts` gives, by client name, the heights at which
-    its value was compared with that of another client.
+    its value was compared with that of another client. `over_budget_fork_count` counts the runs that
+    forked after their Byzantine share had left the fault model.
     """
 
     scenario_count: int = 0
@@ -48,6 +50,8 @@ class Statistics(Record):
     lag_count: int = 0
     stall_count: int = 0
     client_failure_count: int = 0
+    deviation_count: int = 0
+    over_budget_fork_count: int = 0
     node_count_histogram: dict[int, int] = {}
     fired_counts: dict[str, int] = {}
     compared_counts: dict[str, int] = {}
@@ -74,14 +78,21 @@ class ExploreRequest(Record):
     options: SearchOptions = SearchOptions()
     corpus: tuple[CorpusEntry, ...] = ()
     known: tuple[Cause, ...] = ()
+    known_reports: tuple[KnownReport, ...] = ()
 
 
 class Duplicate(Record):
-    """Hits that evidence attributes to the known cause `signature`, with one of them as `sample`."""
+    """Hits that evidence attributes to the known cause `signature`, with one of them as `sample`.
+
+    An experiment tied each of `tied_scenarios` to the cause. The evidence for `ambiguous_scenarios` could
+    also fit another cause, so they must never be dropped. Together they are all `hit_count` hits.
+    """
 
     signature: str
     hit_count: int
     sample: Reproduction
+    tied_scenarios: tuple[bytes, ...] = ()
+    ambiguous_scenarios: tuple[bytes, ...] = ()
 
 
 class ExploreResult(Record):
@@ -122,21 +133,43 @@ class Confirmation(Record):
 
 
 class RecheckRequest(Record):
-    """Runs a finding's `scenarios` on other builds, then searches around them for `event_budget`."""
+    """Runs a finding's `forms`, saved on other builds, then searches around them for `event_budget`."""
 
     cause: Cause
-    scenarios: tuple[bytes, ...]
+    forms: tuple[Reproduction, ...]
     seed: int
     event_budget: int
 
 
 class RecheckResult(Record):
-    """`reproduction` is set if the cause is still there; `candidates` have other causes."""
+    """`reproduction` is set if the cause is still there; `candidates` have other causes.
+
+    With a `reproduction`, `cause` is the request's, in this build set's client names. Without one, the
+    finding is fixed only if `inconclusive_reasons` is empty.
+    """
 
     statistics: Statistics
     reproduction: Reproduction | None = None
     candidates: tuple[Reproduction, ...] = ()
     reports: tuple[Report, ...] = ()
+    cause: Cause | None = None
+    inconclusive_reasons: tuple[str, ...] = ()
+
+
+class RerunRequest(Record):
+    """Runs `scenarios` that first ran on other builds, whose `digests` are by client name.
+
+    Hits need only the plain runs. A submitted scenario or that of a report also needs `has_shadows`, and a
+    report a search around its scenarios for `event_budget`.
+    """
+
+    scenarios: tuple[bytes, ...]
+    digests: dict[str, str]
+    seed: int = 0
+    event_budget: int = 0
+    has_shadows: bool = False
+    known: tuple[Cause, ...] = ()
+    known_reports: tuple[KnownReport, ...] = ()
 
 
 class Engine(typing.Protocol):
@@ -154,8 +187,14 @@ class Engine(typing.Protocol):
     def confirm(self, reproduction: Reproduction, replay_count: int) -> Confirmation:
         """Replay `reproduction`. The caller provides the fresh process."""
 
-    def recheck(self, request: RecheckRequest) -> RecheckResult:
-        """Test whether an earlier finding is fixed on these builds."""
+    def recheck(self, request: RecheckRequest, old_builds: Mapping[str, Build]) -> RecheckResult:
+        """Test whether a finding that was saved on `old_builds` is fixed on these builds."""
+
+    def rerun(self, request: RerunRequest) -> ExploreResult:
+        """Run earlier hits, submitted scenarios or reports, with each build in each role it may have."""
+
+    def minimize_report(self, report: Report) -> Report:
+        """Return the blocking `report` with a `minimized_scenario`, which is its own if none is smaller."""
 
     def audit(self, sample: AuditSample) -> Report | None:
         """Repeat a run, and return a nondeterminism report if its trace differs."""

@@ -132,11 +132,11 @@ class LocalEngine:
         )
         return structs.replace(scenario, clients=clients, rules=rules)
 
-    def recheck(self, request: RecheckRequest) -> RecheckResult:
+    def recheck(self, request: RecheckRequest, old_builds: Mapping[str, Build]) -> RecheckResult:
         """Run a finding's scenarios, then their mutants: a rebuild can shift timing and hide a bug."""
         simulator, random = self.simulator, Random(request.seed)
         parents = [
-            self._bind_clients(decode_scenario(data, simulator.protocol)) for data in request.scenarios
+            self._bind_clients(decode_scenario(form.scenario, simulator.protocol)) for form in request.forms
         ]
         # Mutants of the smallest forms are the cheapest, and have the least to break.
         weights = [1 / (len(parent.clients) ** 2 * parent.heights) for parent in parents]

@@ -121,9 +121,8 @@ def _call_engine(
         case tasks.RecheckTask():
             # The smallest come first, so that a reproduction is likely to be small.
             forms = sorted(decode_payloads(Reproduction), key=lambda form: form.atom_count)
-            scenarios = tuple(dict.fromkeys(form.scenario for form in forms))
-            recheck = RecheckRequest(task.cause, scenarios, derive_seed(task.id), task.event_budget)
-            return tasks.Rechecked(engine.recheck(recheck))
+            recheck = RecheckRequest(task.cause, tuple(forms), derive_seed(task.id), task.event_budget)
+            return tasks.Rechecked(engine.recheck(recheck, {}))
         case tasks.AuditTask():
             return tasks.Audited(engine.audit(decode_payloads(AuditSample)[0]))
 
