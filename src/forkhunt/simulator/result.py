@@ -41,6 +41,8 @@ class RunResult(NamedTuple):
     new_features: tuple[int, ...]
     # Empty unless the run had shadows.
     deviations: tuple[Deviation, ...]
+    # Different values that faulty nodes can explain. They are counted, and are no findings.
+    over_budget_forks: tuple[Divergence, ...] = ()
 
     def get_divergence(self, height: int) -> Divergence | None:
         """Return the first divergence at `height`, if there is one."""
