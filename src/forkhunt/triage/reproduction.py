@@ -1,5 +1,7 @@
 """Records a divergence so that it can be replayed, and checks replays against the record."""
 
+from msgspec import structs
+
 from forkhunt.model.finding import Report, Reproduction
 from forkhunt.model.scenario import Scenario, count_atoms
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
@@ -8,6 +10,8 @@ from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator
 from forkhunt.simulator.trace import Step
+from forkhunt.triage.input_recording import record_inputs
+from forkhunt.triage.input_replay import use_recorded_inputs
 
 _STEP_DIGEST_SIZE = 2
 
@@ -27,6 +31,30 @@ def create_reproduction(scenario: Scenario, result: RunResult, divergence: Diver
         atom_count=count_atoms(scenario.rules),
         event_count=result.event_count,
         simulator_version=SIMULATOR_VERSION,
+    )
+
+
+def attach_inputs(simulator: Simulator, reproduction: Reproduction) -> Reproduction:
+    """Return `reproduction` with its `inputs`. If they are missing, this runs the scenario once."""
+    if reproduction.inputs:
+        return reproduction
+    scenario = decode_scenario(reproduction.scenario, simulator.protocol)
+    return structs.replace(reproduction, inputs=record_inputs(simulator, scenario))
+
+
+def attach_report_inputs(simulator: Simulator, report: Report) -> Report:
+    """Return `report` with the inputs of both scenarios. This runs each one whose inputs are missing."""
+
+    def record_scenario(encoded: bytes | None) -> bytes:
+        if encoded is None:
+            return b""
+        scenario = decode_scenario(encoded, simulator.protocol)
+        return record_inputs(simulator, scenario, has_shadows=report.kind == "deviation")
+
+    return structs.replace(
+        report,
+        inputs=report.inputs or record_scenario(report.scenario),
+        minimized_inputs=report.minimized_inputs or record_scenario(report.minimized_scenario),
     )
 
 
@@ -79,14 +107,14 @@ def report_nondeterminism(simulator: Simulator, encoded: bytes, step_digests: by
 
 
 def confirm_reproduction(simulator: Simulator, reproduction: Reproduction, replay_count: int) -> Confirmation:
-    """Replay `reproduction` `replay_count` times."""
-    scenario = decode_scenario(reproduction.scenario, simulator.protocol)
-    reproduced_count = sum(is_reproduced(simulator.run(scenario), reproduction) for _ in range(replay_count))
-    if reproduced_count == replay_count:
-        return Confirmation(replay_count, reproduced_count)
-    return Confirmation(
-        replay_count, reproduced_count, report_nondeterminism(simulator, reproduction.scenario)
-    )
+    """Replay `reproduction` `replay_count` times, from its recorded inputs if it has them."""
+    with use_recorded_inputs(simulator, reproduction.scenario, reproduction.inputs) as scenario:
+        results = (simulator.run(scenario) for _ in range(replay_count))
+        reproduced_count = sum(is_reproduced(result, reproduction) for result in results)
+        if reproduced_count == replay_count:
+            return Confirmation(replay_count, reproduced_count)
+        report = report_nondeterminism(simulator, reproduction.scenario)
+    return Confirmation(replay_count, reproduced_count, structs.replace(report, inputs=reproduction.inputs))
 
 
 def audit_run(simulator: Simulator, sample: AuditSample) -> Report | None:
@@ -94,4 +122,5 @@ def audit_run(simulator: Simulator, sample: AuditSample) -> Report | None:
     result = simulator.run(decode_scenario(sample.scenario, simulator.protocol))
     if result.trace_digest == sample.trace_digest:
         return None
-    return report_nondeterminism(simulator, sample.scenario, sample.step_digests)
+    report = report_nondeterminism(simulator, sample.scenario, sample.step_digests)
+    return attach_report_inputs(simulator, report)

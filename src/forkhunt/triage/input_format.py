@@ -1,0 +1,100 @@
+"""The encoding of `Reproduction.inputs`: everything that a plug-in contributed to one run.
+
+It is one version byte, then `RunInputs` as MessagePack, compressed with zlib.
+"""
+
+import hashlib
+import zlib
+from typing import Annotated, Final
+
+import msgspec
+from msgspec import Meta, Struct
+
+from forkhunt.model import abi
+from forkhunt.model.errors import InputError
+from forkhunt.model.scenario import MAX_INSTANCES
+
+INPUTS_VERSION: Final = 1
+# A work result and a bundle's manifest each have to hold several recordings.
+MAX_ENCODED_SIZE: Final = 1 << 22
+MAX_DECODED_SIZE: Final = 1 << 28
+
+_DIGEST_SIZE: Final = 8
+# A bundle can be edited, and the kernel uses these values without bounds checks.
+_Offset = Annotated[int, Meta(ge=0, lt=abi.PAYLOAD_CAPACITY)]
+_TypeCode = Annotated[int, Meta(ge=0, lt=256)]
+_Sender = Annotated[int, Meta(ge=0, lt=MAX_INSTANCES)]
+_Unsigned = Annotated[int, Meta(ge=0)]
+
+
+class Observation(Struct, frozen=True, array_like=True):
+    """A call of `History.find_messages`, with the length and the digest of its result."""
+
+    message_type: _TypeCode
+    height: _Unsigned
+    message_count: _Unsigned
+    digest: bytes
+
+
+class ForgeryCall(Struct, frozen=True, array_like=True):
+    """The adversary returned `messages` for the forgery of the rule at `rule_index`."""
+
+    rule_index: _Unsigned
+    trigger_digest: bytes
+    observations: tuple[Observation, ...]
+    messages: tuple[tuple[_Sender, bytes], ...]
+
+
+class SignatureCheck(Struct, frozen=True, array_like=True):
+    """A call of `Protocol.has_forged_signature`."""
+
+    observations: tuple[Observation, ...]
+    is_forged: bool
+
+
+class RunInputs(Struct, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
+    """The declarations of a `Protocol`, and the results of its methods in one run.
+
+    `signature_checks` is keyed by the digest of the corrupt message. `fault_limits` is keyed by the digest
+    of the arguments, and `descriptions` by that of the name and the arguments of a `describe_*` method.
+    """
+
+    message_types: dict[str, _TypeCode]
+    header_layout: tuple[_Offset, _Offset, _Offset, _Offset, tuple[_TypeCode, ...]]
+    round_steps: tuple[str, ...]
+    has_comparable_outputs: bool
+    genesis: bytes
+    initial_weights: tuple[_Unsigned, ...]
+    transactions: tuple[bytes, ...] = ()
+    forgery_calls: list[ForgeryCall] = []
+    signature_checks: dict[bytes, list[SignatureCheck]] = {}
+    fault_limits: dict[bytes, int] = {}
+    descriptions: dict[bytes, str] = {}
+
+
+def compute_digest(*values: object) -> bytes:
+    """Return the digest of `values`. They are encoded as JSON, whose integers have no size limit."""
+    return hashlib.blake2b(msgspec.json.encode(values), digest_size=_DIGEST_SIZE).digest()
+
+
+def encode_inputs(inputs: RunInputs) -> bytes:
+    """Return the encoding of `inputs`, or b"" (not recorded) if it exceeds a size limit."""
+    content = msgspec.msgpack.encode(inputs)
+    if len(content) > MAX_DECODED_SIZE:
+        return b""
+    encoded = bytes([INPUTS_VERSION]) + zlib.compress(content)
+    return encoded if len(encoded) <= MAX_ENCODED_SIZE else b""
+
+
+def decode_inputs(encoded: bytes) -> RunInputs:
+    """Invert `encode_inputs` for a non-empty `encoded`. Invalid data raises InputError."""
+    if encoded[0] != INPUTS_VERSION:
+        raise InputError(f"the recorded inputs have version {encoded[0]}; expected {INPUTS_VERSION}")
+    decompressor = zlib.decompressobj()
+    try:
+        content = decompressor.decompress(encoded[1:], MAX_DECODED_SIZE + 1)
+        if len(content) > MAX_DECODED_SIZE or not decompressor.eof:
+            raise InputError(f"the recorded inputs are truncated, or exceed {MAX_DECODED_SIZE} bytes")
+        return msgspec.msgpack.decode(content, type=RunInputs)
+    except (zlib.error, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise InputError(f"the recorded inputs are corrupt: {error}") from None
