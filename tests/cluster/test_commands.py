@@ -6,16 +6,20 @@ import signal
 import subprocess
 import sys
 from pathlib import Path
+from typing import get_args
 
 import fake_engine
 import pytest
 from cluster_harness import TIMEOUT_S, wait_until
 from fake_engine import Behavior
 
+from forkhunt.cli.campaign_spec import load_spec
+from forkhunt.cli.files import load_campaign
 from forkhunt.cli.main import run_command
 from forkhunt.cluster.client import ClusterClient
 from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.launcher import LocalCluster
+from forkhunt.model.work import Strategy
 from forkhunt.triage.bundle import read_bundle
 
 ENGINE_OPTIONS = ["--jobs", "2", "--engine", fake_engine.FACTORY]
@@ -136,6 +140,25 @@ def test_long_running_cluster(tmp_path, call_command, monkeypatch):
         assert len(call_command("cluster", "down")["stopped"]) == 8
     assert call_command("gate", campaign, expected_code=4)["verdict"] == "unavailable"
     call_command("cluster", "status", expected_code=4)
+
+
+@pytest.mark.parametrize(
+    "command", [["run", "--data-dir"], ["campaign", "start", "--cluster"], ["gate", "--cluster"]]
+)
+def test_two_names_for_one_digest_are_refused(cluster, tmp_path, capsys, command):
+    path = write_campaign(tmp_path / "input", Behavior())
+    (path.parent / "copy.wasm").write_bytes(load_campaign(path)[1]["beta"].path.read_bytes())
+    path.write_text(path.read_text() + '[builds.gamma]\npath = "copy.wasm"\n')
+    directory = tmp_path / "unused" if command[0] == "run" else cluster.directory
+    assert run_command([*command, str(directory), str(path)]) == 2
+    assert f"{path}:9: builds.gamma.path: builds 'beta' and 'gamma' have the same" in capsys.readouterr().err
+    assert cluster.admin.list_campaigns() == []
+
+
+@pytest.mark.parametrize("strategy", get_args(Strategy))
+def test_coordinator_gives_a_campaign_the_id_that_run_expects(cluster, tmp_path, strategy):
+    spec, builds = load_spec(write_campaign(tmp_path / "input", Behavior()), strategy=strategy.upper())
+    assert cluster.admin.start_campaign(spec, builds).id == spec.get_id()
 
 
 def test_gate_imports_no_slow_library():

@@ -5,9 +5,15 @@ from xml.etree import ElementTree
 import pytest
 from cluster_harness import STORAGE_NODES
 from fake_engine import Behavior
+from msgspec import structs
+from test_commands import write_campaign
 
 from forkhunt.cli import gate
+from forkhunt.cli.campaign_spec import load_spec
 from forkhunt.cli.main import run_command
+from forkhunt.cluster.client import ClusterClient
+from forkhunt.model.campaign import GateOptions
+from forkhunt.model.work import SearchOptions
 
 
 @pytest.fixture
@@ -55,6 +61,47 @@ def test_timeout_gives_the_latest_verdict(cluster, run_gate, capsys):
     assert "timed out" in capsys.readouterr().err
     cluster.stop_nodes(*STORAGE_NODES[:2])
     assert run_gate(campaign, "--timeout", "0.1s")[:2] == (4, [1, 0, 1])
+
+
+def test_wait_does_not_accept_clean_before_the_campaign_is_settled(cluster, run_gate, monkeypatch):
+    cluster.start_worker("worker-0")
+    clean = cluster.wait_until_settled(cluster.start_campaign(scenario_limit=40))
+    assert clean.verdict.verdict == "clean"
+    unsettled = structs.replace(clean, is_settled=False)
+    monkeypatch.setattr(gate, "POLL_INTERVAL_S", 0.01)
+    monkeypatch.setattr(ClusterClient, "get_campaign", lambda *_: unsettled)
+    assert run_gate(clean.id, "--timeout", "0.1s")[:2] == (3, [1, 0, 1])
+    replies = [clean, unsettled, unsettled]
+    monkeypatch.setattr(ClusterClient, "get_campaign", lambda *_: replies.pop())
+    assert (run_gate(clean.id, "--wait")[0], replies) == (0, [])
+
+
+def test_file_answers_only_for_its_own_campaign(cluster, run_gate, tmp_path, capsys):
+    cluster.start_worker("worker-0")
+    path = write_campaign(tmp_path / "input", Behavior())
+    spec, builds = load_spec(path)
+    variants = {
+        "scenarios": {"scenario_limit": 4},
+        "duration, scenarios": {"scenario_limit": None, "duration_s": 0.2},
+        "seed": {"seed": 1},
+        "search": {"search": SearchOptions(heights=3)},
+        "gate": {"gate": GateOptions(min_fired_faults=0)},
+    }
+    expected_lines = []
+    for keys, changes in variants.items():
+        other = cluster.admin.start_campaign(structs.replace(spec, **changes), builds).id
+        cluster.wait_until_settled(other)
+        expected_lines.append(f"  {other} has these builds, but differs in: {keys}")
+    assert run_gate(str(path), "--wait")[0] == 3
+    assert capsys.readouterr().out.splitlines()[2:] == expected_lines
+    cluster.admin.start_campaign(spec, builds)
+    assert run_gate(str(path), "--wait")[0] == 0
+
+    # The same file under a newer plug-in, which has not run yet.
+    cluster.stop_nodes("worker-0")
+    build_set = structs.replace(spec.build_set, protocol_version=spec.build_set.protocol_version + 1)
+    cluster.admin.start_campaign(structs.replace(spec, build_set=build_set), builds)
+    assert run_gate(str(path))[0] == 3
 
 
 def test_reports_of_a_blocked_campaign_keep_text_as_text(worker, run_gate):

@@ -111,6 +111,14 @@ def test_equivalent_spellings_give_an_equal_scenario(scenario_path, text):
         ('client = "c"', 'client = "zig"', r":19: rules\[1\].client: client 'zig' has no build"),
         ('"submit"', '"submit"\nnode = 5', r":23: rules\[2\].node: node index 5"),
         ("amount", "amuont", r":23: rules\[2\].transaction.steps\[0\].amuont: unknown key"),
+        ("amount = 3", 'amount = "balance/0"', r":21: rules\[2\]: invalid quantity 'balance/0'"),
+        ("amount = 3", 'amount = "nothing"', r":21: rules\[2\]: .*cannot be relative to 'nothing'"),
+        (
+            "[[rules]]",
+            '[[rules]]\naction = "submit"\ntransaction.sender = "node:9"\n[[rules]]',
+            r":9: rules\[0\]: invalid address 'node:9'",
+        ),
+        ("block_reward", 'node_balance = "max+1", block_reward', ":7: genesis: invalid node_balance"),
         ("block_reward", "reward", ":7: genesis.reward: unknown key"),
     ],
 )

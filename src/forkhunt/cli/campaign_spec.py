@@ -39,14 +39,15 @@ def load_spec(
     """Return the campaign at `path` and its builds. Either limit replaces both limits of the file."""
     if duration is not None and scenario_count is not None:
         raise InputError("give either --duration or --scenarios, not both")
-    campaign, builds = load_campaign(path)
+    campaign, builds = load_campaign(path, needs_distinct_builds=True)
     search = campaign.search
     if strategy is not None:
         if strategy.lower() not in get_args(Strategy):
             raise InputError(
                 f"unknown strategy {strategy!r}: expected one of {', '.join(get_args(Strategy))}"
             )
-        search = msgspec.structs.replace(search, strategy=strategy.lower())
+        # The id omits a default only if it is the same object, which conversion returns.
+        search = msgspec.structs.replace(search, strategy=msgspec.convert(strategy.lower(), Strategy))
     duration_s = None if duration is None else parse_duration(duration)
     if duration_s is None and scenario_count is None:
         duration_s, scenario_count = campaign.duration_s, campaign.scenarios

@@ -1,6 +1,6 @@
 """Loading of campaign, scenario and build files."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Final
 
@@ -25,10 +25,13 @@ _RUNTIMES_BY_MAGIC_NUMBER: Final[dict[bytes, RuntimeName]] = {
 }
 
 
-def load_campaign(path: Path, *, validates_protocol: bool = True) -> tuple[Campaign, dict[str, Build]]:
+def load_campaign(
+    path: Path, *, validates_protocol: bool = True, needs_distinct_builds: bool = False
+) -> tuple[Campaign, dict[str, Build]]:
     """Return the campaign at `path`, and its builds by client name.
 
-    `validates_protocol` loads the protocol's plug-in, which can take a second.
+    `validates_protocol` loads the protocol's plug-in, which can take a second. `needs_distinct_builds`
+    refuses two names for one digest.
     """
     with open_document(path, MAX_CAMPAIGN_SIZE) as document:
         campaign = convert_campaign(document)
@@ -38,20 +41,30 @@ def load_campaign(path: Path, *, validates_protocol: bool = True) -> tuple[Campa
                 builds[name] = load_build(path.parent / build_file.path, build_file.runtime)
             except InputError as error:
                 raise FieldError(("builds", name, "path"), str(error)) from None
+        if needs_distinct_builds:
+            _validate_distinct_digests(builds)
         if validates_protocol:
             _load_named_protocol(campaign.protocol)
         return campaign, builds
 
 
 def load_scenario(path: Path, client_names: Collection[str] | None = None) -> Scenario:
-    """Return the TOML or JSON scenario at `path`, which can name only `client_names`, if given."""
+    """Return the TOML or JSON scenario at `path`.
+
+    With `client_names`, it is about to run: it can name only those, and the plug-in must encode it.
+    """
     with open_document(path, MAX_SCENARIO_SIZE) as document:
         name = next((value for key, value in document.items() if key.lower() == "protocol"), None)
         if not isinstance(name, str):
             raise FieldError(("protocol",), 'expected the name of a protocol, as in protocol = "NAME"')
-        scenario = convert_scenario(document, _load_named_protocol(name.lower()))
+        protocol = _load_named_protocol(name.lower())
+        scenario = convert_scenario(document, protocol)
         if client_names is not None:
+            # The simulator is slow to import, and `gate` does not need it.
+            from forkhunt.cli.scenario_check import validate_encoding
+
             validate_clients(scenario, client_names)
+            validate_encoding(scenario, protocol)
         return scenario
 
 
@@ -79,6 +92,17 @@ def validate_build_size(path: Path) -> None:
             f"build {path} is larger than the limit of {MAX_BUILD_SIZE} bytes: it has {size}; "
             "strip its debug information"
         )
+
+
+def _validate_distinct_digests(builds: Mapping[str, Build]) -> None:
+    first_names: dict[str, str] = {}
+    for name, build in builds.items():
+        if (first_name := first_names.setdefault(build.digest, name)) != name:
+            raise FieldError(
+                ("builds", name, "path"),
+                f"builds {first_name!r} and {name!r} have the same digest, {build.digest[:16]}, and a build "
+                "cannot diverge from itself; correct the path, or remove one of them",
+            )
 
 
 def _load_named_protocol(name: str) -> Protocol:

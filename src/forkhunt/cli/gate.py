@@ -9,11 +9,20 @@ from pathlib import Path
 from typing import Annotated, Final
 
 import typer
+from msgspec import structs
 
 from forkhunt.cli import cluster_options as options
 from forkhunt.cli import output
 from forkhunt.cli.cluster_text import format_progress, format_verdict
-from forkhunt.cluster.api import EXIT_CODES, BuildReference, CampaignStatus, Reason, Verdict
+from forkhunt.cluster.api import (
+    EXIT_CODES,
+    BuildReference,
+    BuildSet,
+    CampaignSpec,
+    CampaignStatus,
+    Reason,
+    Verdict,
+)
 from forkhunt.cluster.client import ClusterClient
 from forkhunt.model.campaign import parse_duration
 from forkhunt.model.errors import InputError, UnavailableError
@@ -21,6 +30,7 @@ from forkhunt.model.errors import InputError, UnavailableError
 POLL_INTERVAL_S: Final = 1.0
 PROGRESS_INTERVAL_S: Final = 60.0
 MAX_LISTED_REPORTS: Final = 100
+MAX_LISTED_CAMPAIGNS: Final = 10
 
 # A verdict alone, if there is no campaign to describe or nothing needs its status.
 Reply = Verdict | CampaignStatus
@@ -88,18 +98,34 @@ def _wait_for_reply(query: Callable[[], Reply], timeout_s: float) -> Reply:
     deadline = next_progress_at + timeout_s
     while True:
         reply = _send_query(query)
-        if isinstance(reply, CampaignStatus) and (reply.is_settled or reply.verdict.verdict != "incomplete"):
+        if _is_final(reply):
             return reply
         now = time.monotonic()
         if now >= deadline:
             output.print_progress(f"timed out after {timeout_s:g} s")
-            return reply
+            return _withhold_clean(reply)
         if now >= next_progress_at:
             next_progress_at = now + PROGRESS_INTERVAL_S
             output.print_progress(
                 format_verdict(reply) if isinstance(reply, Verdict) else format_progress(reply)
             )
         time.sleep(min(POLL_INTERVAL_S, deadline - now))
+
+
+def _is_final(reply: Reply) -> bool:
+    if isinstance(reply, Verdict):
+        # A file whose campaign has not been started has no work to wait for.
+        return reply.verdict != "unavailable"
+    return reply.is_settled or reply.verdict.verdict == "blocked"
+
+
+def _withhold_clean(reply: Reply) -> Reply:
+    """Return the unsettled `reply`, with `incomplete` instead of `clean`."""
+    if isinstance(reply, Verdict) or reply.verdict.verdict != "clean":
+        return reply
+    reason = Reason("work", "unfinished triage on other builds can still change the verdict")
+    verdict = structs.replace(reply.verdict, verdict="incomplete", reasons=[reason])
+    return structs.replace(reply, verdict=verdict)
 
 
 def _write_reports(
@@ -121,30 +147,52 @@ def _write_reports(
 
 
 def _create_file_query(client: ClusterClient, path: Path) -> Callable[[], Reply]:
-    """Return the query for the file's campaign, or for the latest with the same builds and gate options."""
+    """Return the query for the campaign that `campaign start` makes of the file at `path` with no option."""
     from forkhunt.cli.files import load_campaign
 
     # A verdict is for the digests of the builds, under any version of the plug-in, which is slow to load.
-    campaign, builds = load_campaign(path, validates_protocol=False)
+    campaign, builds = load_campaign(path, validates_protocol=False, needs_distinct_builds=True)
     references = {name: BuildReference(build.digest, build.runtime) for name, build in builds.items()}
-    file_options = (campaign.duration_s, campaign.scenarios, campaign.seed, campaign.search)
-
-    def get_priority(status: CampaignStatus) -> tuple[bool, float]:
-        spec = status.spec
-        options = (spec.duration_s, spec.scenario_limit, spec.seed, spec.search)
-        return options == file_options, status.started_at
+    build_set = BuildSet(campaign.protocol, 0, references)
+    expected = CampaignSpec(
+        build_set, campaign.duration_s, campaign.scenarios, campaign.seed, campaign.search, campaign.gate
+    )
 
     def find_campaign() -> Reply:
-        matches = [
+        related = [
             status
             for status in client.list_campaigns()
-            if (status.spec.build_set.protocol, status.spec.build_set.builds, status.spec.gate)
-            == (campaign.protocol, references, campaign.gate)
+            if status.spec.build_set.get_digest_key() == build_set.get_digest_key()
         ]
-        if not matches:
-            load_campaign(path)  # Reports a misspelled protocol.
-            message = f"no campaign has run with the builds and gate options of {path}"
-            return Verdict("incomplete", reasons=[Reason("open", message)])
-        return max(matches, key=get_priority)
+        if matches := [status for status in related if not _list_differences(status.spec, expected)]:
+            return max(matches, key=_get_priority)
+        # A saved finding blocks these digests, whichever campaign found it.
+        if blocked := [status for status in related if status.verdict.verdict == "blocked"]:
+            return blocked[-1]
+        load_campaign(path)  # Reports a misspelled protocol.
+        reasons = [Reason("open", f"the campaign of {path} has not been started")]
+        for status in related[-MAX_LISTED_CAMPAIGNS:]:
+            differences = ", ".join(_list_differences(status.spec, expected))
+            reasons.append(Reason("open", f"{status.id} has these builds, but differs in: {differences}"))
+        digests = {name: build.digest for name, build in builds.items()}
+        return Verdict("incomplete", builds=digests, reasons=reasons)
 
     return find_campaign
+
+
+def _list_differences(actual: CampaignSpec, expected: CampaignSpec) -> list[str]:
+    """Return the keys of a campaign file in which two campaigns on equal digests differ."""
+    pairs = {
+        "client names": (actual.build_set.builds, expected.build_set.builds),
+        "duration": (actual.duration_s, expected.duration_s),
+        "scenarios": (actual.scenario_limit, expected.scenario_limit),
+        "seed": (actual.seed, expected.seed),
+        "search": (actual.search, expected.search),
+        "gate": (actual.gate, expected.gate),
+    }
+    return [key for key, (first, second) in pairs.items() if first != second]
+
+
+def _get_priority(status: CampaignStatus) -> tuple[int, bool, bool]:
+    """Rank the campaigns of one file: the newest plug-in first, then the one that is furthest from done."""
+    return status.spec.build_set.protocol_version, status.verdict.verdict != "clean", not status.is_settled
