@@ -36,6 +36,7 @@ WEIGHTS = {
     "worker_pause": 1,
     "empty_disk": 1,
     "old_disk": 1,
+    "old_disk_with_unread_write": 1,
     "corrupt_disk": 1,
     "stale_coordinator": 1,
     "storage_minority": 1,
@@ -112,9 +113,9 @@ class FaultInjector:
         self._cluster.nodes[name].resume_process()
         return [name]
 
-    def _save_write(self) -> str:
+    def _save_write(self, route: str = FAILOVER) -> str:
         return wait_until(
-            lambda: (reply := self._load.send_write(FAILOVER)).outcome == "ok" and reply.campaign,
+            lambda: (reply := self._load.send_write(route)).outcome == "ok" and reply.campaign,
             "a write is acknowledged",
         )
 
@@ -209,6 +210,32 @@ class FaultInjector:
         wait_until_repaired(cluster.config, damaged)
         self._recorder.record_event(Repair(damaged, start, get_time()))
         return [damaged, intact, lagging, coordinator]
+
+    def _inject_old_disk_with_unread_write(self) -> Collection[str]:
+        """As `old_disk`, but no surviving process has read the write, so none can write it back."""
+        cluster = self._cluster
+        damaged, intact, lagging = self._random.sample(STORAGE_NODES, 3)
+        coordinator, *bystanders = self._random.sample(COORDINATORS, 3)
+        with self._partition(self._get_links([lagging]) + self._get_links(bystanders), drops_held_bytes=True):
+            # After this backup, `damaged` and `lagging` together hold the dependencies of their records.
+            self._pause_node(damaged, cluster.nodes[damaged].disk.save_backup)
+            campaign = self._save_write(coordinator)
+            cluster.kill_nodes([damaged, intact, coordinator])
+        start = get_time()
+        cluster.nodes[damaged].disk.restore_backup()
+        cluster.start_nodes([damaged, coordinator])
+        is_ready = wait_until(
+            partial(inspect_storage, cluster.config, damaged), f"{damaged} answers"
+        ).is_ready
+        # A correct node is not ready while `intact` is down, and then a refusal is the expected reply.
+        wait_until(
+            lambda: self._load.client.query_gate(coordinator, campaign).outcome != "refused" or not is_ready,
+            f"{coordinator} answers",
+        )
+        cluster.start_nodes([intact])
+        wait_until_repaired(cluster.config, damaged)
+        self._recorder.record_event(Repair(damaged, start, get_time()))
+        return [damaged, intact, lagging, *COORDINATORS]
 
     def _inject_power_loss(self) -> Collection[str]:
         campaign = self._save_write()

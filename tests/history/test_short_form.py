@@ -24,6 +24,7 @@ FAULT_KINDS = (
     "random_partition",
     "empty_disk",
     "power_loss",
+    "old_disk_with_unread_write",
 )
 
 
@@ -44,7 +45,7 @@ def test_cluster_keeps_its_promises(tmp_path: Path) -> None:
     [
         ("acknowledge_at_one_copy", "storage_minority", "minority_write"),
         ("answer_from_cache", "stale_coordinator", "stale_clean"),
-        ("skip_catch_up", "old_disk", "lost_write"),
+        ("skip_catch_up", "old_disk_with_unread_write", "lost_write"),
         ("skip_fsync", "power_loss", "lost_write"),
     ],
 )
