@@ -1,0 +1,64 @@
+"""Everything that the benchmark imports from forkhunt, in the benchmark's own terms."""
+
+import hashlib
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from random import Random
+from typing import Final
+
+from forkhunt.builder.build import build_clients
+from forkhunt.cli.files import load_campaign
+from forkhunt.fuzzer.generator import Generator
+from forkhunt.model.errors import InputError
+from forkhunt.model.scenario import Scenario
+from forkhunt.model.work import ExploreRequest, SearchOptions
+from forkhunt.protocols import load_protocol
+from forkhunt.runtimes.wasm.binary import encode_module, read_sections
+from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator, create_simulator
+from forkhunt.triage.engine import LocalEngine, create_engine
+
+__all__ = ["SIMULATOR_VERSION", "ExploreRequest", "InputError"]
+
+CAMPAIGN_NAME: Final = "campaign.toml"
+
+
+def write_builds(output_directory: Path, patches: Sequence[Path]) -> dict[str, Path]:
+    """Build as `forkhunt clients build --patch` does, and return the builds' paths by client name."""
+    builds = build_clients(output_directory, patches=patches).builds
+    return {client: build.path for client, build in builds.items()}
+
+
+def compute_code_digest(path: Path) -> str:
+    """Return a build's digest without its debug information and build id, which any edit can change."""
+    return hashlib.sha256(encode_module(read_sections(path.read_bytes()))).hexdigest()
+
+
+def load_engine(directory: Path) -> LocalEngine:
+    """Return the engine of the builds in `directory`."""
+    campaign, builds = load_campaign(directory / CAMPAIGN_NAME)
+    return create_engine(campaign.protocol, builds)
+
+
+def load_simulator(directory: Path) -> Simulator:
+    """Return the simulator of the builds in `directory`."""
+    campaign, builds = load_campaign(directory / CAMPAIGN_NAME)
+    return create_simulator(load_protocol(campaign.protocol), builds)
+
+
+def generate_scenarios(simulator: Simulator, seed: int) -> Iterator[Scenario]:
+    """Yield scenarios of a campaign's default sizes, without feedback."""
+    generator = Generator(Random(seed), simulator.protocol, simulator.client_names, SearchOptions())
+    while True:
+        yield generator.generate_scenario(generator.choose_node_count())
+
+
+def list_symptoms(simulator: Simulator, scenario: Scenario) -> set[str]:
+    """Run `scenario` without shadows, and return those of trap, divergence, stall and lag that it shows."""
+    result = simulator.run(scenario)
+    symptoms = {"trap"} if result.failures else set()
+    # After a divergence, nodes are expected to stop.
+    if result.divergences:
+        symptoms.add("divergence")
+    elif result.ending in ("stall", "lag"):
+        symptoms.add(result.ending)
+    return symptoms
