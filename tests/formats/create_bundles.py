@@ -1,4 +1,4 @@
-"""Writes the stored bundles of the current simulator version. Bundles of earlier versions never change.
+"""Writes the stored bundles of the current format and simulator versions. Existing bundles never change.
 
 Usage: python tests/formats/create_bundles.py
 """
@@ -16,6 +16,7 @@ from forkhunt.model.scenario import get_action
 from forkhunt.model.scenario_codec import format_scenario
 from forkhunt.model.work import SearchOptions
 from forkhunt.simulator.simulator import SIMULATOR_VERSION
+from forkhunt.triage.bundle import BUNDLE_VERSION
 from forkhunt.triage.engine import create_engine
 
 # The Go build is left out for its size.
@@ -53,5 +54,7 @@ if __name__ == "__main__":
     output_directory = Path(__file__).parent / "bundles" / f"simulator-{SIMULATOR_VERSION}"
     output_directory.mkdir(parents=True, exist_ok=True)
     for name, bug_name in BUGS.items():
-        with tempfile.TemporaryDirectory() as temporary:
-            write_bundle(bug_name, Path(temporary), output_directory / f"{name}.bundle")
+        output_path = output_directory / f"{name}-format-{BUNDLE_VERSION}.bundle"
+        if not output_path.exists():
+            with tempfile.TemporaryDirectory() as temporary:
+                write_bundle(bug_name, Path(temporary), output_path)

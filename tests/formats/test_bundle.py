@@ -104,7 +104,7 @@ def test_substituted_build_is_rejected(bundle, bundle_path):
 @pytest.mark.parametrize(
     ("changes", "message"),
     [
-        ({"version": 2, "future": 1}, "version 2 is not supported"),
+        ({"version": 3, "future": 1}, "version 3 is not supported"),
         ({"original": None}, "exactly one of original and report"),
         ({"builds": {"go": {"digest": "../escape", "runtime": "wasm"}}}, "digest"),
     ],

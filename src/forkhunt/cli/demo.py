@@ -9,7 +9,7 @@ import typer
 
 from forkhunt.builder.build import build_clients
 from forkhunt.builder.recipes import load_recipe, resolve_protocol_name
-from forkhunt.cli.bundles import EXIT_NOT_REPRODUCED, open_bundle
+from forkhunt.cli.bundles import EXIT_NOT_REPRODUCED, use_bundle
 from forkhunt.cli.cluster_options import JobsOption
 from forkhunt.cli.outcome import format_result as format_replay
 from forkhunt.cli.output import JsonOption, print_json, print_progress, print_text
@@ -84,9 +84,9 @@ def run_demo(
 def _replay_bundle(path: Path) -> tuple[dict[str, Any], str]:
     from forkhunt.simulator.simulator import create_simulator
 
-    opened = open_bundle(path, prefers_minimized=True)
-    simulator = create_simulator(opened.protocol, opened.bundle.builds)
-    results = [simulator.run(opened.scenario) for _ in range(REPLAY_COUNT)]
+    with use_bundle(path, prefers_minimized=True) as opened:
+        simulator = create_simulator(opened.protocol, opened.bundle.builds)
+        results = [simulator.run(opened.scenario) for _ in range(REPLAY_COUNT)]
     reproduced_count = count_reproduced(opened, results, is_own_builds=True)
     lines = format_replay(results[0], opened.scenario, opened.protocol)
     lines.append(f"Reproduced in {reproduced_count} of {REPLAY_COUNT} replays.")

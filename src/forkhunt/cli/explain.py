@@ -5,7 +5,7 @@ from typing import Annotated, Final
 
 import typer
 
-from forkhunt.cli.bundles import EXIT_NOT_REPRODUCED, BundleArgument, open_bundle
+from forkhunt.cli.bundles import EXIT_NOT_REPRODUCED, BundleArgument, use_bundle
 from forkhunt.cli.outcome import convert_result
 from forkhunt.cli.output import JsonOption, escape_line, print_progress, print_result
 from forkhunt.model.scenario_codec import format_scenario
@@ -28,8 +28,8 @@ def run_explain(
     from forkhunt.cli.explanation.analysis import explain_bundle
     from forkhunt.cli.explanation.page import render_page
 
-    opened = open_bundle(bundle_path, prefers_minimized=not is_original)
-    explanation = explain_bundle(opened, bundle_path)
+    with use_bundle(bundle_path, prefers_minimized=not is_original) as opened:
+        explanation = explain_bundle(opened, bundle_path)
     if html_path is not None:
         html_path.write_text(render_page(explanation), encoding="utf-8")
     bundle, report, difference = opened.bundle, opened.bundle.report, explanation.difference

@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from forkhunt.cli.bundles import EXIT_NOT_REPRODUCED, BundleArgument, open_bundle
+from forkhunt.cli.bundles import EXIT_NOT_REPRODUCED, BundleArgument, use_bundle
 from forkhunt.cli.output import JsonOption, print_error, print_progress, print_result
 from forkhunt.model.errors import InputError
 from forkhunt.triage.bundle import write_bundle
@@ -18,19 +18,30 @@ def run_minimize(
     as_json: JsonOption = False,
 ) -> None:
     """Shrink the scenario while it diverges at the same height. Exits with 3 if it does not reproduce."""
-    from forkhunt.triage.engine import create_engine
+    from forkhunt.simulator.simulator import create_simulator
+    from forkhunt.triage.engine import LocalEngine
+    from forkhunt.triage.reproduction import attach_inputs
 
-    bundle, protocol, original, _ = open_bundle(bundle_path, prefers_minimized=False)
-    if original is None:
-        raise InputError(f"bundle {bundle_path} holds a report; only a divergence can be minimized")
-    print_progress(f"minimizing {original.atom_count} atoms and {original.event_count} events")
-    analysis = create_engine(protocol.name, bundle.builds).analyze(original, known=())
-    minimized, cause = analysis.minimized, analysis.cause
-    if minimized is None or cause is None:
-        reason = analysis.report.message if analysis.report else "no divergence"
-        print_error(f"bundle {bundle_path} does not reproduce: {reason}", EXIT_NOT_REPRODUCED, as_json)
-        raise typer.Exit(EXIT_NOT_REPRODUCED)
-    write_bundle(output_path, dataclasses.replace(bundle, minimized=minimized, cause=cause))
+    with use_bundle(bundle_path, prefers_minimized=False, needs_payloads=True) as (
+        bundle,
+        protocol,
+        original,
+        _,
+    ):
+        if original is None:
+            raise InputError(f"bundle {bundle_path} holds a report; only a divergence can be minimized")
+        print_progress(f"minimizing {original.atom_count} atoms and {original.event_count} events")
+        engine = LocalEngine(create_simulator(protocol, bundle.builds))
+        analysis = engine.analyze(original, known=())
+        minimized, cause = analysis.minimized, analysis.cause
+        if minimized is None or cause is None:
+            reason = analysis.report.message if analysis.report else "no divergence"
+            print_error(f"bundle {bundle_path} does not reproduce: {reason}", EXIT_NOT_REPRODUCED, as_json)
+            raise typer.Exit(EXIT_NOT_REPRODUCED)
+        original, minimized = (attach_inputs(engine.simulator, form) for form in (original, minimized))
+        write_bundle(
+            output_path, dataclasses.replace(bundle, original=original, minimized=minimized, cause=cause)
+        )
     result = {
         "bundle": output_path,
         "height": minimized.height,

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Annotated, Final
 
 import typer
 
-from forkhunt.cli.bundles import EXIT_NOT_REPRODUCED, BundleArgument, OpenBundle, open_bundle
+from forkhunt.cli.bundles import EXIT_NOT_REPRODUCED, BundleArgument, OpenBundle, use_bundle
 from forkhunt.cli.files import load_campaign
 from forkhunt.cli.outcome import convert_result, format_result
 from forkhunt.cli.output import JsonOption, print_progress, print_result
@@ -52,36 +52,49 @@ def run_replay(
 
     if as_json and trace_path == STANDARD_OUTPUT:
         raise InputError("--json and --trace - both need stdout; give --trace a file")
-    opened = open_bundle(bundle_path, prefers_minimized=minimized)
-    bundle, protocol, reproduction, scenario = opened
-    if minimized and bundle.minimized is None:
-        raise InputError(f"bundle {bundle_path} has no minimized scenario; run `forkhunt minimize` first")
-    instance_count = len(scenario.clients) + len(scenario.twins)
-    if log_node is not None and log_node >= instance_count:
-        raise InputError(f"--log {log_node}: the scenario's nodes are 0 to {instance_count - 1}")
-    builds = _load_builds(campaign_path, bundle.protocol) if campaign_path else bundle.builds
-    is_own_builds = _get_digests(builds) == _get_digests(bundle.builds)
-    simulator = create_simulator(protocol, builds)
 
-    first, log = _run_observed(simulator, opened, log_node, trace_path, stop_event or NEVER)
-    results = [
-        first,
-        *(simulator.run(scenario, stop_event_count=stop_event or NEVER) for _ in range(repeat - 1)),
-    ]
-    reproduced_count = count_reproduced(opened, results, is_own_builds)
-    output = convert_result(first, first.get_divergence(reproduction.height) if reproduction else None)
-    output |= {"replay_count": repeat, "reproduced_count": reproduced_count, "own_builds": is_own_builds}
-    lines = [*log, *format_result(first, scenario, protocol)]
-    if log_node is not None and not log:
-        lines.insert(0, f"Node {log_node} logged nothing.")
-    if first.ending != "stopped":
-        lines.append(f"Reproduced in {reproduced_count} of {repeat} replays.")
-    if log_node is not None:
-        output["log"] = log
-    if not is_own_builds and reproduced_count == 0 and first.ending != "stopped":
-        check, reasons = check_fix(opened, builds, first)
-        output |= check._asdict()
-        lines += reasons
+    def validate_options(opened: OpenBundle) -> None:
+        if minimized and not opened.is_minimized:
+            raise InputError(f"bundle {bundle_path} has no minimized scenario; run `forkhunt minimize` first")
+        instance_count = len(opened.scenario.clients) + len(opened.scenario.twins)
+        if log_node is not None and log_node >= instance_count:
+            raise InputError(f"--log {log_node}: the scenario's nodes are 0 to {instance_count - 1}")
+        if campaign is not None and campaign.protocol != opened.bundle.protocol:
+            raise InputError(
+                f"{campaign_path} is for protocol {campaign.protocol!r}, not {opened.bundle.protocol!r}"
+            )
+
+    campaign, other_builds = load_campaign(campaign_path) if campaign_path else (None, None)
+    with use_bundle(
+        bundle_path,
+        prefers_minimized=minimized,
+        needs_payloads=campaign is not None,
+        validate=validate_options,
+    ) as opened:
+        bundle, protocol, reproduction, scenario = opened
+        builds = other_builds or bundle.builds
+        is_own_builds = _get_digests(builds) == _get_digests(bundle.builds)
+        simulator = create_simulator(protocol, builds)
+
+        first, log = _run_observed(simulator, opened, log_node, trace_path, stop_event or NEVER)
+        results = [
+            first,
+            *(simulator.run(scenario, stop_event_count=stop_event or NEVER) for _ in range(repeat - 1)),
+        ]
+        reproduced_count = count_reproduced(opened, results, is_own_builds)
+        output = convert_result(first, first.get_divergence(reproduction.height) if reproduction else None)
+        output |= {"replay_count": repeat, "reproduced_count": reproduced_count, "own_builds": is_own_builds}
+        lines = [*log, *format_result(first, scenario, protocol)]
+        if log_node is not None and not log:
+            lines.insert(0, f"Node {log_node} logged nothing.")
+        if first.ending != "stopped":
+            lines.append(f"Reproduced in {reproduced_count} of {repeat} replays.")
+        if log_node is not None:
+            output["log"] = log
+        if not is_own_builds and reproduced_count == 0 and first.ending != "stopped":
+            check, reasons = check_fix(opened, builds, first)
+            output |= check._asdict()
+            lines += reasons
     if trace_path == STANDARD_OUTPUT:
         print_progress("\n".join(lines))
     else:
@@ -108,13 +121,6 @@ def count_reproduced(opened: OpenBundle, results: Sequence[RunResult], is_own_bu
         any(found[:2] == (report.kind, report.key) for found in list_reports(opened.scenario, result))
         for result in results
     )
-
-
-def _load_builds(campaign_path: Path, protocol_name: str) -> Mapping[str, Build]:
-    campaign, builds = load_campaign(campaign_path)
-    if campaign.protocol != protocol_name:
-        raise InputError(f"{campaign_path} is for protocol {campaign.protocol!r}, not {protocol_name!r}")
-    return builds
 
 
 def _get_digests(builds: Mapping[str, Build]) -> dict[str, str]:

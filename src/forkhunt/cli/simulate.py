@@ -14,7 +14,6 @@ from forkhunt.cli.output import JsonOption, print_result
 from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
 from forkhunt.model.finding import Report
-from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.protocols import load_protocol
@@ -22,6 +21,7 @@ from forkhunt.triage.bundle import Bundle, write_bundle
 
 if TYPE_CHECKING:
     from forkhunt.simulator.result import RunResult
+    from forkhunt.simulator.simulator import Simulator
 
 
 def run_simulate(
@@ -40,11 +40,12 @@ def run_simulate(
     if scenario.protocol != campaign.protocol:
         raise InputError(f"{scenario_path} is for protocol {scenario.protocol!r}, not {campaign.protocol!r}")
     protocol = load_protocol(campaign.protocol)
-    result = create_simulator(protocol, builds).run(scenario)
+    simulator = create_simulator(protocol, builds)
+    result = simulator.run(scenario)
     lines = format_result(result, scenario, protocol)
     written_path = None
     if bundle_path is not None:
-        if bundle := _create_bundle(protocol, builds, scenario, result):
+        if bundle := _create_bundle(simulator, builds, scenario, result):
             write_bundle(bundle_path, bundle)
             written_path = bundle_path
         lines.append(
@@ -54,11 +55,11 @@ def run_simulate(
 
 
 def _create_bundle(
-    protocol: Protocol, builds: Mapping[str, Build], scenario: Scenario, result: RunResult
+    simulator: Simulator, builds: Mapping[str, Build], scenario: Scenario, result: RunResult
 ) -> Bundle | None:
     """Return a bundle of the first divergence in `result`, or else of its first report."""
     from forkhunt.simulator.simulator import SIMULATOR_VERSION
-    from forkhunt.triage.reproduction import create_reproduction
+    from forkhunt.triage.reproduction import attach_inputs, attach_report_inputs, create_reproduction
     from forkhunt.triage.tally import list_reports
 
     original = create_reproduction(scenario, result, result.divergences[0]) if result.divergences else None
@@ -72,9 +73,9 @@ def _create_bundle(
     if original is None and report is None:
         return None
     return Bundle(
-        protocol=protocol.name,
-        protocol_version=protocol.version,
+        protocol=simulator.protocol.name,
+        protocol_version=simulator.protocol.version,
         builds=builds,
-        original=original,
-        report=None if original else report,
+        original=original and attach_inputs(simulator, original),
+        report=attach_report_inputs(simulator, report) if report and not original else None,
     )

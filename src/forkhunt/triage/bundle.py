@@ -6,7 +6,8 @@
 import hashlib
 import zipfile
 import zlib
-from collections.abc import Mapping
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field, fields
 from importlib import metadata
 from pathlib import Path
@@ -14,7 +15,7 @@ from typing import IO, Annotated, Final
 
 import msgspec
 
-from forkhunt.model.build import Build, RuntimeName, compute_file_digest
+from forkhunt.model.build import Build, RuntimeName
 from forkhunt.model.campaign import MAX_BUILD_SIZE, MAX_BUILDS
 from forkhunt.model.errors import InputError
 from forkhunt.model.finding import Cause, Report, Reproduction
@@ -22,12 +23,14 @@ from forkhunt.model.scenario import Record
 from forkhunt.runtimes.atomic_file import commit_file, create_temporary_file
 from forkhunt.runtimes.cache import get_cache_directory
 
-BUNDLE_VERSION: Final = 1
+# Version 2 adds the recorded inputs and the minimized scenario of a report.
+BUNDLE_VERSION: Final = 2
 BUNDLE_SUFFIX: Final = ".bundle"
 MAX_MANIFEST_SIZE: Final = 1 << 26
 
 _CHUNK_SIZE: Final = 1 << 20
 _MANIFEST_NAME: Final = "manifest.json"
+_MAGIC_NUMBERS: Final = {"wasm": b"\0asm", "native": b"\x7fELF"}
 # What `zipfile` and `msgspec` raise for damaged input. RuntimeError includes RecursionError.
 _CORRUPTION_ERRORS: Final = (
     zipfile.BadZipFile, zlib.error, msgspec.DecodeError, EOFError, ValueError, RuntimeError, OverflowError
@@ -115,27 +118,75 @@ def _create_member(archive: zipfile.ZipFile, name: str) -> IO[bytes]:
     return archive.open(info, "w")
 
 
-def _copy_with_digest(source: IO[bytes], target: IO[bytes] | None) -> str:
-    """Return the SHA-256 of `source`, and copy it to `target`, if given."""
+def _copy_with_digest(source: IO[bytes], target: IO[bytes]) -> str:
+    """Copy `source` to `target`, and return its SHA-256."""
     hasher = hashlib.sha256()
     while chunk := source.read(_CHUNK_SIZE):
         hasher.update(chunk)
-        if target is not None:
-            target.write(chunk)
+        target.write(chunk)
     return hasher.hexdigest()
 
 
 def read_bundle(path: Path) -> Bundle:
     """Return the verified bundle at `path`. Its builds are extracted into the cache."""
+    bundle = read_manifest(path, get_cache_directory("builds"))
+    extract_builds(path, bundle)
+    return bundle
+
+
+def read_manifest(path: Path, build_directory: Path) -> Bundle:
+    """Return the bundle at `path`, with build paths in `build_directory` that `extract_builds` creates."""
+    with _open_archive(path) as archive:
+        with _open_member(archive, _MANIFEST_NAME, MAX_MANIFEST_SIZE) as member:
+            manifest = _decode_manifest(member.read(MAX_MANIFEST_SIZE + 1))
+        builds = {
+            name: Build(entry.digest, entry.runtime, build_directory / entry.digest)
+            for name, entry in manifest.builds.items()
+        }
+        bundle = Bundle(builds=builds, **{name: getattr(manifest, name) for name in _SHARED_FIELDS})
+        for name, build in builds.items():
+            with _open_member(archive, f"builds/{build.digest}", MAX_BUILD_SIZE) as member:
+                magic_number = member.read(len(_MAGIC_NUMBERS[build.runtime]))
+            if magic_number != _MAGIC_NUMBERS[build.runtime]:
+                raise InputError(
+                    f"build {name!r} is not a {build.runtime} build: it starts with {magic_number!r}"
+                )
+    return bundle
+
+
+def extract_builds(path: Path, bundle: Bundle, validate_build: Callable[[Build], None] | None = None) -> None:
+    """Write all builds of `bundle`, which `read_manifest` read from `path`, or on an error none.
+
+    `validate_build` gets each build, in a temporary file, before the next one is extracted.
+    """
+    with _open_archive(path) as archive, ExitStack() as stack:
+        temporary_paths: dict[Build, Path] = {}
+        for build in dict.fromkeys(bundle.builds.values()):
+            mode = 0o777 if build.runtime == "native" else 0o666
+            temporary_path = stack.enter_context(create_temporary_file(build.path.parent, mode))
+            with (
+                _open_member(archive, f"builds/{build.digest}", MAX_BUILD_SIZE) as member,
+                temporary_path.open("wb") as file,
+            ):
+                if _copy_with_digest(member, file) != build.digest:
+                    raise zipfile.BadZipFile(f"build {build.digest} does not match its digest")
+            if validate_build is not None:
+                validate_build(build._replace(path=temporary_path))
+            temporary_paths[build] = temporary_path
+        for build, temporary_path in temporary_paths.items():
+            # No fsync: every reader extracts the builds again.
+            temporary_path.replace(build.path)
+
+
+@contextmanager
+def _open_archive(path: Path) -> Iterator[zipfile.ZipFile]:
+    """Yield the archive at `path`, and restate the errors of the block as InputError."""
     try:
         # `zipfile` reads to the end of the file, which a device or a pipe may never reach.
         if not path.is_file():
             raise InputError("it does not exist or is not a regular file")
         with zipfile.ZipFile(path) as archive:
-            with _open_member(archive, _MANIFEST_NAME, MAX_MANIFEST_SIZE) as member:
-                manifest = _decode_manifest(member.read(MAX_MANIFEST_SIZE + 1))
-            builds = {name: _extract_build(archive, entry) for name, entry in manifest.builds.items()}
-        return Bundle(builds=builds, **{name: getattr(manifest, name) for name in _SHARED_FIELDS})
+            yield archive
     except (InputError, OSError) as error:
         raise InputError(f"cannot read bundle {path}: {error}") from None
     except _CORRUPTION_ERRORS as error:
@@ -144,8 +195,8 @@ def read_bundle(path: Path) -> Bundle:
 
 def _decode_manifest(data: bytes) -> _Manifest:
     version = msgspec.json.decode(data, type=_VersionHeader).version
-    if version != BUNDLE_VERSION:
-        raise InputError(f"version {version} is not supported; expected {BUNDLE_VERSION}")
+    if not 1 <= version <= BUNDLE_VERSION:
+        raise InputError(f"version {version} is not supported; expected 1 to {BUNDLE_VERSION}")
     return msgspec.json.decode(data, type=_Manifest)
 
 
@@ -159,22 +210,3 @@ def _open_member(archive: zipfile.ZipFile, name: str, max_size: int) -> IO[bytes
     if info.compress_type not in (zipfile.ZIP_STORED, zipfile.ZIP_DEFLATED):
         raise zipfile.BadZipFile(f"member {name} uses compression method {info.compress_type}")
     return archive.open(info)
-
-
-def _extract_build(archive: zipfile.ZipFile, entry: _BuildEntry) -> Build:
-    def verify_member(target: IO[bytes] | None) -> None:
-        with _open_member(archive, f"builds/{entry.digest}", MAX_BUILD_SIZE) as member:
-            if _copy_with_digest(member, target) != entry.digest:
-                raise zipfile.BadZipFile(f"build {entry.digest} does not match its digest")
-
-    path = get_cache_directory("builds") / entry.digest
-    if path.exists() and compute_file_digest(path) == entry.digest:
-        # A damaged bundle must fail on this machine too, and not only where the cache is empty.
-        verify_member(None)
-    else:
-        mode = 0o777 if entry.runtime == "native" else 0o666
-        with create_temporary_file(path.parent, mode) as temporary_path:
-            with temporary_path.open("wb") as file:
-                verify_member(file)
-            commit_file(temporary_path, path)
-    return Build(entry.digest, entry.runtime, path)

@@ -202,10 +202,13 @@ def _disable_payloads(protocol: Protocol, error: InputError) -> Protocol:
     )
 
 
-def load_recorded_inputs(protocol: Protocol, encoded: bytes, inputs: bytes) -> tuple[Protocol, Scenario]:
+def load_recorded_inputs(
+    protocol: Protocol, encoded: bytes, inputs: bytes, *, needs_payloads: bool = True
+) -> tuple[Protocol, Scenario]:
     """Return a wrapper of `protocol` that replays `inputs`, and the scenario that `encoded` holds.
 
-    With empty `inputs` it returns `protocol` itself.
+    With empty `inputs` it returns `protocol` itself. Unless the caller `needs_payloads`, to mutate them or
+    to forge new messages, the scenario may have payloads that the plug-in's types no longer accept.
     """
     if not inputs:
         return protocol, decode_scenario(encoded, protocol)
@@ -221,6 +224,8 @@ def load_recorded_inputs(protocol: Protocol, encoded: bytes, inputs: bytes) -> t
     try:
         scenario = decode_scenario(encoded, protocol)
     except InputError as error:
+        if needs_payloads:
+            raise
         protocol = _disable_payloads(protocol, error)
         scenario = decode_scenario(encoded, protocol)
         overrides["create_formatter"] = lambda scenario: Formatter(wrapper, scenario)
