@@ -2,10 +2,12 @@
 
 import dataclasses
 import json
+import tempfile
 import zipfile
 from collections.abc import Callable
 from html.parser import HTMLParser
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from hypothesis import given, settings
@@ -13,9 +15,11 @@ from hypothesis import strategies as st
 from msgspec import structs
 from wasmtime import wat2wasm
 
+from forkhunt.cli import bundles
 from forkhunt.cli.main import run_command
 from forkhunt.model import abi
-from forkhunt.triage.bundle import read_bundle, write_bundle
+from forkhunt.model.build import Build, compute_file_digest
+from forkhunt.triage.bundle import Bundle, read_bundle, write_bundle
 
 SCENARIO = """\
 version = 1
@@ -322,3 +326,40 @@ def test_any_outbox_can_be_traced_and_explained(simulated, capsys):
             assert run_command(command_line.split()) == 0, capsys.readouterr().err
 
     check_outbox()
+
+
+def replace_build(bundle: Bundle, content: bytes) -> Bundle:
+    """Replace the last build, so that a valid one precedes it."""
+    Path("other.wasm").write_bytes(content)
+    build = Build(compute_file_digest(Path("other.wasm")), "wasm", Path("other.wasm"))
+    return dataclasses.replace(bundle, builds={**bundle.builds, "right": build})
+
+
+@pytest.mark.parametrize("command", ["replay", "explain", "minimize --output c.bundle"])
+@pytest.mark.parametrize(
+    ("edit_bundle", "message", "extracts_builds"),
+    [
+        (lambda bundle: replace_build(bundle, bytes(1 << 20)), "'right' is not a wasm build", False),
+        (lambda bundle: dataclasses.replace(bundle, protocol="unknown"), "unknown protocol", False),
+        (lambda bundle: dataclasses.replace(bundle, protocol="raft"), "expected 'raft'", False),
+        (
+            lambda bundle: dataclasses.replace(bundle, builds={"left": bundle.builds["left"]}),
+            "no build",
+            False,
+        ),
+        (lambda bundle: replace_build(bundle, b"\0asm" + bytes(1 << 20)), "corrupt or unsupported", True),
+        (lambda bundle: replace_build(bundle, wat2wasm("(module)")), "does not export", True),
+    ],
+)
+def test_refused_bundle_leaves_no_file(
+    run_json, simulated, monkeypatch, tmp_path, command, edit_bundle, message, extracts_builds
+):
+    write_bundle(Path("b.bundle"), edit_bundle(read_bundle(Path("a.bundle"))))
+    (tmp_path / "storage").mkdir()
+    monkeypatch.setenv("FORKHUNT_CACHE_DIR", str(tmp_path / "storage"))
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path / "storage"))
+    extract_builds = Mock(wraps=bundles.extract_builds)
+    monkeypatch.setattr(bundles, "extract_builds", extract_builds)
+    assert message in run_json(f"{command} b.bundle", 2)["error"]
+    assert extract_builds.called == extracts_builds
+    assert list((tmp_path / "storage").iterdir()) == []

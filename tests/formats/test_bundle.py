@@ -95,10 +95,11 @@ def test_no_damaged_byte_or_truncation_changes_the_result(bundle, bundle_path):
             assert inline_builds(actual) == expected
 
 
-def test_substituted_build_is_rejected(bundle, bundle_path):
+def test_substituted_build_is_rejected_and_no_build_is_cached(bundle, bundle_path, tmp_path):
     rewrite_member(bundle_path, f"builds/{bundle.builds['go'].digest}", b"\0asm other")
     with pytest.raises(InputError, match="does not match its digest"):
         read_bundle(bundle_path)
+    assert list((tmp_path / "cache" / "builds").iterdir()) == []
 
 
 @pytest.mark.parametrize(

@@ -9,12 +9,13 @@ from pathlib import Path
 import pytest
 
 from forkhunt.simulator.simulator import SIMULATOR_VERSION
+from forkhunt.triage.bundle import BUNDLE_VERSION
 
 DIRECTORY = Path(__file__).parent / "bundles"
 
 
 def test_current_version_has_stored_bundles():
-    assert list(DIRECTORY.glob(f"simulator-{SIMULATOR_VERSION}/*.bundle"))
+    assert list(DIRECTORY.glob(f"simulator-{SIMULATOR_VERSION}/*-format-{BUNDLE_VERSION}.bundle"))
 
 
 @pytest.mark.parametrize(

@@ -1,0 +1,263 @@
+"""No change to a plug-in alters a finding that has recorded inputs."""
+
+import dataclasses
+import json
+import zlib
+from pathlib import Path
+from random import Random
+
+import msgspec
+import pytest
+from msgspec import structs
+
+from forkhunt.cli.main import run_command
+from forkhunt.fuzzer.generator import Generator
+from forkhunt.model import abi
+from forkhunt.model.errors import InputError
+from forkhunt.model.protocol import HeaderLayout
+from forkhunt.model.scenario import Corrupt, Forge, Match, Record, Scenario
+from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
+from forkhunt.model.work import SearchOptions
+from forkhunt.protocols.nerova.forgery import ForgedVotes
+from forkhunt.protocols.nerova.plugin import Nerova
+from forkhunt.triage import input_format
+from forkhunt.triage.bundle import read_bundle, write_bundle
+from forkhunt.triage.engine import create_engine
+from forkhunt.triage.input_format import decode_inputs, encode_inputs
+from forkhunt.triage.input_recording import record_inputs
+from forkhunt.triage.input_replay import use_recorded_inputs
+from forkhunt.triage.reproduction import confirm_reproduction
+
+DIRECTORY = Path(__file__).parent / "bundles" / "simulator-1"
+EXECUTION_BUNDLE, FORK_BUNDLE = (DIRECTORY / f"{name}-format-2.bundle" for name in ("execution", "fork"))
+ENCODE_GENESIS, ENCODE_TRANSACTIONS = Nerova.encode_genesis, Nerova.encode_transactions
+HEADER = Scenario(
+    version=1, protocol="nerova", heights=3, clients=("c", "rust", "go", "c"), stakes=(1,) * 4, byzantine=(3,)
+)
+
+
+class OtherPayload(Record):
+    required_field: int
+
+
+def encode_truncated_transactions(self, scenario):
+    return [data[:-1] for data in ENCODE_TRANSACTIONS(self, scenario)]
+
+
+def create_silent_adversary(self, scenario, history):
+    return lambda forgery, trigger: []
+
+
+# By attribute of the plug-in: a bundle that depends on it, and a new value.
+PLUGIN_CHANGES = {
+    "version": (FORK_BUNDLE, 2),
+    "encode_genesis": (FORK_BUNDLE, lambda self, scenario: ENCODE_GENESIS(self, scenario)[:-1]),
+    "encode_transactions": (EXECUTION_BUNDLE, encode_truncated_transactions),
+    "create_adversary": (FORK_BUNDLE, create_silent_adversary),
+    "get_fault_limit": (FORK_BUNDLE, lambda self, total_weight: 0),
+    "get_initial_weights": (
+        FORK_BUNDLE,
+        lambda self, scenario: [int(node in scenario.byzantine) for node in range(len(scenario.stakes))],
+    ),
+    "header_layout": (FORK_BUNDLE, HeaderLayout(0, 5, 1)),
+    "message_types": (FORK_BUNDLE, {name: code + 100 for name, code in Nerova.message_types.items()}),
+    "forgery_type": (FORK_BUNDLE, OtherPayload),
+    "transaction_type": (EXECUTION_BUNDLE, OtherPayload),
+}
+
+
+@pytest.fixture
+def run_json(capsys):
+    def run_command_line(*arguments, exit_codes=(0,)):
+        exit_code = run_command([*map(str, arguments), "--json"])
+        captured = capsys.readouterr()
+        assert exit_code in exit_codes, captured.out + captured.err
+        return json.loads(captured.out)
+
+    return run_command_line
+
+
+@pytest.mark.parametrize("attribute", PLUGIN_CHANGES)
+def test_replay_and_explain_are_independent_of_the_plugin(run_json, monkeypatch, tmp_path, attribute):
+    path, value = PLUGIN_CHANGES[attribute]
+    commands = [("replay", path), ("replay", path, "--minimized"), ("explain", path)]
+    keys = ("divergences", "trace_digest", "deviation")
+    expected = [[*map(run_json(*command).get, keys)] for command in commands]
+    monkeypatch.setattr(Nerova, attribute, value)
+    assert [[*map(run_json(*command).get, keys)] for command in commands] == expected
+
+    # The control: without its inputs, the same bundle is refused or does not reproduce.
+    bundle = read_bundle(path)
+    minimized = structs.replace(bundle.minimized, inputs=b"")
+    write_bundle(tmp_path / "a.bundle", dataclasses.replace(bundle, minimized=minimized))
+    run_json("replay", tmp_path / "a.bundle", "--minimized", exit_codes=(2, 3))
+
+
+@pytest.mark.parametrize("attribute", ["version", "encode_transactions", "create_adversary"])
+def test_minimize_uses_the_recorded_inputs(run_json, monkeypatch, tmp_path, attribute):
+    path, value = PLUGIN_CHANGES[attribute]
+    monkeypatch.setattr(Nerova, attribute, value)
+    result = run_json("minimize", path, "--output", tmp_path / "a.bundle")
+    assert result["minimized_atom_count"] < result["atom_count"]
+    assert run_json("replay", tmp_path / "a.bundle", "--minimized")["reproduced_count"] == 1
+    monkeypatch.undo()
+    assert run_json("replay", tmp_path / "a.bundle", "--minimized")["reproduced_count"] == 1
+
+
+def test_minimize_refuses_payloads_that_the_plugin_no_longer_accepts(run_json, monkeypatch, tmp_path):
+    monkeypatch.setattr(Nerova, "forgery_type", OtherPayload)
+    result = run_json("minimize", FORK_BUNDLE, "--output", tmp_path / "a.bundle", exit_codes=(2,))
+    assert "forgery" in result["error"]
+
+
+@pytest.mark.parametrize("version", [0, 2])
+def test_version_1_bundle_needs_its_plugin_version_until_it_is_minimized(
+    run_json, monkeypatch, tmp_path, version
+):
+    run_json("minimize", DIRECTORY / "execution.bundle", "--output", tmp_path / "a.bundle")
+    monkeypatch.setattr(Nerova, "version", version)
+    monkeypatch.setattr(Nerova, "encode_transactions", encode_truncated_transactions)
+    for command in (["replay"], ["explain"], ["minimize", "--output", tmp_path / "b.bundle"]):
+        result = run_json(*command, DIRECTORY / "execution.bundle", exit_codes=(2,))
+        assert f"needs version 1 of the nerova plug-in; version {version} is installed" in result["error"]
+    for options in ([], ["--minimized"]):
+        assert run_json("replay", tmp_path / "a.bundle", *options)["reproduced_count"] == 1
+
+
+def test_confirmation_uses_the_recorded_inputs(monkeypatch):
+    bundle = read_bundle(FORK_BUNDLE)
+    simulator = create_engine("nerova", bundle.builds).simulator
+    monkeypatch.setattr(Nerova, "create_adversary", create_silent_adversary)
+    assert confirm_reproduction(simulator, bundle.minimized, 3).reproduced_count == 3
+    without_inputs = structs.replace(bundle.minimized, inputs=b"")
+    assert confirm_reproduction(simulator, without_inputs, 3).reproduced_count == 0
+
+
+def test_other_builds_get_the_recorded_transactions(run_json, monkeypatch, tmp_path, clean_builds):
+    monkeypatch.setattr(Nerova, "encode_transactions", encode_truncated_transactions)
+    options = ["--minimized", "--builds", clean_builds / "campaign.toml", "--trace", tmp_path / "trace"]
+    result = run_json("replay", EXECUTION_BUNDLE, *options)
+    assert (result["diverged"], result["reached_state"]) == (False, True)
+    steps = map(json.loads, (tmp_path / "trace").read_text().splitlines())
+    actual = {record["payload"] for step in steps for record in step["inputs"] if record["kind"] == "submit"}
+    expected = decode_inputs(read_bundle(EXECUTION_BUNDLE).minimized.inputs).transactions
+    assert actual == {data.hex() for data in expected}
+
+
+def test_unchanged_plugin_gives_equal_runs_after_the_run_leaves_the_recording(clean_simulator):
+    """A recorded message that is sent on another history could hold a signature that no honest node made."""
+    simulator = clean_simulator
+    generator = Generator(Random(1), simulator.protocol, simulator.client_names, SearchOptions(heights=4))
+    scenarios = [
+        decode_scenario(read_bundle(path).original.scenario, simulator.protocol)
+        for path in (EXECUTION_BUNDLE, FORK_BUNDLE)
+    ]
+    scenarios += [generator.generate_scenario(7) for _ in range(40)]
+    call_count = 0
+    for scenario in scenarios:
+        inputs = record_inputs(simulator, scenario)
+        call_count += len(decode_inputs(inputs).forgery_calls)
+        variants = [scenario, structs.replace(scenario, seed=scenario.seed ^ 1)]
+        for index in generator.random.sample(range(len(scenario.rules)), min(4, len(scenario.rules))):
+            rules = scenario.rules[:index] + scenario.rules[index + 1 :]
+            variants.append(structs.replace(scenario, rules=rules))
+        expected = [simulator.run(variant).trace_digest for variant in variants]
+        with use_recorded_inputs(simulator, encode_scenario(scenario), inputs):
+            assert [simulator.run(variant).trace_digest for variant in variants] == expected
+    assert call_count > 100
+
+
+def test_live_adversary_continues_with_the_state_of_the_replayed_calls(clean_simulator, monkeypatch):
+    def create_counting_adversary(self, scenario, history):
+        message_counts = []
+
+        def forge_messages(forgery, trigger):
+            message_counts.append(len(history.find_messages(self.message_types["prevote"], 1)))
+            return [(3, bytes([0xFF, *message_counts]))]
+
+        return forge_messages
+
+    def list_forged_messages(scenario):
+        steps = []
+        clean_simulator.run(scenario, on_step=steps.append)
+        inputs = (record for step in steps for record in step.inputs)
+        return {payload for kind, _, payload in inputs if kind == abi.MESSAGE and payload[0] == 0xFF}
+
+    monkeypatch.setattr(Nerova, "create_adversary", create_counting_adversary)
+    rules = tuple(Forge(at=Match(height, 0, "proposal"), forgery=ForgedVotes()) for height in (1, 2))
+    recorded = structs.replace(HEADER, rules=rules[:1])
+    inputs = record_inputs(clean_simulator, recorded)
+    expected = list_forged_messages(structs.replace(HEADER, rules=rules))
+    with use_recorded_inputs(clean_simulator, encode_scenario(recorded), inputs):
+        assert list_forged_messages(structs.replace(HEADER, rules=rules)) == expected
+    assert len(expected) == 2
+    assert len(set(max(expected, key=len)[1:])) == 2
+
+
+@pytest.mark.parametrize("is_forged", [False, True])
+def test_decision_on_a_corrupt_message_is_recorded(clean_simulator, monkeypatch, is_forged):
+    scenario = structs.replace(HEADER, rules=(Corrupt(at=Match(1, 0, "prevote"), offset=20, insert="ff"),))
+    monkeypatch.setattr(Nerova, "has_forged_signature", lambda *_: is_forged)
+    inputs, expected = record_inputs(clean_simulator, scenario), clean_simulator.run(scenario).trace_digest
+    monkeypatch.setattr(Nerova, "has_forged_signature", lambda *_: not is_forged)
+    assert clean_simulator.run(scenario).trace_digest != expected
+    with use_recorded_inputs(clean_simulator, encode_scenario(scenario), inputs):
+        assert clean_simulator.run(scenario).trace_digest == expected
+
+
+def test_descriptions_of_deviations_are_recorded(monkeypatch):
+    bundle = read_bundle(FORK_BUNDLE)
+    simulator = create_engine("nerova", bundle.builds).simulator
+    scenario = decode_scenario(bundle.minimized.scenario, simulator.protocol)
+    inputs = record_inputs(simulator, scenario, has_shadows=True)
+    expected = simulator.run(scenario, has_shadows=True).deviations
+    monkeypatch.setattr(Nerova, "describe_message", lambda *_: "another description")
+    assert simulator.run(scenario, has_shadows=True).deviations != expected
+    with use_recorded_inputs(simulator, bundle.minimized.scenario, inputs):
+        assert simulator.run(scenario, has_shadows=True).deviations == expected
+
+
+def replace_fields(**changes):
+    return lambda data: encode_inputs(structs.replace(decode_inputs(data), **changes))
+
+
+def replace_first_call(**changes):
+    def edit_inputs(data):
+        calls = [structs.replace(decode_inputs(data).forgery_calls[0], **changes)]
+        return replace_fields(forgery_calls=calls)(data)
+
+    return edit_inputs
+
+
+@pytest.mark.parametrize(
+    ("edit_inputs", "message"),
+    [
+        (lambda data: b"\2" + data[1:], "version 2; expected 1"),
+        (lambda data: data[:-5], "truncated"),
+        (lambda data: data[:1] + b"text", "corrupt"),
+        (lambda data: data[:1] + zlib.compress(msgspec.msgpack.encode([])), "corrupt"),
+        (replace_fields(header_layout=(0, -8, 9, 14, ())), "header_layout"),
+        (replace_fields(message_types={"prevote": 256}), "message_types"),
+        (replace_fields(round_steps=("unknown",)), "do not match"),
+        (replace_fields(transactions=(b"",) * 9), "do not match"),
+        (replace_fields(initial_weights=()), "do not match"),
+        (replace_first_call(rule_index=99), "do not match"),
+        (replace_first_call(messages=((99, b""),)), "do not match"),
+    ],
+)
+def test_invalid_inputs_are_refused(run_json, tmp_path, edit_inputs, message):
+    bundle = read_bundle(FORK_BUNDLE)
+    minimized = structs.replace(bundle.minimized, inputs=edit_inputs(bundle.minimized.inputs))
+    write_bundle(tmp_path / "a.bundle", dataclasses.replace(bundle, minimized=minimized))
+    assert message in run_json("replay", tmp_path / "a.bundle", "--minimized", exit_codes=(2,))["error"]
+
+
+def test_inputs_beyond_a_size_limit_are_neither_written_nor_read(monkeypatch):
+    encoded = read_bundle(FORK_BUNDLE).original.inputs
+    inputs = decode_inputs(encoded)
+    for name in ("MAX_ENCODED_SIZE", "MAX_DECODED_SIZE"):
+        monkeypatch.undo()
+        monkeypatch.setattr(input_format, name, 100)
+        assert encode_inputs(inputs) == b""
+    with pytest.raises(InputError, match="exceed 100 bytes"):
+        decode_inputs(encoded)
