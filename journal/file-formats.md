@@ -15,3 +15,42 @@ would corrupt paths and any case-sensitive string of a plug-in.
 **Start-up.** Only the requested command's module is imported: `forkhunt --help` takes 0.23 to 0.29 s. Typer 0.37
 imports pydantic as soon as a command has a parameter. In four alternating runs on a loaded 32-core VM, `forkhunt gate`
 took 0.36 to 0.56 s with it, and 0.20 to 0.26 s with typer 0.27.3, which does not use pydantic.
+
+## Recorded inputs
+
+**Problem.** A bundle stored `"balance+1"`, and the installed plug-in resolved it at each replay. After a change to the
+ledger model, or a higher `Nerova.version`, an old bundle was accepted and ran other bytes.
+
+**Options.**
+
+| Option | Result |
+|---|---|
+| Refuse every other plug-in version | Loses all findings at each upgrade, and misses a change that does not raise the version. It remains the rule for version-1 bundles. |
+| Record in every run | The search would pay for hits that are never stored. Not built. |
+| Repeat a run with a wrapper around the plug-in when its scenario is stored | Chosen. The simulator is unchanged. It costs 1.07 times a plain run at 7 nodes, and 1.02 at 64. |
+
+Generated scenarios on the correct clients, one run each:
+
+| Nodes | Scenarios | Median scenario | Median inputs | Largest inputs | Equal trace on replay |
+|---|---|---|---|---|---|
+| 7 | 300 | 4,704 B | 1,319 B | 7,665 B | 300 |
+| 64 | 30 | 6,298 B | 4,578 B | 16,085 B | 30 |
+
+**When a run leaves the recording.** The obvious key for a forged message is its rule and its trigger. That is unsound: a
+forged certificate copies honest votes from the history, so on other builds it could carry a signature that no honest
+node made, and cause a false divergence. Each call therefore stores a digest of every history query that it made. With
+that comparison disabled, runs with another seed or one rule fewer differ from those of the unchanged plug-in. The live
+adversary has state, so it first repeats the replayed calls, on the history as it was at each call. Skipping the
+repetition, or giving it the current history, fails the same test.
+
+**Variants.** Minimization removes rules. An unchanged plug-in encodes such variants better than the recording does,
+since it adjusts nonces. So recorded transactions are reused in a variant only if the plug-in no longer gives the recorded
+bytes for the scenario itself.
+
+## Refused bundles
+
+A 5 MB bundle with four 1 GB builds left 3.8 GB in the cache, although it was refused. The cache of extracted builds
+saved no work, because each read decompressed and hashed them anyway. Commands now extract into a temporary directory,
+after checking the manifest, the scenario, the options and each build's magic number. Each module is validated before
+the next is extracted, and before any is compiled; that adds 0.15 s for the 2.5 MB Go build. Four 1 GB files of zeros are
+refused in 0.7 s, and with a valid header in 5 to 11 s. Neither leaves a file.
