@@ -81,7 +81,9 @@ def run_agents(directory: Path, indexes: range, agent_count: int) -> None:
                 cache_directory = directory / "agents" / str(index)
                 link = CoordinatorLink(peers.connect_coordinators(session, cluster), cache_directory, name)
                 link._store = DiscardingStore(cache_directory / "builds")
-                agents.append(Agent(name, link, SleepingPool(index, agent_count, output), None))
+                agents.append(
+                    Agent(name, link, SleepingPool(index, agent_count, output), None, cache_directory)
+                )
             await asyncio.gather(*(agent.run_tasks() for agent in agents))
 
     processes.raise_open_file_limit()

@@ -187,15 +187,22 @@ class ScriptedWorker:
         return [assignment.task for assignment in reply.assignments]
 
     def take_task(self, task_type: type[T]) -> T:
+        """Return the next task. A rerun passes, unless `task_type` is `RerunTask`."""
         [task] = wait_until(self.poll_tasks)
+        while isinstance(task, tasks.RerunTask) and task_type is not tasks.RerunTask:
+            self.submit_outcome(task, tasks.Explored(ExploreResult(Statistics())))
+            [task] = wait_until(self.poll_tasks)
         assert isinstance(task, task_type)
         return task
 
-    def submit_outcome(self, task: tasks.Task, outcome: tasks.Outcome) -> None:
+    def pass_reruns(self, campaign: str) -> None:
+        while "rerun" in self._cluster.admin.get_campaign(campaign).task_counts:
+            self.submit_outcome(self.take_task(tasks.RerunTask), tasks.Explored(ExploreResult(Statistics())))
+
+    def submit_outcome(self, task: tasks.Task, outcome: tasks.Outcome, work_seconds: float = 1.0) -> None:
         self._attempt_count += 1
-        self._post(
-            "results", tasks.Submission(self._name, f"{self._name}-{self._attempt_count}", task, outcome)
-        )
+        attempt = f"{self._name}-{self._attempt_count}"
+        self._post("results", tasks.Submission(self._name, attempt, task, outcome, work_seconds=work_seconds))
         self._held = [task_id for task_id in self._held if task_id != task.id]
 
     def complete_unit(self, task: tasks.ExploreTask | tasks.ScenarioTask, *bugs: str) -> None:

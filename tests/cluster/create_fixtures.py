@@ -61,21 +61,28 @@ def write_every_record_type(cluster: ThreadCluster) -> None:
     campaign = cluster.start_campaign(scenario_limit=4)
     recheck = worker.take_task(tasks.RecheckTask)
     worker.submit_outcome(recheck, tasks.Failed("out of memory"))
+    for _ in range(2):  # The third failure quarantines it, and starting the campaign again retries it.
+        worker.submit_outcome(worker.take_task(tasks.RecheckTask), tasks.Failed("out of memory"))
+    cluster.start_campaign(scenario_limit=4)
     for _ in range(2):
         outcome = tasks.Rechecked(work.RecheckResult(work.Statistics()))
         worker.submit_outcome(worker.take_task(tasks.RecheckTask), outcome)
+    sample = fake_engine.create_reproduction(b"duplicate", "c")
+    report = Report("stall", "key", "alpha", "no progress", b"scenario", is_attributed=True)
     result = work.ExploreResult(
         fake_engine.create_statistics(4),
         corpus=(work.CorpusEntry(b"scenario", (1, 2)),),
         candidates=tuple(fake_engine.create_reproduction(b"scenario", bug) for bug in "cd"),
-        duplicates=(work.Duplicate("c", 2, fake_engine.create_reproduction(b"duplicate", "c")),),
-        reports=(Report("stall", "key", "alpha", "no progress", b"scenario"),),
+        duplicates=(work.Duplicate("c", 2, sample, (b"tied",), (b"duplicate",)),),
+        reports=(report,),
         audit_samples=(work.AuditSample(b"scenario", "digest", b"steps"),),
     )
     worker.submit_outcome(worker.take_task(tasks.ExploreTask), tasks.Explored(result))
     worker.complete_analysis(worker.take_task(tasks.AnalyzeTask), "c")
     worker.submit_outcome(worker.take_task(tasks.ConfirmTask), tasks.Confirmed((work.Confirmation(50, 0),)))
     worker.submit_outcome(worker.take_task(tasks.AnalyzeTask), tasks.Analyzed(work.Analysis()))
+    minimized_report = msgspec.structs.replace(report, minimized_scenario=b"minimized")
+    worker.submit_outcome(worker.take_task(tasks.MinimizeTask), tasks.Minimized(minimized_report))
     cluster.admin.submit_scenarios(campaign, [b"submitted"])
 
 

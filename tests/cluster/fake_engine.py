@@ -17,7 +17,7 @@ import msgspec
 from forkhunt.model import work
 from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
-from forkhunt.model.finding import Cause, Report, Reproduction
+from forkhunt.model.finding import Cause, Report, ReportKind, Reproduction
 
 FACTORY = "fake_engine:create_engine"
 # If set, a search hangs once the corpus has this many entries, so that its campaign cannot finish.
@@ -26,7 +26,14 @@ MAGIC = b"\0asm"
 EVENTS_PER_SCENARIO = 100_000
 
 Defect = Literal[
-    "unloadable", "crashes", "never_finalizes", "stalls", "fails_analysis", "fails_replays", "fails_audits"
+    "unloadable",
+    "crashes",
+    "never_finalizes",
+    "stalls",
+    "fails_analysis",
+    "fails_replays",
+    "fails_audits",
+    "halts",
 ]
 
 
@@ -38,6 +45,10 @@ class Behavior(msgspec.Struct, omit_defaults=True):
     salt: int = 0
     defect: Defect | None = None
     scenario_seconds: float = 0.0
+    # Scenarios that diverge, whatever the periods, with the bug that they are attributed to.
+    witnesses: dict[str, str] = {}
+    # Scenarios in which alpha fails.
+    traps: tuple[str, ...] = ()
 
 
 def write_builds(directory: Path, behavior: Behavior) -> dict[str, Build]:
@@ -113,6 +124,10 @@ class FakeEngine:
 
     def recheck(self, request: work.RecheckRequest, old_builds) -> work.RecheckResult:
         self._is_fresh = False
+        if not old_builds or not all(build.path.exists() for build in old_builds.values()):
+            raise RuntimeError("a recheck ran without the builds on which its forms were saved")
+        if self._behavior.defect == "halts":
+            return work.RecheckResult(create_statistics(1), inconclusive_reasons=("alpha halts",))
         neighbors = [b"%d-%d" % (request.seed, index) for index in range(10_000)]
         for scenario in (*(form.scenario for form in request.forms), *neighbors):
             if self._find_bug(scenario) == request.cause.signature:
@@ -120,12 +135,21 @@ class FakeEngine:
                 return work.RecheckResult(create_statistics(1), reproduction)
         return work.RecheckResult(create_statistics(len(neighbors)))
 
+    def rerun(self, request: work.RerunRequest) -> work.ExploreResult:
+        return self._run(request.scenarios, request.known, len(request.scenarios))
+
+    def minimize_report(self, report: Report) -> Report:
+        self._is_fresh = False
+        return msgspec.structs.replace(report, minimized_scenario=report.scenario[:4])
+
     def audit(self, sample: work.AuditSample) -> Report | None:
         self._is_fresh = False
         is_different = self._behavior.defect == "fails_audits"
         return _create_report("nondeterminism", sample.scenario) if is_different else None
 
     def _find_bug(self, scenario: bytes) -> str | None:
+        if witness := self._behavior.witnesses.get(scenario.decode("latin-1")):
+            return witness
         for bug, period in self._behavior.bugs.items():
             if (
                 zlib.crc32(hashlib.md5(b"%s%s%d" % (scenario, bug.encode(), self._behavior.salt)).digest())
@@ -147,11 +171,13 @@ class FakeEngine:
             count += 1
         time.sleep(count * self._behavior.scenario_seconds)
         defect = self._behavior.defect
+        reports = [_create_report("stall", scenarios[0])] if defect == "stalls" else []
+        traps = [scenario for scenario in scenarios if scenario.decode("latin-1") in self._behavior.traps]
         return work.ExploreResult(
             create_statistics(count, 0 if defect == "never_finalizes" else 10),
             candidates=tuple(candidates),
-            duplicates=tuple(work.Duplicate(bug, len(found), found[0]) for bug, found in hits.items()),
-            reports=(_create_report("stall", scenarios[0]),) if defect == "stalls" else (),
+            duplicates=tuple(_create_duplicate(bug, found) for bug, found in hits.items()),
+            reports=(*reports, *(_create_report("client_failure", scenario) for scenario in traps[:1])),
             audit_samples=(work.AuditSample(scenarios[0], "", b""),),
         )
 
@@ -163,5 +189,11 @@ def create_engine(protocol_name: str, builds: Mapping[str, Build]) -> work.Engin
     return FakeEngine(behavior)
 
 
-def _create_report(kind: Literal["stall", "nondeterminism"], scenario: bytes) -> Report:
+def _create_duplicate(bug: str, hits: Sequence[Reproduction]) -> work.Duplicate:
+    """The first hit is ambiguous, and the others are tied."""
+    scenarios = tuple(hit.scenario for hit in hits)
+    return work.Duplicate(bug, len(hits), hits[0], scenarios[1:], scenarios[:1])
+
+
+def _create_report(kind: ReportKind, scenario: bytes) -> Report:
     return Report(kind, "alpha", "alpha", f"{kind} in alpha", scenario)

@@ -80,7 +80,8 @@ def test_limited_reader_sees_only_its_client(cluster, worker):
 
 def test_invalid_requests_change_nothing(cluster):
     reference = {"digest": "0" * 64, "runtime": "wasm"}
-    build_set = {"protocol": "fake", "protocol_version": 1, "builds": {"a": reference, "b": reference}}
+    builds = {"a": reference, "b": {**reference, "digest": "1" * 64}}
+    build_set = {"protocol": "fake", "protocol_version": 1, "builds": builds}
     for expected_status, method, path, body in [
         (400, "POST", "/v1/campaigns", b"[" * 100_000),
         (400, "POST", "/v1/campaigns", msgspec.json.encode({"build_set": build_set, "sed": 1})),

@@ -88,7 +88,7 @@ def test_clean_needs_a_read_that_began_after_the_close_was_known(tmp_path):
 
 def test_stopping_a_dead_fleet_is_not_clean(cluster):
     verdict = cluster.admin.stop_campaign(cluster.start_campaign(duration_s=0.001)).verdict
-    assert (verdict.verdict, get_codes(verdict)) == ("incomplete", {"minimum"})
+    assert (verdict.verdict, get_codes(verdict)) == ("incomplete", {"minimum", "stopped"})
 
 
 def test_verdict_follows_the_digests_across_campaigns_and_names(cluster, worker):
@@ -121,6 +121,7 @@ def test_new_duplicate_needs_a_recheck_of_only_itself(cluster, worker, is_first_
     passed = tasks.Rechecked(RecheckResult(Statistics()))
     if is_first_complete:
         worker.submit_outcome(first, passed)
+        worker.pass_reruns(clean)
         assert cluster.admin.get_verdict(clean).verdict == "clean"
 
     cluster.admin.submit_scenarios(blocked, [b"scenario"])
@@ -136,6 +137,7 @@ def test_new_duplicate_needs_a_recheck_of_only_itself(cluster, worker, is_first_
     assert len(second.reproductions) == 1
     assert len({*first.reproductions, *second.reproductions}) == 3
     worker.submit_outcome(second, passed)
+    worker.pass_reruns(clean)
     assert cluster.admin.get_verdict(clean).verdict == "clean"
 
 

@@ -7,6 +7,7 @@ from contextlib import closing
 from pathlib import Path
 
 import fake_engine
+import msgspec
 import pytest
 from cluster_harness import COORDINATORS, STORAGE_NODES, get_codes
 from create_fixtures import read_entries, replay_entries
@@ -14,6 +15,7 @@ from create_fixtures import read_entries, replay_entries
 from forkhunt.cluster.backup import restore_backup
 from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.coordinator import checkpoint, records
+from forkhunt.cluster.coordinator.state import State
 from forkhunt.cluster.export import open_exporter
 from forkhunt.cluster.storage.log_store import LogStore
 from forkhunt.cluster.storage.messages import Entry
@@ -21,10 +23,24 @@ from forkhunt.model.errors import InputError
 from forkhunt.triage.bundle import read_bundle
 
 VERSION_1 = Path(__file__).parent / "fixtures" / "version-1"
+# Also version 1, with the records that were added for reruns.
+RERUNS = VERSION_1.with_name("version-1-reruns")
 
 
-def test_fixture_has_every_record_type():
-    found = {type(records.decode_entry(entry).record) for entry in read_entries(VERSION_1)}
+def remove_kept_batches(state: State) -> set[tuple[str, str, int, int]]:
+    """Return the distinct batches. A repeated record lists its batch in a second series."""
+    batches = set()
+    for builds in state.builds.values():
+        for series in builds.series.values():
+            indexes = (index for chunk in series.chunks for index in chunk)
+            batches.update((builds.id, series.kind, series.payload_stream, index) for index in indexes)
+        builds.series = {}
+    return batches
+
+
+def test_fixtures_have_every_record_type():
+    entries = [*read_entries(VERSION_1), *read_entries(RERUNS)]
+    found = {type(records.decode_entry(entry).record) for entry in entries}
     assert found == set(typing.get_args(records.LogRecord))
 
 
@@ -47,17 +63,43 @@ def test_backup_restores_to_the_same_findings_and_verdicts(stopped_cluster, tmp_
     assert bundle.builds["beta"].path.read_bytes() == b'\0asm{"name":"beta"}'
 
 
-def test_checkpoint_equals_a_replay_of_the_log():
+def test_first_release_scenarios_are_rerun_and_its_rechecks_repeated(stopped_cluster):
+    cluster = stopped_cluster
+    restore_backup(VERSION_1, cluster.directory / "storage-0")
+    cluster.start_nodes(*STORAGE_NODES, *COORDINATORS)
+    cluster.wait_until_ready()
+    stored = cluster.admin.list_campaigns()
+    assert stored[2].task_counts["recheck"] == 2
+    # The fixture's specs were posted without `search` and `gate`, so this release derives other ids.
+    for status in stored:
+        assert status.spec.get_id() != status.id
+        assert cluster.admin.get_campaign(status.spec.get_id()).id == status.id
+    assert cluster.admin.start_campaign(stored[0].spec, {}).id == stored[0].id
+
+    # In turn: a kept duplicate, a submitted scenario, and the scenario of two candidates and a report.
+    witnesses = {"duplicate": "x", "another trigger": "y", "submitted": "z", "scenario": "w"}
+    cluster.start_worker("worker-0", 2)
+    campaign = cluster.start_campaign(fake_engine.Behavior(witnesses=witnesses), scenario_limit=4)
+    cluster.wait_until_settled(campaign)
+    findings = cluster.admin.list_findings(campaign)
+    assert {item.signature for item in findings if item.status == "reproduces"} == set("wxyz")
+    kinds = {kind for _, kind, *_ in remove_kept_batches(replay_entries(read_entries(VERSION_1)))}
+    assert kinds == {"reproduction", "submitted", "report"}
+
+
+@pytest.mark.parametrize("directory", [VERSION_1, RERUNS], ids=lambda path: path.name)
+def test_checkpoint_equals_a_replay_of_the_log(directory):
     """If this fails after a change to the state, raise the version in `checkpoint.HEADER`."""
-    data = (VERSION_1 / "checkpoint").read_bytes()
-    expected = replay_entries(read_entries(VERSION_1)) if data.startswith(checkpoint.HEADER) else None
+    data = (directory / "checkpoint").read_bytes()
+    expected = replay_entries(read_entries(directory)) if data.startswith(checkpoint.HEADER) else None
     assert checkpoint.decode_checkpoint(data) == expected
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_repeated_records_change_no_verdict_or_count(seed):
+@pytest.mark.parametrize("directory", [VERSION_1, RERUNS], ids=lambda path: path.name)
+def test_repeated_records_change_no_verdict_or_count(directory, seed):
     """A hedged request makes a second coordinator write the same records, at any later time."""
-    entries = read_entries(VERSION_1)
+    entries = read_entries(directory)
     expected, generator = replay_entries(entries), random.Random(seed)
     writer = max(expected.applied, key=expected.applied.get)
     original = [entry for entry in entries if entry.stream == writer]
@@ -69,12 +111,15 @@ def test_repeated_records_change_no_verdict_or_count(seed):
     mixed = sorted([*entries, *copies], key=lambda _: generator.random())
 
     actual = replay_entries(mixed)
+    assert remove_kept_batches(actual) == remove_kept_batches(expected) != set()
+    assert actual.work_seconds == expected.work_seconds
     assert (actual.findings, actual.hit_counts) == (expected.findings, expected.hit_counts)
     assert (actual.campaigns, actual.builds) == (expected.campaigns, expected.builds)
 
 
 def test_damaged_checkpoint_is_ignored():
-    data = (VERSION_1 / "checkpoint").read_bytes()
+    data = checkpoint.compress_checkpoint(msgspec.msgpack.encode(replay_entries(read_entries(RERUNS))))
+    assert checkpoint.decode_checkpoint(data) is not None
     assert checkpoint.decode_checkpoint(data[:-1]) is None
     assert checkpoint.decode_checkpoint(data[:-1] + bytes([data[-1] ^ 1])) is None
 

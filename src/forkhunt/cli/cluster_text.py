@@ -1,11 +1,31 @@
 """Verdicts, campaigns and findings as text."""
 
-from forkhunt.cluster.api import CampaignStatus, Finding, Reason, Verdict
+from forkhunt.cluster.api import CampaignStatus, Finding, Reason, ReportSummary, Verdict
 
 
 def format_reason(reason: Reason) -> str:
     """Return the message of `reason`, and in brackets the subject to waive."""
     return reason.message + (f" [{reason.subject}]" if reason.subject else "")
+
+
+def list_notices(verdict: Verdict) -> list[tuple[str, int]]:
+    """Return the description and the count of each kind of run that the verdict does not cover."""
+    counts = {
+        "forks beyond the fault budget, which are no findings": verdict.over_budget_fork_count,
+        "hits of known causes that were not kept for reruns": verdict.dropped_hit_count,
+    }
+    return [(description, count) for description, count in counts.items() if count]
+
+
+def format_report_title(kind: str, client: str | None) -> str:
+    """Return the kind of a report, and the client that it names."""
+    return f"{kind} in {client}" if client else kind
+
+
+def format_report(report: ReportSummary) -> str:
+    """Return one line on a report."""
+    title = format_report_title(report.kind, report.client)
+    return f"{report.id} ({title}{', blocking' if report.is_blocking else ''}): {report.message}"
 
 
 def format_verdict(verdict: Verdict) -> str:
@@ -14,6 +34,7 @@ def format_verdict(verdict: Verdict) -> str:
     lines += [f"  {format_reason(reason)}" for reason in verdict.reasons]
     lines += [f"  {finding}" for finding in verdict.findings]
     lines += [f"  {kind} reports: {count}" for kind, count in sorted(verdict.report_counts.items())]
+    lines += [f"  {description}: {count:,}" for description, count in list_notices(verdict)]
     lines += [f"  waived by {waiver.actor}: {waiver.subject}: {waiver.reason}" for waiver in verdict.waivers]
     return "\n".join(lines)
 

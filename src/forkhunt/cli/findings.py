@@ -8,7 +8,7 @@ import typer
 
 from forkhunt.cli import cluster_options as options
 from forkhunt.cli import output
-from forkhunt.cli.cluster_text import format_finding
+from forkhunt.cli.cluster_text import format_finding, format_report
 from forkhunt.cluster.api import BuildSet, Decision, DecisionRequest
 from forkhunt.cluster.client import ClusterClient
 from forkhunt.cluster.export import open_exporter
@@ -41,7 +41,7 @@ def list_findings(
         return
     lines = [
         *map(format_finding, findings),
-        *(f"{item.id} ({item.kind}): {item.message}" for item in reports),
+        *map(format_report, reports),
     ]
     output.print_text("\n".join(lines) or "no findings")
 
@@ -142,6 +142,7 @@ def _show_report(client: ClusterClient, report_id: str, as_json: bool) -> None:
     lines = [
         f"{detail.id} ({detail.report.kind}): {detail.report.message}",
         *_format_builds(detail.build_set),
+        *([f"client: {detail.report.client}"] if detail.report.client else []),
     ]
     output.print_result(detail, "\n".join(lines), as_json)
 

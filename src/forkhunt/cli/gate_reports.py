@@ -5,7 +5,14 @@ from collections.abc import Iterable, Sequence
 from typing import Final, NamedTuple
 from xml.etree import ElementTree
 
-from forkhunt.cli.cluster_text import format_finding, format_progress, format_reason, format_verdict
+from forkhunt.cli.cluster_text import (
+    format_finding,
+    format_progress,
+    format_reason,
+    format_report_title,
+    format_verdict,
+    list_notices,
+)
 from forkhunt.cli.output import escape_text
 from forkhunt.cluster.api import CampaignStatus, Finding, ReportSummary, Verdict
 
@@ -41,7 +48,8 @@ def format_junit(report: GateReport) -> str:
     for finding in report.findings:
         add_case("findings", finding.id, "failure", finding.summary, format_finding(finding))
     for item in report.reports:
-        add_case(f"reports.{item.kind}", item.id, "skipped", f"{item.kind}: not a divergence", item.message)
+        message = f"{format_report_title(item.kind, item.client)}: not a divergence"
+        add_case(f"reports.{item.kind}", item.id, "skipped", message, item.message)
     for waiver in verdict.waivers:
         add_case(
             "waivers", escape_text(waiver.subject), "skipped", f"waived by {waiver.actor}", waiver.reason
@@ -84,6 +92,7 @@ def format_markdown(report: GateReport) -> str:
         ["Report", "Kind", "Client", "Message"],
         ([item.id, item.kind, item.client or "", item.message] for item in report.reports),
     )
+    blocks += _format_table("Not covered by the verdict", ["Runs", "Count"], list_notices(verdict))
     blocks += _format_table(
         "Waivers",
         ["Subject", "Admin", "Reason"],

@@ -4,7 +4,7 @@ import hashlib
 from typing import Annotated, Final, Literal
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, structs
 
 from forkhunt.cluster.timeline import Bucket
 from forkhunt.model.build import RuntimeName
@@ -30,6 +30,12 @@ def compute_id(prefix: str, *parts: object) -> str:
     return f"{prefix}-{hashlib.sha256(msgspec.json.encode(parts, order='sorted')).hexdigest()[:16]}"
 
 
+def _list_changed_options(options: Record) -> dict[str, object]:
+    """Compare by value. `omit_defaults` compares by identity, so it encodes a default that was named."""
+    defaults = structs.asdict(type(options)())
+    return {name: value for name, value in structs.asdict(options).items() if value != defaults[name]}
+
+
 class BuildReference(Record):
     """A stored build."""
 
@@ -52,6 +58,14 @@ class BuildSet(Record):
         """Return the key that verdicts use. Renaming a client does not change it."""
         return compute_id("digests", self.protocol, sorted({build.digest for build in self.builds.values()}))
 
+    def describe_repeated_build(self) -> str | None:
+        """Return a message if two client names have one digest."""
+        names: dict[str, str] = {}
+        for name, build in sorted(self.builds.items()):
+            if (other := names.setdefault(build.digest, name)) != name:
+                return f"builds {other} and {name} have the same digest, so comparing them tests nothing"
+        return None
+
 
 class CampaignSpec(Record):
     """Everything that defines a campaign. With neither limit, it runs until it is stopped."""
@@ -65,7 +79,14 @@ class CampaignSpec(Record):
 
     def get_id(self) -> str:
         """Return the campaign's id. Starting an equal campaign again therefore resumes it."""
-        return compute_id("campaign", self)
+        fields = {
+            "build_set": self.build_set,
+            "duration_s": self.duration_s and float(self.duration_s),
+            "scenario_limit": self.scenario_limit,
+            "seed": self.seed,
+        }
+        options = {"search": _list_changed_options(self.search), "gate": _list_changed_options(self.gate)}
+        return compute_id("campaign", {name: value for name, value in fields.items() if value} | options)
 
 
 class Reason(Struct):
@@ -93,7 +114,10 @@ class Decision(Struct, frozen=True):
 
 
 class Verdict(Struct):
-    """`findings` holds the first ids of the `finding_count` findings that reproduce on the builds."""
+    """`findings` holds the first ids of the `finding_count` findings that reproduce on the builds.
+
+    `dropped_hit_count` counts the hits, in any campaign of the protocol, that were not kept for reruns.
+    """
 
     verdict: VerdictName
     campaign: str | None = None
@@ -103,6 +127,8 @@ class Verdict(Struct):
     finding_count: int = 0
     report_counts: dict[str, int] = {}
     waivers: list[Decision] = []
+    over_budget_fork_count: int = 0
+    dropped_hit_count: int = 0
 
 
 class CampaignStatus(Struct):
@@ -183,13 +209,14 @@ class FindingDetail(Struct):
 
 
 class ReportSummary(Struct):
-    """A deduplicated report."""
+    """A deduplicated report. `is_blocking` says that it forbids `clean` unless it is waived."""
 
     id: str
     kind: ReportKind
     key: str
     client: str | None
     message: str
+    is_blocking: bool = False
 
 
 class ReportList(Struct):

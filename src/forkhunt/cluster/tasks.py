@@ -1,13 +1,15 @@
 """The requests and replies of workers. Tasks are also stored, inside records."""
 
 from collections.abc import Iterable
-from typing import Annotated, Any, Final
+from typing import Annotated, Any, Final, Literal
 
+import msgspec
+import zstandard
 from msgspec import Meta, Struct, structs
 
 from forkhunt.cluster.api import BuildSet
 from forkhunt.cluster.storage.messages import Lengths, Position
-from forkhunt.model.finding import Cause, Report
+from forkhunt.model.finding import Cause, KnownReport, Report, Reproduction
 from forkhunt.model.scenario import Record
 from forkhunt.model.work import (
     Analysis,
@@ -22,6 +24,9 @@ MAX_EXECUTORS: Final = 4096
 
 WorkerName = Annotated[str, Meta(min_length=1, max_length=320)]
 CpuSeconds = Annotated[float, Meta(ge=0, le=1e12)]
+# The payload of a batch of kept scenarios: see `decode_batch`.
+BatchKind = Literal["hits", "reproduction", "submitted", "report", "minimized_report"]
+HIT_KINDS: Final[tuple[BatchKind, ...]] = ("hits", "reproduction")
 
 
 class Snapshot(Record):
@@ -32,10 +37,11 @@ class Snapshot(Record):
 
 
 class KnownCause(Record):
-    """An item of a build set's feed. Without a `cause`, it retracts the item of that `occurrence`."""
+    """An item of a build set's feed. With neither `cause` nor `report`, it retracts that `occurrence`."""
 
     occurrence: str
     cause: Cause | None = None
+    report: KnownReport | None = None
 
 
 class BaseTask(Record, tag_field="kind", kw_only=True):
@@ -68,12 +74,16 @@ class ScenarioTask(BaseTask, tag="submitted", kw_only=True):
 
 
 class AnalyzeTask(BaseTask, tag="analyze", kw_only=True):
-    """A stored candidate. `split` identifies which clients disagreed with which."""
+    """A stored candidate. `split` identifies which clients disagreed with which.
+
+    With `rerun_of`, the scenario is one that the build set of that id already keeps.
+    """
 
     candidate: Position
     split: str
     finder: str
     cpu_seconds_before: float
+    rerun_of: str | None = None
 
 
 class ConfirmTask(BaseTask, tag="confirm", kw_only=True):
@@ -86,8 +96,9 @@ class ConfirmTask(BaseTask, tag="confirm", kw_only=True):
 
 
 class RecheckTask(BaseTask, tag="recheck", kw_only=True):
-    """Runs a finding's kept `reproductions` on other builds, and searches around them."""
+    """Runs a finding's `reproductions`, which were saved on the build set `origin`, and searches nearby."""
 
+    origin: str
     finding: str
     cause: Cause
     reproductions: tuple[Position, ...]
@@ -100,7 +111,37 @@ class AuditTask(BaseTask, tag="audit", kw_only=True):
     sample: Position
 
 
-Task = ExploreTask | ScenarioTask | AnalyzeTask | ConfirmTask | RecheckTask | AuditTask
+class RerunTask(BaseTask, tag="rerun", kw_only=True):
+    """Runs `batches` that the build set `origin` keeps: those from offset `start` of a chunk of `series`."""
+
+    origin: str
+    batch_kind: BatchKind
+    series: str
+    chunk: int
+    start: int
+    batches: tuple[Position, ...]
+    event_budget: int
+
+
+class MinimizeTask(BaseTask, tag="minimize", kw_only=True):
+    """Minimizes the scenario of the blocking report `report_id`, whose payload is at `report`."""
+
+    report_id: str
+    report: Position
+
+
+Task = (
+    ExploreTask
+    | ScenarioTask
+    | AnalyzeTask
+    | ConfirmTask
+    | RecheckTask
+    | AuditTask
+    | RerunTask
+    | MinimizeTask
+)
+# Every worker runs these, and every campaign waits for them, whichever builds they are for.
+TRIAGE_TASK_TYPES: Final[tuple[type[Task], ...]] = (AnalyzeTask, ConfirmTask, MinimizeTask)
 
 
 class PollRequest(Struct):
@@ -120,11 +161,13 @@ class PollRequest(Struct):
 
 
 class Assignment(Struct):
-    """`known` is the version of the known causes to use."""
+    """`known` is the version of the known causes to use. `origin` is that of a recheck or a rerun."""
 
     task: Task
     build_set: BuildSet
     known: Snapshot
+    origin: BuildSet | None = None
+    drops_tied_hits: bool = False
 
 
 class PollReply(Struct):
@@ -146,6 +189,7 @@ class Explored(Record, tag=True):
 
     result: ExploreResult
     is_final: bool = True
+    dropped_hit_count: int = 0
 
 
 class Analyzed(Record, tag=True):
@@ -172,18 +216,31 @@ class Audited(Record, tag=True):
     report: Report | None
 
 
+class Minimized(Record, tag=True):
+    """The outcome of a `MinimizeTask`."""
+
+    report: Report
+
+
 class Failed(Record, tag=True):
-    """The engine raised an exception or its process died. `is_build_error`: it cannot load the builds."""
+    """The engine raised an exception or its process died. `is_build_error`: it cannot load the builds.
+
+    A failure with `is_disk_full` is not the task's, and is never submitted.
+    """
 
     message: str
     is_build_error: bool = False
+    is_disk_full: bool = False
 
 
-Outcome = Explored | Analyzed | Confirmed | Rechecked | Audited | Failed
+Outcome = Explored | Analyzed | Confirmed | Rechecked | Audited | Minimized | Failed
 
 
 class Submission(Struct):
-    """`attempt` is unique to this run of `task`, so that a repeated request counts once."""
+    """`attempt` is unique to this run of `task`, so that a repeated request counts once.
+
+    `work_seconds` is the executor time that counts toward the durations of campaigns.
+    """
 
     worker: WorkerName
     attempt: str
@@ -191,6 +248,28 @@ class Submission(Struct):
     outcome: Outcome
     cpu_seconds: CpuSeconds = 0.0
     unreported_cpu_seconds: CpuSeconds = 0.0
+    work_seconds: CpuSeconds = 0.0
+
+
+def compress_scenarios(scenarios: Iterable[bytes]) -> bytes:
+    """Return the value of the payload of a batch of hits."""
+    return zstandard.compress(msgspec.msgpack.encode(list(scenarios)))
+
+
+def decode_batch(kind: BatchKind, payload: bytes) -> list[bytes]:
+    """Return the scenarios in the encoded `payload`."""
+    match kind:
+        case "hits":
+            data = zstandard.decompress(msgspec.msgpack.decode(payload, type=bytes))
+            return msgspec.msgpack.decode(data, type=list[bytes])
+        case "submitted":
+            return msgspec.msgpack.decode(payload, type=list[bytes])
+        case "reproduction":
+            return [msgspec.msgpack.decode(payload, type=Reproduction).scenario]
+        case "report" | "minimized_report":
+            report = msgspec.msgpack.decode(payload, type=Report)
+            original = report.scenario if kind == "report" else None
+            return [scenario for scenario in (original, report.minimized_scenario) if scenario]
 
 
 def get_kind(task: Task | type[Task]) -> str:

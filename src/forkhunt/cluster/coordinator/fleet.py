@@ -22,6 +22,9 @@ class Fleet:
         self.unreported_cpu_seconds = 0.0
         self._deadlines: dict[str, float] = {}
         self._host_sizes: Counter[str] = Counter()
+        # By worker: the sequence numbers of its first and latest polls.
+        self._poll_spans: dict[str, tuple[int, int]] = {}
+        self._poll_count = 0
 
     @property
     def poll_interval_s(self) -> float:
@@ -30,8 +33,12 @@ class Fleet:
 
     def register_poll(self, poll: PollRequest) -> None:
         """Renew a worker. A lease that it does not list, as after a lost reply, is released."""
+        self._poll_count += 1
+        first_poll = self._poll_count
         if poll.worker in self.workers:
+            first_poll = self._poll_spans[poll.worker][0]
             self._remove_worker(poll.worker)
+        self._poll_spans[poll.worker] = first_poll, self._poll_count
         self.workers[poll.worker] = poll
         interval_s = max(self.poll_interval_s, poll.interval_s)
         self._deadlines[poll.worker] = time.monotonic() + MISSED_POLL_LIMIT * interval_s
@@ -39,6 +46,17 @@ class Fleet:
         self.executor_count += poll.executor_count
         self.unreported_cpu_seconds += poll.unreported_cpu_seconds
         self.leases.update(dict.fromkeys(poll.held, poll.worker))
+
+    def count_concurrent_executors(self) -> Counter[str | None]:
+        """Return, by campaign filter, the executors that were certainly alive at one moment.
+
+        A worker that restarts has a new name, so `executor_count` has it twice until the old one expires.
+        """
+        counts: Counter[str | None] = Counter()
+        moment = min((latest for _, latest in self._poll_spans.values()), default=0)
+        for worker, poll in self.workers.items():
+            counts[poll.campaign] += poll.executor_count if self._poll_spans[worker][0] <= moment else 0
+        return counts
 
     def grant_lease(self, poll: PollRequest, task_id: str) -> None:
         """Reserve a task for the worker whose latest poll is `poll`."""
@@ -67,7 +85,7 @@ class Fleet:
 
     def _remove_worker(self, worker: str) -> PollRequest:
         poll = self.workers.pop(worker)
-        del self._deadlines[worker]
+        del self._deadlines[worker], self._poll_spans[worker]
         self._host_sizes[host := get_host(worker)] -= 1
         if not self._host_sizes[host]:
             del self._host_sizes[host]

@@ -7,23 +7,26 @@ from itertools import islice
 from typing import Final
 
 from forkhunt.cluster.api import Reason, Verdict, compute_id
+from forkhunt.cluster.coordinator import reruns
 from forkhunt.cluster.coordinator.log import ReplicatedLog
+from forkhunt.cluster.coordinator.reports import find_reports
 from forkhunt.cluster.coordinator.state import BuildState, CampaignState, State
+from forkhunt.cluster.tasks import RerunTask
 
 MAX_LISTED_ITEMS: Final = 100
-ALWAYS_BLOCKING_REPORTS: Final = ("self_contradiction", "nondeterminism")
 
 
 async def read_verdict(log: ReplicatedLog, state: State, campaign_id: str) -> Verdict:
     """Return the verdict from a majority read that began after this call."""
-    was_closed = campaign_id in state.campaigns and state.campaigns[campaign_id].close_reason is not None
-    await log.synchronize()
-    verdict = evaluate_gate(state, state.get_campaign(campaign_id))
-    if verdict.verdict == "clean" and not was_closed:
-        # A read is not atomic: it can see the close, yet miss a unit issued just before the close.
+    while True:
+        known = state.campaigns.get(state.resolve_campaign_id(campaign_id))
+        known_close = known and (known.close_reason, known.resume_count)
         await log.synchronize()
-        verdict = evaluate_gate(state, state.get_campaign(campaign_id))
-    return verdict
+        campaign = state.get_campaign(campaign_id)
+        verdict = evaluate_gate(state, campaign)
+        # A read is not atomic: it can see the close, yet miss a unit issued just before the close.
+        if verdict.verdict != "clean" or known_close == (campaign.close_reason, campaign.resume_count):
+            return verdict
 
 
 def evaluate_gate(state: State, campaign: CampaignState) -> Verdict:
@@ -38,8 +41,12 @@ def evaluate_gate(state: State, campaign: CampaignState) -> Verdict:
         {name: build.digest for name, build in campaign.spec.build_set.builds.items()},
         findings=sorted(islice(saved, MAX_LISTED_ITEMS)),
         finding_count=len(saved),
-        report_counts=Counter(report.kind for builds in all_builds for report in builds.reports.values()),
+        report_counts=Counter(item.report.kind for item in find_reports(state, campaign)),
         waivers=heapq.nsmallest(MAX_LISTED_ITEMS, waivers.values(), key=lambda waiver: waiver.created_at),
+        over_budget_fork_count=sum(builds.over_budget_fork_count for builds in all_builds),
+        dropped_hit_count=sum(
+            builds.dropped_hit_count for builds in (all_builds[0], *reruns.find_origins(state, all_builds[0]))
+        ),
     )
     if saved:
         verdict.reasons = [Reason("finding", f"saved findings that reproduce on these builds: {len(saved)}")]
@@ -54,16 +61,52 @@ def find_obstacles(state: State, campaign: CampaignState) -> Iterator[Reason]:
     """Yield everything that forbids `clean` besides saved findings, whether it is waived or not."""
     if campaign.close_reason is None:
         yield Reason("open", "the campaign has not finished; it advances only while it has workers")
+    yield from _find_early_close(campaign)
+    if message := campaign.spec.build_set.describe_repeated_build():
+        yield Reason("repeated_build", message)
     yield from _find_unmet_minimums(campaign)
     for restore in state.restores.values():
         message = "the cluster was restored from a backup; whatever was saved after that backup is lost"
         yield Reason("restored", message, restore.id)
     for builds in state.get_equivalent_builds(campaign.build_set):
-        yield from _find_unfinished_work(builds)
+        yield from _find_unfinished_work(state, builds)
         yield from _find_unresolved_divergences(builds)
-        for report in builds.reports.values():
-            if report.kind in (*ALWAYS_BLOCKING_REPORTS, *campaign.spec.gate.blocking_reports):
-                yield Reason("report", f"{report.kind}: {report.message}", report.id)
+        yield from _find_inconclusive_rechecks(builds)
+    waivers = state.waivers.get(state.builds[campaign.build_set].digest_key, {})
+    for report, client, is_blocking, ids in find_reports(state, campaign):
+        if is_blocking:
+            # A waiver still holds when the report then recurs on these builds, under another id.
+            subject = next((report_id for report_id in ids if report_id in waivers), report.id)
+            yield Reason(
+                "report", f"{report.kind}{f' in {client}' if client else ''}: {report.message}", subject
+            )
+
+
+def _find_early_close(campaign: CampaignState) -> Iterator[Reason]:
+    spec = campaign.spec
+    if campaign.close_reason not in ("stopped", "failures"):
+        return
+    if spec.duration_s is not None:
+        is_early = campaign.elapsed_s < spec.duration_s
+        progress = f"{campaign.elapsed_s:,.0f} of {spec.duration_s:,.10g} s"
+    elif spec.scenario_limit is not None:
+        is_early = campaign.explored_count < spec.scenario_limit
+        progress = f"{campaign.explored_count:,} of {spec.scenario_limit:,} scenarios"
+    else:
+        is_early = "stopped" not in campaign.closes
+        progress = f"{campaign.explored_count:,} scenarios"
+    if is_early:
+        event = "was stopped" if campaign.close_reason == "stopped" else "was closed by failed units"
+        subject = compute_id("stop", campaign.id, campaign.close_reason)
+        yield Reason("stopped", f"the campaign {event} after {progress}", subject)
+
+
+def _find_inconclusive_rechecks(builds: BuildState) -> Iterator[Reason]:
+    for finding, recheck in builds.rechecks.items():
+        if recheck.inconclusive_reasons:
+            reasons = sorted(recheck.inconclusive_reasons)
+            message = f"the recheck of {finding} is inconclusive: {'; '.join(reasons)}"
+            yield Reason("inconclusive", message, compute_id("inconclusive", builds.id, finding, reasons))
 
 
 def _find_unmet_minimums(campaign: CampaignState) -> Iterator[Reason]:
@@ -80,10 +123,9 @@ def _find_unmet_minimums(campaign: CampaignState) -> Iterator[Reason]:
             yield Reason("minimum", f"{description}: {count}, below the minimum of {minimum}")
 
 
-def _find_unfinished_work(builds: BuildState) -> Iterator[Reason]:
-    for kind, tasks in builds.tasks.items():
-        if tasks:
-            yield Reason("work", f"unfinished {kind} tasks: {len(tasks)}")
+def _find_unfinished_work(state: State, builds: BuildState) -> Iterator[Reason]:
+    for kind, count in reruns.count_tasks(state, builds).items():
+        yield Reason("work", f"unfinished {kind} tasks: {count}")
     if builds.pending_occurrences:
         quarantined = {getattr(task, "occurrence", None) for task in builds.quarantined.values()}
         if count := len(builds.pending_occurrences.keys() - quarantined):
@@ -91,7 +133,10 @@ def _find_unfinished_work(builds: BuildState) -> Iterator[Reason]:
     for task_id in builds.quarantined:
         failures = builds.failures[task_id]
         message = f"task {task_id} failed {len(failures)} times: {failures[-1].failure.message}"
-        yield Reason("quarantined", message, task_id)
+        # The chunk of a rerun can grow, and a waiver must not cover what it gains.
+        task = reruns.find_task(state, builds, task_id)
+        subject = f"{task_id}-{task.start + len(task.batches)}" if isinstance(task, RerunTask) else task_id
+        yield Reason("quarantined", message, subject)
 
 
 def _find_unresolved_divergences(builds: BuildState) -> Iterator[Reason]:

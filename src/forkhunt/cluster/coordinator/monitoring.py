@@ -9,7 +9,7 @@ from prometheus_client import Metric
 
 from forkhunt.cluster import api
 from forkhunt.cluster.config import READERS, Cluster
-from forkhunt.cluster.coordinator import gate
+from forkhunt.cluster.coordinator import gate, reruns
 from forkhunt.cluster.coordinator.finding_index import FindingIndex, GroupQuery
 from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.scheduler import Scheduler
@@ -108,7 +108,7 @@ class Monitor:
         )
         gauges: dict[tuple[str, str], list[float]] = {
             ("open", "Whether the campaign issues units."): [item.close_reason is None for item in campaigns],
-            ("elapsed_seconds", "Time with workers."): [item.elapsed_s for item in campaigns],
+            ("elapsed_seconds", "The used part of the duration."): [item.elapsed_s for item in campaigns],
             ("features", "Coverage features in the corpus."): [*map(state.count_features, campaigns)],
             ("findings", "Saved findings that reproduce."): [verdict.finding_count for verdict in verdicts],
         }
@@ -122,7 +122,8 @@ class Monitor:
             ("faults_total", "Rules that fired."): [item.statistics.fired_counts for item in campaigns],
             ("reports", "Distinct reports."): [verdict.report_counts for verdict in verdicts],
             ("tasks", "Unfinished tasks."): [
-                {kind: len(tasks) for kind, tasks in state.builds[item.build_set].tasks.items()}
+                dict.fromkeys(state.builds[item.build_set].tasks, 0)
+                | reruns.count_tasks(state, state.builds[item.build_set])
                 for item in campaigns
             ],
         }

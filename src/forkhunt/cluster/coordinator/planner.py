@@ -3,17 +3,21 @@
 import math
 from collections import Counter
 from collections.abc import Iterator
+from itertools import chain, islice
 from typing import Final
 
 from forkhunt.cluster.api import compute_id
+from forkhunt.cluster.coordinator import reruns
 from forkhunt.cluster.coordinator.fleet import Fleet
 from forkhunt.cluster.coordinator.records import CloseReason
 from forkhunt.cluster.coordinator.state import BuildState, CampaignState, State
 from forkhunt.cluster.tasks import (
+    TRIAGE_TASK_TYPES,
     AnalyzeTask,
     AuditTask,
     ConfirmTask,
     ExploreTask,
+    MinimizeTask,
     PollRequest,
     RecheckTask,
     ScenarioTask,
@@ -35,6 +39,8 @@ MIN_SCENARIO_LIMIT: Final = 4
 INITIAL_UNIT_WINDOW: Final = 64
 MIN_CANDIDATE_BACKLOG: Final = 4
 MIN_QUARANTINED_UNITS_TO_CLOSE: Final = 4
+# Beyond this many hits in a campaign, those that an experiment tied to a known cause are only counted.
+MAX_KEPT_HITS: Final = 1_000_000
 
 
 def find_urgent_tasks(state: State, fleet: Fleet) -> Iterator[Task]:
@@ -44,11 +50,15 @@ def find_urgent_tasks(state: State, fleet: Fleet) -> Iterator[Task]:
     for builds in state.builds.values():
         yield from _find_analyses(builds, fleet, 0)
     active = {campaign.build_set for campaign in state.campaigns.values() if campaign.close_reason is None}
-    for task_type in (RecheckTask, ScenarioTask, ExploreTask, AuditTask):
+    for task_type in (RecheckTask, ScenarioTask, MinimizeTask, ExploreTask, AuditTask):
         for builds in state.builds.values():
             # Another recheck cannot change the verdict of blocked builds.
             if task_type is not RecheckTask or builds.id in active or not builds.saved:
                 yield from _find_unleased(builds, task_type, fleet)
+    campaign_filters = {poll.campaign for poll in fleet.workers.values()}
+    for builds in reversed(state.builds.values()):
+        if any(_is_served(state, campaign_id, builds) for campaign_id in campaign_filters):
+            yield from _find_reruns(state, builds, fleet)
 
 
 def find_spare_tasks(state: State, fleet: Fleet) -> Iterator[Task]:
@@ -62,10 +72,8 @@ def find_spare_tasks(state: State, fleet: Fleet) -> Iterator[Task]:
 def can_run_task(state: State, fleet: Fleet, poll: PollRequest, task: Task) -> bool:
     """Return whether the worker of `poll` should take `task`."""
     builds = state.builds[task.build_set]
-    if poll.campaign is not None and not isinstance(task, AnalyzeTask | ConfirmTask):
-        campaign = state.campaigns.get(poll.campaign)
-        if campaign is None or state.builds[campaign.build_set].digest_key != builds.digest_key:
-            return False
+    if not isinstance(task, TRIAGE_TASK_TYPES) and not _is_served(state, poll.campaign, builds):
+        return False
     avoided = {*task.avoided_workers, *(failure.worker for failure in builds.failures.get(task.id, ()))}
     return fleet.is_suitable(poll.worker, avoided)
 
@@ -103,9 +111,7 @@ class UnitPlanner:
         builds = state.builds[campaign.build_set]
         # Rechecks come first, because they turn the earlier findings into known causes.
         awaits_rechecks = campaign.next_part == 0 and bool(builds.get_tasks(RecheckTask))
-        # Each running analysis occupies an executor, so beyond twice their number, most are waiting.
-        backlog_limit = max(MIN_CANDIDATE_BACKLOG, 2 * fleet.executor_count)
-        self._is_held_back = awaits_rechecks or len(builds.get_tasks(AnalyzeTask)) >= backlog_limit
+        self._is_held_back = awaits_rechecks or _has_backlog(builds, fleet)
 
     def create_unit(self, poll: PollRequest) -> ExploreTask | None:
         """Return the next unit for the worker of `poll`, or None if there should be none now."""
@@ -138,6 +144,27 @@ class UnitPlanner:
         self._next_part += part_count
         self.open_unit_count += 1
         return task
+
+
+def _is_served(state: State, campaign_filter: str | None, builds: BuildState) -> bool:
+    if campaign_filter is None:
+        return True
+    campaign = state.campaigns.get(campaign_filter)
+    return campaign is not None and state.builds[campaign.build_set].digest_key == builds.digest_key
+
+
+def _has_backlog(builds: BuildState, fleet: Fleet) -> bool:
+    # Each running analysis occupies an executor, so beyond twice their number, most are waiting.
+    return len(builds.get_tasks(AnalyzeTask)) >= max(MIN_CANDIDATE_BACKLOG, 2 * fleet.executor_count)
+
+
+def _find_reruns(state: State, builds: BuildState, fleet: Fleet) -> Iterator[Task]:
+    """Wait for rechecks and analyses, and start slowly: every hit of an unknown cause is a candidate."""
+    if builds.get_tasks(RecheckTask) or _has_backlog(builds, fleet):
+        return
+    tasks = islice(reruns.find_reruns(state, builds), INITIAL_UNIT_WINDOW + builds.completed_rerun_count)
+    if (first := next(tasks, None)) and not reruns.is_superseded(state, builds):
+        yield from (task for task in chain([first], tasks) if task.id not in fleet.leases)
 
 
 def _find_unleased(builds: BuildState, task_type: type[Task], fleet: Fleet) -> Iterator[Task]:

@@ -58,17 +58,30 @@ class CampaignClosed(BaseRecord):
     campaign: str
     reason: CloseReason
     elapsed_s: float
+    resume_count: int = 0
+
+
+class CampaignResumed(BaseRecord):
+    """The campaign was started again. The failures `attempts` no longer count toward quarantine.
+
+    It also revokes a close for failures, and the peak fleet, that have a lower `resume_count`.
+    """
+
+    campaign: str
+    resume_count: int
+    attempts: tuple[str, ...]
 
 
 class UnitIssued(BaseRecord):
-    """Saved before any worker receives `task`. `elapsed_s` is how long the campaign has had workers.
+    """Saved before any worker receives `task`. `elapsed_s` is how much of its duration the campaign has used.
 
-    `feature_count` is the coverage of the corpus at that time.
+    `feature_count` is the coverage of the corpus at that time. `peak_fleet` is as in `CampaignState`.
     """
 
     task: ExploreTask
     elapsed_s: float
     feature_count: int = 0
+    peak_fleet: tuple[int, int] = (0, 0)
 
 
 class TaskAdded(BaseRecord):
@@ -81,7 +94,8 @@ class TaskCompleted(BaseRecord):
     """Follows, in the same stream, the records of everything that the task found.
 
     `hits` counts divergences by finding id. `candidates` are the ids of the analyses that it added.
-    `rechecked` are the reproductions that a recheck ran.
+    `rechecked` are the reproductions that a recheck ran. Its `inconclusive_reasons` are None if it could
+    not tell a fix from a crash or a halt, as in the first release. A rerun ran its chunk up to `rerun_end`.
     """
 
     build_set: str
@@ -92,6 +106,10 @@ class TaskCompleted(BaseRecord):
     hits: dict[str, int] = {}
     candidates: tuple[str, ...] = ()
     rechecked: tuple[Position, ...] = ()
+    inconclusive_reasons: tuple[str, ...] | None = None
+    rerun_end: int = 0
+    dropped_hit_count: int = 0
+    work_seconds: float = 0.0
 
 
 class TaskFailed(BaseRecord):
@@ -133,10 +151,22 @@ class OccurrenceSaved(BaseRecord):
 
 
 class DuplicateKept(BaseRecord):
-    """Another reproduction of `finding`, which rechecks must run too."""
+    """Another reproduction of `finding`, which rechecks must run too.
+
+    The first release wrote no `build_set`. It is that of the next completion in the stream.
+    """
 
     finding: str
     reproduction: Position
+    build_set: str | None = None
+
+
+class HitsKept(BaseRecord):
+    """A compressed batch of `hit_count` scenarios that diverged on `build_set`."""
+
+    build_set: str
+    scenarios: Position
+    hit_count: int
 
 
 class TriggerLearned(BaseRecord):
@@ -155,7 +185,10 @@ class CandidateUnreproduced(BaseRecord):
 
 
 class ReportAdded(BaseRecord):
-    """`report` is the position of the whole report."""
+    """`report` is the position of the whole report. With `is_kept`, other builds rerun its scenario.
+
+    The first release wrote no `is_blocking`.
+    """
 
     id: str
     build_set: str
@@ -164,6 +197,22 @@ class ReportAdded(BaseRecord):
     client: str | None
     message: str
     report: Position
+    is_blocking: bool | None = None
+    is_kept: bool = True
+
+    @property
+    def blocks_by_default(self) -> bool:
+        """As `Report.is_blocking`."""
+        return self.kind not in ("stall", "lag") if self.is_blocking is None else self.is_blocking
+
+
+class ReportMinimized(BaseRecord):
+    """The payload `report` replaces that of the report `id`. `is_kept` concerns its minimized scenario."""
+
+    id: str
+    build_set: str
+    report: Position
+    is_kept: bool
 
 
 class DecisionMade(BaseRecord):
@@ -197,6 +246,9 @@ LogRecord = (
     | ReportAdded
     | DecisionMade
     | BackupRestored
+    | CampaignResumed
+    | HitsKept
+    | ReportMinimized
 )
 
 

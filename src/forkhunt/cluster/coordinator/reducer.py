@@ -11,7 +11,7 @@ import msgspec
 from msgspec import structs
 
 from forkhunt.cluster.api import Decision
-from forkhunt.cluster.coordinator import records
+from forkhunt.cluster.coordinator import records, reruns
 from forkhunt.cluster.coordinator.state import (
     CONFIRMATION_COUNT,
     REPLAYS_PER_CONFIRMATION,
@@ -28,12 +28,15 @@ from forkhunt.cluster.tasks import (
     ConfirmTask,
     ExploreTask,
     KnownCause,
+    MinimizeTask,
     RecheckTask,
+    RerunTask,
     ScenarioTask,
     Task,
     add_statistics,
     get_kind,
 )
+from forkhunt.model.finding import KnownReport
 
 MAX_ATTEMPTS: Final = 3
 RECHECK_EVENT_BUDGET: Final = 6_000_000
@@ -49,14 +52,21 @@ def apply_record(state: State, position: Position, record: records.LogRecord) ->
             _start_campaign(state, record)
         case records.CampaignClosed():
             campaign = state.campaigns[record.campaign]
-            campaign.close_reason = min(record.reason, campaign.close_reason or record.reason)
+            campaign.closes[record.reason] = max(campaign.closes.get(record.reason, 0), record.resume_count)
             campaign.elapsed_s = max(campaign.elapsed_s, record.elapsed_s)
+            _update_close_reason(campaign)
+        case records.CampaignResumed():
+            _resume_campaign(state, record)
         case records.UnitIssued():
             _issue_unit(state, record)
-        case records.TaskAdded(task=task) if task.id not in state.added_ids:
-            state.added_ids.add(task.id)
-            _add_task(state.builds[task.build_set], task)
+        case records.TaskAdded():
+            _add_stored_task(state, stream, record.task)
         case records.TaskCompleted():
+            for duplicate in state.unassigned_duplicates.pop(stream, ()):
+                reruns.keep_batch(
+                    state.builds[record.build_set], "reproduction", stream, duplicate.reproduction
+                )
+                _keep_reproductions(state, duplicate.finding, record.build_set, [duplicate.reproduction])
             _complete_task(state, record)
         case records.TaskFailed():
             _fail_task(state, record)
@@ -72,12 +82,24 @@ def apply_record(state: State, position: Position, record: records.LogRecord) ->
             _save_occurrence(state, record)
         case records.TriggerLearned(cause=cause):
             _extend_feed(state, record.build_set, stream, KnownCause(cause.signature, cause))
+        case records.DuplicateKept(build_set=str(build_set)):
+            _keep_reproductions(state, record.finding, build_set, [record.reproduction])
         case records.DuplicateKept():
-            _keep_reproductions(state, record.finding, [record.reproduction])
+            state.unassigned_duplicates.setdefault(stream, []).append(record)
+        case records.HitsKept():
+            reruns.keep_batch(
+                state.builds[record.build_set], "hits", stream, record.scenarios, record.hit_count
+            )
         case records.CandidateUnreproduced():
             state.builds[record.build_set].unreproduced.setdefault(record.task, record.message)
         case records.ReportAdded():
-            state.builds[record.build_set].reports.setdefault(record.id, record)
+            _add_report(state, stream, record)
+        case records.ReportMinimized():
+            builds = state.builds[record.build_set]
+            first = builds.minimized_reports.get(record.id, record.report)
+            builds.minimized_reports[record.id] = min(first, record.report)
+            if record.is_kept:
+                reruns.keep_batch(builds, "minimized_report", stream, record.report)
         case records.DecisionMade(decision=decision) if decision.id not in state.decisions:
             _make_decision(state, decision)
         case records.DecisionMade(decision=decision):
@@ -89,12 +111,71 @@ def apply_record(state: State, position: Position, record: records.LogRecord) ->
 def _start_campaign(state: State, record: records.CampaignStarted) -> None:
     campaign = CampaignState(record.id, record.spec, record.build_set, record.started_at)
     state.campaigns.setdefault(record.id, campaign)
+    derived_id = record.spec.get_id()
+    state.stored_campaign_ids[derived_id] = min(
+        record.id, state.stored_campaign_ids.get(derived_id, record.id)
+    )
     if record.build_set not in state.builds:
         build_set = record.spec.build_set
         builds = BuildState(record.build_set, build_set, build_set.get_digest_key())
         state.builds[builds.id] = builds
         for finding in state.findings:
             _update_recheck(state, builds, finding)
+
+
+def _update_close_reason(campaign: CampaignState) -> None:
+    reasons = [
+        reason
+        for reason, resume_count in campaign.closes.items()
+        if reason != "failures" or resume_count >= campaign.resume_count
+    ]
+    campaign.close_reason = min(reasons, default=None)
+
+
+def _resume_campaign(state: State, record: records.CampaignResumed) -> None:
+    campaign = state.campaigns[record.campaign]
+    campaign.resume_count = max(campaign.resume_count, record.resume_count)
+    _update_close_reason(campaign)
+    for builds in state.get_equivalent_builds(campaign.build_set):
+        builds.retried_attempts.update(record.attempts)
+        for task_id, failures in list(builds.failures.items()):
+            failures[:] = [item for item in failures if item.attempt not in builds.retried_attempts]
+            if len(failures) < MAX_ATTEMPTS and (task := builds.quarantined.pop(task_id, None)):
+                if not isinstance(task, RerunTask):
+                    _add_task(builds, task)
+                if isinstance(task, ExploreTask):
+                    state.campaigns[task.campaign].quarantined_unit_count -= 1
+
+
+def _add_stored_task(state: State, stream: int, task: Task) -> None:
+    builds = state.builds[task.build_set]
+    if isinstance(task, ScenarioTask):
+        reruns.keep_batch(builds, "submitted", stream, task.scenarios)
+    elif isinstance(task, AnalyzeTask) and task.rerun_of is None:
+        reruns.keep_batch(builds, "reproduction", stream, task.candidate)
+    if task.id not in state.added_ids:
+        state.added_ids.add(task.id)
+        _add_task(builds, task)
+        if isinstance(task, AnalyzeTask) and task.rerun_of:
+            builds.unexplained_reruns[task.id] = task.rerun_of
+
+
+def _add_report(state: State, stream: int, record: records.ReportAdded) -> None:
+    builds = state.builds[record.build_set]
+    if record.is_kept:
+        reruns.keep_batch(builds, "report", stream, record.report)
+    # A report of the first release stays out of the feed, whose indexes its unfinished units have pinned.
+    if record.is_blocking:
+        known = KnownCause(record.id, report=KnownReport(record.kind, record.key, record.client))
+        _extend_feed(state, builds.id, stream, known)
+    if record.id not in builds.reports:
+        builds.reports[record.id] = record
+        if record.blocks_by_default:
+            task_id = f"minimize-{record.id}"
+            _add_task(
+                builds,
+                MinimizeTask(id=task_id, build_set=builds.id, report_id=record.id, report=record.report),
+            )
 
 
 def _issue_unit(state: State, record: records.UnitIssued) -> None:
@@ -104,6 +185,7 @@ def _issue_unit(state: State, record: records.UnitIssued) -> None:
         campaign.repeated_units.add(task.id)
     campaign.next_part = max(campaign.next_part, task.first_part + task.part_count)
     campaign.elapsed_s = max(campaign.elapsed_s, record.elapsed_s)
+    campaign.peak_fleet = max(campaign.peak_fleet, record.peak_fleet)
     campaign.open_unit_count += 1
     campaign.timeline.add_unit(task.id, record.elapsed_s, record.feature_count)
     campaign.reserved_count += (task.scenario_limit or 0) * task.part_count
@@ -122,7 +204,9 @@ def _remove_task(builds: BuildState, task_id: str) -> None:
 
 def _complete_task(state: State, record: records.TaskCompleted) -> None:
     builds = state.builds[record.build_set]
-    task = builds.find_task(record.task)
+    task = reruns.find_task(state, builds, record.task)
+    if isinstance(task, RerunTask) and not reruns.complete_rerun(state, builds, task, record.rerun_end):
+        task = None
     is_new_cause = any(finding not in builds.hits for finding in record.hits)
     for finding, count in record.hits.items():
         # A repeated completion counts nothing, but a divergence that only it saw still forbids `clean`.
@@ -133,10 +217,17 @@ def _complete_task(state: State, record: records.TaskCompleted) -> None:
     if task is None:
         return
     builds.cpu_seconds[get_kind(task)] = builds.cpu_seconds.get(get_kind(task), 0.0) + record.cpu_seconds
+    builds.over_budget_fork_count += record.statistics.over_budget_fork_count
+    builds.dropped_hit_count += record.dropped_hit_count
+    state.work_seconds += record.work_seconds
     match task:
+        case RerunTask():
+            builds.completed_rerun_count += 1
         case ExploreTask() | ScenarioTask():
             _count_unit(state.campaigns[task.campaign], task, record, task.id in builds.quarantined)
         case AnalyzeTask():
+            if record.hits:
+                builds.unexplained_reruns.pop(task.id, None)
             streak = builds.duplicate_streaks.get(task.split, 0)
             builds.duplicate_streaks[task.split] = 0 if is_new_cause else streak + 1
             for finding in record.hits:
@@ -152,8 +243,9 @@ def _complete_task(state: State, record: records.TaskCompleted) -> None:
 def _complete_recheck(state: State, builds: BuildState, record: records.TaskCompleted) -> bool:
     """Return whether `record` covers a reproduction that no earlier completion did."""
     finding = record.task.removeprefix("recheck-").removesuffix(f"-{builds.id}")
-    if (recheck := builds.rechecks.get(finding)) is None:
+    if (recheck := builds.rechecks.get(finding)) is None or record.inconclusive_reasons is None:
         return False
+    recheck.inconclusive_reasons.update(record.inconclusive_reasons)
     is_new = not recheck.covered.issuperset(record.rechecked)
     recheck.covered.update(record.rechecked)
     recheck.has_candidates |= bool(record.candidates)
@@ -172,6 +264,7 @@ def _count_unit(
         campaign.repeated_units.remove(task.id)
         statistics = structs.replace(statistics, unique_scenario_count=0)
     campaign.statistics = add_statistics([campaign.statistics, statistics])
+    campaign.hit_count += sum(record.hits.values())
     if isinstance(task, ExploreTask):
         campaign.explored_count += statistics.scenario_count
         campaign.reserved_count -= (task.scenario_limit or 0) * task.part_count
@@ -183,14 +276,14 @@ def _count_unit(
 
 def _fail_task(state: State, record: records.TaskFailed) -> None:
     builds = state.builds[record.build_set]
-    task = builds.find_task(record.task)
-    if task is None or task.id in builds.quarantined:
+    task = reruns.find_task(state, builds, record.task)
+    if task is None or record.attempt in builds.retried_attempts:
         return
     failures = builds.failures.setdefault(task.id, [])
     if all(failure.attempt != record.attempt for failure in failures):
         failures.append(record)
-    if len(failures) >= MAX_ATTEMPTS:
-        builds.quarantined[task.id] = builds.get_tasks(type(task)).pop(task.id)
+    if len(failures) >= MAX_ATTEMPTS and task.id not in builds.quarantined:
+        builds.quarantined[task.id] = builds.get_tasks(type(task)).pop(task.id, task)
         if isinstance(task, ExploreTask):
             state.campaigns[task.campaign].quarantined_unit_count += 1
 
@@ -236,6 +329,7 @@ def _save_occurrence(state: State, record: records.OccurrenceSaved) -> None:
     occurrence, finding = record.occurrence, record.occurrence.finding
     builds = state.builds[occurrence.build_set]
     builds.saved.add(finding)
+    builds.causes.setdefault(finding, occurrence.cause)
     for other in list(builds.pending_occurrences.values()):
         if other.occurrence.finding == finding:
             _remove_occurrence(builds, other.occurrence.id)
@@ -246,11 +340,12 @@ def _save_occurrence(state: State, record: records.OccurrenceSaved) -> None:
         state.findings.get(finding, record),
         key=lambda saved: (saved.generation, saved.occurrence.id, saved.occurrence.original),
     )
-    _keep_reproductions(state, finding, [occurrence.minimized, occurrence.original])
+    _keep_reproductions(state, finding, builds.id, [occurrence.minimized, occurrence.original])
 
 
-def _keep_reproductions(state: State, finding: str, positions: list[Position]) -> None:
-    state.reproductions[finding] = sorted({*state.reproductions.get(finding, []), *positions})
+def _keep_reproductions(state: State, finding: str, origin: str, positions: list[Position]) -> None:
+    by_origin = state.reproductions.setdefault(finding, {})
+    by_origin[origin] = sorted({*by_origin.get(origin, []), *positions})
     if finding in state.findings:
         for builds in state.builds.values():
             _update_recheck(state, builds, finding)
@@ -268,15 +363,20 @@ def _update_recheck(state: State, builds: BuildState, finding: str) -> None:
             _remove_task(builds, task_id)
         return
     covered = builds.rechecks.setdefault(finding, Recheck(task_id)).covered
-    uncovered = tuple(position for position in state.reproductions[finding] if position not in covered)
-    if not uncovered:
+    by_origin = state.reproductions[finding]
+    origins = [origin for origin, positions in by_origin.items() if not covered.issuperset(positions)]
+    if not origins:
         _remove_task(builds, task_id)
         return
+    # One task compares with one set of old builds. That of the finding's first forms gets the full budget.
+    origin = min(origins, key=lambda item: (item != occurrence.build_set, item))
+    uncovered = tuple(position for position in by_origin[origin] if position not in covered)
     task = RecheckTask(
         id=task_id,
         build_set=builds.id,
         finding=finding,
-        cause=occurrence.cause,
+        origin=origin,
+        cause=state.builds[origin].causes.get(finding, occurrence.cause),
         reproductions=uncovered,
         event_budget=LATE_REPRODUCTION_EVENT_BUDGET * len(uncovered) if covered else RECHECK_EVENT_BUDGET,
     )

@@ -1,13 +1,13 @@
 """Turns what workers submit into records."""
 
 import logging
-from collections.abc import Iterable
-from typing import Final
+from collections.abc import Iterable, Sequence
+from typing import Any, Final
 
 from msgspec import structs
 
 from forkhunt.cluster.api import compute_id
-from forkhunt.cluster.coordinator import records
+from forkhunt.cluster.coordinator import records, reruns
 from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.state import State
 from forkhunt.cluster.errors import RequestError
@@ -23,14 +23,26 @@ from forkhunt.cluster.tasks import (
     Explored,
     ExploreTask,
     Failed,
+    Minimized,
+    MinimizeTask,
     Rechecked,
     RecheckTask,
+    RerunTask,
     ScenarioTask,
     Submission,
+    compress_scenarios,
     get_kind,
 )
 from forkhunt.model.finding import Cause, Report, Reproduction
-from forkhunt.model.work import Analysis, AuditSample, Confirmation, CorpusEntry, ExploreResult, Statistics
+from forkhunt.model.work import (
+    Analysis,
+    AuditSample,
+    Confirmation,
+    CorpusEntry,
+    Duplicate,
+    ExploreResult,
+    Statistics,
+)
 
 MAX_KEPT_REPRODUCTIONS: Final = 8
 MAX_CORPUS_SIZE: Final = 256 << 20
@@ -80,6 +92,11 @@ def save_confirmed_occurrences(log: ReplicatedLog, state: State) -> bool:
     return bool(confirmed)
 
 
+def _compute_report_id(build_set: str, report: Report) -> str:
+    # A stall of the protocol must not hide one of a client that has the same key.
+    return compute_id("report", build_set, report.kind, report.key, *["attributed"] * report.is_attributed)
+
+
 class _SubmissionWriter:
     """Appends the completion last. A stream is saved in order, so it implies all that the task found."""
 
@@ -89,13 +106,18 @@ class _SubmissionWriter:
         self._submission = submission
         self._audit_bucket = audit_bucket
         self._builds = state.builds[submission.task.build_set]
-        self._is_repeated = self._builds.find_task(submission.task.id) is None
+        self._is_repeated = reruns.find_task(state, self._builds, submission.task.id) is None
+        # Set if the task's divergences come from scenarios that this other build set already keeps.
+        self._rerun_of: str | None = None
+        if isinstance(task := submission.task, RerunTask) and not task.event_budget:
+            self._rerun_of = task.origin
         self._hits: dict[str, int] = {}
 
     def append_records(self, candidate: Reproduction | None, unreported_cpu_seconds: float) -> None:
         submission, builds = self._submission, self._builds
         statistics = Statistics()
         candidates: Iterable[Reproduction] = ()
+        details: dict[str, Any] = {}
         match submission.task, submission.outcome:
             case task, Failed() as failure:
                 failure = structs.replace(failure, message=failure.message[:MAX_MESSAGE_LENGTH])
@@ -106,6 +128,13 @@ class _SubmissionWriter:
             case (ExploreTask() | ScenarioTask()) as task, Explored(result=result):
                 self._add_exploration(self._state.get_campaign(task.campaign).get_corpus_feed(), result)
                 statistics, candidates = result.statistics, result.candidates
+            case RerunTask() as task, Explored(result=result):
+                self._add_duplicates(result.duplicates)
+                self._add_reports(result.reports)
+                statistics, candidates = result.statistics, result.candidates
+                details["rerun_end"] = task.start + len(task.batches)
+            case MinimizeTask() as task, Minimized(report=report):
+                self._add_minimized_report(task, report)
             case AnalyzeTask() as task, Analyzed(analysis=analysis) if candidate is not None:
                 self._add_analysis(task, candidate, analysis)
                 candidates = analysis.candidates
@@ -114,15 +143,21 @@ class _SubmissionWriter:
             case RecheckTask() as task, Rechecked(result=recheck):
                 if reproduction := recheck.reproduction:
                     position = self._log.append_payload(reproduction)
-                    self._add_occurrence(task.cause, reproduction, position, reproduction, submission.worker)
+                    cause = recheck.cause or task.cause
+                    self._add_occurrence(cause, reproduction, position, reproduction, submission.worker)
+                    self._keep_hits([reproduction.scenario])
                 self._add_reports(recheck.reports)
-                candidates = recheck.candidates
+                statistics, candidates = recheck.statistics, recheck.candidates
+                reasons = tuple(text[:MAX_MESSAGE_LENGTH] for text in recheck.inconclusive_reasons)
+                details.update(rechecked=task.reproductions, inconclusive_reasons=reasons)
             case AuditTask(), Audited(report=report):
                 self._add_reports([report] if report else [])
             case task, outcome:
                 raise RequestError(400, f"a {get_kind(task)} task cannot end as {type(outcome).__name__}")
         cpu_seconds = sum(builds.cpu_seconds.values()) + submission.cpu_seconds + unreported_cpu_seconds
         candidate_ids = tuple(self._add_candidate(item, cpu_seconds) for item in candidates)
+        if isinstance(submission.outcome, Explored):
+            details["dropped_hit_count"] = submission.outcome.dropped_hit_count
         if not isinstance(submission.outcome, Explored) or submission.outcome.is_final:
             self._log.append_record(
                 records.TaskCompleted(
@@ -133,16 +168,31 @@ class _SubmissionWriter:
                     statistics,
                     self._hits,
                     candidate_ids,
-                    submission.task.reproductions if isinstance(submission.task, RecheckTask) else (),
+                    work_seconds=submission.work_seconds,
+                    **details,
                 )
             )
 
-    def _add_exploration(self, corpus_feed: str, result: ExploreResult) -> None:
-        for duplicate in result.duplicates:
+    def _add_duplicates(self, duplicates: Sequence[Duplicate]) -> None:
+        for duplicate in duplicates:
             finding = self._count_hits(duplicate.signature, duplicate.hit_count)
             if self._can_keep_duplicate(finding):
                 position = self._log.append_payload(duplicate.sample)
-                self._log.append_record(records.DuplicateKept(finding, position))
+                self._log.append_record(records.DuplicateKept(finding, position, self._builds.id))
+        if self._rerun_of is None:
+            self._keep_hits(
+                hit for item in duplicates for hit in item.ambiguous_scenarios + item.tied_scenarios
+            )
+
+    def _keep_hits(self, scenarios: Iterable[bytes]) -> None:
+        distinct = list(dict.fromkeys(scenarios))
+        for start in range(0, len(distinct), reruns.MAX_BATCH_LENGTH):
+            batch = distinct[start : start + reruns.MAX_BATCH_LENGTH]
+            position = self._log.append_payload(compress_scenarios(batch))
+            self._log.append_record(records.HitsKept(self._builds.id, position, len(batch)))
+
+    def _add_exploration(self, corpus_feed: str, result: ExploreResult) -> None:
+        self._add_duplicates(result.duplicates)
         self._add_reports(result.reports)
         self._extend_corpus(corpus_feed, result.corpus)
         if not self._is_repeated:
@@ -163,11 +213,13 @@ class _SubmissionWriter:
             ):
                 self._log.append_record(records.TriggerLearned(self._builds.id, analysis.cause))
             self._add_occurrence(analysis.cause, candidate, task.candidate, analysis.minimized, task.finder)
+            if task.rerun_of is None and analysis.minimized.scenario != candidate.scenario:
+                self._keep_hits([analysis.minimized.scenario])
         else:
             self._count_hits(analysis.cause.signature, 1)
         for finding in self._hits:
-            if self._can_keep_duplicate(finding):
-                self._log.append_record(records.DuplicateKept(finding, task.candidate))
+            if task.rerun_of is None and self._can_keep_duplicate(finding):
+                self._log.append_record(records.DuplicateKept(finding, task.candidate, self._builds.id))
 
     def _add_occurrence(
         self, cause: Cause, original: Reproduction, position: Position, minimized: Reproduction, finder: str
@@ -206,6 +258,7 @@ class _SubmissionWriter:
                 split=compute_id("split", sorted(sorted(names) for names in candidate.clients)),
                 finder=self._submission.worker,
                 cpu_seconds_before=cpu_seconds_before,
+                rerun_of=self._rerun_of,
             )
             self._log.append_record(records.TaskAdded(task))
         return task_id
@@ -216,11 +269,12 @@ class _SubmissionWriter:
         return finding
 
     def _can_keep_duplicate(self, finding: str) -> bool:
-        kept_count = len(self._state.reproductions.get(finding, ()))
-        return not self._is_repeated and kept_count < MAX_KEPT_REPRODUCTIONS
+        """Return whether rechecks search around another hit. All hits are rerun in any case."""
+        kept_count = sum(map(len, self._state.reproductions.get(finding, {}).values()))
+        return not self._is_repeated and self._rerun_of is None and kept_count < MAX_KEPT_REPRODUCTIONS
 
     def _add_reports(self, reports: Iterable[Report]) -> None:
-        by_id = {compute_id("report", self._builds.id, item.kind, item.key): item for item in reports}
+        by_id = {_compute_report_id(self._builds.id, item): item for item in reports}
         for report_id, report in by_id.items():
             if report_id not in self._builds.reports:
                 self._log.append_record(
@@ -232,8 +286,27 @@ class _SubmissionWriter:
                         report.client,
                         report.message[:MAX_MESSAGE_LENGTH],
                         self._log.append_payload(report),
+                        report.is_blocking,
+                        self._should_keep_report(report),
                     )
                 )
+
+    def _should_keep_report(self, report: Report) -> bool:
+        task = self._submission.task
+        if isinstance(task, RerunTask) and task.event_budget:
+            origin = self._state.builds.get(task.origin)
+            if origin and _compute_report_id(origin.id, report) in origin.reports:
+                return False  # The report that was rerun is still there, and its origin keeps it.
+        return report.is_blocking or any(
+            campaign.build_set == self._builds.id and report.kind in campaign.spec.gate.blocking_reports
+            for campaign in self._state.campaigns.values()
+        )
+
+    def _add_minimized_report(self, task: MinimizeTask, report: Report) -> None:
+        if (added := self._builds.reports.get(task.report_id)) and not self._is_repeated:
+            is_kept = added.is_kept and report.minimized_scenario not in (None, report.scenario)
+            position = self._log.append_payload(report)
+            self._log.append_record(records.ReportMinimized(added.id, self._builds.id, position, is_kept))
 
     def _extend_corpus(self, name: str, entries: Iterable[CorpusEntry]) -> None:
         feed = self._state.feeds.get(name)

@@ -9,12 +9,22 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Final
 
-from forkhunt.cluster.coordinator import planner, records
+from forkhunt.cluster.coordinator import planner, records, reruns
+from forkhunt.cluster.coordinator.clock import CampaignClock
 from forkhunt.cluster.coordinator.fleet import Fleet
 from forkhunt.cluster.coordinator.log import READ_TIMEOUT_S, ReplicatedLog
 from forkhunt.cluster.coordinator.results import save_confirmed_occurrences
 from forkhunt.cluster.coordinator.state import State
-from forkhunt.cluster.tasks import Assignment, ExploreTask, Failed, PollReply, PollRequest, Task
+from forkhunt.cluster.tasks import (
+    Assignment,
+    ExploreTask,
+    Failed,
+    PollReply,
+    PollRequest,
+    RecheckTask,
+    RerunTask,
+    Task,
+)
 from forkhunt.model.errors import UnavailableError
 
 # A worker can vanish for reasons of its own, so it takes this many losses to count as one failure.
@@ -43,7 +53,8 @@ class Scheduler:
         self._waiters: dict[str, _Waiter] = {}
         self._has_news = asyncio.Event()
         self._lost_leases: Counter[str] = Counter()
-        self._elapsed_s: dict[str, float] = {}
+        self._clocks: dict[str, CampaignClock] = {}
+        self._idle_count = 0
         self._last_pass_at = time.monotonic()
         self._takeover_at: float | None = None
 
@@ -51,6 +62,11 @@ class Scheduler:
         """Return work, or nothing after the poll interval. A busy worker gets an early reply."""
         self._expire_workers()
         if not self.fleet.workers:
+            # Another coordinator may have served the workers, and counted their work, in the meantime.
+            self._clocks = {
+                key: CampaignClock(self.get_elapsed_s(key), self._state.work_seconds) for key in self._clocks
+            }
+            self._idle_count = 0
             self._takeover_at = None
             self._last_pass_at = time.monotonic()
         self.fleet.register_poll(poll)
@@ -74,8 +90,9 @@ class Scheduler:
         self._has_news.set()
 
     def get_elapsed_s(self, campaign_id: str) -> float:
-        """Return for how long a campaign has had workers since it completed its first unit."""
-        return max(self._elapsed_s.get(campaign_id, 0.0), self._state.campaigns[campaign_id].elapsed_s)
+        """Return how much of its duration a campaign has used since it completed its first unit."""
+        clock = self._clocks.get(campaign_id)
+        return max(clock.elapsed_s if clock else 0.0, self._state.campaigns[campaign_id].elapsed_s)
 
     async def run_passes(self) -> None:
         """Run until cancelled."""
@@ -120,6 +137,7 @@ class Scheduler:
         has_records |= self._issue_units(waiters)
         if takes_over:
             self._assign_tasks(planner.find_spare_tasks(self._state, self.fleet), waiters)
+        self._idle_count = sum(max(0, waiter.free_count) for waiter in waiters)
         if has_records:
             await self._log.save_records()
         for waiter in waiters:
@@ -143,7 +161,7 @@ class Scheduler:
 
     def _count_lost_lease(self, task_id: str, worker: str) -> None:
         for builds in self._state.builds.values():
-            if builds.find_task(task_id):
+            if reruns.find_task(self._state, builds, task_id):
                 self._lost_leases[task_id] += 1
                 if self._lost_leases[task_id] % LOST_LEASES_PER_FAILURE == 0:
                     failure = Failed(
@@ -157,16 +175,22 @@ class Scheduler:
         # Time in which this process was paused, or had no majority, does not count.
         step_s = min(now - self._last_pass_at, 2 * self.fleet.poll_interval_s)
         self._last_pass_at = now
-        campaign_filters = {poll.campaign for poll in self.fleet.workers.values()}
+        executor_counts = self.fleet.count_concurrent_executors()
         has_closed = False
         for campaign in self._state.campaigns.values():
-            if campaign.close_reason is not None or campaign_filters.isdisjoint([None, campaign.id]):
+            if campaign.close_reason is not None or executor_counts.keys().isdisjoint([None, campaign.id]):
+                self._clocks.pop(campaign.id, None)
                 continue
+            work_s = self._state.work_seconds
+            clock = self._clocks.setdefault(campaign.id, CampaignClock(campaign.elapsed_s, work_s))
+            clock.observe_fleet(campaign, executor_counts[None] + executor_counts[campaign.id])
             # The first units also load the builds and, with an empty cache, compile the simulator.
-            elapsed_s = self.get_elapsed_s(campaign.id) + (step_s if campaign.completed_unit_count else 0.0)
-            self._elapsed_s[campaign.id] = elapsed_s
+            clock.advance_time(step_s if campaign.completed_unit_count else 0.0, self._idle_count, work_s)
+            elapsed_s = self.get_elapsed_s(campaign.id)
             if reason := planner.get_close_reason(campaign, elapsed_s):
-                self._log.append_record(records.CampaignClosed(campaign.id, reason, elapsed_s))
+                self._log.append_record(
+                    records.CampaignClosed(campaign.id, reason, elapsed_s, campaign.resume_count)
+                )
                 has_closed = True
         return has_closed
 
@@ -185,7 +209,14 @@ class Scheduler:
 
     def _assign_task(self, task: Task, waiter: _Waiter) -> None:
         known = task.known if isinstance(task, ExploreTask) else self._state.get_snapshot(task.build_set)
-        waiter.assignments.append(Assignment(task, self._state.builds[task.build_set].build_set, known))
+        assignment = Assignment(task, self._state.builds[task.build_set].build_set, known)
+        if isinstance(task, RecheckTask | RerunTask):
+            assignment.origin = self._state.builds[task.origin].build_set
+        elif isinstance(task, ExploreTask):
+            assignment.drops_tied_hits = (
+                self._state.campaigns[task.campaign].hit_count >= planner.MAX_KEPT_HITS
+            )
+        waiter.assignments.append(assignment)
         waiter.free_count -= task.part_count if isinstance(task, ExploreTask) else 1
         self.fleet.grant_lease(waiter.poll, task.id)
 
@@ -205,8 +236,9 @@ class Scheduler:
                 if task is None:
                     break
                 feature_count = self._state.count_features(self._state.campaigns[task.campaign])
+                peak_fleet = self._clocks[task.campaign].peak_fleet
                 self._log.append_record(
-                    records.UnitIssued(task, self.get_elapsed_s(task.campaign), feature_count)
+                    records.UnitIssued(task, self.get_elapsed_s(task.campaign), feature_count, peak_fleet)
                 )
                 self._assign_task(task, waiter)
                 has_issued = True

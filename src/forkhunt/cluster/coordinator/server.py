@@ -111,11 +111,11 @@ class Coordinator:
 
     async def _read_status(self, campaign_id: str, call: Call) -> api.CampaignStatus:
         verdict = await gate.read_verdict(self.log, self.state, campaign_id)
-        campaign = self.state.campaigns[campaign_id]
+        campaign = self.state.get_campaign(campaign_id)
         status = views.describe_campaign(self.state, campaign, verdict, call.identity.client)
         if campaign.close_reason is None:
             # The saved time advances only with new units, and triage can hold those back for minutes.
-            status.elapsed_s = self.scheduler.get_elapsed_s(campaign_id)
+            status.elapsed_s = self.scheduler.get_elapsed_s(campaign.id)
         return status
 
     async def _get_health(self, call: Call) -> api.Health:
@@ -183,7 +183,12 @@ class Coordinator:
         spec = await call.read_body(api.CampaignSpec)
         _validate_spec(spec)
         await self.log.synchronize()
-        if (campaign_id := spec.get_id()) not in self.state.campaigns:
+        campaign_id = self.state.resolve_campaign_id(spec.get_id())
+        if campaign_id in self.state.campaigns:
+            await self._resume_campaign(self.state.campaigns[campaign_id], call)
+        elif message := spec.build_set.describe_repeated_build():
+            raise RequestError(400, message)
+        else:
             for build in spec.build_set.builds.values():
                 await self._builds.save_build(build.digest)
             build_set = spec.build_set.get_id()
@@ -191,6 +196,18 @@ class Coordinator:
                 records.CampaignStarted(campaign_id, build_set, spec, call.identity.name, time.time()), call
             )
         return await self._read_status(campaign_id, call)
+
+    async def _resume_campaign(self, campaign: CampaignState, call: Call) -> None:
+        attempts = tuple(
+            failure.attempt
+            for builds in self.state.get_equivalent_builds(campaign.build_set)
+            for task_id in builds.quarantined
+            for failure in builds.failures[task_id]
+        )
+        if attempts or (campaign.close_reason in (None, "failures") and campaign.next_part):
+            await self._save_record(
+                records.CampaignResumed(campaign.id, campaign.resume_count + 1, attempts), call
+            )
 
     async def _stop_campaign(self, call: Call) -> api.CampaignStatus:
         campaign = await self._read_campaign(call)
@@ -232,7 +249,9 @@ class Coordinator:
         self.scheduler.request_pass()
 
     async def _serve_poll(self, call: Call) -> object:
-        return await self.scheduler.serve_poll(await call.read_body(PollRequest))
+        poll = await call.read_body(PollRequest)
+        poll.campaign = poll.campaign and self.state.resolve_campaign_id(poll.campaign)
+        return await self.scheduler.serve_poll(poll)
 
     async def _record_submission(self, call: Call) -> None:
         submission = await call.read_body(Submission)

@@ -8,6 +8,7 @@ from forkhunt.cluster.api import BuildSet, CampaignSpec, Decision, compute_id
 from forkhunt.cluster.coordinator.records import (
     BackupRestored,
     CloseReason,
+    DuplicateKept,
     Occurrence,
     OccurrenceSaved,
     ReportAdded,
@@ -15,8 +16,9 @@ from forkhunt.cluster.coordinator.records import (
 )
 from forkhunt.cluster.errors import RequestError
 from forkhunt.cluster.storage.messages import Lengths, Position
-from forkhunt.cluster.tasks import Snapshot, Task, get_kind
+from forkhunt.cluster.tasks import BatchKind, Snapshot, Task, get_kind
 from forkhunt.cluster.timeline import Timeline
+from forkhunt.model.finding import Cause
 from forkhunt.model.work import Statistics
 
 # A finding is saved after this many processes have each replayed each of its forms this often.
@@ -43,6 +45,12 @@ class CampaignState(Struct):
     # Unfinished units whose seeds another coordinator also issued. Their scenarios are not unique.
     repeated_units: set[str] = set()
     timeline: Timeline = field(default_factory=Timeline)
+    hit_count: int = 0
+    resume_count: int = 0
+    # The highest `resume_count` at which it was closed for each reason.
+    closes: dict[CloseReason, int] = {}
+    # A `resume_count`, and the most executors that the campaign has had at once since then.
+    peak_fleet: tuple[int, int] = (0, 0)
 
     def get_corpus_feed(self) -> str:
         """Return the corpus's name. It leaves out the digests, so that later releases inherit it."""
@@ -63,6 +71,23 @@ class Recheck(Struct):
     task: str
     covered: set[Position] = set()
     has_candidates: bool = False
+    inconclusive_reasons: set[str] = set()
+
+
+class Series(Struct):
+    """Kept batches of one kind: the indexes of their payloads, by chunk. Only the last chunk grows."""
+
+    kind: BatchKind
+    payload_stream: int
+    chunks: list[list[int]] = []
+    last_chunk_weight: int = 0
+
+
+class RerunCursor(Struct):
+    """The chunks below `next_chunk` have run, except that those in `offsets` have run only so far."""
+
+    next_chunk: int = 0
+    offsets: dict[int, int] = {}
 
 
 class BuildState(Struct):
@@ -77,6 +102,8 @@ class BuildState(Struct):
     failures: dict[str, list[TaskFailed]] = {}
     pending_occurrences: dict[str, PendingOccurrence] = {}
     saved: set[str] = set()
+    # The causes of the saved findings, in the client names of this set.
+    causes: dict[str, Cause] = {}
     hits: dict[str, int] = {}
     first_hit_cpu_seconds: dict[str, float] = {}
     rechecks: dict[str, Recheck] = {}
@@ -86,13 +113,24 @@ class BuildState(Struct):
     # By split: how many analyses in a row have found no new cause.
     duplicate_streaks: dict[str, int] = {}
     cpu_seconds: dict[str, float] = {}
+    # By report id: the payload that replaces the first.
+    minimized_reports: dict[str, Position] = {}
+    # By series id: the scenarios that this set keeps, and how far it has rerun those of other sets.
+    series: dict[str, Series] = {}
+    rerun_cursors: dict[str, RerunCursor] = {}
+    completed_rerun_count: int = 0
+    # By the id of the analysis: the origin of each divergence in a rerun that has no cause yet.
+    unexplained_reruns: dict[str, str] = {}
+    retried_attempts: set[str] = set()
+    over_budget_fork_count: int = 0
+    dropped_hit_count: int = 0
 
     def get_tasks(self, task_type: type[Task]) -> dict[str, Task]:
         """Return the runnable tasks of one type, oldest first."""
         return self.tasks.setdefault(get_kind(task_type), {})
 
     def find_task(self, task_id: str) -> Task | None:
-        """Return the unfinished task `task_id`, even if it is quarantined."""
+        """Return the unfinished task `task_id`, even if it is quarantined. See also `reruns.find_task`."""
         for tasks in (*self.tasks.values(), self.quarantined):
             if task_id in tasks:
                 return tasks[task_id]
@@ -124,8 +162,10 @@ class State(Struct):
     findings: dict[str, OccurrenceSaved] = {}
     finding_ids: list[str] = []
     hit_counts: dict[str, int] = {}
-    # By finding id: the payloads that a recheck runs.
-    reproductions: dict[str, list[Position]] = {}
+    # By finding id and the build set on which they were saved: the payloads that a recheck runs.
+    reproductions: dict[str, dict[str, list[Position]]] = {}
+    # By stream: the records that wait for the completion that gives their build set.
+    unassigned_duplicates: dict[int, list[DuplicateKept]] = {}
     feeds: dict[str, Feed] = {}
     decisions: dict[str, Decision] = {}
     # By finding id: the target of each merge that no split has revoked, by the id of the merge.
@@ -135,10 +175,20 @@ class State(Struct):
     restores: dict[str, BackupRestored] = {}
     # Tasks and occurrences that were ever added, other than units and rechecks.
     added_ids: set[str] = set()
+    # The stored ids of campaigns, by the id that this release derives from their specs.
+    stored_campaign_ids: dict[str, str] = {}
+    # The sum of `Submission.work_seconds` over all completed tasks.
+    work_seconds: float = 0.0
+
+    def resolve_campaign_id(self, campaign_id: str) -> str:
+        """Return the id under which the campaign is stored, if it is."""
+        if campaign_id in self.campaigns:
+            return campaign_id
+        return self.stored_campaign_ids.get(campaign_id, campaign_id)
 
     def get_campaign(self, campaign_id: str) -> CampaignState:
         """Return a campaign, or raise `RequestError`."""
-        if campaign_id not in self.campaigns:
+        if (campaign_id := self.resolve_campaign_id(campaign_id)) not in self.campaigns:
             raise RequestError(404, f"campaign {campaign_id!r} does not exist")
         return self.campaigns[campaign_id]
 

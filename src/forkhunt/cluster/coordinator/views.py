@@ -15,10 +15,12 @@ from forkhunt.cluster.api import (
     ReportSummary,
     Verdict,
 )
+from forkhunt.cluster.coordinator import reruns
 from forkhunt.cluster.coordinator.records import OccurrenceSaved, ReportAdded
+from forkhunt.cluster.coordinator.reports import find_reports
 from forkhunt.cluster.coordinator.state import BuildState, CampaignState, State
 from forkhunt.cluster.errors import RequestError
-from forkhunt.cluster.tasks import AnalyzeTask, ConfirmTask
+from forkhunt.cluster.tasks import HIT_KINDS, TRIAGE_TASK_TYPES
 
 
 def restrict_verdict(state: State, verdict: Verdict, client: str | None) -> Verdict:
@@ -41,12 +43,13 @@ def describe_campaign(
 ) -> CampaignStatus:
     """Return the status of `campaign`, whose gate gives `verdict`."""
     builds = state.builds[campaign.build_set]
-    has_work = any(
-        tasks for other in state.get_equivalent_builds(builds.id) for tasks in other.tasks.values()
-    )
+    kinds = {
+        kind for other in state.get_equivalent_builds(builds.id) for kind in reruns.count_tasks(state, other)
+    }
+    has_work = bool(kinds - {"rerun"}) or (bool(kinds) and not reruns.is_superseded(state, builds))
     # Triage on any builds can save a finding, which these builds then have to be rechecked for.
     has_triage = any(
-        other.get_tasks(AnalyzeTask) or other.get_tasks(ConfirmTask) or other.find_confirmed_occurrences()
+        any(other.get_tasks(item) for item in TRIAGE_TASK_TYPES) or other.find_confirmed_occurrences()
         for other in state.builds.values()
     )
     failures = [builds.failures[task_id][-1].failure for task_id in builds.quarantined]
@@ -59,7 +62,7 @@ def describe_campaign(
         close_reason=campaign.close_reason,
         is_settled=campaign.close_reason is not None and not has_work and not has_triage,
         statistics=campaign.statistics,
-        task_counts={kind: len(tasks) for kind, tasks in builds.tasks.items() if tasks},
+        task_counts=reruns.count_tasks(state, builds),
         cpu_seconds=builds.cpu_seconds,
         build_error=build_error if client is None else None,
         verdict=restrict_verdict(state, verdict, client),
@@ -119,9 +122,8 @@ def list_decisions(state: State, finding: str) -> list[Decision]:
 def list_reports(state: State, campaign: CampaignState, client: str | None) -> list[ReportSummary]:
     """Return the reports on the builds of `campaign`."""
     return [
-        ReportSummary(report.id, report.kind, report.key, report.client, report.message)
-        for builds in state.get_equivalent_builds(campaign.build_set)
-        for _, report in sorted(builds.reports.items())
+        ReportSummary(report.id, report.kind, report.key, name, report.message, is_blocking)
+        for report, name, is_blocking, _ in find_reports(state, campaign)
         if client in (None, report.client)
     ]
 
@@ -130,7 +132,7 @@ def get_report(state: State, report_id: str, client: str | None) -> ReportAdded:
     """Return a report. A hidden one gives the same error as one that does not exist."""
     for builds in state.builds.values():
         if (report := builds.reports.get(report_id)) and client in (None, report.client):
-            return report
+            return structs.replace(report, report=builds.minimized_reports.get(report_id, report.report))
     raise RequestError(404, f"report {report_id!r} does not exist")
 
 
@@ -151,4 +153,16 @@ def get_finding_status(state: State, builds: BuildState, finding: str) -> Findin
     if builds.find_task(recheck.task):
         return "pending"
     # Another divergence near the finding can end the search early, or mask the finding's own.
-    return "inconclusive" if recheck.has_candidates else "fixed"
+    if recheck.inconclusive_reasons or recheck.has_candidates:
+        return "inconclusive"
+    # Batches mix the hits of findings, so all those from the builds on which it has hits must have run.
+    origins = {
+        origin.id: origin
+        for origin in reruns.find_origins(state, builds)
+        if finding in origin.hits or finding in origin.saved
+    }
+    unexplained = [task_id for task_id, origin in builds.unexplained_reruns.items() if origin in origins]
+    if any(task_id in builds.unreproduced for task_id in unexplained):
+        return "inconclusive"
+    has_reruns = any(reruns.count_open_chunks(builds, origin, HIT_KINDS) for origin in origins.values())
+    return "pending" if has_reruns or unexplained else "fixed"

@@ -4,17 +4,19 @@ import asyncio
 import logging
 import secrets
 import socket
+import time
 from collections import Counter
 from collections.abc import Sequence
 from contextlib import AsyncExitStack, suppress
 from pathlib import Path
-from typing import Final
+from typing import Final, NamedTuple
 
 import msgspec
 from msgspec import structs
 from prometheus_client import Metric
 
 from forkhunt.cluster import tasks
+from forkhunt.cluster.api import MAX_BODY_SIZE, BuildSet
 from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.errors import RequestError
 from forkhunt.cluster.metrics import create_metric, create_metrics_route
@@ -22,7 +24,7 @@ from forkhunt.cluster.peers import call_with_retries, connect_coordinators, crea
 from forkhunt.cluster.serving import serve_routes
 from forkhunt.cluster.storage.messages import Position
 from forkhunt.cluster.tasks import Assignment, Explored, ExploreTask, Failed, Outcome
-from forkhunt.cluster.worker.jobs import Job
+from forkhunt.cluster.worker.jobs import BuildFiles, Job, find_full_disk
 from forkhunt.cluster.worker.link import CoordinatorLink
 from forkhunt.cluster.worker.pool import ExecutorPool
 from forkhunt.model.work import Duplicate, ExploreResult
@@ -30,8 +32,20 @@ from forkhunt.model.work import Duplicate, ExploreResult
 MAX_POLL_RETRY_DELAY_S: Final = 1.0
 FIRST_FAILURE_DELAY_S: Final = 0.05
 MAX_FAILURE_DOUBLINGS: Final = 9
+# A task's real time counts as work up to this multiple of its CPU time, plus the margin. The rest is time
+# in which its executor was frozen or starved.
+MAX_SLOWDOWN: Final = 2.0
+WORK_MARGIN_S: Final = 1.0
+# The hits that a unit of several parts holds back for its final result.
+MAX_MERGED_HIT_SIZE: Final = MAX_BODY_SIZE // 4
 
 _logger = logging.getLogger(__name__)
+
+
+class _PartResult(NamedTuple):
+    outcome: Outcome
+    cpu_seconds: float = 0.0
+    work_seconds: float = 0.0
 
 
 async def serve_worker(
@@ -46,7 +60,7 @@ async def serve_worker(
     name = f"{host_name}/{secrets.token_hex(4)}"
     async with create_session(cluster, "worker") as session, pool.run_executors(), AsyncExitStack() as stack:
         link = CoordinatorLink(connect_coordinators(session, cluster), directory, name)
-        agent = Agent(name, link, pool, campaign)
+        agent = Agent(name, link, pool, campaign, directory)
         if metrics_listener is not None:
             routes = [create_metrics_route(agent.collect_metrics)]
             tls = cluster.create_tls_context("worker", is_server=True)
@@ -57,7 +71,10 @@ async def serve_worker(
 class Agent:
     """With a `campaign`, it runs only triage and the tasks that the campaign's verdict needs."""
 
-    def __init__(self, name: str, link: CoordinatorLink, pool: ExecutorPool, campaign: str | None):
+    def __init__(
+        self, name: str, link: CoordinatorLink, pool: ExecutorPool, campaign: str | None, directory: Path
+    ):
+        self._directory = directory
         self._name = name
         self._link = link
         self._pool = pool
@@ -115,13 +132,22 @@ class Agent:
         task = assignment.task
         part_count = _count_parts(task)
         results = await asyncio.gather(*(self._run_part(assignment, part) for part in range(part_count)))
-        outcomes = [outcome for outcome, _ in results]
-        outcome = await self._submit(
-            task, outcomes[0] if part_count == 1 else _merge_parts(outcomes), sum(cpu for _, cpu in results)
-        )
+        outcomes = [result.outcome for result in results]
+        cpu_seconds = sum(result.cpu_seconds for result in results)
+        outcome = outcomes[0]
+        if part_count > 1:
+            outcome = _merge_parts([item for item in outcomes if isinstance(item, Explored)])
+            if failure := next((item for item in outcomes if isinstance(item, Failed)), None):
+                # The unit may never complete, so the hits and reports of its other parts are saved now.
+                await self._submit(task, structs.replace(outcome, is_final=False))
+                outcome = failure
+        # Without a submission, the next poll releases the lease, and the task is assigned again.
+        if not (isinstance(outcome, Failed) and outcome.is_disk_full):
+            work_seconds = sum(result.work_seconds for result in results)
+            outcome = await self._submit(task, outcome, cpu_seconds, work_seconds)
         del self._demands[task.id]
         self._task_counts[tasks.get_kind(task), "failed" if isinstance(outcome, Failed) else "completed"] += 1
-        self._cpu_seconds += sum(cpu for _, cpu in results)
+        self._cpu_seconds += cpu_seconds
         if isinstance(outcome, Failed):
             _logger.error("task failed", extra={"task": task.id, "error": outcome.message})
             self._link.distrust_builds()
@@ -130,44 +156,66 @@ class Agent:
             self._consecutive_failure_count = 0
         self._has_capacity.set()
 
-    async def _run_part(self, assignment: Assignment, part: int) -> tuple[Outcome, float]:
-        task, build_set = assignment.task, assignment.build_set
+    async def _run_part(self, assignment: Assignment, part: int) -> _PartResult:
+        task, started_at = assignment.task, time.monotonic()
         try:
-            paths = await self._link.fetch_builds(build_set)
-            builds = {
-                name: (build.digest, build.runtime, str(paths[name].resolve()))
-                for name, build in build_set.builds.items()
-            }
-            job = Job(
-                task, build_set.protocol, builds, await self._link.fetch_payloads(_get_inputs(task)), part
-            )
-            corpus = await self._link.fetch_feed(task.corpus) if isinstance(task, ExploreTask) else None
-            needs_known = isinstance(task, ExploreTask | tasks.ScenarioTask | tasks.AnalyzeTask)
-            known = await self._link.fetch_feed(assignment.known) if needs_known else None
-            outcome, cpu_seconds = await self._pool.run_job(job, corpus, known)
+            outcome, cpu_seconds = await self._run_job(assignment, part)
         except (RequestError, OSError) as error:
-            outcome, cpu_seconds = Failed(f"worker {self._name} cannot start the task: {error}"), 0.0
+            failure = Failed(f"worker {self._name} cannot start the task: {error}")
+            outcome, cpu_seconds = find_full_disk(error, lambda: self._directory) or failure, 0.0
+        work_seconds = min(time.monotonic() - started_at, MAX_SLOWDOWN * cpu_seconds + WORK_MARGIN_S)
+        if assignment.drops_tied_hits and isinstance(outcome, Explored):
+            outcome = _drop_tied_hits(outcome.result)
         if _count_parts(task) > 1 and isinstance(outcome, Explored):
             outcome = await self._submit_discoveries(task, outcome)
         if self._demands[task.id] > 1:
             self._demands[task.id] -= 1
             self._has_capacity.set()
-        return outcome, cpu_seconds
+        return _PartResult(outcome, cpu_seconds, work_seconds)
+
+    async def _run_job(self, assignment: Assignment, part: int) -> tuple[Outcome, float]:
+        task, build_set = assignment.task, assignment.build_set
+        builds = await self._fetch_builds(build_set)
+        job = Job(task, build_set.protocol, builds, await self._link.fetch_payloads(_get_inputs(task)), part)
+        if origin := assignment.origin:
+            job.old_digests = {name: build.digest for name, build in origin.builds.items()}
+            job.old_builds = await self._fetch_builds(origin) if isinstance(task, tasks.RecheckTask) else {}
+        corpus = await self._link.fetch_feed(task.corpus) if isinstance(task, ExploreTask) else None
+        needs_known = isinstance(task, ExploreTask | tasks.ScenarioTask | tasks.AnalyzeTask | tasks.RerunTask)
+        known = await self._link.fetch_feed(assignment.known) if needs_known else None
+        return await self._pool.run_job(job, corpus, known)
+
+    async def _fetch_builds(self, build_set: BuildSet) -> BuildFiles:
+        paths = await self._link.fetch_builds(build_set)
+        return {
+            name: (build.digest, build.runtime, str(paths[name].resolve()))
+            for name, build in build_set.builds.items()
+        }
 
     async def _submit_discoveries(self, task: tasks.Task, outcome: Explored) -> Outcome:
-        """Save a part's candidates and coverage without waiting for its unit, and return the rest."""
+        """Save a part's candidates, coverage and bulky hits without waiting for its unit. Return the rest."""
         result = outcome.result
-        if result.candidates or result.corpus:
-            discoveries = ExploreResult(tasks.add_statistics([]), result.corpus, result.candidates)
-            if isinstance(submitted := await self._submit(task, Explored(discoveries, False), 0.0), Failed):
+        hit_size = sum(
+            len(hit) for item in result.duplicates for hit in item.tied_scenarios + item.ambiguous_scenarios
+        )
+        duplicates = result.duplicates if hit_size * _count_parts(task) > MAX_MERGED_HIT_SIZE else ()
+        if result.candidates or result.corpus or duplicates:
+            discoveries = ExploreResult(
+                tasks.add_statistics([]), result.corpus, result.candidates, duplicates
+            )
+            if isinstance(submitted := await self._submit(task, Explored(discoveries, False)), Failed):
                 return submitted
-        return Explored(structs.replace(result, candidates=(), corpus=()))
+        counts = tuple(Duplicate(item.signature, item.hit_count, item.sample) for item in duplicates)
+        rest = structs.replace(result, candidates=(), corpus=(), duplicates=counts or result.duplicates)
+        return structs.replace(outcome, result=rest)
 
-    async def _submit(self, task: tasks.Task, outcome: Outcome, cpu_seconds: float) -> Outcome:
+    async def _submit(
+        self, task: tasks.Task, outcome: Outcome, cpu_seconds: float = 0.0, work_seconds: float = 0.0
+    ) -> Outcome:
         """Return what was submitted: `outcome`, or a failure if the coordinators rejected it."""
         unreported = self._pool.get_unreported_cpu_seconds()
         submission = tasks.Submission(
-            self._name, secrets.token_hex(8), task, outcome, cpu_seconds, unreported
+            self._name, secrets.token_hex(8), task, outcome, cpu_seconds, unreported, work_seconds
         )
         try:
             await self._link.submit_result(submission)
@@ -203,26 +251,39 @@ def _get_inputs(task: tasks.Task) -> Sequence[Position]:
             return task.reproductions
         case tasks.AuditTask():
             return [task.sample]
+        case tasks.RerunTask():
+            return task.batches
+        case tasks.MinimizeTask():
+            return [task.report]
 
 
-def _merge_parts(outcomes: Sequence[Outcome]) -> Outcome:
-    """Return one result whose size does not depend on the number of parts, or the first failure."""
-    results = []
-    for outcome in outcomes:
-        if not isinstance(outcome, Explored):
-            return outcome
-        results.append(outcome.result)
+def _drop_tied_hits(result: ExploreResult) -> Explored:
+    duplicates = tuple(structs.replace(item, tied_scenarios=()) for item in result.duplicates)
+    dropped_count = sum(len(item.tied_scenarios) for item in result.duplicates)
+    return Explored(structs.replace(result, duplicates=duplicates), dropped_hit_count=dropped_count)
+
+
+def _merge_parts(outcomes: Sequence[Explored]) -> Explored:
+    """Return one result with one duplicate for each signature and one report for each key."""
+    results = [outcome.result for outcome in outcomes]
     duplicates: dict[str, Duplicate] = {}
-    for duplicate in (item for result in results for item in result.duplicates):
-        previous = duplicates.get(duplicate.signature)
-        hit_count = duplicate.hit_count + (previous.hit_count if previous else 0)
-        duplicates[duplicate.signature] = structs.replace(duplicate, hit_count=hit_count)
-    reports = {(report.kind, report.key): report for result in results for report in result.reports}
+    for item in (item for result in results for item in result.duplicates):
+        previous = duplicates.get(item.signature) or Duplicate(item.signature, 0, item.sample)
+        duplicates[item.signature] = structs.replace(
+            previous,
+            hit_count=previous.hit_count + item.hit_count,
+            tied_scenarios=previous.tied_scenarios + item.tied_scenarios,
+            ambiguous_scenarios=previous.ambiguous_scenarios + item.ambiguous_scenarios,
+        )
+    reports = {
+        (item.kind, item.key, item.is_attributed): item for result in results for item in result.reports
+    }
     return Explored(
         ExploreResult(
             statistics=tasks.add_statistics(result.statistics for result in results),
             duplicates=tuple(duplicates.values()),
             reports=tuple(reports.values()),
-            audit_samples=results[0].audit_samples,
-        )
+            audit_samples=results[0].audit_samples if results else (),
+        ),
+        dropped_hit_count=sum(outcome.dropped_hit_count for outcome in outcomes),
     )

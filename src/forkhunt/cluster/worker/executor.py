@@ -19,11 +19,19 @@ import msgspec
 
 from forkhunt.cluster import tasks
 from forkhunt.cluster.processes import exit_with_parent
-from forkhunt.cluster.worker.jobs import FRAME_HEADER, FeedUpdate, Job, encode_frame
+from forkhunt.cluster.worker.jobs import (
+    FRAME_HEADER,
+    BuildFiles,
+    FeedUpdate,
+    Job,
+    encode_frame,
+    find_full_disk,
+)
 from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
-from forkhunt.model.finding import Cause, Reproduction
-from forkhunt.model.work import AuditSample, CorpusEntry, Engine, ExploreRequest, RecheckRequest
+from forkhunt.model.finding import Cause, Report, Reproduction
+from forkhunt.model.work import AuditSample, CorpusEntry, Engine, ExploreRequest, RecheckRequest, RerunRequest
+from forkhunt.runtimes.cache import get_cache_directory
 
 T = TypeVar("T")
 
@@ -62,18 +70,17 @@ class JobRunner:
     def run_job(self, job: Job) -> tasks.Outcome:
         """Return the outcome of `job`. An exception in the engine is an outcome too."""
         corpus = self._corpus.apply_update(job.corpus)
-        known = _get_causes(self._known.apply_update(job.known))
-        builds = tuple(
-            (name, Build(digest, runtime, Path(path)))
-            for name, (digest, runtime, path) in sorted(job.builds.items())
-        )
+        known = self._known.apply_update(job.known)
+        builds = tuple(_create_builds(job.builds).items())
         engine = None
         try:
             engine = self._get_engine(job.protocol, builds)
             return _call_engine(engine, job, corpus, known)
-        except InputError as error:
-            return tasks.Failed(str(error), is_build_error=engine is None)
         except Exception as error:
+            if failure := find_full_disk(error, get_cache_directory):
+                return failure
+            if isinstance(error, InputError):
+                return tasks.Failed(str(error), is_build_error=engine is None)
             traceback.print_exc()
             return tasks.Failed(f"{type(error).__name__}: {error}")
 
@@ -87,6 +94,12 @@ def derive_seed(*parts: object) -> int:
     return int.from_bytes(hashlib.sha256(msgspec.json.encode(parts)).digest()[:8]) >> 1
 
 
+def _create_builds(files: BuildFiles) -> dict[str, Build]:
+    return {
+        name: Build(digest, runtime, Path(path)) for name, (digest, runtime, path) in sorted(files.items())
+    }
+
+
 def _get_causes(items: tuple[tasks.KnownCause, ...]) -> tuple[Cause, ...]:
     retracted = {item.occurrence for item in items if item.cause is None}
     return tuple(
@@ -95,8 +108,11 @@ def _get_causes(items: tuple[tasks.KnownCause, ...]) -> tuple[Cause, ...]:
 
 
 def _call_engine(
-    engine: Engine, job: Job, corpus: tuple[CorpusEntry, ...], known: tuple[Cause, ...]
+    engine: Engine, job: Job, corpus: tuple[CorpusEntry, ...], known_items: tuple[tasks.KnownCause, ...]
 ) -> tasks.Outcome:
+    known = _get_causes(known_items)
+    known_reports = tuple(dict.fromkeys(item.report for item in known_items if item.report))
+
     def decode_payloads(payload_type: type[T]) -> list[T]:
         return [msgspec.msgpack.decode(data, type=payload_type) for data in job.payloads]
 
@@ -109,6 +125,7 @@ def _call_engine(
                 options=task.options,
                 corpus=corpus,
                 known=known,
+                known_reports=known_reports,
             )
             return tasks.Explored(engine.explore(request))
         case tasks.ScenarioTask():
@@ -122,7 +139,21 @@ def _call_engine(
             # The smallest come first, so that a reproduction is likely to be small.
             forms = sorted(decode_payloads(Reproduction), key=lambda form: form.atom_count)
             recheck = RecheckRequest(task.cause, tuple(forms), derive_seed(task.id), task.event_budget)
-            return tasks.Rechecked(engine.recheck(recheck, {}))
+            return tasks.Rechecked(engine.recheck(recheck, _create_builds(job.old_builds)))
+        case tasks.RerunTask():
+            scenarios = (item for data in job.payloads for item in tasks.decode_batch(task.batch_kind, data))
+            rerun = RerunRequest(
+                scenarios=tuple(dict.fromkeys(scenarios)),
+                digests=job.old_digests,
+                seed=derive_seed(task.id),
+                event_budget=task.event_budget,
+                has_shadows=task.batch_kind not in tasks.HIT_KINDS,
+                known=known,
+                known_reports=known_reports,
+            )
+            return tasks.Explored(engine.rerun(rerun))
+        case tasks.MinimizeTask():
+            return tasks.Minimized(engine.minimize_report(decode_payloads(Report)[0]))
         case tasks.AuditTask():
             return tasks.Audited(engine.audit(decode_payloads(AuditSample)[0]))
 

@@ -1,15 +1,21 @@
 """What an agent and its executors exchange over pipes: MessagePack values after a length prefix."""
 
+import errno
 import struct
+from collections.abc import Callable
+from pathlib import Path
 from typing import Final
 
 import msgspec
 
-from forkhunt.cluster.tasks import Snapshot, Task
+from forkhunt.cluster.tasks import Failed, Snapshot, Task
 from forkhunt.model.build import RuntimeName
 
 DEFAULT_ENGINE: Final = "forkhunt.triage.engine:create_engine"
 FRAME_HEADER: Final = struct.Struct("<I")
+
+# (digest, runtime, path) by client name.
+BuildFiles = dict[str, tuple[str, RuntimeName, str]]
 
 
 class FeedUpdate(msgspec.Struct):
@@ -20,15 +26,27 @@ class FeedUpdate(msgspec.Struct):
 
 
 class Job(msgspec.Struct):
-    """One engine call. `builds` gives (digest, runtime, path) by client name."""
+    """One engine call. A recheck needs the `old_builds` of its origin, and a rerun their `old_digests`."""
 
     task: Task
     protocol: str
-    builds: dict[str, tuple[str, RuntimeName, str]]
+    builds: BuildFiles
     payloads: list[bytes]
     part: int = 0
     corpus: FeedUpdate | None = None
     known: FeedUpdate | None = None
+    old_builds: BuildFiles = {}
+    old_digests: dict[str, str] = {}
+
+
+def find_full_disk(error: BaseException | None, get_directory: Callable[[], Path]) -> Failed | None:
+    """Return the failure if a full disk caused `error`. `get_directory` is for one without a path."""
+    while error is not None:
+        if isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT):
+            path = Path(error.filename).parent if isinstance(error.filename, str | Path) else get_directory()
+            return Failed(f"the disk of {path} is full: {error.strerror}", is_disk_full=True)
+        error = error.__cause__ or error.__context__
+    return None
 
 
 def encode_frame(value: object) -> bytes:

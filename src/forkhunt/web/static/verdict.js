@@ -29,6 +29,12 @@ export function renderVerdict(verdict, time) {
   requestTime = time;
   const lines = verdict.reasons.map(({ message, subject }) => [message, " ", createElement("code", subject ?? "")]);
   if (verdict.verdict === "clean") lines.push(["no divergence on these builds, no work left, and all minimums met"]);
+  if (verdict.over_budget_fork_count) {
+    lines.push([`forks beyond the fault budget, which are no findings: ${verdict.over_budget_fork_count}`]);
+  }
+  if (verdict.dropped_hit_count) {
+    lines.push([`hits of known causes that were not kept for reruns: ${verdict.dropped_hit_count}`]);
+  }
   for (const { actor, reason, subject } of verdict.waivers) {
     lines.push([`waived by ${actor}: ${reason} `, createElement("code", subject)]);
   }

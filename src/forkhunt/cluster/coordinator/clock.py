@@ -1,0 +1,40 @@
+"""How much of its duration a campaign has used (journal/gate-evidence.md)."""
+
+from typing import Final
+
+from forkhunt.cluster.coordinator.state import CampaignState
+
+# A fleet that delivers this share of its peak counts as whole. The rest is the time between tasks.
+FULL_RATE_SHARE: Final = 0.9
+
+
+class CampaignClock:
+    """Advances by the completed work for each executor of the peak fleet, and never beyond real time.
+
+    `total_work_s` is `State.work_seconds`, so the work of other coordinators' workers counts too.
+    """
+
+    def __init__(self, elapsed_s: float, total_work_s: float):
+        self.elapsed_s = elapsed_s
+        # As `CampaignState.peak_fleet`.
+        self.peak_fleet = (0, 0)
+        self._total_work_s = total_work_s
+        self._uncounted_s = 0.0
+        self._idle_s = 0.0
+
+    def observe_fleet(self, campaign: CampaignState, executor_count: int) -> None:
+        """Raise the peak to `executor_count`, or to what any coordinator has saved."""
+        self.peak_fleet = max(self.peak_fleet, campaign.peak_fleet, (campaign.resume_count, executor_count))
+
+    def advance_time(self, step_s: float, idle_count: int, total_work_s: float) -> None:
+        """Account for `step_s` of real time, in which `idle_count` executors were given no task."""
+        self._uncounted_s += step_s
+        self._idle_s += step_s * idle_count
+        if (work_s := total_work_s - self._total_work_s) <= 0:
+            return
+        # Triage can keep healthy executors idle. They count for as long as any other really worked.
+        capacity = max(1, self.peak_fleet[1]) * FULL_RATE_SHARE
+        counted_s = min(self._uncounted_s, work_s / FULL_RATE_SHARE, (work_s + self._idle_s) / capacity)
+        self.elapsed_s += counted_s
+        self._uncounted_s -= counted_s
+        self._total_work_s, self._idle_s = total_work_s, 0.0

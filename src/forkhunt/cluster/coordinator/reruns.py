@@ -1,0 +1,136 @@
+"""The kept scenarios, and the reruns of them that each build set owes (journal/gate-evidence.md).
+
+A series only grows, in the order of one stream, so all coordinators divide it into the same chunks. A
+chunk is one task on every other build set. Such tasks are derived from cursors, and never stored.
+"""
+
+from collections.abc import Collection, Iterator
+from typing import Final
+
+from forkhunt.cluster.api import compute_id
+from forkhunt.cluster.coordinator.state import BuildState, RerunCursor, Series, State
+from forkhunt.cluster.storage.messages import Position
+from forkhunt.cluster.tasks import BatchKind, RerunTask, Task
+
+# The scenarios in a batch of hits, and in a chunk. A chunk takes about as long as a unit.
+MAX_BATCH_LENGTH: Final = 32
+REPORT_EVENT_BUDGET: Final = 1_500_000
+REPORT_KINDS: Final[tuple[BatchKind, ...]] = ("report", "minimized_report")
+
+# How many plain runs a scenario counts as. Each report gets a search, and so a task, of its own.
+_WEIGHTS: Final[dict[BatchKind, int]] = {"submitted": 4, **dict.fromkeys(REPORT_KINDS, MAX_BATCH_LENGTH)}
+
+
+def keep_batch(origin: BuildState, kind: BatchKind, stream: int, payload: Position, length: int = 1) -> None:
+    """Add the `length` scenarios at `payload`, which a record of `stream` names.
+
+    A repeated record adds them again: which copy is the first differs between coordinators.
+    """
+    series_id = compute_id("series", origin.id, kind, stream, payload[0])
+    series = origin.series.setdefault(series_id, Series(kind, payload[0]))
+    weight = length * _WEIGHTS.get(kind, 1)
+    if not series.chunks or series.last_chunk_weight + weight > MAX_BATCH_LENGTH:
+        series.chunks.append([])
+        series.last_chunk_weight = 0
+    series.chunks[-1].append(payload[1])
+    series.last_chunk_weight += weight
+
+
+def find_origins(state: State, builds: BuildState) -> Iterator[BuildState]:
+    """Yield the other build sets of the protocol of `builds`."""
+    protocol = builds.build_set.protocol
+    return (
+        item for item in state.builds.values() if item is not builds and item.build_set.protocol == protocol
+    )
+
+
+def find_reruns(state: State, builds: BuildState) -> Iterator[RerunTask]:
+    """Yield the reruns that `builds` owes, except those in quarantine."""
+    for origin in find_origins(state, builds):
+        for series_id, series in origin.series.items():
+            for indexes in _get_open_chunks(builds, series_id, series):
+                tasks = (_create_task(builds, origin, series_id, index) for index in indexes)
+                yield from (task for task in tasks if task.id not in builds.quarantined)
+
+
+def count_tasks(state: State, builds: BuildState) -> dict[str, int]:
+    """Return the numbers of unfinished tasks of `builds` by kind, without those in quarantine."""
+    rerun_count = sum(count_open_chunks(builds, origin) for origin in find_origins(state, builds))
+    rerun_count -= sum(isinstance(task, RerunTask) for task in builds.quarantined.values())
+    counts = {kind: len(tasks) for kind, tasks in builds.tasks.items()} | {"rerun": rerun_count}
+    return {kind: count for kind, count in counts.items() if count}
+
+
+def count_open_chunks(builds: BuildState, origin: BuildState, kinds: Collection[BatchKind] = ()) -> int:
+    """Return how many chunks of `origin` are yet to run on `builds`. `kinds`, if any, selects series."""
+    return sum(
+        len(indexes)
+        for series_id, series in origin.series.items()
+        if not kinds or series.kind in kinds
+        for indexes in _get_open_chunks(builds, series_id, series)
+    )
+
+
+def find_task(state: State, builds: BuildState, task_id: str) -> Task | None:
+    """Return the unfinished task `task_id` of any kind, even if it is quarantined."""
+    if not (task_id.startswith("rerun-") and task_id.endswith(builds.id)):
+        return builds.find_task(task_id)
+    index, _, series_id = task_id.removeprefix("rerun-").removesuffix(f"-{builds.id}").partition("-")
+    for origin in find_origins(state, builds):
+        if (series := origin.series.get(series_id)) and index.isdecimal():
+            is_open = any(int(index) in indexes for indexes in _get_open_chunks(builds, series_id, series))
+            return _create_task(builds, origin, series_id, int(index)) if is_open else None
+    return None
+
+
+def complete_rerun(state: State, builds: BuildState, task: RerunTask, end: int) -> bool:
+    """Record that the chunk of the open `task` has run up to `end`. Return whether that is progress."""
+    chunks = state.builds[task.origin].series[task.series].chunks
+    cursor = builds.rerun_cursors.setdefault(task.series, RerunCursor())
+    cursor.offsets.update(dict.fromkeys(range(cursor.next_chunk, task.chunk + 1), 0))
+    cursor.next_chunk = max(cursor.next_chunk, task.chunk + 1)
+    cursor.offsets[task.chunk] = max(task.start, end)
+    # The last chunk can still grow, so its offset stays.
+    cursor.offsets = {
+        index: offset
+        for index, offset in cursor.offsets.items()
+        if offset < len(chunks[index]) or index == len(chunks) - 1
+    }
+    return end > task.start
+
+
+def is_superseded(state: State, builds: BuildState) -> bool:
+    """Return whether `builds` is blocked, closed and followed by other builds, so that no rerun matters."""
+    if not any(other.saved for other in state.get_equivalent_builds(builds.id)):
+        return False
+    protocol = builds.build_set.protocol
+    campaigns = [item for item in state.campaigns.values() if item.spec.build_set.protocol == protocol]
+    latest = max(campaigns, key=lambda item: (item.started_at, item.id))
+    return not any(
+        state.builds[item.build_set].digest_key == builds.digest_key
+        for item in campaigns
+        if item is latest or item.close_reason is None
+    )
+
+
+def _get_open_chunks(builds: BuildState, series_id: str, series: Series) -> tuple[list[int], range]:
+    cursor = builds.rerun_cursors.get(series_id) or RerunCursor()
+    gaps = [index for index, offset in cursor.offsets.items() if offset < len(series.chunks[index])]
+    return gaps, range(cursor.next_chunk, len(series.chunks))
+
+
+def _create_task(builds: BuildState, origin: BuildState, series_id: str, index: int) -> RerunTask:
+    series = origin.series[series_id]
+    start = (builds.rerun_cursors.get(series_id) or RerunCursor()).offsets.get(index, 0)
+    return RerunTask(
+        # The id is constant, so the lease of a running rerun also covers what its chunk gains.
+        id=f"rerun-{index}-{series_id}-{builds.id}",
+        build_set=builds.id,
+        origin=origin.id,
+        batch_kind=series.kind,
+        series=series_id,
+        chunk=index,
+        start=start,
+        batches=tuple((series.payload_stream, item) for item in series.chunks[index][start:]),
+        event_budget=REPORT_EVENT_BUDGET if series.kind in REPORT_KINDS else 0,
+    )

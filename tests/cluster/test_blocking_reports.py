@@ -1,0 +1,143 @@
+"""A report against a build forbids `clean` wherever that build is, and is tried on later builds."""
+
+import fake_engine
+import msgspec
+import pytest
+from cluster_harness import ThreadCluster, create_spec, get_codes
+from fake_engine import Behavior
+
+from forkhunt.cli import cluster_text
+from forkhunt.cluster import api, tasks
+from forkhunt.cluster.coordinator import records
+from forkhunt.cluster.export import open_exporter
+from forkhunt.cluster.worker.executor import JobRunner
+from forkhunt.cluster.worker.jobs import FeedUpdate, Job
+from forkhunt.model.finding import KnownReport, Report
+from forkhunt.model.work import ExploreResult, Statistics
+from forkhunt.triage.bundle import read_bundle
+
+FAILURE = Report("client_failure", "key", "alpha", "a trap", b"scenario")
+
+
+def submit_reports(cluster: ThreadCluster, worker, *reports: Report) -> str:
+    campaign = cluster.start_campaign(scenario_limit=4)
+    result = ExploreResult(fake_engine.create_statistics(4), reports=reports)
+    worker.submit_outcome(worker.take_task(tasks.ExploreTask), tasks.Explored(result))
+    worker.poll_tasks(0)
+    return campaign
+
+
+@pytest.mark.parametrize("kind", ["client_failure", "deviation", "stall", "lag"])
+def test_report_blocks_at_once_and_the_campaign_settles_after_its_minimization(cluster, worker, kind):
+    report = Report(kind, "key", "alpha", "a message", b"scenario", is_attributed=kind in ("stall", "lag"))
+    # The protocol's own stall has the same key, and comes first.
+    campaign = submit_reports(cluster, worker, Report("stall", "key", "alpha", "harmless", b"other"), report)
+    status = cluster.admin.get_campaign(campaign)
+    messages = [reason.message for reason in status.verdict.reasons if reason.code == "report"]
+    assert (messages, status.is_settled) == ([f"{kind} in alpha: a message"], False)
+
+    minimized = msgspec.structs.replace(report, minimized_scenario=b"small")
+    worker.submit_outcome(worker.take_task(tasks.MinimizeTask), tasks.Minimized(minimized))
+    status = cluster.admin.get_campaign(campaign)
+    assert (get_codes(status.verdict), status.is_settled) == ({"report"}, True)
+    [summary] = [item for item in cluster.admin.list_reports(campaign) if item.is_blocking]
+    assert f"({kind} in alpha, blocking)" in cluster_text.format_report(summary)
+    assert cluster.admin.get_report(summary.id).report == minimized
+
+
+@pytest.mark.parametrize(
+    ("name", "expected"), [("alpha", ["client_failure in renamed: a trap"]), ("beta", [])]
+)
+def test_report_follows_the_digest_under_any_name(cluster, worker, name, expected):
+    builds = fake_engine.write_builds(cluster.directory / "inputs", Behavior())
+    other = fake_engine.write_builds(cluster.directory / "inputs", Behavior(salt=1))["alpha"]
+    submit_reports(cluster, worker, FAILURE)
+    mixed = {"renamed": builds[name], "alpha": other}
+    status = cluster.admin.start_campaign(create_spec(mixed), mixed)
+    assert [reason.message for reason in status.verdict.reasons if reason.code == "report"] == expected
+    assert [item.client for item in cluster.admin.list_reports(status.id)] == ["renamed"] * len(expected)
+
+
+def test_report_that_recurs_is_listed_once_and_keeps_its_waiver(cluster, worker):
+    first = submit_reports(cluster, worker, FAILURE)
+    worker.submit_outcome(worker.take_task(tasks.MinimizeTask), tasks.Minimized(FAILURE))
+    builds = fake_engine.write_builds(cluster.directory / "inputs", Behavior())
+    builds["beta"] = fake_engine.write_builds(cluster.directory / "inputs", Behavior(salt=1))["alpha"]
+    status = cluster.admin.start_campaign(create_spec(builds, scenario_limit=4), builds)
+    [subject] = [reason.subject for reason in status.verdict.reasons if reason.code == "report"]
+    cluster.admin.make_decision(api.DecisionRequest("1", "waive", subject, "a reason", status.id))
+
+    outcome = tasks.Explored(ExploreResult(Statistics(), reports=(FAILURE,)))
+    worker.submit_outcome(worker.take_task(tasks.RerunTask), outcome)
+    worker.submit_outcome(worker.take_task(tasks.MinimizeTask), tasks.Minimized(FAILURE))
+    assert cluster.admin.get_campaign(first).task_counts == {}  # The scenario does not come back.
+    worker.complete_unit(worker.take_task(tasks.ExploreTask))
+    worker.poll_tasks(0)
+    verdict = cluster.admin.get_verdict(status.id)
+    assert (verdict.verdict, verdict.report_counts) == ("clean", {"client_failure": 1})
+    assert get_codes(cluster.admin.get_verdict(first)) == {"report"}
+
+
+def test_both_scenarios_of_a_report_are_tried_on_rebuilt_clients(cluster, tmp_path, monkeypatch):
+    def run_campaign(behavior: Behavior) -> api.CampaignStatus:
+        return cluster.wait_until_settled(cluster.start_campaign(behavior, scenario_limit=4))
+
+    campaign = cluster.start_campaign(Behavior(traps=("long scenario",)))
+    cluster.admin.stop_campaign(campaign)
+    cluster.admin.submit_scenarios(campaign, [b"long scenario"])
+    cluster.start_worker("worker-0")
+    cluster.wait_until_settled(campaign)
+    monkeypatch.setenv("FORKHUNT_CACHE_DIR", str(tmp_path))
+    with open_exporter(cluster.admin) as exporter:
+        exporter.export_bundle(cluster.admin.list_reports(campaign)[0].id, tmp_path / "report.bundle")
+    assert read_bundle(tmp_path / "report.bundle").report.minimized_scenario == b"long"
+
+    assert get_codes(run_campaign(Behavior(traps=("long",))).verdict) == {"report"}
+    assert run_campaign(Behavior()).verdict.verdict == "clean"
+
+
+def test_rerun_of_a_report_gets_shadows_a_budget_and_what_its_builds_already_know(
+    cluster, worker, tmp_path, monkeypatch
+):
+    submit_reports(cluster, worker, FAILURE)
+    worker.submit_outcome(worker.take_task(tasks.MinimizeTask), tasks.Minimized(FAILURE))
+    cluster.start_campaign(seed=1)
+    unit = worker.take_task(tasks.ExploreTask)
+    assert sum(unit.known.lengths.values()) == 1
+    cluster.start_campaign(Behavior(salt=1))
+    rerun = worker.take_task(tasks.RerunTask)
+
+    requests = []
+    for method in ("explore", "rerun"):
+        monkeypatch.setattr(fake_engine.FakeEngine, method, lambda _, request: requests.append(request))
+    known = KnownReport("client_failure", "key", "alpha")
+    item = msgspec.msgpack.encode(tasks.KnownCause("report-1", report=known))
+    update = FeedUpdate(unit.known, {stream: [item] for stream in unit.known.lengths})
+    builds = fake_engine.write_builds(tmp_path, Behavior())
+    files = {name: (build.digest, build.runtime, str(build.path)) for name, build in builds.items()}
+    for task in (unit, rerun):
+        job = Job(
+            task, "fake", files, [msgspec.msgpack.encode(FAILURE)], known=update, old_digests={"a": "1"}
+        )
+        JobRunner(fake_engine.FACTORY).run_job(job)
+    assert [(request.known, request.known_reports) for request in requests] == [((), (known,))] * 2
+    request = requests[1]
+    assert (request.scenarios, request.digests, request.has_shadows) == ((b"scenario",), {"a": "1"}, True)
+    assert request.event_budget > 0
+
+
+def test_client_failure_of_the_first_release_blocks():
+    added = records.ReportAdded("report-1", "builds", "client_failure", "key", "alpha", "a trap", (1, 0))
+    assert added.blocks_by_default
+    assert not msgspec.structs.replace(added, kind="stall").blocks_by_default
+
+
+def test_verdict_counts_forks_beyond_the_fault_budget(cluster, worker):
+    campaign = cluster.start_campaign(scenario_limit=4)
+    outcome = tasks.Explored(ExploreResult(Statistics(over_budget_fork_count=2)))
+    unit = worker.take_task(tasks.ExploreTask)
+    for _ in range(2):
+        worker.submit_outcome(unit, outcome)
+    assert "fault budget, which are no findings: 2" in cluster_text.format_verdict(
+        cluster.admin.get_verdict(campaign)
+    )

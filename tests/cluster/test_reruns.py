@@ -1,0 +1,262 @@
+"""Whatever diverged, was submitted or gave a blocking report runs again on every other set of builds."""
+
+import random
+
+import fake_engine
+import msgspec
+import pytest
+from cluster_harness import ScriptedWorker, ThreadCluster, create_spec, get_codes
+from fake_engine import Behavior
+
+from forkhunt.cli import cluster_text, gate_reports
+from forkhunt.cluster import api, tasks
+from forkhunt.cluster.coordinator import checkpoint, planner, records, reruns
+from forkhunt.cluster.coordinator.reducer import apply_record
+from forkhunt.cluster.coordinator.state import State
+from forkhunt.cluster.worker import agent
+from forkhunt.cluster.worker.executor import derive_seed
+from forkhunt.model.work import Analysis, Duplicate, ExploreResult, RecheckResult, Statistics
+
+FIXED = tasks.Rechecked(RecheckResult(Statistics()))
+PASSED = tasks.Explored(ExploreResult(Statistics()))
+
+
+def run_campaign(cluster: ThreadCluster, behavior: Behavior, scenario_limit: int = 4) -> api.CampaignStatus:
+    if "worker-0" not in cluster.nodes:
+        cluster.start_worker("worker-0", 2)
+    return cluster.wait_until_settled(cluster.start_campaign(behavior, scenario_limit=scenario_limit))
+
+
+def get_statuses(cluster: ThreadCluster, campaign: str) -> dict[str, str | None]:
+    return {finding.signature: finding.status for finding in cluster.admin.list_findings(campaign)}
+
+
+def read_scenarios(cluster: ThreadCluster, task: tasks.RerunTask) -> list[bytes]:
+    body = msgspec.json.encode(task.batches)
+    reply = cluster.send_request("coordinator-0", "worker", "POST", "/v1/work/payloads", body)
+    payloads = msgspec.json.decode(reply, type=list[bytes])
+    return [scenario for payload in payloads for scenario in tasks.decode_batch(task.batch_kind, payload)]
+
+
+def collect_reruns(cluster: ThreadCluster, worker: ScriptedWorker, campaign: str) -> list[bytes]:
+    scenarios = []
+    while "rerun" in cluster.admin.get_campaign(campaign).task_counts:
+        assert cluster.admin.get_verdict(campaign).verdict != "clean"
+        task = worker.take_task(tasks.RerunTask)
+        scenarios += read_scenarios(cluster, task)
+        worker.submit_outcome(task, PASSED)
+    return scenarios
+
+
+def create_state(tmp_path, set_count: int) -> State:
+    state = State()
+    for index in range(set_count):
+        spec = create_spec(fake_engine.write_builds(tmp_path, Behavior(salt=index)))
+        apply_record(state, (1, index), records.CampaignStarted(f"{index}", f"{index}", spec, "admin", index))
+    return state
+
+
+def complete_rerun(state: State, task: tasks.RerunTask) -> None:
+    end = task.start + len(task.batches)
+    apply_record(state, (2, 0), records.TaskCompleted(task.build_set, task.id, "worker", 1.0, rerun_end=end))
+
+
+@pytest.mark.parametrize(
+    ("executors_per_budget", "merged_size"),
+    [(90, 1 << 20), (1, 1 << 20), (1, 0)],
+    ids=["one_part", "merged_parts", "bulky_parts"],
+)
+def test_hits_that_were_counted_under_a_fixed_finding_block_later_builds(
+    cluster, monkeypatch, executors_per_budget, merged_size
+):
+    monkeypatch.setattr(planner, "EXECUTORS_PER_BASE_BUDGET", executors_per_budget)
+    monkeypatch.setattr(agent, "MAX_MERGED_HIT_SIZE", merged_size)
+    assert run_campaign(cluster, Behavior(bugs={"hot": 1}), 700).verdict.verdict == "blocked"
+    # The third scenario of a search runs only once `hot` is known, so it is always a tied duplicate.
+    witnesses = {f"{derive_seed(0, part)}-2": "rare" for part in range(200)}
+    spec = {"seed": 1, "scenario_limit": 4}
+    campaign = cluster.start_campaign(Behavior(witnesses=witnesses), **spec)
+    assert cluster.wait_until_settled(campaign).verdict.verdict == "blocked"
+    assert get_statuses(cluster, campaign) == {"hot": "fixed", "rare": "reproduces"}
+
+    # Every hit of the first campaign ran once: the divergences in reruns were not stored again.
+    cluster.stop_nodes("worker-0")
+    worker = ScriptedWorker(cluster)
+    campaign = cluster.start_campaign(**spec)
+    while "recheck" in cluster.admin.get_campaign(campaign).task_counts:
+        worker.submit_outcome(worker.take_task(tasks.RecheckTask), FIXED)
+    scenarios = collect_reruns(cluster, worker, campaign)
+    assert len(scenarios) == len(set(scenarios)) == 700
+
+
+def test_submitted_scenario_that_passed_blocks_later_and_earlier_builds(cluster):
+    earlier = run_campaign(cluster, Behavior(witnesses={"input": "a"}))
+    correct = run_campaign(cluster, Behavior())
+    assert earlier.verdict.verdict == "clean"
+    cluster.admin.submit_scenarios(correct.id, [b"input"])
+    assert cluster.admin.get_verdict(earlier.id).verdict != "clean"
+    assert cluster.wait_until_settled(earlier.id).verdict.verdict == "blocked"
+    assert run_campaign(cluster, Behavior(witnesses={"input": "b"})).verdict.verdict == "blocked"
+    assert cluster.wait_until_settled(correct.id).verdict.verdict == "clean"
+
+
+def test_candidates_and_hits_of_partial_and_repeated_results_are_kept_at_once(cluster, worker):
+    clean = worker.run_clean_campaign()
+    cluster.start_campaign(Behavior(salt=1), scenario_limit=4)
+    unit = worker.take_task(tasks.ExploreTask)
+    sample = fake_engine.create_reproduction(b"candidate", "a")
+    many = tuple(b"%d" % index for index in range(3 * reruns.MAX_BATCH_LENGTH))
+    for hits, is_final in ((many, False), ((b"final",), True), ((b"repeated",), True)):
+        duplicate = Duplicate("a", len(hits), sample, hits[1:], hits[:1])
+        result = ExploreResult(fake_engine.create_statistics(4), (), (sample,), (duplicate,))
+        worker.submit_outcome(unit, tasks.Explored(result, is_final))
+        assert get_codes(cluster.admin.get_verdict(clean)) == {"work"}
+
+    worker.take_task(tasks.AnalyzeTask)
+    assert sorted(collect_reruns(cluster, worker, clean)) == sorted(
+        [*many, b"candidate", b"final", b"repeated"]
+    )
+    assert cluster.admin.get_verdict(clean).verdict == "clean"
+
+
+@pytest.mark.parametrize(
+    ("analysis", "expected"),
+    [
+        (Analysis(), "inconclusive"),
+        (Analysis(fake_engine.create_cause("bug")), "unconfirmed"),
+        (Analysis(fake_engine.create_cause("other")), "fixed"),
+    ],
+)
+def test_finding_is_fixed_only_once_the_reruns_of_its_hits_are_explained(cluster, worker, analysis, expected):
+    worker.save_finding("bug")
+    campaign = cluster.start_campaign(scenario_limit=4)
+    [recheck] = worker.poll_tasks(4)  # No rerun starts before it ends.
+    worker.submit_outcome(recheck, FIXED)
+    assert get_statuses(cluster, campaign) == {"bug": "pending"}
+    first, second = (worker.take_task(tasks.RerunTask) for _ in range(2))
+    worker.submit_outcome(first, PASSED)
+    candidate = fake_engine.create_reproduction(b"scenario", "bug")
+    worker.submit_outcome(second, tasks.Explored(ExploreResult(Statistics(), candidates=(candidate,))))
+    assert get_statuses(cluster, campaign) == {"bug": "pending"}
+    worker.submit_outcome(worker.take_task(tasks.AnalyzeTask), tasks.Analyzed(analysis))
+    assert get_statuses(cluster, campaign) == {"bug": expected}
+
+
+def test_inconclusive_recheck_forbids_clean_until_waived(cluster):
+    run_campaign(cluster, Behavior(bugs={"bug": 1}))
+    status = run_campaign(cluster, Behavior(defect="halts"))
+    [reason] = status.verdict.reasons
+    assert (reason.code, get_statuses(cluster, status.id)) == ("inconclusive", {"bug": "inconclusive"})
+    assert "alpha halts" in reason.message
+    cluster.admin.make_decision(api.DecisionRequest("1", "waive", reason.subject, "a reason", status.id))
+    assert cluster.admin.get_verdict(status.id).verdict == "clean"
+
+
+def test_recheck_takes_the_forms_and_the_cause_of_one_origin_at_a_time(cluster, worker):
+    worker.save_finding("bug")
+    cluster.admin.stop_campaign(cluster.start_campaign(Behavior(salt=1)))
+    recheck = worker.take_task(tasks.RecheckTask)
+    renamed = msgspec.structs.replace(recheck.cause, clients=("beta",))
+    result = RecheckResult(Statistics(), fake_engine.create_reproduction(b"nearby", "bug"), cause=renamed)
+    worker.submit_outcome(recheck, tasks.Rechecked(result))
+    for _ in range(2):
+        worker.complete_confirmation(worker.take_task(tasks.ConfirmTask))
+
+    cluster.start_campaign()
+    received = []
+    for _ in range(2):
+        task = worker.take_task(tasks.RecheckTask)
+        received.append((task.origin, task.cause, len(task.reproductions)))
+        worker.submit_outcome(task, FIXED)
+    assert received == [(recheck.origin, recheck.cause, 2), (recheck.build_set, renamed, 1)]
+
+
+def test_old_blocked_builds_neither_run_nor_await_reruns(cluster, worker):
+    blocked = worker.save_finding("bug")
+    later = cluster.start_campaign()
+    cluster.admin.stop_campaign(later)
+    cluster.admin.submit_scenarios(later, [b"scenario"])
+    worker.submit_outcome(worker.take_task(tasks.RecheckTask), FIXED)
+    worker.complete_unit(worker.take_task(tasks.ScenarioTask))
+    worker.pass_reruns(later)
+    status = cluster.admin.get_campaign(blocked)
+    assert (status.task_counts, status.is_settled, worker.poll_tasks()) == ({"rerun": 1}, True, [])
+
+
+def test_backlog_of_analyses_holds_reruns_back(cluster, worker):
+    first = worker.run_clean_campaign()
+    cluster.start_campaign(Behavior(salt=1), scenario_limit=4)
+    worker.complete_unit(worker.take_task(tasks.ExploreTask), *"abcdefghi")
+    cluster.admin.submit_scenarios(first, [b"scenario"])
+    assigned = [task for task in worker.poll_tasks(4) if isinstance(task, tasks.RerunTask)]
+    assert [task.batch_kind for task in assigned] == ["reproduction"]  # That of `first`, without a backlog.
+
+
+def test_waiver_of_a_quarantined_rerun_covers_no_later_scenario_and_a_restart_retries_it(cluster, worker):
+    clean = worker.run_clean_campaign()
+    other = cluster.start_campaign(Behavior(salt=1))
+    cluster.admin.stop_campaign(other)
+    cluster.admin.submit_scenarios(other, [b"first"])
+    worker.complete_unit(worker.take_task(tasks.ScenarioTask))
+    for _ in range(3):
+        worker.submit_outcome(worker.take_task(tasks.RerunTask), tasks.Failed("out of memory"))
+    [reason] = cluster.admin.get_verdict(clean).reasons
+    cluster.admin.make_decision(api.DecisionRequest("1", "waive", reason.subject, "a reason", clean))
+    assert cluster.admin.get_verdict(clean).verdict == "clean"
+
+    cluster.admin.submit_scenarios(other, [b"second"])
+    worker.complete_unit(worker.take_task(tasks.ScenarioTask))
+    assert get_codes(cluster.admin.get_verdict(clean)) == {"quarantined"}
+    cluster.start_campaign(scenario_limit=4)
+    assert collect_reruns(cluster, worker, clean) == [b"first", b"second"]
+    assert cluster.admin.get_verdict(clean).verdict == "clean"
+
+
+def test_only_tied_hits_are_dropped_beyond_the_limit_and_every_format_counts_them(cluster, monkeypatch):
+    monkeypatch.setattr(planner, "MAX_KEPT_HITS", 100)
+    dropped_count = run_campaign(cluster, Behavior(bugs={"hot": 1}), 700).verdict.dropped_hit_count
+    cluster.stop_nodes("worker-0")
+    worker = ScriptedWorker(cluster)
+    campaign = cluster.start_campaign(scenario_limit=4)
+    worker.submit_outcome(worker.take_task(tasks.RecheckTask), FIXED)
+    scenarios = collect_reruns(cluster, worker, campaign)
+    assert 100 <= len(scenarios) == 700 - dropped_count < 700
+    # The first hit of every search is a candidate, or ambiguous.
+    seeds = {scenario.partition(b"-")[0] for scenario in scenarios}
+    assert seeds == {b"%d" % derive_seed(0, part) for part in range(len(seeds))} and len(seeds) >= 700 // 30
+
+    report = gate_reports.GateReport(cluster.admin.get_verdict(campaign))
+    assert f"not kept for reruns: {dropped_count}" in cluster_text.format_verdict(report.verdict)
+    assert f"not kept for reruns: {dropped_count}" in gate_reports.format_junit(report)
+    assert f"not kept for reruns` | {dropped_count}" in gate_reports.format_markdown(report)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_every_batch_is_owed_until_it_has_run_in_any_order_of_completions(tmp_path, seed):
+    generator, state = random.Random(seed), create_state(tmp_path, 2)
+    builds, kept, covered, issued = state.builds["1"], set(), set(), []
+    for index in range(400):
+        action = generator.randrange(3)
+        if action == 0:
+            kept.add(position := (generator.choice([3, 4]), index))
+            apply_record(state, position, records.HitsKept("0", position, generator.randint(1, 20)))
+        elif action == 1 and (open_tasks := list(reruns.find_reruns(state, builds))):
+            issued.append(generator.choice(open_tasks))
+        elif issued:
+            complete_rerun(state, task := generator.choice(issued))  # It can be late, or a repetition.
+            covered.update(task.batches)
+        open_tasks = list(reruns.find_reruns(state, builds))
+        assert sorted(batch for task in open_tasks for batch in task.batches) == sorted(kept - covered)
+        assert reruns.count_tasks(state, builds).get("rerun", 0) == len(open_tasks)
+
+
+def test_state_does_not_grow_with_the_product_of_hits_and_build_sets(tmp_path):
+    state = create_state(tmp_path, 20)
+    for index in range(1_000_000 // reruns.MAX_BATCH_LENGTH):
+        apply_record(state, (3, index), records.HitsKept("0", (3, 2 * index), reruns.MAX_BATCH_LENGTH))
+    for task in reruns.find_reruns(state, state.builds["1"]):
+        complete_rerun(state, task)
+    data = msgspec.msgpack.encode(state)
+    assert len(data) < 200_000
+    state = checkpoint.decode_checkpoint(checkpoint.compress_checkpoint(data))
+    assert [reruns.count_tasks(state, state.builds[key]) for key in "12"] == [{}, {"rerun": 31_250}]
