@@ -5,6 +5,8 @@ import subprocess
 import sys
 from contextlib import ExitStack
 
+import pytest
+
 PROCESS_COUNT = 3
 SCRIPT = """
 import sys
@@ -37,10 +39,99 @@ print(add_one(1), sum(add_one.stats.cache_misses.values()))
 """
 
 
+# Each kind of wrapper that the package uses. It prints the results, and then the number of compilations.
+WRAPPERS_SCRIPT = """
+import sys
+
+import numba
+
+from forkhunt.runtimes.compilation import compile_exclusively, compile_function
+from settings.derived import OFFSET
+
+
+@compile_function
+def add_lazily(value):
+    return value + OFFSET
+
+
+def add_eagerly(value):
+    return value + OFFSET
+
+
+def add_in_callback(value):
+    return value + OFFSET
+
+
+eager = compile_exclusively(add_eagerly, numba.njit((numba.int64,), cache=True), add_eagerly)
+callback = compile_exclusively(add_in_callback, numba.cfunc("int64(int64)", cache=True), add_in_callback)
+if "reversed" in sys.argv:
+    add_lazily(0.5)
+print(add_lazily(1), add_lazily(0.5), eager(1), callback.ctypes(1), end=" ")
+print(sum(sum(item.stats.cache_misses.values()) for item in (add_lazily, eager)) + 1 - callback.cache_hits)
+"""
+DAMAGES = {
+    "empty": lambda content: b"",
+    "truncated": lambda content: content[: len(content) // 2],
+    "garbled": lambda content: content[:200] + bytes([content[200] ^ 1]) + content[201:],
+}
+
+
+def create_environment(directory):
+    return os.environ | {"FORKHUNT_CACHE_DIR": str(directory / "cache"), "NUMBA_DISABLE_JIT": "0"}
+
+
+@pytest.fixture
+def run_wrappers(tmp_path):
+    """Return a function that runs `WRAPPERS_SCRIPT`, whose cache is already filled."""
+    (tmp_path / "script.py").write_text(WRAPPERS_SCRIPT)
+    (tmp_path / "settings").mkdir()
+    (tmp_path / "settings/__init__.py").touch()
+    (tmp_path / "settings/derived.py").write_text(
+        "from . import (  # A (comment).\n base\n)\nOFFSET = base.BASE"
+    )
+    (tmp_path / "settings/base.py").write_text("BASE = 1")
+
+    def run_script():
+        command = [sys.executable, "-B", tmp_path / "script.py"]
+        return subprocess.check_output(command, env=create_environment(tmp_path), text=True).strip()
+
+    assert run_script() == "2 1.5 2 2 4"
+    return run_script
+
+
+@pytest.mark.parametrize("suffix", ["nbi", "nbc"])
+def test_damaged_cache_files_are_compiled_again(tmp_path, run_wrappers, suffix):
+    for damage in DAMAGES.values():
+        for path in tmp_path.glob(f"cache/**/*.{suffix}"):
+            path.write_bytes(damage(path.read_bytes()))
+        assert run_wrappers() == "2 1.5 2 2 4"
+    assert run_wrappers() == "2 1.5 2 2 0"
+
+
+def test_old_data_file_is_not_loaded_for_another_signature(tmp_path, run_wrappers):
+    """A power loss can keep a new index, and the data files that an earlier index named."""
+    old_files = {path: path.read_bytes() for path in tmp_path.glob("cache/**/*add_lazily*.nbc")}
+    [index_path] = tmp_path.glob("cache/**/*add_lazily*.nbi")
+    index_path.write_bytes(b"")
+    # These calls compile the signatures in the opposite order.
+    command = [sys.executable, "-B", tmp_path / "script.py", "reversed"]
+    subprocess.check_output(command, env=create_environment(tmp_path))
+    for path, content in old_files.items():
+        path.write_bytes(content)
+    assert run_wrappers() == "2 1.5 2 2 2"
+
+
+def test_constant_from_an_indirect_import_is_not_stale(tmp_path, run_wrappers):
+    (tmp_path / "settings/unused.py").write_text("BASE = 3")
+    assert run_wrappers() == "2 1.5 2 2 0"
+    (tmp_path / "settings/base.py").write_text("BASE = 2")
+    assert run_wrappers() == "3 2.5 3 3 4"
+
+
 def test_concurrent_processes_compile_a_function_once(tmp_path):
     script_path = tmp_path / "script.py"
     script_path.write_text(SCRIPT)
-    environment = os.environ | {"FORKHUNT_CACHE_DIR": str(tmp_path / "cache"), "NUMBA_DISABLE_JIT": "0"}
+    environment = create_environment(tmp_path)
     options = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "env": environment, "text": True}
     with ExitStack() as stack:
         processes = [

@@ -1,13 +1,36 @@
 """File replacement that readers and crashes observe either completely or not at all."""
 
+import errno
 import os
 import secrets
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Final
+from typing import Final, TypeGuard
 
 PRIVATE_MODE: Final = 0o600
+
+
+def is_disk_full(error: BaseException | None) -> TypeGuard[OSError]:
+    """Return whether `error` means that a file system or a quota has no space left."""
+    return isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT)
+
+
+def create_full_disk_error(directory: Path | str | None, number: int | None = errno.ENOSPC) -> OSError:
+    """Return the error for a write to `directory` that failed with the errno `number`."""
+    reason = f"the disk is full ({os.strerror(number or errno.ENOSPC)})"
+    return OSError(number, reason, None if directory is None else str(directory))
+
+
+@contextmanager
+def name_full_disk(directory: Path) -> Iterator[None]:
+    """Name `directory` in an error for a full disk. That of a failed write or fsync names no path."""
+    try:
+        yield
+    except OSError as error:
+        if is_disk_full(error):
+            raise create_full_disk_error(directory, error.errno) from None
+        raise
 
 
 def sync_path(path: Path) -> None:
@@ -23,11 +46,12 @@ def sync_path(path: Path) -> None:
 def create_temporary_file(directory: Path, mode: int = PRIVATE_MODE) -> Iterator[Path]:
     """Yield an empty file in `directory`, and delete it afterwards unless it was renamed."""
     path = directory / f".{secrets.token_hex(8)}.tmp"
-    path.touch(mode, exist_ok=False)
-    try:
-        yield path
-    finally:
-        path.unlink(missing_ok=True)
+    with name_full_disk(directory):
+        path.touch(mode, exist_ok=False)
+        try:
+            yield path
+        finally:
+            path.unlink(missing_ok=True)
 
 
 def commit_file(temporary_path: Path, path: Path) -> None:

@@ -1,31 +1,93 @@
-"""Compiles functions with numba, through a cache that concurrent processes fill once."""
+"""Compiles functions with numba, through a verified cache that concurrent processes fill once."""
 
 import hashlib
-from collections.abc import Callable
+import io
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from contextvars import ContextVar
 from functools import cache, partial
 from pathlib import Path
-from typing import Any, TypeVar, cast
+from typing import Any, Final, TypeVar, cast
 
 import numba
 from filelock import FileLock
+from numba.core import caching
 
-from forkhunt.model import abi
-from forkhunt.runtimes import pointers
+from forkhunt.runtimes.atomic_file import create_temporary_file
 from forkhunt.runtimes.cache import get_cache_directory
 from forkhunt.runtimes.pointers import Function
+from forkhunt.runtimes.source_digest import compute_source_digest
 
 Result = TypeVar("Result")
+
+_CHECKSUM_SIZE: Final = hashlib.sha256().digest_size
+# Takes the lock of the cache until the innermost `compile_exclusively` returns.
+_lock_cache: Final[ContextVar[Callable[[], object]]] = ContextVar("lock_cache", default=lambda: None)
+
+
+class _VerifiedCacheFile(caching.IndexDataCacheFile):  # type: ignore[misc]
+    """Each file ends with a checksum, which pickle ignores. A damaged file is a miss, and is overwritten.
+
+    numba neither syncs nor verifies its files, and would raise on a damaged one or run its machine code.
+    """
+
+    def __init__(self, cache_path: str, filename_base: str, source_stamp: object):
+        super().__init__(cache_path, f"verified-{filename_base}", source_stamp)
+
+    def save(self, key: object, data: object) -> None:
+        # A new index reuses the names of data files, so one can still hold the code for another key.
+        super().save(key, (key, self._source_stamp, data))
+
+    def load(self, key: object) -> object:
+        if (data := self._load_entry(key)) is None:
+            _lock_cache.get()()
+            # Another process may have compiled it while this one waited for the lock.
+            return self._load_entry(key)
+        return data
+
+    def _load_entry(self, key: object) -> object:
+        entry = super().load(key)
+        return entry[2] if entry is not None and entry[:2] == (key, self._source_stamp) else None
+
+    def _load_index(self) -> object:
+        return super()._load_index() if _verify_file(Path(self._index_path)) else {}
+
+    def _load_data(self, name: str) -> object:
+        return super()._load_data(name) if _verify_file(Path(self._data_path(name))) else None
+
+    @contextmanager
+    def _open_for_write(self, filepath: str) -> Iterator[io.BytesIO]:
+        buffer = io.BytesIO()
+        yield buffer
+        content = buffer.getvalue()
+        with create_temporary_file(Path(filepath).parent, 0o666) as path:
+            path.write_bytes(content + _compute_checksum(Path(filepath), content))
+            path.replace(filepath)
+
+
+# numba has no parameter for this class: it looks the name up whenever it wraps a function.
+caching.IndexDataCacheFile = _VerifiedCacheFile
+
+
+def _compute_checksum(path: Path, content: bytes) -> bytes:
+    return hashlib.sha256(path.name.encode() + content).digest()
+
+
+def _verify_file(path: Path) -> bool:
+    try:
+        content = path.read_bytes()
+    except OSError:
+        return False
+    return content[-_CHECKSUM_SIZE:] == _compute_checksum(path, content[:-_CHECKSUM_SIZE])
 
 
 @cache
 def _get_package_cache(package_directory: Path) -> Path:
-    paths = [*sorted(package_directory.glob("*.py")), Path(pointers.__file__), Path(abi.__file__)]
-    digest = hashlib.sha256(b"".join(path.read_bytes() for path in paths)).hexdigest()
-    return get_cache_directory("numba", digest[:16])
+    return get_cache_directory("numba", compute_source_digest(package_directory)[:16])
 
 
 def _select_code_cache(function: Callable[..., Any]) -> Path:
-    """Key the cached code of `function`, which numba wraps next, by its whole package.
+    """Key the cached code of `function`, which numba wraps next, by its package and all that it imports.
 
     numba checks only a function's own file, and would keep stale copies of callees and constants.
     """
@@ -39,17 +101,13 @@ def compile_exclusively(
 ) -> Result:
     """Call `compile_code`, which compiles `function` or loads it from the cache.
 
-    With an empty cache, one process compiles while the others wait. Each would take half a minute.
+    After a miss, one process compiles while the others wait. Each would take half a minute.
     """
-    directory = _select_code_cache(function)
-    marker = directory / f"{function.__module__}.{function.__name__}.done"
-    if not marker.exists():
-        with FileLock(directory / "lock", is_singleton=True):
-            if not marker.exists():
-                result = compile_code(*arguments)
-                marker.touch()
-                return result
-    return compile_code(*arguments)
+    lock_path = _select_code_cache(function) / "lock"
+    with ExitStack() as stack:
+        token = _lock_cache.set(lambda: stack.enter_context(FileLock(lock_path, is_singleton=True)))
+        stack.callback(_lock_cache.reset, token)
+        return compile_code(*arguments)
 
 
 def compile_function(function: Function) -> Function:

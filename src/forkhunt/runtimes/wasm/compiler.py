@@ -16,8 +16,9 @@ from llvmlite import binding as llvm
 from forkhunt.model.build import Build
 from forkhunt.model.campaign import MAX_BUILD_SIZE
 from forkhunt.model.errors import InputError
-from forkhunt.runtimes import interface
+from forkhunt.runtimes.atomic_file import write_atomically
 from forkhunt.runtimes.cache import get_cache_directory
+from forkhunt.runtimes.source_digest import compute_source_digest
 from forkhunt.runtimes.wasm import layout
 from forkhunt.runtimes.wasm.binary import HEADER
 from forkhunt.runtimes.wasm.rewriter import ModuleInfo, rewrite_module
@@ -82,9 +83,8 @@ def _get_engine() -> wasmtime.Engine:
 @cache
 def _compute_compiler_digest() -> str:
     """Hash everything but the build that the machine code depends on."""
-    sources = [*sorted(Path(__file__).parent.glob("*.py")), Path(interface.__file__)]
     host = f"{version('wasmtime')} {llvm.get_process_triple()} {llvm.get_host_cpu_features().flatten()}"
-    return hashlib.sha256(b"".join([host.encode(), *map(Path.read_bytes, sources)])).hexdigest()
+    return hashlib.sha256(f"{host} {compute_source_digest(Path(__file__).parent)}".encode()).hexdigest()
 
 
 def _read_build(build: Build) -> bytes:
@@ -117,12 +117,10 @@ def _compile_build(build: Build, code_path: Path, *, instrumented: bool) -> None
         machine_code = wasmtime.Module(create_engine(parallel=parallel), rewritten).serialize()
     except wasmtime.WasmtimeError as error:
         raise InputError(f"it is corrupt or unsupported: {describe_error(error)}") from None
-    # The lock makes the temporary name exclusive. A rename leaves the old file intact for those that map it.
-    temporary_path = code_path.with_suffix(".tmp")
-    temporary_path.write_bytes(machine_code)
-    temporary_path.replace(code_path)
+    # A rename leaves the old file intact for those that map it.
+    write_atomically(code_path, bytes(machine_code))
     entry = _CacheEntry(info, _compute_checksum(info, code_path))
-    code_path.with_suffix(".json").write_bytes(msgspec.json.encode(entry))
+    write_atomically(code_path.with_suffix(".json"), msgspec.json.encode(entry))
 
 
 def _load_cached(code_path: Path) -> CompiledModule | None:
