@@ -167,8 +167,10 @@ def test_damaged_entry_that_no_peer_has_is_dropped(disable_repair, cluster):
     cluster.stop_nodes(*STORAGE_NODES)
     damage_entries(cluster, "storage-0", "entry_index = 1")
     cluster.start_nodes(*STORAGE_NODES, *COORDINATORS)
-    wait_until(lambda: cluster.inspect_storage("storage-0").lengths.get(7, 0) < 2)
     cluster.wait_until_ready()
+    reply = cluster.inspect_storage("storage-0")
+    assert reply.lengths[7] == 1
+    assert [entry for entry in reply.entries if entry.stream == 7] == [create_restore_entry(7, 0, {})]
 
 
 def test_full_disks_acknowledge_nothing(cluster, worker, monkeypatch):
@@ -188,6 +190,8 @@ def test_full_disks_acknowledge_nothing(cluster, worker, monkeypatch):
     with monkeypatch.context() as patch, pytest.raises(UnavailableError, match="no majority"):
         patch.setattr(log, "WRITE_TIMEOUT_S", 0.5)
         worker.complete_unit(unit)
+
+    assert sum("is full" in "".join(cluster.inspect_storage(name).problems) for name in STORAGE_NODES) >= 2
 
     full_count = 0
     full_stores.clear()

@@ -154,7 +154,7 @@ def replace_storage_node(
     with disk.lock_directory(directory):
         node = local.get_nodes()[index]
         for status in get_node_statuses(local.cluster, "admin")[:STORAGE_COUNT]:
-            if status.name != node.name and status.state != "ready":
+            if status.name != node.name and status.state not in ("ready", "degraded"):
                 raise UnavailableError(f"{status.name} is {status.state}, so {node.name} could not catch up")
         local.stop_nodes([node])
         if (directory / node.name).exists():

@@ -12,6 +12,7 @@ import typer
 
 from forkhunt.cli import output
 from forkhunt.model.errors import InputError, UnavailableError
+from forkhunt.runtimes.atomic_file import is_disk_full
 
 # Name: ("module:attribute" under forkhunt.cli, summary). The attribute is a command function or a
 # `typer.Typer` group. A command sets its exit code by raising `typer.Exit`. Only the requested
@@ -81,6 +82,11 @@ def _describe_error(error: BaseException) -> tuple[str, int]:
             return f"the cluster is unavailable: {error}", output.EXIT_UNAVAILABLE
         case typer.TyperException():
             return f"{error.format_message()} (see --help)", output.EXIT_BAD_INPUT
+        case OSError() if is_disk_full(error):
+            subject = "a disk" if error.filename is None else f"the disk that holds {error.filename}"
+            return f"{subject} is full; free space, and run the command again", output.EXIT_BAD_INPUT
+        case ExceptionGroup(exceptions=[first, *_]) if is_disk_full(first):
+            return _describe_error(first)
         case OSError(filename=filename, strerror=reason) if filename is not None:
             return f"{filename}: {reason}", output.EXIT_BAD_INPUT
         case KeyboardInterrupt() | typer.Abort():

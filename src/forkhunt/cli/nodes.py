@@ -59,7 +59,7 @@ def run_storage(
     parent_id: ParentOption = None,
     as_json: output.JsonOption = False,
 ) -> None:
-    """Run a storage node. It answers only after it has caught up from both of the others."""
+    """Run a storage node. It answers only after it has verified its disk and caught up from both others."""
     from forkhunt.cluster.serving import run_until_stopped
     from forkhunt.cluster.storage.server import serve_storage
 
@@ -133,7 +133,9 @@ def _run_node(
         processes.exit_with_parent(parent_id)
     processes.raise_open_file_limit()
     logs.configure_logging(log_format or ("text" if sys.stderr.isatty() else "json"), name)
-    with disk.lock_directory(directory):
+    if parent_id is not None:
+        logs.forward_full_disk_reports()
+    with disk.report_full_disk(), disk.lock_directory(directory):
         _logger.info("node started", extra={"pid": os.getpid(), "directory": directory})
         try:
             yield

@@ -19,6 +19,7 @@ from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.coordinator import records
 from forkhunt.cluster.coordinator.log import create_stream_id
 from forkhunt.cluster.peers import Peer, call_hedged, connect_storage, create_session
+from forkhunt.cluster.storage.builds import find_build_references
 from forkhunt.cluster.storage.log_store import DATABASE_NAME, CorruptDatabaseError, LogStore
 from forkhunt.cluster.storage.messages import (
     PAGE_SIZE,
@@ -106,9 +107,7 @@ async def _copy_entries(nodes: Sequence[Peer], log: LogStore, lengths: Lengths) 
     while not covers_lengths(log.lengths, lengths):
         entries = await call_hedged(nodes, read_page, HEDGE_DELAY_S)
         log.append_entries(entries)
-        for entry in entries:
-            if isinstance(record := records.decode_entry(entry).record, records.CampaignStarted):
-                digests.update(build.digest for build in record.spec.build_set.builds.values())
+        digests |= find_build_references(entries)
     return digests
 
 

@@ -15,11 +15,14 @@ TIMEOUT_S: Final = 3.0
 
 
 class NodeStatus(msgspec.Struct):
-    """`build_count` is set for storage nodes, and the counts of workers and executors for coordinators."""
+    """`build_count` is set for storage nodes, and the counts of workers and executors for coordinators.
+
+    A `degraded` storage node has caught up, but has a problem that needs an admin. `error` names it.
+    """
 
     name: str
     address: str
-    state: Literal["ready", "catching_up", "unavailable"] = "unavailable"
+    state: Literal["ready", "catching_up", "degraded", "unavailable"] = "unavailable"
     error: str | None = None
     record_count: int | None = None
     build_count: int | None = None
@@ -38,7 +41,10 @@ def get_node_statuses(cluster: Cluster, identity: str) -> list[NodeStatus]:
                 body = msgspec.msgpack.encode(PullRequest((0, 0, 0), None))
                 content = send_request(tls, address, name, "POST", "/v1/pull", body, TIMEOUT_S)
                 reply = msgspec.msgpack.decode(content, type=PullReply)
-                status.state = "ready" if reply.is_ready else "catching_up"
+                status.state = (
+                    ("degraded" if reply.problems else "ready") if reply.is_ready else "catching_up"
+                )
+                status.error = "; ".join(reply.problems) or None
                 status.record_count, status.build_count = sum(reply.lengths.values()), len(reply.builds)
             else:
                 content = send_request(tls, address, "coordinator", "GET", "/v1/health", None, TIMEOUT_S)

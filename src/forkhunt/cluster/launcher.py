@@ -15,7 +15,7 @@ from typing import Final, NamedTuple, TypeVar
 
 import msgspec
 
-from forkhunt.cluster import disk
+from forkhunt.cluster import disk, logs
 from forkhunt.cluster.config import (
     CONFIG_NAME,
     STORAGE_COUNT,
@@ -27,7 +27,7 @@ from forkhunt.cluster.config import (
 from forkhunt.cluster.health import NodeStatus, get_node_statuses
 from forkhunt.cluster.worker.jobs import DEFAULT_ENGINE
 from forkhunt.model.errors import InputError, UnavailableError
-from forkhunt.runtimes.atomic_file import PRIVATE_MODE, write_atomically
+from forkhunt.runtimes.atomic_file import PRIVATE_MODE, create_full_disk_error, write_atomically
 
 T = TypeVar("T")
 
@@ -81,7 +81,8 @@ def initialize_cluster(
 class LocalCluster:
     """A node is running if and only if a process holds the lock of its directory.
 
-    Unless `is_detached`, the nodes die with this process. `worker_options` go to each worker.
+    Unless `is_detached`, the nodes die with this process, and report a full disk to it.
+    `worker_options` go to each worker.
     """
 
     def __init__(
@@ -136,16 +137,27 @@ class LocalCluster:
                 self._start_node(node, listeners[node.address] if node.address else None)
 
     def restart_exited_nodes(self) -> None:
-        """Restart the children that have exited. Raises `RuntimeError` for one that keeps failing."""
+        """Restart the children that have exited.
+
+        Raises `OSError` if one has found its disk full, and `RuntimeError` for one that keeps failing.
+        """
         for node in self.get_nodes():
-            child = self._children.get(node.name)
-            if child and (status := child.poll()) is not None:
+            if (child := self._children.get(node.name)) is None:
+                continue
+            status = child.poll()
+            if child.stdout and (directory := logs.find_full_directory(child.stdout.read() or b"")):
+                raise create_full_disk_error(directory)
+            if status is not None:
+                if status > 0:
+                    # The node could not have logged this cause.
+                    disk.require_free_space(self.cluster.directory)
                 self._error_counts[node.name] += status > 0
                 if self._error_counts[node.name] > MAX_RESTARTS_AFTER_ERRORS:
                     lines = self._get_log_path(node).read_text(errors="replace").splitlines() or [""]
                     raise RuntimeError(
                         f"{node.name} keeps failing; see {self._get_log_path(node)}: {lines[-1]}"
                     )
+                self._forget_child(node)
                 self.start_nodes([node])
 
     def call_when_available(self, call: Callable[[], T]) -> T:
@@ -156,18 +168,20 @@ class LocalCluster:
             try:
                 return call()
             except UnavailableError:
+                disk.require_free_space(self.cluster.directory)
                 if time.monotonic() > deadline:
                     raise
                 time.sleep(0.1)
 
     def wait_until_ready(self, server_count: int | None = None) -> list[NodeStatus]:
-        """Return the servers' states once the first `server_count` (by default, all) are ready."""
+        """Return the servers' states once the first `server_count` (by default, all) have caught up."""
 
         def get_ready_statuses() -> list[NodeStatus]:
             statuses = get_node_statuses(self.cluster, "admin")
             for status in statuses[:server_count]:
-                if status.state != "ready":
-                    raise UnavailableError(f"{status.name} is {status.state}")
+                if status.state not in ("ready", "degraded"):
+                    reason = f": {status.error}" if status.error else ""
+                    raise UnavailableError(f"{status.name} is {status.state}{reason}")
             return statuses
 
         return self.call_when_available(get_ready_statuses)
@@ -183,9 +197,13 @@ class LocalCluster:
             deadline = time.monotonic() + STOP_TIMEOUT_S
             while any(map(self._is_running, running)) and time.monotonic() < deadline:
                 time.sleep(0.01)
-        for node in running:
-            self._children.pop(node.name, None)
+        for node in nodes or self.get_nodes():
+            self._forget_child(node)
         return [node.name for node in running]
+
+    def _forget_child(self, node: Node) -> None:
+        if (child := self._children.pop(node.name, None)) and child.stdout:
+            child.stdout.close()
 
     def _is_running(self, node: Node) -> bool:
         return self._find_process(node) is not None
@@ -215,14 +233,16 @@ class LocalCluster:
             arguments += ["--parent-id", str(os.getpid())]
         disk.create_directory(self._get_log_path(node).parent)
         with self._get_log_path(node).open("ab") as log:
-            self._children[node.name] = subprocess.Popen(
+            child = self._children[node.name] = subprocess.Popen(
                 [sys.executable, "-P", "-m", "forkhunt", *arguments],
                 stdin=subprocess.DEVNULL,
-                stdout=log,
+                stdout=log if self._is_detached else subprocess.PIPE,
                 stderr=log,
                 pass_fds=[listener.fileno()] if listener else [],
                 start_new_session=True,  # Ctrl-C reaches only the launcher, which then stops the nodes.
             )
+        if child.stdout:
+            os.set_blocking(child.stdout.fileno(), False)
 
 
 def _listen_on_free_ports(stack: ExitStack, count: int) -> dict[Address, socket.socket]:

@@ -2,9 +2,12 @@
 
 import json
 import logging
+import sys
 from collections import Counter
 from datetime import UTC, datetime
 from typing import Final, Literal
+
+from forkhunt.cluster.disk import FULL_DIRECTORY_FIELD
 
 LogFormat = Literal["json", "text"]
 
@@ -41,6 +44,30 @@ def configure_logging(log_format: LogFormat, node: str) -> None:
     handler.addFilter(_count_message)
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
     logging.captureWarnings(True)
+
+
+def forward_full_disk_reports() -> None:
+    """Also write the first directory whose disk is full to stdout: the log may be on that disk."""
+    reported = False
+
+    def is_first_report(record: logging.LogRecord) -> bool:
+        nonlocal reported
+        if reported or not hasattr(record, FULL_DIRECTORY_FIELD):
+            return False
+        reported = True
+        return True
+
+    handler = logging.StreamHandler(sys.stdout)
+    handler.setFormatter(LineFormatter("json", ""))
+    handler.addFilter(is_first_report)
+    logging.getLogger().addHandler(handler)
+
+
+def find_full_directory(output: bytes) -> str | None:
+    """Return the directory that `forward_full_disk_reports` wrote to `output`, if any."""
+    if output.startswith(b"{"):
+        return str(json.loads(output.splitlines()[0])[FULL_DIRECTORY_FIELD])
+    return None
 
 
 def _count_message(record: logging.LogRecord) -> bool:

@@ -1,7 +1,6 @@
 """What every node's program shares: the event loop, mutual TLS, roles, and request limits."""
 
 import asyncio
-import errno
 import gc
 import logging
 import signal
@@ -22,6 +21,7 @@ from forkhunt.cluster.acceptor import accept_connections
 from forkhunt.cluster.config import Role
 from forkhunt.cluster.errors import ErrorReply, RequestError
 from forkhunt.model.errors import InputError, UnavailableError
+from forkhunt.runtimes.atomic_file import is_disk_full
 
 T = TypeVar("T")
 
@@ -174,7 +174,7 @@ async def convert_errors(
         status, message = 503, str(error)
     except OSError as error:
         _logger.error("%s %s: %s", request.method, request.path, error)
-        status, message = 507 if error.errno in (errno.ENOSPC, errno.EDQUOT) else 503, str(error)
+        status, message = 507 if is_disk_full(error) else 503, str(error)
     return web.Response(
         status=status, body=msgspec.json.encode(ErrorReply(message)), content_type="application/json"
     )

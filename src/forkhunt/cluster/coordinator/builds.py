@@ -1,6 +1,7 @@
 """Builds: saved on two storage nodes, and cached here so that workers do not read them from storage."""
 
 import asyncio
+import logging
 import time
 from collections.abc import AsyncIterable, Callable, Sequence
 from functools import cache, partial
@@ -12,8 +13,8 @@ from aiohttp.abc import AbstractStreamWriter
 
 from forkhunt.cluster.blobs import BlobStore
 from forkhunt.cluster.coordinator import quorum
-from forkhunt.cluster.peers import TRANSFER_TIMEOUT_S, Peer, call_hedged
-from forkhunt.cluster.storage.messages import Acknowledgement
+from forkhunt.cluster.peers import TRANSFER_TIMEOUT_S, Peer, call_hedged, discard_outcome
+from forkhunt.cluster.storage.messages import Acknowledgement, PullReply, PullRequest
 from forkhunt.model.errors import UnavailableError
 
 SAVE_TIMEOUT_S: Final = 120.0
@@ -24,6 +25,8 @@ MAX_WORKER_TRANSFERS: Final = 4
 TRANSFER_SLOT_TIMEOUT_S: Final = 10.0
 # A worker verifies what it receives, so the cached file is not hashed again for each one.
 VERIFICATION_INTERVAL_S: Final = 10.0
+
+_logger = logging.getLogger(__name__)
 
 
 class _TransferResponse(web.FileResponse):
@@ -40,13 +43,17 @@ class _TransferResponse(web.FileResponse):
 
 
 class BuildCache:
-    """The cache can be deleted at any time while the coordinator is stopped."""
+    """The cache can be deleted at any time while the coordinator is stopped.
+
+    Each use of a cached build also checks that a storage node holds it, and saves it again if none does.
+    """
 
     def __init__(self, directory: Path, nodes: Sequence[Peer]):
         self._store = BlobStore(directory)
         self._nodes = nodes
         self._transfer_slots = asyncio.Semaphore(MAX_WORKER_TRANSFERS)
         self._verified_paths: dict[str, tuple[Path, float]] = {}
+        self._storage_checks: dict[str, asyncio.Task[None]] = {}
 
     async def start_transfer(self, digest: str) -> web.FileResponse:
         """Return the response that sends a build to a worker, once a slot is free."""
@@ -71,6 +78,25 @@ class BuildCache:
 
     async def fetch_build(self, digest: str) -> Path:
         """Return a verified local copy of a build."""
+        path = await self._fetch_copy(digest)
+        if digest not in self._storage_checks:
+            # In the background, because a cached build needs no storage node.
+            task = self._storage_checks[digest] = asyncio.create_task(self._restore_lost_build(digest))
+            task.add_done_callback(discard_outcome)
+            task.add_done_callback(lambda _: self._storage_checks.pop(digest))
+        return path
+
+    async def _restore_lost_build(self, digest: str) -> None:
+        request = PullRequest((0, 0, 0), None)
+        calls = (node.post("/v1/pull", request, PullReply) for node in self._nodes)
+        results = await asyncio.gather(*calls, return_exceptions=True)
+        replies = [result for result in results if isinstance(result, PullReply)]
+        # A saved build is on one node of any two. From there, repair copies it to the others.
+        if len(replies) >= 2 and not any(digest in reply.builds for reply in replies):
+            _logger.warning("the storage nodes lack build %s; saving the cached copy", digest)
+            await self.save_build(digest)
+
+    async def _fetch_copy(self, digest: str) -> Path:
         download = partial(
             call_hedged,
             self._nodes,
@@ -86,7 +112,7 @@ class BuildCache:
 
     async def save_build(self, digest: str) -> None:
         """Return once two storage nodes hold an intact copy of a build that was uploaded before."""
-        path = await self.fetch_build(digest)
+        path = await self._fetch_copy(digest)
         calls = [partial(_store_build, node, digest, path) for node in self._nodes]
         try:
             async with asyncio.timeout(SAVE_TIMEOUT_S):

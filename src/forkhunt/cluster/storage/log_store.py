@@ -9,9 +9,10 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Final
 
+from forkhunt.cluster import disk
 from forkhunt.cluster.storage.messages import PAGE_SIZE, CrashVector, Entry, Lengths, Position
 from forkhunt.model.errors import InputError
-from forkhunt.runtimes.atomic_file import sync_path
+from forkhunt.runtimes.atomic_file import create_full_disk_error, sync_path
 
 DATABASE_NAME: Final = "log.sqlite"
 FORMAT_VERSION: Final = 1
@@ -49,7 +50,9 @@ class LogStore:
         self.damaged: set[Position] = set()
         self.crash_vector: CrashVector = (0, 0, 0)
         path = directory / DATABASE_NAME
-        self._connection = sqlite3.connect(path)
+        self._directory = directory
+        with self._convert_errors():
+            self._connection = sqlite3.connect(path)
         try:
             self._load_database(path)
         except BaseException:
@@ -104,6 +107,27 @@ class LogStore:
         if start + len(entries) < length:
             self.damaged.add((stream, start + len(entries)))
         return entries
+
+    def count_intact_entries(self, stream: int, start: int) -> int:
+        """Return the number of entries from index `start` up to a damaged one or the end of `stream`."""
+        return sum(1 for _ in self._select_entries(stream, start, self.lengths.get(stream, 0)))
+
+    def find_next_index(self, stream: int, index: int) -> int:
+        """Return the first index above `index` that has a row. A damaged key can leave a gap of any size."""
+        with self._open_transaction() as connection:
+            [next_index] = connection.execute(
+                "SELECT MIN(entry_index) FROM entries WHERE stream = ? AND entry_index > ? "
+                "AND typeof(entry_index) = 'integer'",
+                (stream, index),
+            ).fetchone()
+        return max(index + 1, next_index or 0)
+
+    def verify_structure(self) -> None:
+        """Raise `CorruptDatabaseError` for a malformed page, even one that only a later write would read."""
+        with self._open_transaction() as connection:
+            [result] = connection.execute("PRAGMA quick_check(1)").fetchone()
+        if result != "ok":
+            raise CorruptDatabaseError(result)
 
     def truncate_stream(self, stream: int, length: int) -> None:
         """Delete the entries of `stream` from index `length` on."""
@@ -160,15 +184,22 @@ class LogStore:
     @contextmanager
     def _open_transaction(self) -> Iterator[sqlite3.Connection]:
         """Commit at the end of the block. Raises `OSError` if the disk refuses."""
+        with self._convert_errors(), self._connection:
+            yield self._connection
+
+    @contextmanager
+    def _convert_errors(self) -> Iterator[None]:
         try:
-            with self._connection:
-                yield self._connection
+            yield
         except sqlite3.DatabaseError as error:
             code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF
             # The statements are constant, so a generic error means that the schema is damaged.
             if code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR):
                 raise CorruptDatabaseError(str(error)) from None
-            raise OSError(errno.ENOSPC if code == sqlite3.SQLITE_FULL else errno.EIO, str(error)) from None
+            # SQLite hides the errno of a failed open or fsync.
+            if code == sqlite3.SQLITE_FULL or not disk.has_free_space(self._directory):
+                raise create_full_disk_error(self._directory) from None
+            raise OSError(errno.EIO, str(error), str(self._directory)) from None
         except UnicodeDecodeError as error:
             # SQLite's message quotes the damaged schema.
             raise CorruptDatabaseError(str(error)) from None

@@ -56,10 +56,12 @@ class PullRequest(Struct):
 
 
 class PullReply(ExchangeReply):
-    """`is_ready` is false while the node catches up."""
+    """`is_ready` is false while the node verifies its disk, catches up, or repairs known damage."""
 
     builds: list[str]
     is_ready: bool
+    # What the node cannot repair by itself: a full disk, or data that no node holds intact.
+    problems: list[str] = []
 
 
 def covers_lengths(lengths: Mapping[int, int], required: Mapping[int, int]) -> bool:

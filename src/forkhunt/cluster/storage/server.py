@@ -10,6 +10,7 @@ import msgspec
 from aiohttp import web
 from prometheus_client import Metric
 
+from forkhunt.cluster import disk
 from forkhunt.cluster.blobs import DIGEST_ROUTE
 from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.errors import RequestError
@@ -59,7 +60,8 @@ def _create_routes(node: StorageNode) -> list[Route]:
         return web.FileResponse(path)
 
     async def write_build(call: Call) -> object:
-        await node.blobs.write_blob(call.request.match_info["digest"], call.request.content.iter_any())
+        with node.detect_full_disk():
+            await node.blobs.write_blob(call.request.match_info["digest"], call.request.content.iter_any())
         return None
 
     async def acknowledge_build(call: Call) -> object:
@@ -72,7 +74,7 @@ def _create_routes(node: StorageNode) -> list[Route]:
         return web.FileResponse(checkpoint_path)
 
     async def write_checkpoint(call: Call) -> object:
-        with create_temporary_file(node.directory) as path:
+        with disk.report_full_disk(), node.detect_full_disk(), create_temporary_file(node.directory) as path:
             with path.open("wb") as file:
                 async for chunk in call.request.content.iter_any():
                     file.write(chunk)
@@ -86,6 +88,9 @@ def _create_routes(node: StorageNode) -> list[Route]:
             create_metric("storage_ready", "Whether the node has caught up.", status.is_ready),
             create_metric("storage_records", "Records on disk.", sum(status.lengths.values())),
             create_metric("storage_builds", "Builds on disk.", len(status.builds)),
+            create_metric(
+                "storage_lost_items", "Builds and records that no node holds intact.", node.count_lost_items()
+            ),
             create_metric("storage_free_bytes", "Free space in the file system.", disk_usage.free),
             create_metric("storage_capacity_bytes", "Size of the file system.", disk_usage.total),
         ]

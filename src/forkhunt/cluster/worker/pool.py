@@ -1,7 +1,9 @@
 """The executor processes of one agent."""
 
 import asyncio
+import errno
 import os
+import re
 import signal
 import sys
 from collections.abc import AsyncIterator
@@ -10,7 +12,7 @@ from typing import Final, NamedTuple
 
 import msgspec
 
-from forkhunt.cluster import processes
+from forkhunt.cluster import disk, processes
 from forkhunt.cluster.storage.messages import Lengths, unite_lengths
 from forkhunt.cluster.tasks import ConfirmTask, Failed, Outcome, Snapshot
 from forkhunt.cluster.worker.jobs import FRAME_HEADER, FeedUpdate, Job, encode_frame
@@ -19,6 +21,8 @@ JOB_TIMEOUT_S: Final = 3600.0
 
 # numpy's BLAS would start one thread per core in every executor.
 _ENVIRONMENT: Final = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
+# How an executor words an exception that names the path on a full disk.
+_FULL_DISK_MESSAGE: Final = re.compile(rf"OSError: \[Errno (?:{errno.ENOSPC}|{errno.EDQUOT})\] [^:]*: '(.*)'")
 _decoder: Final = msgspec.msgpack.Decoder(Outcome)
 
 
@@ -118,6 +122,8 @@ class ExecutorPool:
             job.corpus = executor.create_update("corpus", corpus)
             job.known = executor.create_update("known", known)
             outcome, cpu_seconds = await executor.run_job(job)
+            if isinstance(outcome, Failed) and (match := _FULL_DISK_MESSAGE.search(outcome.message)):
+                disk.log_full_disk(match[1])
             # An exception can leave the engine in any state.
             if needs_fresh_process or isinstance(outcome, Failed):
                 await executor.stop_process()

@@ -1,0 +1,86 @@
+"""A storage node's builds: which of them it needs, their verification, and their repair from its peers."""
+
+import logging
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import Final
+
+from forkhunt.cluster.blobs import BlobStore
+from forkhunt.cluster.coordinator import records
+from forkhunt.cluster.errors import RequestError
+from forkhunt.cluster.peers import TRANSFER_TIMEOUT_S, Peer, call_hedged
+from forkhunt.cluster.storage.messages import Entry
+from forkhunt.model.errors import UnavailableError
+
+_CAMPAIGN_TAG: Final = records.CampaignStarted.__name__.encode()
+
+_logger = logging.getLogger(__name__)
+
+
+def find_build_references(entries: Iterable[Entry]) -> set[str]:
+    """Return the digests that `entries` name. Two nodes acknowledged each before its entry was written."""
+    digests: set[str] = set()
+    for entry in entries:
+        # The search for the tag spares decoding all other records.
+        if _CAMPAIGN_TAG in entry.data:
+            record = records.decode_entry(entry).record
+            if isinstance(record, records.CampaignStarted):
+                digests.update(build.digest for build in record.spec.build_set.builds.values())
+    return digests
+
+
+class BuildReplica:
+    """Holds every build that a peer holds or a record names, unless no node has an intact copy."""
+
+    def __init__(self, directory: Path):
+        self.blobs = BlobStore(directory)
+        self._referenced: set[str] = set()
+        # Both peers answered that they have no intact copy of these referenced builds.
+        self._lost: set[str] = set()
+
+    def get_lost_digests(self) -> set[str]:
+        """Return the builds that a record names and that no storage node holds."""
+        return self._lost - self.blobs.digests
+
+    def has_repairable_damage(self) -> bool:
+        """Return whether a build failed verification here, and a peer may still supply it."""
+        return bool(self.blobs.damaged)
+
+    def add_references(self, entries: Iterable[Entry]) -> None:
+        """Require the builds that `entries` name."""
+        for entry in entries:
+            # A record of a later release is stored too. Its builds arrive through the peers' lists.
+            with suppress(UnavailableError):
+                self._referenced |= find_build_references([entry])
+
+    async def fetch_missing_builds(self, listed: Iterable[str], peers: Sequence[Peer]) -> None:
+        """Copy the `listed`, referenced and damaged builds. Raises while a peer may hold a missing one."""
+        errors: list[Exception] = []
+        # A reference that arrives during a download can be newer than the peers' answers.
+        referenced = set(self._referenced)
+        for digest in sorted({*listed, *referenced, *self.blobs.damaged} - self.blobs.digests):
+            download = partial(call_hedged, peers, partial(self._download_build, digest), TRANSFER_TIMEOUT_S)
+            try:
+                await self.blobs.fetch_blob(digest, download)
+                self._lost.discard(digest)
+            except RequestError:
+                # Waiting cannot bring it back, and would refuse the upload that can.
+                self.blobs.damaged.discard(digest)
+                if digest in referenced and digest not in self._lost:
+                    self._lost.add(digest)
+                    _logger.error("no storage node has an intact copy of build %s; upload it again", digest)
+            except (UnavailableError, OSError) as error:
+                errors.append(error)
+        if errors:
+            raise errors[0]
+
+    async def _download_build(self, digest: str, peer: Peer) -> None:
+        try:
+            await peer.download_blob(digest, self.blobs)
+        except RequestError as error:
+            if error.status == 404:
+                raise
+            # A transfer that was garbled does not show that the peer lacks the build.
+            raise UnavailableError(str(error)) from None
