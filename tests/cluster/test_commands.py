@@ -16,9 +16,12 @@ from fake_engine import Behavior
 from forkhunt.cli.campaign_spec import load_spec
 from forkhunt.cli.files import load_campaign
 from forkhunt.cli.main import run_command
+from forkhunt.cli.run import format_result
+from forkhunt.cluster.api import ReportSummary
 from forkhunt.cluster.client import ClusterClient
 from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.launcher import LocalCluster
+from forkhunt.cluster.local_run import RunResult
 from forkhunt.model.work import Strategy
 from forkhunt.triage.bundle import read_bundle
 
@@ -159,6 +162,23 @@ def test_two_names_for_one_digest_are_refused(cluster, tmp_path, capsys, command
 def test_coordinator_gives_a_campaign_the_id_that_run_expects(cluster, tmp_path, strategy):
     spec, builds = load_spec(write_campaign(tmp_path / "input", Behavior()), strategy=strategy.upper())
     assert cluster.admin.start_campaign(spec, builds).id == spec.get_id()
+
+
+def test_run_lists_blocking_reports_apart_from_the_stalls_of_the_protocol(cluster):
+    status = cluster.admin.get_campaign(cluster.start_campaign(scenario_limit=4))
+    reports = [
+        ReportSummary("report-1", "stall", "", None, "all nodes stopped"),
+        ReportSummary("report-2", "stall", "", "alpha", "alpha stopped", is_blocking=True),
+    ]
+    bundles = {report.id: Path(f"{report.id}.bundle") for report in reports}
+    _, blocking, other, _ = format_result(RunResult(status, [], reports, bundles, 1, 1)).split("\n\n")
+    assert "forbid `clean`" in blocking
+    assert blocking.splitlines()[1:] == [
+        "report-2 (stall in alpha, blocking): alpha stopped",
+        "  report-2.bundle",
+    ]
+    assert "do not block" in other
+    assert other.splitlines()[1:] == ["report-1 (stall): all nodes stopped", "  report-1.bundle"]
 
 
 def test_gate_imports_no_slow_library():

@@ -35,7 +35,7 @@ def start_campaign(
     spec, builds = campaign_spec.load_spec(path, duration, scenario_count, seed, strategy)
     status = options.create_client(directory, identity, coordinators).start_campaign(spec, builds)
     if status.close_reason is not None:
-        output.print_progress("this campaign has already closed; another --seed starts a new one")
+        output.print_progress("this campaign has already closed; another seed starts a new one")
     output.print_result(status, status.id, as_json)
 
 
@@ -81,7 +81,7 @@ def stop_campaign(
     coordinators: options.CoordinatorsOption = None,
     as_json: output.JsonOption = False,
 ) -> None:
-    """Stop issuing work. Issued work and triage still finish."""
+    """Stop issuing work. Issued work and triage still finish. After an early stop, `clean` needs a waiver."""
     _print_status(options.create_client(directory, identity, coordinators).stop_campaign(campaign), as_json)
 
 

@@ -46,8 +46,7 @@ def load_spec(
             raise InputError(
                 f"unknown strategy {strategy!r}: expected one of {', '.join(get_args(Strategy))}"
             )
-        # The id omits a default only if it is the same object, which conversion returns.
-        search = msgspec.structs.replace(search, strategy=msgspec.convert(strategy.lower(), Strategy))
+        search = msgspec.structs.replace(search, strategy=strategy.lower())
     duration_s = None if duration is None else parse_duration(duration)
     if duration_s is None and scenario_count is None:
         duration_s, scenario_count = campaign.duration_s, campaign.scenarios

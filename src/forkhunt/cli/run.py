@@ -12,7 +12,7 @@ from msgspec import structs
 
 from forkhunt.cli import campaign_spec, output
 from forkhunt.cli.cluster_options import EngineOption, JobsOption
-from forkhunt.cli.cluster_text import format_finding, format_progress, format_verdict
+from forkhunt.cli.cluster_text import format_finding, format_progress, format_report, format_verdict
 from forkhunt.cluster.api import EXIT_CODES, CampaignStatus, Finding
 from forkhunt.cluster.local_run import RunResult, run_campaign
 from forkhunt.cluster.processes import get_core_count
@@ -26,6 +26,10 @@ STARTUP_NOTE: Final = (
     "no result yet: the executors load the builds, and with an empty cache they compile the simulator, "
     "which can take a minute; the campaign's duration starts after that"
 )
+_REPORT_HEADINGS: Final = {
+    True: "Reports that forbid `clean` until they are fixed or waived:",
+    False: "Stalls and lag that were not tied to one build, which do not block:",
+}
 
 
 def run_campaign_file(
@@ -121,9 +125,10 @@ def format_result(result: RunResult) -> str:
     ]
     for finding in result.findings:
         lines += ["", format_finding(finding), f"  {result.bundles[finding.id]}"]
-    for report in result.reports:
-        lines += ["", f"{report.id} ({report.kind}): {report.message}", f"  {result.bundles[report.id]}"]
-    if any(report.kind in ("stall", "lag") for report in result.reports):
-        lines += ["", "`forkhunt explain BUNDLE` shows whether a stall or lag is specific to one client."]
+    for is_blocking, heading in _REPORT_HEADINGS.items():
+        if reports := [report for report in result.reports if report.is_blocking == is_blocking]:
+            lines += ["", heading]
+            for report in reports:
+                lines += [format_report(report), f"  {result.bundles[report.id]}"]
     verdict = structs.replace(result.status.verdict, findings=[], report_counts={})
     return "\n".join([*lines, "", f"verdict: {format_verdict(verdict)}"])

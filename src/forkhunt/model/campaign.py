@@ -38,8 +38,8 @@ class BuildFile(Record):
 class GateOptions(Record):
     """What `clean` needs besides the absence of divergences.
 
-    `min_compared_heights` applies to each build. Self-contradiction and nondeterminism reports forbid
-    `clean` whether or not `blocking_reports` lists them.
+    `min_compared_heights` applies to each build. `blocking_reports` only adds to the reports that forbid
+    `clean` anyway (`Report.is_blocking`).
     """
 
     min_unique_scenarios: Minimum = 3
