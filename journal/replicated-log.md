@@ -46,6 +46,34 @@ The first plan was to treat any bad checksum as a lost disk: move the database a
 reads the peers in full. With one flipped bit on each of three disks, each node would discard its data in turn. Entries
 are now repaired one at a time, and only a file that SQLite cannot read is discarded.
 
+## What `ready` means
+
+Catch-up compared builds by file name, and left their content to a background scrub that a malformed database page
+aborted. Two disks that were corrupted one after the other, with `ready` in between, and a third that was replaced, lost
+a saved finding's build. Now a node runs `PRAGMA quick_check`, hashes every build and reads every entry before it takes
+an incarnation, and again whenever it replaces its database.
+
+| Start-up step, three runs from the page cache, load average 20 on 32 cores | Seconds |
+|---|---|
+| `quick_check` of 666 MiB | 0.62 to 0.83 |
+| 1,000,000 entries of 600 bytes | 3.6 to 4.2 |
+| 400 MiB of builds | 0.34 to 0.45 |
+
+`integrity_check` was not used: it also fails for one damaged key, which would discard a database that the repair of
+single entries saves.
+
+The hard case is a build that neither peer can supply. The options, of which only the last was built:
+
+1. Stay in catch-up. A real loss then stops all three nodes, and they refuse the upload that would end it. One corrupt
+   file that was never acknowledged would block its node too.
+2. Finish, as before. That hides the loss.
+3. **Chosen:** wait while a peer gives any answer but "no intact copy". If both give that, the records decide. A build
+   that a campaign names is lost: the node votes, but reads `degraded` and names it. Any other file is ignored.
+
+A read that fails for lack of memory or descriptors used to count as corruption, so a peer could deny its intact copy.
+The repair of an unsaved damaged entry also dropped the intact entries before it, unless a peer had already pulled them.
+Its test accepted both results.
+
 ## Wrong guesses
 
 - `asyncio.wait_for` in Python 3.11 swallows a cancellation that coincides with its result. On two cores, a coordinator

@@ -2,6 +2,9 @@
  * Three storage nodes and one record: catch-up, incarnations, crash vectors, majorities and write-back.
  * Follows forkhunt.cluster.storage.node, coordinator.quorum and coordinator.log.
  *
+ * A build is acknowledged and pulled by the same rules, so the record stands for one too. A starting node
+ * verifies its disk first, which makes a corrupt copy an absent one: DISK_LOSS covers corruption.
+ *
  * -DNO_<RULE> removes a rule. -DREACH=<flag> fails once that flag is set. To print a counterexample:
  *   spin -DNO_FSYNC -run -bfs storage.pml && spin -DNO_FSYNC -t storage.pml
  */

@@ -135,6 +135,7 @@ def test_build_that_is_lost_everywhere_is_named_until_it_returns(cluster, builds
     cluster.wait_until_ready()
     for status in get_node_statuses(cluster.config, "admin")[:3]:
         assert (status.state, status.error) == ("degraded", f"build {digest} is lost")
+    assert b"forkhunt_storage_ready 0" in cluster.send_request("storage-0", "admin", "GET", "/metrics")
     assert len(cluster.list_finding_ids()) == 1
 
     if source == "upload":

@@ -108,10 +108,6 @@ class StorageNode:
             problems=self._list_problems(),
         )
 
-    def count_lost_items(self) -> int:
-        """Return the number of builds and records of which no storage node has an intact copy."""
-        return len(self._builds.get_lost_digests()) + len(self._lost_entries & self._log.damaged)
-
     @contextmanager
     def detect_full_disk(self) -> Iterator[None]:
         """Show a write of the block that found no space in this node's status."""

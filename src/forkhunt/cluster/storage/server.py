@@ -83,14 +83,12 @@ def _create_routes(node: StorageNode) -> list[Route]:
 
     async def collect_metrics() -> list[Metric]:
         status = node.serve_pull(PullRequest((0, 0, 0), None))
+        is_ready = status.is_ready and not status.problems
         disk_usage = shutil.disk_usage(node.directory)
         return [
-            create_metric("storage_ready", "Whether the node has caught up.", status.is_ready),
+            create_metric("storage_ready", "Whether the node's state is ready.", is_ready),
             create_metric("storage_records", "Records on disk.", sum(status.lengths.values())),
             create_metric("storage_builds", "Builds on disk.", len(status.builds)),
-            create_metric(
-                "storage_lost_items", "Builds and records that no node holds intact.", node.count_lost_items()
-            ),
             create_metric("storage_free_bytes", "Free space in the file system.", disk_usage.free),
             create_metric("storage_capacity_bytes", "Size of the file system.", disk_usage.total),
         ]

@@ -1,7 +1,6 @@
 """The executor processes of one agent."""
 
 import asyncio
-import errno
 import os
 import re
 import signal
@@ -21,8 +20,8 @@ JOB_TIMEOUT_S: Final = 3600.0
 
 # numpy's BLAS would start one thread per core in every executor.
 _ENVIRONMENT: Final = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
-# How an executor words an exception that names the path on a full disk.
-_FULL_DISK_MESSAGE: Final = re.compile(rf"OSError: \[Errno (?:{errno.ENOSPC}|{errno.EDQUOT})\] [^:]*: '(.*)'")
+# The message of a failure with `is_disk_full`.
+_FULL_DISK_MESSAGE: Final = re.compile(r"the disk of (.*) is full")
 _decoder: Final = msgspec.msgpack.Decoder(Outcome)
 
 
@@ -122,8 +121,9 @@ class ExecutorPool:
             job.corpus = executor.create_update("corpus", corpus)
             job.known = executor.create_update("known", known)
             outcome, cpu_seconds = await executor.run_job(job)
-            if isinstance(outcome, Failed) and (match := _FULL_DISK_MESSAGE.search(outcome.message)):
-                disk.log_full_disk(match[1])
+            if isinstance(outcome, Failed) and outcome.is_disk_full:
+                match = _FULL_DISK_MESSAGE.match(outcome.message)
+                disk.log_full_disk(match[1] if match else "the cache")
             # An exception can leave the engine in any state.
             if needs_fresh_process or isinstance(outcome, Failed):
                 await executor.stop_process()
