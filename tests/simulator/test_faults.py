@@ -10,7 +10,7 @@ from scripted_runtime import encode_finalization, encode_send, encode_timer, enc
 from forkhunt.model import abi
 from forkhunt.model import scenario as model
 from forkhunt.model.scenario import EPOCH_MS, Match
-from forkhunt.simulator.disk import recover_files
+from forkhunt.simulator.disk import EMPTY_DISK, crash_disk
 
 FROM_0 = Match(1, 0, "prevote", senders=(0,))
 SYNC = abi.encode_record(abi.SYNC, 0)
@@ -134,11 +134,12 @@ def test_torn_file_keeps_synced_bytes_and_any_prefix_of_the_rest():
     operations = abi.decode_records(
         encode_write(0, 0, b"ab") + SYNC + encode_write(0, 2, b"c") + encode_write(0, 3, b"de")
     )
-    outcomes = {recover_files({}, operations, "tear", seed, lambda: 0)[0] for seed in range(100)}
+    rule = model.Crash(nodes=(0,), disk="tear")
+    outcomes = {crash_disk(EMPTY_DISK, operations, rule, seed, lambda: 0).files[0] for seed in range(100)}
     assert outcomes == {b"ab", b"abc", b"abcd", b"abcde"}
 
 
-@pytest.mark.parametrize("disk", ["keep", "lose"])
+@pytest.mark.parametrize("disk", ["keep", "lose", "cache"])
 @pytest.mark.parametrize("files", [range(5), [0] * 5], ids=["sparse files", "repeated growth"])
 def test_unbounded_file_growth_fails_only_its_node(files, disk):
     outputs = [

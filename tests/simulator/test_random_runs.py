@@ -58,7 +58,7 @@ def generate_rule(random, instance_count):
     forgery = random.choice(
         (ForgedVotes(), ForgedProposal(valid_round=0), ForgedBlocks(certificate=VoteList("reused_signature")))
     )
-    disk, client = random.choice(("lose", "tear", "keep", "wipe")), random.choice(NAMES)
+    disk, client = random.choice(("lose", "tear", "keep", "cache", "wipe")), random.choice(NAMES)
     return random.choice(
         (
             model.Drop(at=at, receivers=nodes, duration_ms=time_ms),

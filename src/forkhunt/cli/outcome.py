@@ -31,6 +31,7 @@ def convert_result(result: RunResult, divergence: Divergence | None = None) -> d
         "finalized_heights": result.finalized_heights,
         "fired_rules": sorted(result.fired_rules),
         "divergences": [convert_divergence(divergence) for divergence in result.divergences],
+        "over_budget_forks": [convert_divergence(fork) for fork in result.over_budget_forks],
         "failures": [failure._asdict() for failure in result.failures],
         "contradictions": [
             {"node": report.node, "client": report.client, "height": report.height}
@@ -51,6 +52,14 @@ def format_result(result: RunResult, scenario: Scenario, protocol: Protocol) -> 
     """Return the lines that describe `result`."""
     lines = [line for divergence in result.divergences for line in format_divergence(divergence, protocol)]
     lines = lines or ["No divergence."]
+    diverging_nodes = {node for found in result.divergences for side in found.sides for node in side.nodes}
+    if labelled := [n for n in diverging_nodes if n in scenario.byzantine or n >= len(scenario.clients)]:
+        lines.append(
+            f"Byzantine {format_nodes(labelled)} ran an unmodified build, so its execution is compared."
+        )
+    for fork in result.over_budget_forks:
+        lines.append(f"Fork beyond the fault budget at height {fork.height}, which is not a finding:")
+        lines += format_divergence(fork, protocol)[1:]
     if result.ending in ("lag", "stall"):
         behind = [node for node, height in result.finalized_heights.items() if height < scenario.heights]
         subject = f"{format_nodes(behind)} did not reach" if behind else "no node reached"

@@ -20,7 +20,8 @@ OUTPUT_TYPES: Final = ("finalize", "write", "sync")
 Count = Annotated[int, Meta(ge=0, lt=1 << 31)]
 Milliseconds = Annotated[int, Meta(ge=0, le=86_400_000)]
 Nodes = tuple[int, ...]
-DiskFault = Literal["lose", "tear", "keep", "wipe"]
+DiskFault = Literal["lose", "tear", "keep", "cache", "wipe"]
+POWER_LOSSES: Final[tuple[DiskFault, ...]] = ("lose", "tear", "keep")
 
 
 @dataclass_transform(frozen_default=True, field_specifiers=(field,))
@@ -90,17 +91,27 @@ class Partition(BaseRule, kw_only=True):
     duration_ms: Milliseconds = 3000
 
 
-class Crash(BaseRule, kw_only=True):
-    """Cuts each node's power right after its own first selected output, and restarts it.
+class TornWrite(Record):
+    """`file` keeps the first `length` bytes of its unsynced writes. A truncation counts as one byte."""
 
-    `disk` says what happens to unsynced writes; "wipe" erases synced ones too, and counts against
-    the fault budget. `client` restarts the node into another build, on the old disk.
+    file: Annotated[int, Meta(ge=0, le=0xFFFF)]
+    length: Count
+
+
+class Crash(BaseRule, kw_only=True):
+    """Crashes each node right after its own first selected output, and restarts it.
+
+    `disk` says what happens to unsynced writes. "lose", "tear" and "keep" are power losses, and
+    `torn_writes` overrides them for single files. "cache" is a process crash: the writes stay readable
+    and unsynced. "wipe" erases synced writes too, and from then on counts against the fault budget.
+    `client` restarts the node into another build, on the old disk.
     """
 
     nodes: Nodes
     down_ms: Milliseconds = 100
     disk: DiskFault = "lose"
     client: str | None = None
+    torn_writes: tuple[TornWrite, ...] = ()
 
 
 class Pause(BaseRule, kw_only=True):

@@ -1,5 +1,6 @@
 """The constraints between a scenario's fields, which its types cannot express."""
 
+from collections import Counter
 from collections.abc import Collection
 
 from forkhunt.model.documents import FieldError, KeyPath, validate_version
@@ -7,6 +8,7 @@ from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import (
     MAX_UINT64,
     OUTPUT_TYPES,
+    POWER_LOSSES,
     SCENARIO_VERSION,
     Crash,
     InjectionRule,
@@ -62,11 +64,24 @@ def _validate_rule(rule: Rule, instance_count: int, protocol: Protocol, path: Ke
             _validate_nodes((rule.node,), instance_count, (*path, "node"))
         else:
             _validate_nodes(rule.nodes, instance_count, (*path, "nodes"))
+    if isinstance(rule, Crash) and rule.torn_writes:
+        _validate_torn_writes(rule, (*path, "torn_writes"))
     if rule.at.type is not None and rule.at.type not in match_types:
         raise FieldError(
             (*path, "at", "type"),
             f"a {get_action(rule)} rule cannot match {rule.at.type!r}; expected {', '.join(match_types)}",
         )
+
+
+def _validate_torn_writes(rule: Crash, path: KeyPath) -> None:
+    if rule.disk not in POWER_LOSSES:
+        raise FieldError(
+            path,
+            f"only a power loss tears writes: expected disk {', '.join(POWER_LOSSES)}, got {rule.disk!r}",
+        )
+    file, count = Counter(torn.file for torn in rule.torn_writes).most_common(1)[0]
+    if count > 1:
+        raise FieldError(path, f"file {file} occurs {count} times")
 
 
 def _validate_nodes(nodes: Nodes | None, count: int, path: KeyPath) -> None:

@@ -43,12 +43,13 @@ class Checkpoint:
             memory.header,
             memory.nodes[: memory["instance_count"]],
             memory.partitions[: memory["partition_count"]],
-            memory.heights[: memory["highest_height"] + 1],
+            memory.heights[: memory["highest_any_height"] + 1],
             memory.events[: memory["event_top"]],
         )
         self._copies = [(part, part.copy()) for part in live_parts]
         self._snapshots = {node: instance.save() for node, instance in run.instances.items()}
         self._disks, self._failures = dict(run.disks), tuple(run.failures)
+        self._wipes = tuple(run.wipes)
 
     def is_usable_for(self, run: Run) -> bool:
         """Test whether `run`, started from time 0, would reach exactly this state."""
@@ -65,6 +66,7 @@ class Checkpoint:
         if self._progress:
             memory.rows[["skip", "end_time"]][: len(self._progress)] = self._progress
         run.disks, run.failures = dict(self._disks), list(self._failures)
+        run.wipes = list(self._wipes)
         for node, snapshot in self._snapshots.items():
             row = memory.nodes[node]
             instance = run.instances[node] = run.runtimes[run.client_names[row["client"]]].restore(snapshot)

@@ -1,60 +1,71 @@
-"""The disk shim: rebuilds a node's files after a power loss."""
+"""The disk shim: rebuilds a node's files after a process crash or a power loss."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from itertools import chain
 from random import Random
-from typing import Final
+from typing import Final, NamedTuple
 
 from forkhunt.model import abi
-from forkhunt.model.scenario import DiskFault
+from forkhunt.model.scenario import Crash
 
 _POSITION_SIZE: Final = 8
 # (kind, file, payload), as in the ABI.
 Operation = tuple[int, int, bytes | memoryview]
 
 
-def _tear_operations(operations: list[Operation], random: Random) -> Iterator[Operation]:
-    """Yield nothing, everything, or a prefix cut at a byte, however the bytes are split into writes."""
-    sizes = [len(payload) - _POSITION_SIZE if kind == abi.WRITE else 1 for kind, _, payload in operations]
-    remaining = int(sum(sizes) * (2 * random.random() - 0.5) + 0.5)
-    for (kind, file, payload), size in zip(operations, sizes, strict=True):
-        if remaining <= 0:
-            return
-        yield kind, file, payload[: _POSITION_SIZE + remaining]
-        remaining -= size
+class Disk(NamedTuple):
+    """A restarted node reads `files`: the `durable_files` with the `unsynced` operations applied."""
+
+    files: Mapping[int, bytes]
+    durable_files: Mapping[int, bytes]
+    unsynced: tuple[Operation, ...] = ()
+
+    @property
+    def size(self) -> int:
+        """The bytes that the disk holds in memory."""
+        versions = (self.files, self.durable_files) if self.unsynced else (self.files,)
+        return sum(len(content) for files in versions for content in files.values())
 
 
-def _list_durable_operations(operations: Iterable[Operation], fault: DiskFault, seed: int) -> list[Operation]:
-    durable: list[Operation] = []
-    unsynced: defaultdict[int, list[Operation]] = defaultdict(list)
+EMPTY_DISK: Final = Disk({}, {})
+
+
+def _get_size(operation: Operation) -> int:
+    return len(operation[2]) - _POSITION_SIZE if operation[0] == abi.WRITE else 1
+
+
+def _tear_operations(operations: list[Operation], length: int) -> Iterator[Operation]:
+    """Yield the first `length` bytes of `operations`, however the bytes are split into writes."""
     for operation in operations:
-        if operation[0] == abi.SYNC:
-            durable += unsynced.pop(operation[1], ())
-        else:
-            unsynced[operation[1]].append(operation)
-    if fault == "lose":
-        return durable
-    for file, later in unsynced.items():
-        durable += _tear_operations(later, Random(seed << 16 | file)) if fault == "tear" else later
-    return durable
+        if length <= 0:
+            return
+        kind, file, payload = operation
+        yield kind, file, payload[: _POSITION_SIZE + length]
+        length -= _get_size(operation)
 
 
-def recover_files(
-    files: dict[int, bytes],
-    operations: Iterable[Operation],
-    fault: DiskFault,
-    seed: int,
-    get_free_space: Callable[[], int],
+def _list_surviving_operations(
+    unsynced: Mapping[int, list[Operation]], rule: Crash, seed: int
+) -> Iterator[Operation]:
+    lengths = {torn.file: torn.length for torn in rule.torn_writes}
+    for file, operations in unsynced.items():
+        if file in lengths:
+            yield from _tear_operations(operations, lengths[file])
+        elif rule.disk == "tear":
+            # Nothing and everything each survive a quarter of the time.
+            share = 2 * Random(seed << 16 | file).random() - 0.5
+            yield from _tear_operations(operations, int(sum(map(_get_size, operations)) * share + 0.5))
+        elif rule.disk == "keep":
+            yield from operations
+
+
+def _apply_operations(
+    files: Mapping[int, bytes], operations: Iterable[Operation], get_free_space: Callable[[], int]
 ) -> dict[int, bytes]:
-    """Return the files that survive a power loss, given `files` and the later `operations` on them.
-
-    Raises OverflowError if the zeros that extend files exceed the free space.
-    """
-    if fault == "wipe":
-        return {}
     contents = defaultdict(bytearray, {file: bytearray(content) for file, content in files.items()})
     zero_count = 0
-    for kind, file, payload in _list_durable_operations(operations, fault, seed):
+    for kind, file, payload in operations:
         content, position = contents[file], int.from_bytes(payload[:_POSITION_SIZE], "little")
         if position > len(content):
             zero_count += position - len(content)
@@ -66,3 +77,27 @@ def recover_files(
         else:
             content[position : position + len(payload) - _POSITION_SIZE] = payload[_POSITION_SIZE:]
     return {file: bytes(content) for file, content in sorted(contents.items()) if content}
+
+
+def crash_disk(
+    disk: Disk, operations: Iterable[Operation], rule: Crash, seed: int, get_free_space: Callable[[], int]
+) -> Disk:
+    """Return what `rule` leaves of `disk` and the later `operations` on it.
+
+    Raises OverflowError if the zeros that extend files exceed the free space.
+    """
+    if rule.disk == "wipe":
+        return EMPTY_DISK
+    synced: list[Operation] = []
+    unsynced: defaultdict[int, list[Operation]] = defaultdict(list)
+    for operation in chain(disk.unsynced, operations):
+        if operation[0] == abi.SYNC:
+            synced += unsynced.pop(operation[1], ())
+        else:
+            unsynced[operation[1]].append(operation)
+    durable = chain(synced, _list_surviving_operations(unsynced, rule, seed))
+    durable_files = _apply_operations(disk.durable_files, durable, get_free_space)
+    if rule.disk != "cache" or not unsynced:
+        return Disk(durable_files, durable_files)
+    cached = tuple((kind, file, bytes(payload)) for kind, file, payload in chain(*unsynced.values()))
+    return Disk(_apply_operations(durable_files, cached, get_free_space), durable_files, cached)

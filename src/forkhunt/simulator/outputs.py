@@ -97,17 +97,30 @@ def store_finalization(state: State, node_index: int, header: int, address: int)
 
 
 @compile_function
+def _compare_with_any_node(state: State, height: int, record_index: int) -> None:
+    """Note conflicts that involve faulty nodes too. Only the oracle reads them, so they change no run."""
+    while state.highest_any_height < height:
+        state.highest_any_height += 1
+        state.heights[state.highest_any_height].clients = 0
+        state.heights[state.highest_any_height].any_record = NONE
+    first = state.heights[height]
+    if first.any_record == NONE:
+        first.any_record = record_index
+    elif not _have_equal_values(state.records[record_index].address, state.records[first.any_record].address):
+        state.any_conflict_height = min(state.any_conflict_height, height)
+
+
+@compile_function
 def _finalize(state: State, node_index: int, header: int, address: int) -> None:
     """Store a finalization. The kernel only notes the lowest conflict; the oracle judges them afterwards."""
     node = state.nodes[node_index]
     height = load_int64(address)
+    record_index = store_finalization(state, node_index, header, address)
+    if record_index == NONE:
+        return
+    _compare_with_any_node(state, height, record_index)
     if node.is_honest:
-        record_index = store_finalization(state, node_index, header, address)
-        if record_index == NONE:
-            return
-        while state.highest_height < height:
-            state.highest_height += 1
-            state.heights[state.highest_height].clients = 0
+        state.highest_height = max(state.highest_height, height)
         first = state.heights[height]
         if not first.clients:
             first.record = record_index

@@ -104,7 +104,7 @@ def compile_rules(scenario: Scenario, protocol: Protocol) -> RuleTable:
         # The plug-in encodes a transaction as empty if only its adversary carries it.
         if transaction or index not in transactions:
             rows.extend(_create_rows(rule, index, _get_effect(rule, transaction), type_codes))
-    if len(rows) > state.ROW_CAPACITY // 2:
-        raise InputError(f"the scenario has {len(rows)} atoms; the limit is {state.ROW_CAPACITY // 2}")
+        if len(rows) > state.ROW_CAPACITY // 2:
+            raise InputError(f"rules[{index}]: the scenario exceeds {state.ROW_CAPACITY // 2} atoms")
     rows.sort(key=itemgetter(0))
     return RuleTable(rows, transactions)

@@ -11,7 +11,7 @@ from forkhunt.model.protocol import Adversary, Message, Protocol
 from forkhunt.model.scenario import MAX_UINT64, Corrupt, Crash, Forge, Scenario
 from forkhunt.runtimes.interface import Instance, Runtime
 from forkhunt.simulator import entries, state
-from forkhunt.simulator.disk import recover_files
+from forkhunt.simulator.disk import EMPTY_DISK, Disk, crash_disk
 from forkhunt.simulator.history import MessageHistory, read_message
 from forkhunt.simulator.memory import KernelMemory, get_address, read_payload
 from forkhunt.simulator.result import ClientFailure
@@ -27,15 +27,15 @@ _FAILURE_MESSAGES: Final = {
 }
 
 
-class Disk(NamedTuple):
-    """A node's files at its last crash. Its later operations start at record `first_record`."""
+class CrashState(NamedTuple):
+    """A node's disk at its last crash. Its later operations start at record `first_record`."""
 
-    files: dict[int, bytes]
+    disk: Disk
     first_record: int
     crash_count: int
 
 
-_NEW_DISK: Final = Disk({}, 0, 0)
+_NO_CRASH: Final = CrashState(EMPTY_DISK, 0, 0)
 
 
 class AdversaryCall(NamedTuple):
@@ -48,7 +48,7 @@ class AdversaryCall(NamedTuple):
 
 
 def get_faulty_nodes(scenario: Scenario) -> frozenset[int]:
-    """Return the nodes that count against the fault budget: Byzantine ones, and those wiped."""
+    """Return the nodes that can count against the fault budget, and that a run does not wait for."""
     wiped = (rule.nodes for rule in scenario.rules if isinstance(rule, Crash) and rule.disk == "wipe")
     return frozenset(scenario.byzantine).union(*wiped)
 
@@ -77,7 +77,9 @@ class Run:
         self.rule_table = compile_rules(scenario, protocol)
         self.faulty_nodes = get_faulty_nodes(scenario)
         self.instances: dict[int, Instance] = {}
-        self.disks: dict[int, Disk] = {}
+        self.disks: dict[int, CrashState] = {}
+        # (index of the next record, node)
+        self.wipes: list[tuple[int, int]] = []
         self.failures: list[ClientFailure] = []
         self.adversary_calls: list[AdversaryCall] = []
         self._adversary: Adversary | None = None
@@ -99,6 +101,7 @@ class Run:
             "vote_types": sum(1 << code for code in layout.vote_types if code < 63),
             "unfinished_count": len(set(identities) - self.faulty_nodes),
             "conflict_height": state.HEIGHT_CAPACITY,
+            "any_conflict_height": state.HEIGHT_CAPACITY,
             "arena_address": memory.arena.ctypes.data,
             "scratch_address": memory.scratch.ctypes.data,
             "has_shadows": any(node in shadowed_nodes for node in identities),
@@ -190,7 +193,7 @@ class Run:
         return range(first_shadow, first_shadow + self.memory.nodes["shadow_count"][node])
 
     def _derive_seed(self, node: int) -> int:
-        key = (node + 1) << 32 | self.disks.get(node, _NEW_DISK).crash_count
+        key = (node + 1) << 32 | self.disks.get(node, _NO_CRASH).crash_count
         mixed = (self.scenario.seed ^ key * _SEED_MULTIPLIER) * _SEED_MULTIPLIER & MAX_UINT64
         return (mixed ^ mixed >> 32) >> 1
 
@@ -208,21 +211,23 @@ class Run:
         memory = self.memory
         self.instances.pop(node).stop()
         memory.statuses[node] = state.DOWN
-        disk = self.disks.get(node, _NEW_DISK)
+        if rule.disk == "wipe":
+            self.wipes.append((memory["record_count"], node))
+        previous = self.disks.get(node, _NO_CRASH)
         operations = memory.read_selection(
-            entries.select_disk_operations(memory.states, disk.first_record, node)
+            entries.select_disk_operations(memory.states, previous.first_record, node)
         )
         # Equal for a node and its shadows, so that their files tear alike.
         seed = self.scenario.seed + memory["now"]
         try:
-            files = recover_files(disk.files, operations, rule.disk, seed, self._get_free_disk_space)
+            disk = crash_disk(previous.disk, operations, rule, seed, self._get_free_disk_space)
         except OverflowError:
             entries.fail_node(memory.states, node, state.OVERSIZED_FILES)
             return
-        self.disks[node] = Disk(files, memory["record_count"], disk.crash_count + 1)
+        self.disks[node] = CrashState(disk, memory["record_count"], previous.crash_count + 1)
 
     def _get_free_disk_space(self) -> int:
-        return _DISK_CAPACITY - sum(len(data) for disk in self.disks.values() for data in disk.files.values())
+        return _DISK_CAPACITY - sum(crash.disk.size for crash in self.disks.values())
 
     def _restart(self, node: int, new_client: str | None) -> None:
         row = self.memory.nodes[node]
@@ -230,7 +235,7 @@ class Run:
         if new_client is not None:
             row["client"] = self.client_names.index(new_client)
         self._start_instance(node, row["client"])
-        for file, content in self.disks[node].files.items():
+        for file, content in self.disks[node].disk.files.items():
             if not entries.load_file(self.memory.states, node, file, get_address(content), len(content)):
                 return
 

@@ -16,7 +16,7 @@ from forkhunt.simulator.history import MessageHistory
 from forkhunt.simulator.memory import KernelMemory
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.run import NEVER, AdversaryCall, Run
-from forkhunt.simulator.summary import judge_run, summarize_run
+from forkhunt.simulator.summary import has_honest_fork, summarize_run
 from forkhunt.simulator.trace import Step, read_step
 
 # Rises whenever an existing scenario could run differently (docs/formats.md).
@@ -121,11 +121,7 @@ class Simulator:
             if on_step is not None and (step := read_step(run)) is not None:
                 on_step(step)
             run.serve_requests()
-            if (
-                reason == state.TIMED_OUT
-                and not memory["ignores_conflict"]
-                and not judge_run(run).divergences
-            ):
+            if reason == state.TIMED_OUT and not memory["ignores_conflict"] and not has_honest_fork(run):
                 # A conflict of weights only, or outside the fault model, must not shorten the timeout.
                 memory["ignores_conflict"] = 1
                 reason = state.INTERRUPTED

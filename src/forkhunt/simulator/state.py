@@ -70,14 +70,16 @@ ROW: Final = _define(
 REQUEST: Final = _define("kind subject detail")
 # A record that Python asked for. Its payload is a range of the arena.
 SELECTED: Final = _define("argument detail start end")
-# The first honest finalization of a height, and a mask of the clients that finalized it.
-HEIGHT: Final = _define("record clients")
+# The first honest finalization of a height, a mask of the clients whose honest nodes finalized it,
+# and the first finalization by any node.
+HEIGHT: Final = _define("record clients any_record")
 
 # Copied whole by a checkpoint.
 _SCALARS: Final = """now seed latency_ms jitter_ms batch_ms target_height instance_count
     type_offset height_offset round_offset value_offset header_size vote_types
     progress_time quiet_time highest_round round_change_count
     unfinished_count conflict_height ignores_conflict highest_output_height highest_height
+    any_conflict_height highest_any_height
     digest step_count event_count delivery_count is_exhausted
     event_top free_chunk record_count arena_address arena_size ready_head ready_tail
     row_count timed_row_count partition_count matched_count request_count

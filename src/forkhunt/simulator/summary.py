@@ -1,36 +1,80 @@
 """Turns the kernel state at the end of a run into a `RunResult`."""
 
+from operator import itemgetter
+
 import numpy as np
 
 from forkhunt.model import abi
+from forkhunt.model.protocol import OTHER_DECISION
 from forkhunt.model.scenario import MAX_UINT64
 from forkhunt.simulator import state
 from forkhunt.simulator.deviations import find_deviations
 from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.memory import read_payload
-from forkhunt.simulator.oracle import Judgement, judge_finalizations
+from forkhunt.simulator.oracle import FaultModel, Finalization, Judgement, Wipe, judge_finalizations
 from forkhunt.simulator.result import Ending, RunResult
 from forkhunt.simulator.run import Run
 
 
-def judge_run(run: Run) -> Judgement:
-    """Judge the finalizations of `run` so far."""
+def _list_finalizations(run: Run, conflict_height: int) -> list[tuple[int, Finalization]]:
+    """Return (record index, finalization) pairs. No two reports below `conflict_height` differ."""
     memory = run.memory
-    conflict_height = memory["conflict_height"]
-    if conflict_height == state.HEIGHT_CAPACITY:
-        return Judgement()
     records = memory.get_records()
     is_report = (records["kind"] == abi.FINALIZE) & (records["node"] < memory["instance_count"])
     is_needed = is_report & (records["height"] >= conflict_height)
-    # All reports of a lower height are equal, and one of them is enough to follow the fault budget.
+    # One report of each lower height is enough to follow the fault budget.
     agreed = memory.heights[1:conflict_height]
-    is_needed[agreed["record"][agreed["clients"] != 0]] = True
-    finalizations = [
-        decode_finalization(int(record["node"]), run.client_names[record["client"]], read_payload(record))
-        for record in records[is_needed]
+    indexes = np.where(agreed["clients"] != 0, agreed["record"], agreed["any_record"])
+    is_needed[indexes[indexes != state.NONE]] = True
+    return [
+        (index, decode_finalization(int(row["node"]), run.client_names[row["client"]], read_payload(row)))
+        for index, row in zip(np.flatnonzero(is_needed).tolist(), records[is_needed], strict=True)
     ]
+
+
+def _create_fault_model(run: Run) -> FaultModel:
+    def is_same_decision(left: Finalization, right: Finalization) -> bool:
+        pairs = (left.value, left.detail), (right.value, right.detail)
+        return run.protocol.describe_value_difference(*pairs) != OTHER_DECISION
+
+    nodes = frozenset(range(len(run.scenario.clients)))
+    twins = range(len(nodes), len(nodes) + len(run.scenario.twins))
+    byzantine_nodes = (*run.scenario.byzantine, *twins)
+    return FaultModel(
+        nodes - run.faulty_nodes, byzantine_nodes, run.protocol.get_fault_limit, is_same_decision
+    )
+
+
+def judge_run(run: Run) -> Judgement:
+    """Judge the finalizations of `run` so far."""
+    conflict_height = run.memory["any_conflict_height"]
+    if conflict_height == state.HEIGHT_CAPACITY:
+        return Judgement()
+    # A wipe precedes the record whose index it has, and the sort is stable.
+    events: list[tuple[int, Finalization | Wipe]] = [(index, Wipe(node)) for index, node in run.wipes]
+    events += _list_finalizations(run, conflict_height)
+    events.sort(key=itemgetter(0))
     weights = run.protocol.get_initial_weights(run.scenario)
-    return judge_finalizations(finalizations, weights, run.faulty_nodes, run.protocol.get_fault_limit)
+    return judge_finalizations((event for _, event in events), weights, _create_fault_model(run))
+
+
+def has_honest_fork(run: Run) -> bool:
+    """Test whether honest nodes disagree although all of `run.faulty_nodes` fit the fault budget.
+
+    Only that ends a run early. After any other conflict, a lagging node can still add a divergence.
+    """
+    conflict_height = run.memory["conflict_height"]
+    if conflict_height == state.HEIGHT_CAPACITY:
+        return False
+    model = _create_fault_model(run)._replace(
+        byzantine_nodes=run.faulty_nodes, is_same_decision=lambda _left, _right: False
+    )
+    reports = [
+        item for _, item in _list_finalizations(run, conflict_height) if item.node in model.honest_nodes
+    ]
+    return bool(
+        judge_finalizations(reports, run.protocol.get_initial_weights(run.scenario), model).divergences
+    )
 
 
 def summarize_run(run: Run, reason: int) -> RunResult:
@@ -70,4 +114,5 @@ def summarize_run(run: Run, reason: int) -> RunResult:
         step_digests=memory.step_digests[: memory["step_count"]].tobytes(),
         new_features=tuple(memory.new_features[: memory["feature_count"]].tolist()),
         deviations=find_deviations(memory, run.protocol, run.client_names) if memory["has_shadows"] else (),
+        over_budget_forks=judgement.over_budget_forks,
     )

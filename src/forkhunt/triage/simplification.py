@@ -110,6 +110,11 @@ def _simplify_rule(rule: Rule) -> Iterator[Rule]:
         yield Pause(at=rule.at, nodes=rule.nodes, duration_ms=rule.down_ms)
         if rule.disk != "lose":
             yield structs.replace(rule, disk="lose")
+        if rule.disk == "cache":
+            # The process crash is part of the cause only if a later power loss undoes its writes.
+            yield structs.replace(rule, disk="keep")
+        if rule.torn_writes:
+            yield structs.replace(rule, torn_writes=())
         if rule.client is not None:
             yield structs.replace(rule, client=None)
     if isinstance(rule, NetworkRule) and rule.at.senders is not None:

@@ -12,6 +12,7 @@ _DISK_EFFECTS: Final = {
     "lose": "unsynced writes are lost",
     "tear": "unsynced writes are torn",
     "keep": "unsynced writes are kept",
+    "cache": "only the process, so unsynced writes stay readable and unsynced",
     "wipe": "the disk is erased",
 }
 _DIRECTIONS: Final = {"both": "to and from", "inbound": "to", "outbound": "from"}
@@ -87,7 +88,9 @@ def _format_rule(formatter: Formatter, rule: Rule, transaction: bytes) -> str:
             effect = f"cut traffic {_DIRECTIONS[rule.direction]} {format_nodes(rule.nodes)}"
             effect += f" for {rule.duration_ms} ms"
         case model.Crash():
-            effect = f"crash {format_nodes(rule.nodes)} for {rule.down_ms} ms ({_DISK_EFFECTS[rule.disk]})"
+            effects = [f"file {torn.file} keeps {torn.length} unsynced bytes" for torn in rule.torn_writes]
+            effects.append("other " * bool(effects) + _DISK_EFFECTS[rule.disk])
+            effect = f"crash {format_nodes(rule.nodes)} for {rule.down_ms} ms ({'; '.join(effects)})"
             effect += f" and restart as {rule.client}" * (rule.client is not None)
         case model.Pause():
             effect = f"pause {format_nodes(rule.nodes)} for {rule.duration_ms} ms"

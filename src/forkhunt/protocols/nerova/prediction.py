@@ -5,6 +5,7 @@ rule order with the forged ones last, and every validator signs every certificat
 executes the same bytes with other results, which is a valid test too.
 """
 
+from collections import deque
 from collections.abc import Iterable, Iterator
 from functools import lru_cache, partial
 from operator import attrgetter
@@ -13,7 +14,8 @@ from typing import Final
 from msgspec import Struct
 from msgspec.structs import replace
 
-from forkhunt.model.scenario import EPOCH_MS, MAX_UINT64, Match, Scenario, Skew, Submit
+from forkhunt.model.errors import InputError
+from forkhunt.model.scenario import EPOCH_MS, MAX_RULES, MAX_UINT64, Match, Scenario, Skew, Submit
 from forkhunt.protocols.nerova.addresses import resolve_address
 from forkhunt.protocols.nerova.codec import MAX_BLOCK_TRANSACTIONS, MAX_TIMESTAMP_STEP_MS, MalformedError
 from forkhunt.protocols.nerova.faults import apply_fault
@@ -44,6 +46,8 @@ from forkhunt.protocols.nerova.validators import choose_proposer
 
 # Later than any clock that one `Skew` can produce, and still within an i64 of nanoseconds.
 FUTURE_MS: Final = 4_000_000_000_000
+# Enough for the most rules that a scenario can have, each with the longest well-formed transaction.
+MAX_SCENARIO_STEPS: Final = 8 * MAX_RULES
 _START: Final = Match()
 _get_step = attrgetter("step")
 
@@ -121,6 +125,12 @@ def _predict_blocks(
     submits: tuple[Submit, ...],
     skews: tuple[Skew, ...],
 ) -> Prediction:
+    step_count = sum(step.count for rule in submits for step in rule.transaction.steps)
+    if step_count > MAX_SCENARIO_STEPS:
+        raise InputError(
+            f"the transactions have {step_count} steps in total, with each step's count applied; "
+            f"the limit is {MAX_SCENARIO_STEPS}"
+        )
     pending: dict[int, list[tuple[int, Transaction]]] = {}
     for position, rule in enumerate(submits):
         # Later heights are never reached, and one block stands for them all.
@@ -141,7 +151,7 @@ class _Predictor:
         self.style, self.node_count = genesis.address_style, len(stakes)
         self.skews = skews
         # The (position, transaction) pairs that did not fit into the last block.
-        self.mempool: list[tuple[int, Transaction]] = []
+        self.mempool: deque[tuple[int, Transaction]] = deque()
 
     def predict_block(self, arrivals: list[tuple[int, Transaction]]) -> BlockTrace:
         ledger, genesis = self.ledger, self.ledger.genesis
@@ -151,24 +161,21 @@ class _Predictor:
             clock += skew.offset_ms * (proposer in skew.nodes)
         parent_timestamp = ledger.timestamp
         ledger.begin_block(min(max(clock, parent_timestamp + 1), parent_timestamp + MAX_TIMESTAMP_STEP_MS))
-        candidates = self.mempool + arrivals
-        outcomes = self._fill_block(candidates, parent_timestamp) if candidates else []
+        outcomes = self._fill_block(arrivals, parent_timestamp) if arrivals or self.mempool else []
         queue_size = len(ledger.queue)
         ledger.end_block(genesis.addresses[proposer], range(self.node_count))
         is_clamped = ledger.timestamp != clock
         return BlockTrace(ledger.timestamp, is_clamped, outcomes, queue_size, ledger.stakes, ledger.powers)
 
-    def _fill_block(self, candidates: list[tuple[int, Transaction]], parent_timestamp: int) -> list[Outcome]:
+    def _fill_block(self, arrivals: list[tuple[int, Transaction]], parent_timestamp: int) -> list[Outcome]:
         ledger = self.ledger
         parent_accounts = ledger.accounts.copy()
         outcomes: list[Outcome] = []
         included: list[bytes] = []
-        self.mempool = []
-        candidates.sort(key=lambda candidate: candidate[1].forged)
-        for position, transaction in candidates:
-            if len(included) == MAX_BLOCK_TRANSACTIONS and not transaction.forged:
-                self.mempool.append((position, transaction))
-                continue
+        self.mempool.extend(arrival for arrival in arrivals if not arrival[1].forged)
+        forged = deque(arrival for arrival in arrivals if arrival[1].forged)
+        while queue := (self.mempool if len(included) < MAX_BLOCK_TRANSACTIONS else None) or forged:
+            position, transaction = queue.popleft()
             checkpoint = ledger.create_checkpoint()
             outcome = self._resolve_transaction(position, transaction, checkpoint[0])
             if transaction.fault or not is_within_ranges(outcome.wire):

@@ -43,6 +43,8 @@ RoundKind = Literal["idle", "near", "commit", "split", "decoy", "overturn"]
 _CRASH_POINTS: Final = ("prevote", "precommit", "precommit", "precommit", "sync", "write")
 # A node that locks has logged its prevote, the lock and its precommit before it decides (spec section 9).
 _VOTE_WRITE_COUNT: Final = 3
+# The share of power losses at a vote that follow a process crash.
+_PROCESS_CRASH_SHARE: Final = 0.15
 # Paddings of real votes, which only a height with several rounds provides.
 _OBSERVED_PADDINGS: Final[tuple[Padding, ...]] = ("other_value", "other_round", "other_type")
 # The share of heights that treat half of the honest power as the quorum. If every node's threshold is
@@ -185,6 +187,11 @@ class RoundPlanner:
                 at = Match(self._height, self.round, point, skip=skip)
                 down_ms = random.choice((1, 20, 150)) if point == "precommit" else 1
                 disk: DiskFault = "tear" if point == "write" or random.random() < 0.5 else "lose"
+                if point in ("prevote", "precommit") and random.random() < _PROCESS_CRASH_SHARE:
+                    # The vote is logged but not synced, and is first sent by the restarted process.
+                    skip = 0 if point == "prevote" else random.randint(1, _VOTE_WRITE_COUNT - 1)
+                    write = Match(self._height, self.round, "write", skip=skip)
+                    self.rules.append(Crash(at=write, nodes=nodes, down_ms=1, disk="cache"))
                 self.rules.append(Crash(at=at, nodes=nodes, down_ms=down_ms, disk=disk))
 
     def _tear_logs(self) -> None:
@@ -199,7 +206,7 @@ class RoundPlanner:
         random = self._random
         self._vote("precommit", group, block)
         at = Match(self._height, self.round, "write", skip=_VOTE_WRITE_COUNT + random.choice((0, 0, 0, 1, 2)))
-        disk: DiskFault = random.choice(("keep", "tear", "lose"))
+        disk: DiskFault = random.choice(("keep", "tear", "lose", "cache"))
         self.rules.append(Crash(at=at, nodes=sort_nodes(group), down_ms=1, disk=disk))
 
     def _end_round(self, prevoted: Iterable[int], precommitted: Iterable[int]) -> None:
