@@ -53,7 +53,7 @@ def format_result(result: RunResult, scenario: Scenario, protocol: Protocol) -> 
     lines = [line for divergence in result.divergences for line in format_divergence(divergence, protocol)]
     lines = lines or ["No divergence."]
     diverging_nodes = {node for found in result.divergences for side in found.sides for node in side.nodes}
-    if labelled := [n for n in diverging_nodes if n in scenario.byzantine or n >= len(scenario.clients)]:
+    if labelled := sorted(diverging_nodes.intersection(scenario.byzantine)):
         lines.append(
             f"Byzantine {format_nodes(labelled)} ran an unmodified build, so its execution is compared."
         )

@@ -51,8 +51,12 @@ class Judgement(NamedTuple):
 
 
 class FaultModel(NamedTuple):
-    """`honest_nodes` are never faulty, `byzantine_nodes` always, and the others after a `Wipe`."""
+    """`honest_nodes` are never faulty, `byzantine_nodes` always, and the others after a `Wipe`.
 
+    Events name a twin by its own index. A judgement names the node that `identities` maps it to.
+    """
+
+    identities: Sequence[int]
     honest_nodes: Collection[int]
     byzantine_nodes: Collection[int]
     get_fault_limit: Callable[[int], int]
@@ -103,10 +107,10 @@ def _group_by_decision(reports: Iterable[_Report], model: FaultModel) -> list[li
     return decisions
 
 
-def _create_divergence(reports: Sequence[_Report]) -> Divergence:
+def _create_divergence(reports: Sequence[_Report], model: FaultModel) -> Divergence:
     sides = []
     for value, group in sorted(_group_by_value(reports).items()):
-        nodes = tuple(sorted({report.finalization.node for report in group}))
+        nodes = tuple(sorted({model.identities[report.finalization.node] for report in group}))
         clients = tuple(sorted({report.finalization.client for report in group}))
         sides.append(Side(value, group[0].finalization.detail, nodes, clients))
     return Divergence(reports[0].finalization.height, tuple(sides))
@@ -141,13 +145,13 @@ def _judge_height(reports: Sequence[_Report], budget_end: float, model: FaultMod
             has_two_nodes = len({report.finalization.node for report in compared}) > 1
             if len(values) > 1 and has_two_nodes and not any(values <= known for known in reported_values):
                 reported_values.append(values)
-                divergences.append(_create_divergence(compared))
+                divergences.append(_create_divergence(compared, model))
         first_values: dict[_Incarnation, bytes] = {}
         for finalization, position, incarnation, _ in sorted(group, key=lambda report: report.position):
             if first_values.setdefault(incarnation, finalization.value) != finalization.value:
-                contradictions[position] = finalization
+                contradictions[position] = finalization._replace(node=model.identities[finalization.node])
     has_fork = len(decisions) > max(1, len(_group_by_decision(in_budget, model)))
-    forks = (_create_divergence(reports),) if has_fork else ()
+    forks = (_create_divergence(reports, model),) if has_fork else ()
     return Judgement(tuple(divergences), tuple(contradictions.values()), forks)
 
 

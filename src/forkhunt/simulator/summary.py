@@ -37,11 +37,13 @@ def _create_fault_model(run: Run) -> FaultModel:
         pairs = (left.value, left.detail), (right.value, right.detail)
         return run.protocol.describe_value_difference(*pairs) != OTHER_DECISION
 
-    nodes = frozenset(range(len(run.scenario.clients)))
-    twins = range(len(nodes), len(nodes) + len(run.scenario.twins))
-    byzantine_nodes = (*run.scenario.byzantine, *twins)
+    identities = [*range(len(run.scenario.clients)), *run.scenario.twins]
     return FaultModel(
-        nodes - run.faulty_nodes, byzantine_nodes, run.protocol.get_fault_limit, is_same_decision
+        identities=identities,
+        honest_nodes=frozenset(identities) - run.faulty_nodes,
+        byzantine_nodes=[index for index, node in enumerate(identities) if node in run.scenario.byzantine],
+        get_fault_limit=run.protocol.get_fault_limit,
+        is_same_decision=is_same_decision,
     )
 
 
