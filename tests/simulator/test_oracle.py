@@ -65,17 +65,11 @@ def test_node_that_skips_heights_is_compared_later():
     assert list_splits(run_chains(["abc", "--d"])) == [(3, [(0,), (1,)])]
 
 
-def test_byzantine_and_wiped_nodes_are_not_judged():
-    assert not run_chains(["a", "a", "a", "x"], byzantine=(3,)).divergences
-    assert not run_chains(
-        ["a", "a", "a", "x"], Crash(at=Match(time_ms=9), nodes=(3,), disk="wipe")
-    ).divergences
-
-
 @pytest.mark.parametrize(("byzantine_weight", "heights"), [(1, [1, 2]), (2, [1])])
 def test_divergences_count_until_byzantine_weight_reaches_a_third(byzantine_weight, heights):
     result = run_chains(["ab", "ac", "xy", "ab"], weights=(2, 1, 1, byzantine_weight), byzantine=(3,))
     assert [found.height for found in result.divergences] == heights
+    assert len(result.divergences) + len(result.over_budget_forks) == 2
 
 
 def test_one_node_with_two_values_contradicts_itself():

@@ -48,7 +48,7 @@ class AdversaryCall(NamedTuple):
 
 
 def get_faulty_nodes(scenario: Scenario) -> frozenset[int]:
-    """Return the nodes that can count against the fault budget, and that a run does not wait for."""
+    """Return the nodes that can count against the fault budget: Byzantine ones, and those to be wiped."""
     wiped = (rule.nodes for rule in scenario.rules if isinstance(rule, Crash) and rule.disk == "wipe")
     return frozenset(scenario.byzantine).union(*wiped)
 
@@ -76,6 +76,9 @@ class Run:
             raise InputError(f"the encoded genesis exceeds {abi.PAYLOAD_CAPACITY} bytes")
         self.rule_table = compile_rules(scenario, protocol)
         self.faulty_nodes = get_faulty_nodes(scenario)
+        nodes = frozenset(range(len(scenario.clients)))
+        # The run lasts until these finish. It must last even if a rule wipes every node later.
+        self._awaited_nodes = nodes - self.faulty_nodes or nodes.difference(scenario.byzantine)
         self.instances: dict[int, Instance] = {}
         self.disks: dict[int, CrashState] = {}
         # (index of the next record, node)
@@ -99,7 +102,7 @@ class Run:
             "instance_count": len(identities),
             "header_size": layout.size,
             "vote_types": sum(1 << code for code in layout.vote_types if code < 63),
-            "unfinished_count": len(set(identities) - self.faulty_nodes),
+            "unfinished_count": len(self._awaited_nodes),
             "conflict_height": state.HEIGHT_CAPACITY,
             "any_conflict_height": state.HEIGHT_CAPACITY,
             "arena_address": memory.arena.ctypes.data,
@@ -169,7 +172,7 @@ class Run:
         clients = [self.client_names.index(self.scenario.clients[identity]) for identity in identities]
         crashing_nodes = get_crashing_nodes(self.scenario)
         keeps_disk = [node in crashing_nodes for node in range(len(identities))]
-        is_honest = [identity not in self.faulty_nodes for identity in identities]
+        is_honest = [identity in self._awaited_nodes for identity in identities]
         shadow_limit = min(len(self.client_names) - 1, state.MAX_SHADOWS)
         shadow_counts = [
             shadow_limit * (honest and node in shadowed_nodes) for node, honest in enumerate(is_honest)
