@@ -58,3 +58,45 @@ Still open: a restart checks every frame of the block file in one step, so about
 A fixed 10 s without a finalization reported 15 stalls in 5,000 clean scenarios. Those examined were slow, not stuck: a
 locked minority needs one of its own to be the proposer, which can take many rounds. A longer timeout would make every real
 stall dearer, so a new round now counts as progress, up to 16 of them. The same 5,000 then gave no stall.
+
+## Faulty nodes and the oracle
+
+The first oracle dropped every report of a Byzantine or wiped node, and every height beyond the fault budget. Labelling
+two idle nodes of six as Byzantine turned a divergence into "No divergence" with the same trace digest.
+
+Two separate properties make finalized values equal, and only one needs the budget:
+
+- **Agreement.** Nodes decide the same block. It is judged for reports that were made while the node was not faulty and
+  the faulty weight fit the limit of every validator set up to that height. A prefix of a run is itself a run, so a
+  later wipe excuses nothing. Other different decisions are `over_budget_forks`.
+- **Determinism.** Equal history and an equal block give an equal value. It is judged for all nodes. The plug-in's
+  `describe_value_difference` tells the two apart; Raft calls every difference a decision, so it has no such check.
+
+Why a Byzantine node's execution is evidence: the harness never alters the node. It runs its build, and the adversary adds
+messages, which an honest node could receive too. Those can change *which* block it decides (it may trust a message forged
+with its own key), so another decision is only labelled. They cannot change what a decided block does. A twin is another
+unmodified instance with its own disk, so it has its own history, as has a node after a wipe. A block that only an
+over-budget coalition could decide must still be valid for a node to execute it, and execution is defined for every valid
+block. A node that skips the height of an over-budget fork has an unknown history, and is not compared further.
+
+The option of a counted notice for the labelled node was rejected: the gate would pass a build that it saw compute wrong
+state. The cost of a divergence was not foreseen: a fix is verified with shadows, and faulty nodes had none, so such a
+finding stayed inconclusive on fixed builds. They now have shadows, of which only execution differences are reported.
+
+Stored bundles keep their values, because a divergence among honest nodes lists only those, and a third value on a faulty
+node makes a second divergence. They keep their digests, because the same nodes are awaited and the same conflicts shorten
+the timeout. The one exception is a scenario whose rules wipe every node that is not Byzantine: it ended at 0 ms with
+nothing judged, so it could hold no finding, and it now runs.
+
+On correct builds, 4,000 Nerova scenarios with at least half of the nodes Byzantine gave 2,222 runs with labelled forks,
+and 2,000 Raft scenarios with wipes gave 455. Neither gave a divergence or a self-contradiction. Ordinary generation
+crosses the budget too, through stake changes: 7 of 32,000 scenarios forked that way, and had been invisible.
+
+## Process crashes
+
+Whatever survived a crash used to be durable, so no scenario could show a client that skips its sync at startup. With
+`disk = "cache"` the disk keeps the durable files and the unsynced operations apart, and the restarted node reads both. The
+witness needs no Byzantine node: three nodes log a precommit, crash before the sync, resend it, and lose power.
+
+The Raft adapters had exactly this bug. With process crashes, 12 of 5,000 generated scenarios trapped, the eight
+examined in `commit_to` of the Rust library. With a sync at startup, 0 of 6,000 did.

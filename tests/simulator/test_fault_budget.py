@@ -152,3 +152,10 @@ def test_byzantine_label_does_not_hide_an_execution_bug(magic_simulator, clean_s
     result = magic_simulator.run(scenario)
     assert_judgement(result, divergences=[(1, [(0, 1, 3), (2,)])])
     assert_judgement(clean_simulator.run(scenario))
+
+
+def test_shadows_see_the_execution_of_a_byzantine_node(magic_simulator):
+    scenario = load_scenario(INPUTS / "byzantine-c.toml", magic_simulator.runtimes)
+    result = magic_simulator.run(scenario, has_shadows=True, shadowed_nodes={2})
+    assert [(found.node, found.clients, found.height) for found in result.deviations] == [(2, ("c",), 1)]
+    assert result.faulty_finalized_heights[2] >= 1

@@ -1,5 +1,7 @@
 """The outcome of one run."""
 
+from collections.abc import Mapping
+from types import MappingProxyType
 from typing import Literal, NamedTuple
 
 from forkhunt.simulator.deviations import Deviation
@@ -43,6 +45,8 @@ class RunResult(NamedTuple):
     deviations: tuple[Deviation, ...]
     # Different values that faulty nodes can explain. They are counted, and are no findings.
     over_budget_forks: tuple[Divergence, ...] = ()
+    # As `finalized_heights`, for the Byzantine and wiped nodes, which a run does not wait for.
+    faulty_finalized_heights: Mapping[int, int] = MappingProxyType({})
 
     def get_divergence(self, height: int) -> Divergence | None:
         """Return the first divergence at `height`, if there is one."""

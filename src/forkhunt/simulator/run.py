@@ -174,8 +174,10 @@ class Run:
         keeps_disk = [node in crashing_nodes for node in range(len(identities))]
         is_honest = [identity in self._awaited_nodes for identity in identities]
         shadow_limit = min(len(self.client_names) - 1, state.MAX_SHADOWS)
+        # Twins have no shadows.
         shadow_counts = [
-            shadow_limit * (honest and node in shadowed_nodes) for node, honest in enumerate(is_honest)
+            shadow_limit * (node == identity and node in shadowed_nodes)
+            for node, identity in enumerate(identities)
         ]
         first_shadows = []
         for node, shadow_count in enumerate(shadow_counts):

@@ -57,7 +57,7 @@ class Simulator:
     ) -> RunResult:
         """Run `scenario` from the start.
 
-        `has_shadows` also feeds the inputs of the honest `shadowed_nodes` to other builds, if the
+        `has_shadows` also feeds the inputs of the `shadowed_nodes` to other builds, if the
         protocol's outputs are comparable; it changes the trace digest. `on_step` streams the trace.
         The run stops early after the step that reaches `stop_event_count`.
         """

@@ -8,7 +8,7 @@ from forkhunt.model import abi
 from forkhunt.model.protocol import OTHER_DECISION
 from forkhunt.model.scenario import MAX_UINT64
 from forkhunt.simulator import state
-from forkhunt.simulator.deviations import find_deviations
+from forkhunt.simulator.deviations import FINALIZATION_PREFIX, Deviation, find_deviations
 from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.memory import read_payload
 from forkhunt.simulator.oracle import FaultModel, Finalization, Judgement, Wipe, judge_finalizations
@@ -79,6 +79,17 @@ def has_honest_fork(run: Run) -> bool:
     )
 
 
+def _list_deviations(run: Run) -> tuple[Deviation, ...]:
+    """A faulty node can receive messages that were forged with its own key, so only its execution counts."""
+    is_honest = run.memory.nodes["is_honest"]
+    return tuple(
+        deviation
+        for deviation in find_deviations(run.memory, run.protocol, run.client_names)
+        if is_honest[deviation.node]
+        or (deviation.behavior.startswith(FINALIZATION_PREFIX) and not deviation.is_decisive)
+    )
+
+
 def summarize_run(run: Run, reason: int) -> RunResult:
     """Return the result of `run`, which the kernel ended for `reason`."""
     memory = run.memory
@@ -115,6 +126,11 @@ def summarize_run(run: Run, reason: int) -> RunResult:
         },
         step_digests=memory.step_digests[: memory["step_count"]].tobytes(),
         new_features=tuple(memory.new_features[: memory["feature_count"]].tolist()),
-        deviations=find_deviations(memory, run.protocol, run.client_names) if memory["has_shadows"] else (),
+        deviations=_list_deviations(run) if memory["has_shadows"] else (),
         over_budget_forks=judgement.over_budget_forks,
+        faulty_finalized_heights={
+            node: int(nodes["finalized_height"][node])
+            for node in sorted(run.faulty_nodes - heights.keys())
+            if nodes["status"][node] != state.FAILED
+        },
     )
