@@ -260,3 +260,20 @@ def test_state_does_not_grow_with_the_product_of_hits_and_build_sets(tmp_path):
     assert len(data) < 200_000
     state = checkpoint.decode_checkpoint(checkpoint.compress_checkpoint(data))
     assert [reruns.count_tasks(state, state.builds[key]) for key in "12"] == [{}, {"rerun": 31_250}]
+
+
+def test_reruns_on_old_builds_get_only_a_share_of_a_busy_fleet_and_use_up_no_duration(cluster, worker):
+    worker.run_clean_campaign()
+    campaign = cluster.start_campaign(Behavior(salt=1), duration_s=3600)
+    hits = tuple(b"%d" % index for index in range(10 * reruns.MAX_BATCH_LENGTH))
+    duplicate = Duplicate("a", len(hits), fake_engine.create_reproduction(b"0", "a"), hits)
+    outcome = tasks.Explored(ExploreResult(Statistics(), duplicates=(duplicate,)))
+    worker.submit_outcome(worker.take_task(tasks.ExploreTask), outcome, work_seconds=0.0)
+    assigned = worker.poll_tasks(8)
+    assert [tasks.get_kind(task) for task in assigned] == ["rerun"] * 2 + ["explore"] * 6
+    worker.submit_outcome(assigned[0], PASSED)
+    worker.poll_tasks(0)
+    assert cluster.connect_client(worker.coordinator).get_campaign(campaign).elapsed_s == 0
+
+    cluster.admin.stop_campaign(campaign)
+    assert [tasks.get_kind(task) for task in worker.poll_tasks(8)] == ["rerun"] * 7

@@ -34,7 +34,7 @@ def remove_kept_batches(state: State) -> set[tuple[str, str, int, int]]:
         for series in builds.series.values():
             indexes = (index for chunk in series.chunks for index in chunk)
             batches.update((builds.id, series.kind, series.payload_stream, index) for index in indexes)
-        builds.series = {}
+        builds.series, builds.kept_batch_count = {}, 0
     return batches
 
 

@@ -19,7 +19,7 @@ from forkhunt.cluster.storage.messages import ExchangeReply, ExchangeRequest
 from forkhunt.model.errors import UnavailableError
 
 # Raise the version whenever `State` or the reducer changes. Other versions are ignored.
-HEADER: Final = b"forkhunt checkpoint 4\n"
+HEADER: Final = b"forkhunt checkpoint 5\n"
 RECORDS_PER_CHECKPOINT: Final = 200_000
 CHECK_INTERVAL_S: Final = 10.0
 HEDGE_DELAY_S: Final = 0.3

@@ -39,6 +39,8 @@ MIN_SCENARIO_LIMIT: Final = 4
 INITIAL_UNIT_WINDOW: Final = 64
 MIN_CANDIDATE_BACKLOG: Final = 4
 MIN_QUARANTINED_UNITS_TO_CLOSE: Final = 4
+# Each hit of a search is a rerun on every earlier release, so those get a share of a busy fleet only.
+EXECUTORS_PER_OLD_RERUN: Final = 4
 # Beyond this many hits in a campaign, those that an experiment tied to a known cause are only counted.
 MAX_KEPT_HITS: Final = 1_000_000
 
@@ -55,10 +57,7 @@ def find_urgent_tasks(state: State, fleet: Fleet) -> Iterator[Task]:
             # Another recheck cannot change the verdict of blocked builds.
             if task_type is not RecheckTask or builds.id in active or not builds.saved:
                 yield from _find_unleased(builds, task_type, fleet)
-    campaign_filters = {poll.campaign for poll in fleet.workers.values()}
-    for builds in reversed(state.builds.values()):
-        if any(_is_served(state, campaign_id, builds) for campaign_id in campaign_filters):
-            yield from _find_reruns(state, builds, fleet)
+    yield from _find_reruns(state, fleet, max(1, fleet.executor_count // EXECUTORS_PER_OLD_RERUN))
 
 
 def find_spare_tasks(state: State, fleet: Fleet) -> Iterator[Task]:
@@ -67,6 +66,7 @@ def find_spare_tasks(state: State, fleet: Fleet) -> Iterator[Task]:
         yield from _find_analyses(builds, fleet, fleet.executor_count // 8)
     for builds in state.builds.values():
         yield from _find_unleased(builds, RecheckTask, fleet)
+    yield from _find_reruns(state, fleet, fleet.executor_count)
 
 
 def can_run_task(state: State, fleet: Fleet, poll: PollRequest, task: Task) -> bool:
@@ -158,13 +158,21 @@ def _has_backlog(builds: BuildState, fleet: Fleet) -> bool:
     return len(builds.get_tasks(AnalyzeTask)) >= max(MIN_CANDIDATE_BACKLOG, 2 * fleet.executor_count)
 
 
-def _find_reruns(state: State, builds: BuildState, fleet: Fleet) -> Iterator[Task]:
-    """Wait for rechecks and analyses, and start slowly: every hit of an unknown cause is a candidate."""
-    if builds.get_tasks(RecheckTask) or _has_backlog(builds, fleet):
-        return
-    tasks = islice(reruns.find_reruns(state, builds), INITIAL_UNIT_WINDOW + builds.completed_rerun_count)
-    if (first := next(tasks, None)) and not reruns.is_superseded(state, builds):
-        yield from (task for task in chain([first], tasks) if task.id not in fleet.leases)
+def _find_reruns(state: State, fleet: Fleet, old_limit: int) -> Iterator[Task]:
+    """Yield unleased reruns. At most `old_limit` run at once on builds that are no longer current."""
+    campaign_filters = {poll.campaign for poll in fleet.workers.values()}
+    current_keys = reruns.find_current_keys(state)
+    current: list[Iterator[Task]] = []
+    old: list[Iterator[Task]] = []
+    for builds in reversed(state.builds.values()):
+        # Every hit of a cause that is not known yet is a candidate, so reruns wait, and start slowly.
+        is_held_back = builds.get_tasks(RecheckTask) or _has_backlog(builds, fleet)
+        is_served = any(_is_served(state, campaign_id, builds) for campaign_id in campaign_filters)
+        if is_served and not is_held_back and not reruns.is_superseded(state, builds, current_keys):
+            window = INITIAL_UNIT_WINDOW + builds.completed_rerun_count
+            tasks = islice(reruns.find_reruns(state, builds), window)
+            (current if builds.digest_key in current_keys else old).append(tasks)
+    return (task for task in chain(*current, islice(chain(*old), old_limit)) if task.id not in fleet.leases)
 
 
 def _find_unleased(builds: BuildState, task_type: type[Task], fleet: Fleet) -> Iterator[Task]:

@@ -219,7 +219,8 @@ def _complete_task(state: State, record: records.TaskCompleted) -> None:
     builds.cpu_seconds[get_kind(task)] = builds.cpu_seconds.get(get_kind(task), 0.0) + record.cpu_seconds
     builds.over_budget_fork_count += record.statistics.over_budget_fork_count
     builds.dropped_hit_count += record.dropped_hit_count
-    state.work_seconds += record.work_seconds
+    # The hits of an earlier campaign must not use up the time that was planned for the search.
+    state.work_seconds += 0.0 if isinstance(task, RerunTask) else record.work_seconds
     match task:
         case RerunTask():
             builds.completed_rerun_count += 1

@@ -34,6 +34,7 @@ def keep_batch(origin: BuildState, kind: BatchKind, stream: int, payload: Positi
         series.last_chunk_weight = 0
     series.chunks[-1].append(payload[1])
     series.last_chunk_weight += weight
+    origin.kept_batch_count += 1
 
 
 def find_origins(state: State, builds: BuildState) -> Iterator[BuildState]:
@@ -46,7 +47,11 @@ def find_origins(state: State, builds: BuildState) -> Iterator[BuildState]:
 
 def find_reruns(state: State, builds: BuildState) -> Iterator[RerunTask]:
     """Yield the reruns that `builds` owes, except those in quarantine."""
-    for origin in find_origins(state, builds):
+    origins = list(find_origins(state, builds))
+    # The scheduler asks in every pass, and most build sets owe nothing.
+    for origin in (
+        origins if sum(item.kept_batch_count for item in origins) > builds.rerun_batch_count else ()
+    ):
         for series_id, series in origin.series.items():
             for indexes in _get_open_chunks(builds, series_id, series):
                 tasks = (_create_task(builds, origin, series_id, index) for index in indexes)
@@ -89,7 +94,9 @@ def complete_rerun(state: State, builds: BuildState, task: RerunTask, end: int) 
     cursor = builds.rerun_cursors.setdefault(task.series, RerunCursor())
     cursor.offsets.update(dict.fromkeys(range(cursor.next_chunk, task.chunk + 1), 0))
     cursor.next_chunk = max(cursor.next_chunk, task.chunk + 1)
-    cursor.offsets[task.chunk] = max(task.start, end)
+    end = max(task.start, min(end, len(chunks[task.chunk])))
+    cursor.offsets[task.chunk] = end
+    builds.rerun_batch_count += end - task.start
     # The last chunk can still grow, so its offset stays.
     cursor.offsets = {
         index: offset
@@ -99,17 +106,18 @@ def complete_rerun(state: State, builds: BuildState, task: RerunTask, end: int) 
     return end > task.start
 
 
-def is_superseded(state: State, builds: BuildState) -> bool:
-    """Return whether `builds` is blocked, closed and followed by other builds, so that no rerun matters."""
-    if not any(other.saved for other in state.get_equivalent_builds(builds.id)):
-        return False
-    protocol = builds.build_set.protocol
-    campaigns = [item for item in state.campaigns.values() if item.spec.build_set.protocol == protocol]
-    latest = max(campaigns, key=lambda item: (item.started_at, item.id))
-    return not any(
-        state.builds[item.build_set].digest_key == builds.digest_key
-        for item in campaigns
-        if item is latest or item.close_reason is None
+def find_current_keys(state: State) -> set[str]:
+    """Return the digest keys of the open campaigns, and of the latest campaign of each protocol."""
+    campaigns = sorted(state.campaigns.values(), key=lambda item: (item.started_at, item.id))
+    latest = {item.spec.build_set.protocol: item for item in campaigns}
+    current = [*latest.values(), *(item for item in campaigns if item.close_reason is None)]
+    return {state.builds[item.build_set].digest_key for item in current}
+
+
+def is_superseded(state: State, builds: BuildState, current_keys: Collection[str]) -> bool:
+    """Return whether `builds` is blocked and no longer current, so that no rerun on it matters."""
+    return builds.digest_key not in current_keys and any(
+        other.saved for other in state.get_equivalent_builds(builds.id)
     )
 
 

@@ -118,6 +118,8 @@ class BuildState(Struct):
     # By series id: the scenarios that this set keeps, and how far it has rerun those of other sets.
     series: dict[str, Series] = {}
     rerun_cursors: dict[str, RerunCursor] = {}
+    kept_batch_count: int = 0
+    rerun_batch_count: int = 0
     completed_rerun_count: int = 0
     # By the id of the analysis: the origin of each divergence in a rerun that has no cause yet.
     unexplained_reruns: dict[str, str] = {}
@@ -177,7 +179,7 @@ class State(Struct):
     added_ids: set[str] = set()
     # The stored ids of campaigns, by the id that this release derives from their specs.
     stored_campaign_ids: dict[str, str] = {}
-    # The sum of `Submission.work_seconds` over all completed tasks.
+    # The sum of `Submission.work_seconds` over all completed tasks but reruns.
     work_seconds: float = 0.0
 
     def resolve_campaign_id(self, campaign_id: str) -> str:

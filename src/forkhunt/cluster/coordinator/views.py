@@ -46,7 +46,8 @@ def describe_campaign(
     kinds = {
         kind for other in state.get_equivalent_builds(builds.id) for kind in reruns.count_tasks(state, other)
     }
-    has_work = bool(kinds - {"rerun"}) or (bool(kinds) and not reruns.is_superseded(state, builds))
+    if "rerun" in kinds and reruns.is_superseded(state, builds, reruns.find_current_keys(state)):
+        kinds.remove("rerun")
     # Triage on any builds can save a finding, which these builds then have to be rechecked for.
     has_triage = any(
         any(other.get_tasks(item) for item in TRIAGE_TASK_TYPES) or other.find_confirmed_occurrences()
@@ -60,7 +61,7 @@ def describe_campaign(
         started_at=campaign.started_at,
         elapsed_s=campaign.elapsed_s,
         close_reason=campaign.close_reason,
-        is_settled=campaign.close_reason is not None and not has_work and not has_triage,
+        is_settled=campaign.close_reason is not None and not kinds and not has_triage,
         statistics=campaign.statistics,
         task_counts=reruns.count_tasks(state, builds),
         cpu_seconds=builds.cpu_seconds,

@@ -9,6 +9,7 @@ const REPORT_KINDS = [
   ["nondeterminism", "Nondeterminism"],
   ["self_contradiction", "Self-contradictions"],
   ["client_failure", "Client failures", "client_failure_count"],
+  ["deviation", "Deviations", "deviation_count"],
   ["stall", "Stalls", "stall_count"],
   ["lag", "Lag", "lag_count"],
 ];
@@ -69,11 +70,12 @@ export function renderReports(reports, { statistics }) {
     formatCount(groups[index].length),
     counter ? formatCount(statistics[counter]) : "",
   ]);
-  const rows = groups.flat().slice(0, MAX_LISTED_REPORTS).map(({ kind, client, message, id }) =>
+  const sorted = groups.flat().sort((first, second) => second.is_blocking - first.is_blocking);
+  const rows = sorted.slice(0, MAX_LISTED_REPORTS).map(({ kind, client, message, id, is_blocking }) =>
     createElement(
       "div.report",
       createBadge(kind),
-      createElement("b", ` ${client ?? ""}`),
+      createElement("b", ` ${client ?? ""}${is_blocking ? " (blocking)" : ""}`),
       createElement("div.message", message, createElement("code", id)),
     ),
   );
