@@ -16,6 +16,7 @@ from history.events import (
     CorrectBuilds,
     Crash,
     Event,
+    Inspection,
     Isolation,
     Recheck,
     Replay,
@@ -62,6 +63,8 @@ def check_history(events: Sequence[Event], clock_error_s: float = 0.0) -> list[V
         *checker.check_campaign_writes(),
         *checker.check_immutable_content(),
         *checker.check_audit(),
+        *checker.check_finding_reads(),
+        *checker.check_inspections(),
         *checker.check_replays(),
         *checker.check_lists(),
         *checker.check_signatures(),
@@ -150,6 +153,18 @@ class _Checker:
         for finding, time in self._shown_at.items():
             if time < start and finding not in exported:
                 yield Violation("lost_finding", f"{finding} was shown at {time:.3f}, and cannot be exported")
+
+    def check_finding_reads(self) -> Iterator[Violation]:
+        """A later upload can bring a lost build back, so the audit alone would miss the loss."""
+        for request in self._requests:
+            is_missing = request.operation == "finding" and request.outcome in ("not_found", "rejected")
+            if is_missing and self._shown_at[request.subject] < request.start:
+                yield _report("lost_finding", request, str(request.error))
+
+    def check_inspections(self) -> Iterator[Violation]:
+        for event in select_events(self._events, Inspection):
+            if event.missing_build_count or event.missing_record_count:
+                yield Violation("unverified_ready", str(event))
 
     def check_replays(self) -> Iterator[Violation]:
         outcomes: dict[tuple[str, bool], str] = {}

@@ -2,9 +2,17 @@
 
 import random
 import shutil
+import sqlite3
 import subprocess
 import sys
+from collections.abc import Iterable
+from contextlib import closing, suppress
 from pathlib import Path
+
+DATABASE_NAME = "log.sqlite"
+BUILDS_NAME = "builds"
+PAGE_SIZE = 4096
+MAX_CORRUPT_PAGES = 4
 
 
 def compile_fsync_library(directory: Path) -> Path:
@@ -46,6 +54,31 @@ class Disk:
             for _ in range(3 if content else 0):
                 content[generator.randrange(len(content))] ^= 1 << generator.randrange(8)
             path.write_bytes(content)
+        self._mark_synced()
+
+    def corrupt_database(self, generator: random.Random) -> None:
+        """Zero or garble a few pages, each whole or in part."""
+        path = self.directory / DATABASE_NAME
+        # The write-ahead log would hide damage to the pages that it holds.
+        with closing(sqlite3.connect(path)) as connection, suppress(sqlite3.DatabaseError):
+            connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        page_count = path.stat().st_size // PAGE_SIZE
+        with path.open("r+b") as file:
+            for index in range(generator.randint(1, MAX_CORRUPT_PAGES)):
+                size = generator.choice([PAGE_SIZE, generator.randint(1, PAGE_SIZE)]) if index else PAGE_SIZE
+                file.seek(
+                    generator.randrange(page_count) * PAGE_SIZE + generator.randint(0, PAGE_SIZE - size)
+                )
+                file.write(generator.choice([bytes, generator.randbytes])(size))
+        self._mark_synced()
+
+    def corrupt_builds(self, digests: Iterable[str], generator: random.Random) -> None:
+        """Change one byte of each build, or truncate it."""
+        for path in filter(Path.exists, (self.directory / BUILDS_NAME / digest for digest in digests)):
+            if content := bytearray(path.read_bytes()):
+                offset = generator.randrange(len(content))
+                content[offset] ^= generator.randint(1, 255)
+                path.write_bytes(generator.choice([content, content, content[:offset], b""]))
         self._mark_synced()
 
     def drop_unsynced_writes(self) -> None:

@@ -128,6 +128,15 @@ class Repair(Event):
     end: float
 
 
+class Inspection(Event):
+    """The saved builds and records that were missing or corrupt on `node` when it first read `ready`."""
+
+    node: str
+    time: float
+    missing_build_count: int = 0
+    missing_record_count: int = 0
+
+
 class Crash(Event):
     """A node exited without an injected fault."""
 
@@ -160,6 +169,7 @@ AnyEvent = (
     | Fault
     | Isolation
     | Repair
+    | Inspection
     | Crash
     | Replay
     | Audit

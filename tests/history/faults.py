@@ -19,10 +19,11 @@ from history.events import (
     Repair,
     get_time,
 )
+from history.inspection import Inspector
 from history.load import Load
 from history.local_cluster import LocalCluster
 from history.network import Direction
-from history.nodes import inspect_storage, is_healthy, wait_until, wait_until_repaired
+from history.nodes import inspect_storage, is_healthy, wait_until, wait_until_healthy, wait_until_repaired
 
 SERVERS = (*STORAGE_NODES, *COORDINATORS)
 # The relative frequency of each fault in the long form.
@@ -38,6 +39,9 @@ WEIGHTS = {
     "old_disk": 1,
     "old_disk_with_unread_write": 1,
     "corrupt_disk": 1,
+    "corrupt_databases": 1,
+    "corrupt_builds": 1,
+    "corrupt_databases_and_builds": 1,
     "stale_coordinator": 1,
     "storage_minority": 1,
     "random_partition": 1,
@@ -55,6 +59,7 @@ class FaultInjector:
         self._cluster = cluster
         self._load = load
         self._recorder = recorder
+        self._inspector = Inspector(cluster.config)
         self._random = random.Random(seed)
         self._max_duration_s = max_duration_s
 
@@ -197,6 +202,7 @@ class FaultInjector:
         cluster = self._cluster
         damaged, intact, lagging = self._random.sample(STORAGE_NODES, 3)
         coordinator = self._random.choice(COORDINATORS)
+        self._inspector.read_saved_data()
         self._pause_node(damaged, cluster.nodes[damaged].disk.save_backup)
         with self._partition(self._get_links([lagging]), drops_held_bytes=True):
             campaign = self._save_write()
@@ -207,6 +213,7 @@ class FaultInjector:
         wait_until(partial(inspect_storage, cluster.config, damaged), f"{damaged} answers")
         self._load.client.query_gate(coordinator, campaign)
         cluster.start_nodes([intact])
+        self._recorder.record_event(self._inspector.inspect_when_ready(cluster.nodes[damaged]))
         wait_until_repaired(cluster.config, damaged)
         self._recorder.record_event(Repair(damaged, start, get_time()))
         return [damaged, intact, lagging, coordinator]
@@ -236,6 +243,39 @@ class FaultInjector:
         wait_until_repaired(cluster.config, damaged)
         self._recorder.record_event(Repair(damaged, start, get_time()))
         return [damaged, intact, lagging, *COORDINATORS]
+
+    def _inject_corrupt_databases(self) -> Collection[str]:
+        return self._corrupt_disks(corrupts_database=True, corrupts_builds=False)
+
+    def _inject_corrupt_builds(self) -> Collection[str]:
+        return self._corrupt_disks(corrupts_database=False, corrupts_builds=True)
+
+    def _inject_corrupt_databases_and_builds(self) -> Collection[str]:
+        return self._corrupt_disks(corrupts_database=True, corrupts_builds=True)
+
+    def _corrupt_disks(self, corrupts_database: bool, corrupts_builds: bool) -> Collection[str]:
+        """Corrupt all three disks, each as soon as the previous node reads `ready`, then read every finding.
+
+        The same builds are corrupt on each disk, so one that is not repaired before `ready` is lost.
+        """
+        cluster, generator = self._cluster, random.Random(self._random.random())
+        self._inspector.read_saved_data()
+        builds = sorted(self._inspector.builds)
+        digests = generator.sample(builds, generator.randint(1, len(builds))) if corrupts_builds else []
+        for name in generator.sample(STORAGE_NODES, 3):
+            node = cluster.nodes[name]
+            cluster.kill_nodes([name])
+            start = get_time()
+            if corrupts_database:
+                node.disk.corrupt_database(generator)
+            node.disk.corrupt_builds(digests, generator)
+            cluster.start_nodes([name])
+            self._recorder.record_event(inspection := self._inspector.inspect_when_ready(node))
+            self._recorder.record_event(Repair(name, start, inspection.time))
+        cluster.delete_caches()
+        wait_until_healthy(cluster.config)
+        self._load.read_findings([FAILOVER])
+        return cluster.nodes
 
     def _inject_power_loss(self) -> Collection[str]:
         campaign = self._save_write()

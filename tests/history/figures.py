@@ -6,7 +6,18 @@ from collections.abc import Sequence
 from typing import Any
 
 from history.checker import is_isolated, select_events
-from history.events import FAILOVER, WRITES, Event, Fault, Isolation, Repair, Replay, Request, UnitFinished
+from history.events import (
+    FAILOVER,
+    WRITES,
+    Event,
+    Fault,
+    Inspection,
+    Isolation,
+    Repair,
+    Replay,
+    Request,
+    UnitFinished,
+)
 
 MIN_FAULT_COUNT = 200
 MAX_FAILOVER_S = 1.0
@@ -62,6 +73,7 @@ def compute_figures(events: Sequence[Event]) -> dict[str, Any]:
         ),
         "single_fault_refusal_count": sum(query.outcome != "ok" for group in overlapping for query in group),
         "repair_s": summarize_durations([item.end - item.start for item in select_events(events, Repair)]),
+        "inspected_disk_count": len(select_events(events, Inspection)),
         "replay_count": sum(replay.replay_count for replay in replays),
         "unreplayed_form_count": len(
             {(finding, is_minimized) for finding in findings for is_minimized in (False, True)}

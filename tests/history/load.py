@@ -4,7 +4,7 @@ import itertools
 import random
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
@@ -34,6 +34,14 @@ class LoadOptions(NamedTuple):
 
 class _StoppedError(Exception):
     pass
+
+
+def _repeat_while_refused(send_request: Callable[..., Request], *arguments: object) -> Request:
+    for _ in range(AUDIT_ATTEMPT_COUNT):
+        if (reply := send_request(*arguments)).outcome != "refused":
+            break
+        time.sleep(RETRY_DELAY_S)
+    return reply
 
 
 class Load:
@@ -77,24 +85,21 @@ class Load:
 
     def audit_cluster(self) -> list[str]:
         """Read everything back from every coordinator, and return the finding ids."""
-
-        def repeat_request(send_request: Callable[..., Request], *arguments: object) -> Request:
-            for _ in range(AUDIT_ATTEMPT_COUNT):
-                if (reply := send_request(*arguments)).outcome != "refused":
-                    break
-                time.sleep(RETRY_DELAY_S)
-            return reply
-
         self._recorder.record_event(Audit(get_time()))
-        findings: set[str] = set()
         for route in COORDINATORS:
-            repeat_request(self.client.list_campaigns, route)
-            findings.update(item.id for item in repeat_request(self.client.list_findings, route).findings)
-        for finding in findings:
-            repeat_request(self.client.read_finding, FAILOVER, finding)
+            _repeat_while_refused(self.client.list_campaigns, route)
+        findings = self.read_findings(COORDINATORS)
         for decision in self._decisions:
-            repeat_request(self.client.make_decision, COORDINATORS[0], decision)
-        return sorted(findings)
+            _repeat_while_refused(self.client.make_decision, COORDINATORS[0], decision)
+        return findings
+
+    def read_findings(self, routes: Iterable[str]) -> list[str]:
+        """Read each finding that one of `routes` lists, with its builds, and return the ids."""
+        replies = [_repeat_while_refused(self.client.list_findings, route) for route in routes]
+        findings = sorted({item.id for reply in replies for item in reply.findings})
+        for finding in findings:
+            _repeat_while_refused(self.client.read_finding, FAILOVER, finding)
+        return findings
 
     def _start_campaign(
         self, release: Release, scenario_limit: int | None, uploads_builds: bool = False

@@ -60,6 +60,14 @@ class LocalCluster:
         for name in names:
             self.nodes[name].kill_process()
 
+    def delete_caches(self) -> None:
+        """Restart all coordinators and workers on empty directories, so that only storage has the builds."""
+        names = (*COORDINATORS, *self.workers)
+        self.kill_nodes(names)
+        for name in names:
+            self.nodes[name].disk.erase_files()
+        self.start_nodes(names)
+
     def close(self) -> None:
         self.kill_nodes(self.nodes)
         self.network.close()

@@ -39,6 +39,8 @@ def run_locally(
                 wait_until(load.has_completed_cycles, "the load has sent every kind of write")
         finally:
             load.stop()
+        cluster.delete_caches()
+        wait_until_healthy(cluster.config)
         findings = load.audit_cluster()
         if releases.correct.spec.build_set.protocol != "fake":
             export_bundles(cluster.config, findings, directory / "bundles")

@@ -40,9 +40,10 @@ def wait_until(get_value: Callable[[], T], description: str, timeout_s: float = 
     raise TimeoutError(f"waited {timeout_s} s until {description}")
 
 
-def inspect_storage(cluster: Cluster, name: str) -> PullReply:
+def inspect_storage(cluster: Cluster, name: str, cursors: dict[int, int] | None = None) -> PullReply:
+    """Return the state of a storage node, and with `cursors` a page of its records."""
     address = cluster.storage[STORAGE_NODES.index(name)]
-    body = msgspec.msgpack.encode(PullRequest((0, 0, 0), None))
+    body = msgspec.msgpack.encode(PullRequest((0, 0, 0), cursors))
     reply = send_request(cluster.create_tls_context("admin"), address, name, "POST", "/v1/pull", body, 5)
     return msgspec.msgpack.decode(reply, type=PullReply)
 

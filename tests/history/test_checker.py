@@ -12,6 +12,7 @@ from history.events import (
     Crash,
     Event,
     Fault,
+    Inspection,
     Isolation,
     ListedCampaign,
     ListedFinding,
@@ -160,6 +161,14 @@ CASES = {
         Replay("f", False, "other", 100, 100, "4 digest"),
         Replay("f", True, "other", 100, 100, "4 digest"),
     ),
+    "a build is lost, and uploaded again before the audit": (
+        "lost_finding",
+        [create_list(0, FINDING)],
+        Request("finding", 2, 3, subject="f", outcome="not_found"),
+        Request("finding", 2, 3, subject="f", outcome="refused"),
+    ),
+    "a ready node lacks a build": ("unverified_ready", [], Inspection("n", 0, 1, 0), Inspection("n", 0)),
+    "a ready node lacks a record": ("unverified_ready", [], Inspection("n", 0, 0, 1), Inspection("n", 0)),
     "a node crashes": ("node_crash", [], Crash("storage-0"), Fault("kill", ("storage-0",), 0, 1)),
 }
 

@@ -25,6 +25,7 @@ FAULT_KINDS = (
     "empty_disk",
     "power_loss",
     "old_disk_with_unread_write",
+    "corrupt_databases_and_builds",
 )
 
 
