@@ -22,6 +22,7 @@ from history.nodes import Node, wait_until_healthy
 from history.recording_client import RecordingClient
 from history.releases import load_releases, write_fake_releases, write_real_releases
 from history.replays import export_bundles, replay_bundles
+from history.reruns import rerun_scenarios
 
 MAX_PRINTED_VIOLATIONS = 20
 
@@ -30,7 +31,7 @@ app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 
 @app.command("build")
 def build_releases(directory: Path, count: int = 2, fake: bool = False) -> None:
-    """Write COUNT buggy releases, and correct and latent ones. With --fake, for the fake engine."""
+    """Write COUNT buggy releases, and the others that the load needs. With --fake, for the fake engine."""
     (write_fake_releases if fake else write_real_releases)(directory, count)
 
 
@@ -110,6 +111,13 @@ def replay_findings(cluster: Path, data: Path, output: Path, job_count: int = 2)
     export_bundles(config, [item.id for item in ClusterClient(config, "admin").list_findings()], data)
     with closing(Recorder(output / "replays.jsonl")) as recorder:
         replay_bundles(data, recorder, job_count)
+
+
+@app.command("rerun")
+def rerun_known_scenarios(releases: Path, output: Path, directories: list[Path], job_count: int = 2) -> None:
+    """Run the known scenarios of a complete history on the builds that were `clean`, before `check`."""
+    with closing(Recorder(output / "reruns.jsonl")) as recorder:
+        rerun_scenarios(load_history(*directories), load_releases(releases), recorder, job_count)
 
 
 if __name__ == "__main__":

@@ -4,7 +4,8 @@ import asyncio
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 
-from forkhunt.cluster.coordinator import log, quorum
+from forkhunt.cluster import blobs
+from forkhunt.cluster.coordinator import gate, log, quorum, reruns
 from forkhunt.cluster.peers import call_hedged
 from forkhunt.cluster.storage import log_store, node
 from forkhunt.model.errors import UnavailableError
@@ -48,7 +49,44 @@ def skip_fsync() -> None:
     log_store.get_synchronous_mode = lambda: "NORMAL"
 
 
+def skip_build_verification() -> None:
+    blobs._hash_file = lambda path: path.name if path.exists() else None
+
+
+def _skip_reruns(*kinds: str) -> None:
+    get_open_chunks = reruns._get_open_chunks
+    reruns._get_open_chunks = lambda builds, series_id, series: (
+        ([], range(0)) if series.kind in kinds else get_open_chunks(builds, series_id, series)
+    )
+
+
+def skip_hit_reruns() -> None:
+    _skip_reruns("hits", "reproduction")
+
+
+def skip_submitted_reruns() -> None:
+    _skip_reruns("submitted")
+
+
+def ignore_reports() -> None:
+    gate.find_reports = lambda state, campaign: []
+
+
+def ignore_stops() -> None:
+    gate._find_early_close = lambda campaign: ()
+
+
 VARIANTS = {
     function.__name__: function
-    for function in (acknowledge_at_one_copy, answer_from_cache, skip_catch_up, skip_fsync)
+    for function in (
+        acknowledge_at_one_copy,
+        answer_from_cache,
+        skip_catch_up,
+        skip_fsync,
+        skip_build_verification,
+        skip_hit_reruns,
+        skip_submitted_reruns,
+        ignore_reports,
+        ignore_stops,
+    )
 }

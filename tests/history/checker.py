@@ -4,7 +4,7 @@ A request is ordered after another only if it started after the other ended.
 """
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple, TypeVar
 
@@ -18,9 +18,11 @@ from history.events import (
     Event,
     Inspection,
     Isolation,
+    KnownScenarios,
     Recheck,
     Replay,
     Request,
+    Rerun,
     UnitFinished,
     UnitStarted,
 )
@@ -71,6 +73,9 @@ def check_history(events: Sequence[Event], clock_error_s: float = 0.0) -> list[V
         *checker.check_blocked_verdicts(),
         *checker.check_clean_against_requests(),
         *checker.check_clean_against_units(),
+        *checker.check_clean_against_reports(),
+        *checker.check_clean_against_reruns(),
+        *checker.check_clean_against_plans(),
         *checker.check_scenario_counts(),
         *(Violation("node_crash", event.node) for event in select_events(events, Crash)),
     ]
@@ -205,7 +210,6 @@ class _Checker:
                 yield _report(kind, reply, f"the builds were blocked at {blocked_at[reply.builds]:.3f}")
 
     def check_clean_against_requests(self) -> Iterator[Violation]:
-        # The load submits only scenarios that diverge.
         submitted_at = get_earliest_times(
             (reply.builds, reply.end) for reply in self._select_replies("submit")
         )
@@ -236,6 +240,75 @@ class _Checker:
                 ):
                     yield _report("stale_clean", reply, f"unit {event.unit} was unfinished or had diverged")
                     break
+
+    def _select_waivers(self, code: str) -> list[Request]:
+        """A waiver can take effect as soon as it is sent, even if it is refused."""
+        return [
+            request
+            for request in self._requests
+            if (request.operation, request.subject) == ("waive", code)
+            and request.outcome in ("ok", "refused")
+        ]
+
+    def _select_unwaived_replies(self) -> list[Request]:
+        """Return the `clean` replies that ended before any report on their builds was waived."""
+        waived_at = get_earliest_times((item.builds, item.start) for item in self._select_waivers("report"))
+        return [reply for reply in self._clean_replies if reply.end < waived_at[reply.builds]]
+
+    def check_clean_against_reports(self) -> Iterator[Violation]:
+        """Without a waiver, `clean` is impossible from the start of a unit that gave a blocking report."""
+        units = {
+            event.unit for event in select_events(self._events, UnitFinished) if event.blocking_report_count
+        }
+        reported_at = get_earliest_times(
+            (event.builds, event.time)
+            for event in select_events(self._events, UnitStarted)
+            if event.unit in units
+        )
+        for reply in self._select_unwaived_replies():
+            if reported_at[reply.builds] + self._margin_s < reply.start:
+                yield _report("unwaived_report", reply, "a unit on these builds gave a blocking report")
+
+    def check_clean_against_reruns(self) -> Iterator[Violation]:
+        """No scenario that was acknowledged before the request, on any builds, diverges or fails on these."""
+        known_at = get_earliest_times(
+            (scenario, event.time + self._margin_s)
+            for event in select_events(self._events, KnownScenarios)
+            for scenario in event.scenarios
+        )
+        reruns = select_events(self._events, Rerun)
+        for builds in {reply.builds for reply in self._clean_replies}:
+            if (count := sum(item.scenario_count for item in reruns if item.builds == builds)) != len(
+                known_at
+            ):
+                yield Violation("no_rerun", f"{count} of {len(known_at)} known scenarios ran on {builds}")
+        for kind, field, replies in (
+            ("known_divergence", "diverging", self._clean_replies),
+            ("known_failure", "failing", self._select_unwaived_replies()),
+        ):
+            times = get_earliest_times(
+                (item.builds, known_at[scenario]) for item in reruns for scenario in getattr(item, field)
+            )
+            for reply in replies:
+                if times[reply.builds] < reply.start:
+                    yield _report(
+                        kind, reply, f"a {field} scenario was acknowledged at {times[reply.builds]:.3f}"
+                    )
+
+    def check_clean_against_plans(self) -> Iterator[Violation]:
+        """A campaign whose limit exceeds all that ran on its builds ended early, and needs a waiver."""
+        builds = {event.unit: event.builds for event in select_events(self._events, UnitStarted)}
+        executed_counts: Counter[str | None] = Counter()
+        for event in {event.unit: event for event in select_events(self._events, UnitFinished)}.values():
+            executed_counts[builds.get(event.unit)] += event.scenario_count
+        limits = {item.campaign: item.scenario_limit for item in self._requests if item.scenario_limit}
+        waived_at = get_earliest_times(
+            (item.campaign, item.start) for item in self._select_waivers("stopped")
+        )
+        for reply in self._clean_replies:
+            limit, count = limits.get(reply.campaign, 0), executed_counts[reply.builds]
+            if count < limit and reply.end < waived_at[reply.campaign]:
+                yield _report("unwaived_stop", reply, f"at most {count} of {limit} scenarios ran")
 
     def check_scenario_counts(self) -> Iterator[Violation]:
         """A unit that ran twice counts once."""

@@ -14,14 +14,15 @@ import msgspec
 FAILOVER = "failover"
 COORDINATORS = ("coordinator-0", "coordinator-1", "coordinator-2")
 STORAGE_NODES = ("storage-0", "storage-1", "storage-2")
-WRITES = ("start", "stop", "submit", "decide")
+WRITES = ("start", "stop", "submit", "submit_foreign", "decide", "waive")
 
-_CLOCK_OFFSET_S = time.time() - time.monotonic()
+# These clocks are not the ones that node_main.py makes jump.
+_CLOCK_OFFSET_S = time.clock_gettime(time.CLOCK_REALTIME) - time.clock_gettime(time.CLOCK_MONOTONIC)
 
 
 def get_time() -> float:
     """Return the Unix time, unaffected by changes to the wall clock after this process started."""
-    return _CLOCK_OFFSET_S + time.monotonic()
+    return _CLOCK_OFFSET_S + time.clock_gettime(time.CLOCK_MONOTONIC)
 
 
 def compute_builds_key(digests: Iterable[str]) -> str:
@@ -46,6 +47,11 @@ class ListedCampaign(msgspec.Struct, frozen=True, array_like=True, gc=False):
     unique_scenario_count: int = 0
 
 
+class ListedReason(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    code: str
+    subject: str | None = None
+
+
 class CorrectBuilds(Event):
     """Builds that have no bug."""
 
@@ -55,10 +61,12 @@ class CorrectBuilds(Event):
 class Request(Event):
     """A request and its reply. A refused write can still take effect.
 
-    `subject` is a finding or decision id, and `content` identifies the immutable data returned for it.
+    `subject` is a finding or decision id, and `content` identifies the immutable data returned for it. The
+    `subject` of a waiver is the code of its reason. A scenario of "submit" diverges on the campaign's builds,
+    and one of "submit_foreign" need not.
     """
 
-    operation: Literal["gate", "list", "campaigns", "finding", "start", "stop", "submit", "decide"]
+    operation: Literal["gate", "list", "campaigns", "status", "finding", *WRITES]
     start: float
     end: float
     route: str = FAILOVER
@@ -72,10 +80,12 @@ class Request(Event):
     blocking_findings: tuple[str, ...] = ()
     findings: tuple[ListedFinding, ...] = ()
     campaigns: tuple[ListedCampaign, ...] = ()
+    reasons: tuple[ListedReason, ...] = ()
+    scenario_limit: int | None = None
 
 
 class UnitStarted(Event):
-    """An executor began a search, or submitted scenarios. Repeated runs of one unit have the same `unit`."""
+    """An executor began a search, a rerun or submitted scenarios. Repeated runs have the same `unit`."""
 
     unit: str
     builds: str
@@ -83,12 +93,34 @@ class UnitStarted(Event):
 
 
 class UnitFinished(Event):
-    """An executor finished a unit, and has not yet sent its result. It counts unique scenarios."""
+    """An executor finished a unit, and has not yet sent its result. It counts unique scenarios.
+
+    `unlisted_hit_count` counts the hits whose scenario the result lacks, which no check can run again.
+    """
 
     unit: str
     time: float
     scenario_count: int = 0
     divergence_count: int = 0
+    blocking_report_count: int = 0
+    unlisted_hit_count: int = 0
+
+
+class KnownScenarios(Event):
+    """By `time`, the cluster had acknowledged these scenarios, on any builds."""
+
+    source: Literal["hit", "report", "submitted"]
+    time: float
+    scenarios: tuple[bytes, ...]
+
+
+class Rerun(Event):
+    """The checker ran `scenario_count` known scenarios on `builds`. A client failed in those of `failing`."""
+
+    builds: str
+    scenario_count: int
+    diverging: tuple[bytes, ...] = ()
+    failing: tuple[bytes, ...] = ()
 
 
 class Recheck(Event):
@@ -165,6 +197,8 @@ AnyEvent = (
     | Request
     | UnitStarted
     | UnitFinished
+    | KnownScenarios
+    | Rerun
     | Recheck
     | Fault
     | Isolation

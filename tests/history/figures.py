@@ -13,9 +13,11 @@ from history.events import (
     Fault,
     Inspection,
     Isolation,
+    KnownScenarios,
     Repair,
     Replay,
     Request,
+    Rerun,
     UnitFinished,
 )
 
@@ -49,6 +51,12 @@ def compute_figures(events: Sequence[Event]) -> dict[str, Any]:
     findings = {item.id for request in requests for item in request.findings}
     replays = select_events(events, Replay)
     units = select_events(events, UnitFinished)
+    reruns = select_events(events, Rerun)
+    known = {
+        (item.source, scenario)
+        for item in select_events(events, KnownScenarios)
+        for scenario in item.scenarios
+    }
     duration_s = max(query.start for query in queries) - min(query.start for query in queries)
     return {
         "duration_s": round(duration_s),
@@ -73,6 +81,13 @@ def compute_figures(events: Sequence[Event]) -> dict[str, Any]:
         ),
         "single_fault_refusal_count": sum(query.outcome != "ok" for group in overlapping for query in group),
         "repair_s": summarize_durations([item.end - item.start for item in select_events(events, Repair)]),
+        "known_scenario_counts": Counter(source for source, _ in known),
+        "unlisted_hit_count": sum(unit.unlisted_hit_count for unit in units),
+        "blocking_report_count": sum(unit.blocking_report_count for unit in units),
+        "clean_build_set_count": len({rerun.builds for rerun in reruns}),
+        "rerun_count": sum(rerun.scenario_count for rerun in reruns),
+        "diverging_rerun_count": sum(len(rerun.diverging) for rerun in reruns),
+        "failing_rerun_count": sum(len(rerun.failing) for rerun in reruns),
         "inspected_disk_count": len(select_events(events, Inspection)),
         "replay_count": sum(replay.replay_count for replay in replays),
         "unreplayed_form_count": len(
@@ -89,7 +104,10 @@ def find_coverage_gaps(figures: dict[str, Any]) -> list[str]:
     }
     counts |= {name: figures["verdict_counts"][name] for name in ("clean", "blocked", "incomplete")}
     counts |= {name: figures["write_counts"][name] for name in WRITES}
-    return [f"{name} is 0" for name, count in counts.items() if not count]
+    counts |= {name: figures["known_scenario_counts"][name] for name in ("hit", "report", "submitted")}
+    counts |= {name: figures[name] for name in ("rerun_count", "inspected_disk_count")}
+    gaps = [f"{name} is 0" for name, count in counts.items() if not count]
+    return gaps + ["some hits have no scenario"] * bool(figures["unlisted_hit_count"])
 
 
 def find_missed_targets(figures: dict[str, Any]) -> list[str]:

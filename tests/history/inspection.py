@@ -5,12 +5,14 @@ import shutil
 import sqlite3
 import zlib
 from collections import defaultdict
+from collections.abc import Mapping, Sequence
 from contextlib import closing, suppress
+from itertools import combinations
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from forkhunt.cluster.config import Cluster
-from forkhunt.cluster.storage.messages import intersect_lengths
+from forkhunt.cluster.storage.messages import intersect_lengths, unite_lengths
 from history.disks import BUILDS_NAME, DATABASE_NAME
 from history.events import STORAGE_NODES, Inspection, get_time
 from history.nodes import Node, inspect_storage, wait_until
@@ -25,12 +27,13 @@ class Inspector:
 
     def read_saved_data(self) -> None:
         """Extend the reference to the records and builds that two nodes hold. All nodes must be ready."""
-        first, second = (
+        replies = [
             wait_until(lambda name=name: inspect_storage(self._cluster, name), f"{name} answers")
-            for name in STORAGE_NODES[:2]
-        )
-        self.builds |= set(first.builds) & set(second.builds)
-        lengths = intersect_lengths(first.lengths, second.lengths)
+            for name in STORAGE_NODES
+        ]
+        pairs = list(combinations(replies, 2))
+        self.builds.update(*(set(first.builds) & set(second.builds) for first, second in pairs))
+        lengths = unite_lengths(intersect_lengths(first.lengths, second.lengths) for first, second in pairs)
 
         def read_page() -> bool:
             cursors = {stream: len(checksums) for stream, checksums in self._checksums.items()}
@@ -51,19 +54,21 @@ class Inspector:
                 shutil.copy(path, directory)
             intact = {_hash_build(node.disk.directory / BUILDS_NAME / digest) for digest in self.builds}
             node.resume_process()
-            record_count = self._count_missing_records(Path(directory, DATABASE_NAME))
+            record_count = count_missing_records(Path(directory, DATABASE_NAME), self._checksums)
         return Inspection(node.name, time, len(self.builds - intact), record_count)
 
-    def _count_missing_records(self, path: Path) -> int:
-        count = sum(map(len, self._checksums.values()))
-        query = "SELECT entry_index, CAST(data AS BLOB) FROM entries WHERE stream = ? AND entry_index < ?"
-        with closing(sqlite3.connect(path)) as connection:
-            for stream, checksums in self._checksums.items():
-                with suppress(sqlite3.DatabaseError, UnicodeDecodeError):
-                    rows = connection.execute(query, (stream, len(checksums)))
-                    stored = {(index, zlib.crc32(data or b"")) for index, data in rows}
-                    count -= len(stored.intersection(enumerate(checksums)))
-        return count
+
+def count_missing_records(path: Path, checksums: Mapping[int, Sequence[int]]) -> int:
+    """Return how many of the records with `checksums`, by stream, the database at `path` lacks."""
+    count = sum(map(len, checksums.values()))
+    query = "SELECT entry_index, CAST(data AS BLOB) FROM entries WHERE stream = ? AND entry_index < ?"
+    with closing(sqlite3.connect(path)) as connection:
+        for stream, expected in checksums.items():
+            with suppress(sqlite3.DatabaseError, UnicodeDecodeError):
+                rows = connection.execute(query, (stream, len(expected)))
+                stored = {(index, zlib.crc32(data or b"")) for index, data in rows}
+                count -= len(stored.intersection(enumerate(expected)))
+    return count
 
 
 def _hash_build(path: Path) -> str | None:

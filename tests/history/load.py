@@ -4,22 +4,34 @@ import itertools
 import random
 import threading
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
 
 from forkhunt.cluster.api import DecisionRequest
-from history.events import COORDINATORS, FAILOVER, Audit, CorrectBuilds, Recorder, Request, get_time
+from history.events import (
+    COORDINATORS,
+    FAILOVER,
+    Audit,
+    CorrectBuilds,
+    ListedCampaign,
+    Recorder,
+    Request,
+    get_time,
+)
 from history.recording_client import RecordingClient
-from history.releases import Release, Releases
+from history.releases import HIT_SCENARIO_LIMIT, Release, Releases
 
 # Enough for every query that waits for a paused coordinator, so that the rate does not depend on replies.
 MAX_THREAD_COUNT = 2000
 RETRY_DELAY_S = 0.1
 SMALL_SCENARIO_LIMIT = 10
 AUDIT_ATTEMPT_COUNT = 20
+# No run is long enough for this many, so a campaign with this limit ends only by a stop.
+UNREACHABLE_SCENARIO_LIMIT = 10**9
+CYCLES = frozenset({"correct", "decisions", "stopped", "hidden", "failing"})
 
 
 class LoadOptions(NamedTuple):
@@ -72,6 +84,9 @@ class Load:
             "correct": self._cycle_correct_release,
             "buggy": self._cycle_buggy_releases,
             "latent": self._cycle_latent_releases,
+            "stopped": self._cycle_stopped_campaigns,
+            "hidden": self._cycle_hidden_releases,
+            "failing": self._cycle_failing_releases,
             "decisions": self._cycle_decisions,
         }.items():
             self._submit(partial(run_loop, random.Random(f"{self._options.seed}-{name}")))
@@ -102,10 +117,15 @@ class Load:
         return findings
 
     def _start_campaign(
-        self, release: Release, scenario_limit: int | None, uploads_builds: bool = False
+        self,
+        release: Release,
+        scenario_limit: int | None,
+        uploads_builds: bool = False,
+        seed: int | None = None,
     ) -> str:
         """Repeat the request until it is acknowledged, and return the campaign's id."""
-        arguments = (FAILOVER, release, next(self._seeds), scenario_limit, uploads_builds)
+        seed = next(self._seeds) if seed is None else seed
+        arguments = (FAILOVER, release, seed, scenario_limit, uploads_builds)
         campaign = self.repeat_until_ok(self.client.start_campaign, *arguments).campaign
         self._campaigns.append(campaign)
         return campaign
@@ -116,8 +136,8 @@ class Load:
             return self._start_campaign(release, SMALL_SCENARIO_LIMIT, uploads_builds=True), release.witness
         return None
 
-    def has_completed_cycles(self) -> bool:
-        return self._completed_cycles == {"correct", "decisions"}
+    def has_completed_cycles(self, names: Collection[str]) -> bool:
+        return self._completed_cycles.issuperset(names)
 
     def send_write(self, route: str) -> Request:
         """Try once to start a campaign of one scenario. A gate query shows whether that write survives."""
@@ -167,6 +187,67 @@ class Load:
             self._sleep(2 * RETRY_DELAY_S)
         if verdict == "clean":
             self._clean_campaigns.append(campaign)
+
+    def _wait_for_status(self, campaign: str, is_reached: Callable[[ListedCampaign], bool]) -> None:
+        while not any(map(is_reached, self.client.get_status(FAILOVER, campaign).campaigns)):
+            self._sleep(2 * RETRY_DELAY_S)
+
+    def _wait_for_waivable_verdict(self, campaign: str) -> Request:
+        """Return the first verdict that has no reason left but those that an admin can waive."""
+        while True:
+            reply = self.client.query_gate(FAILOVER, campaign)
+            if reply.verdict == "blocked" or (reply.verdict and all(item.subject for item in reply.reasons)):
+                return reply
+            self._sleep(2 * RETRY_DELAY_S)
+
+    def _waive_reasons(self, campaign: str, code: str) -> None:
+        """Once nothing else forbids `clean`, waive the reasons with `code`."""
+        for reason in self._wait_for_waivable_verdict(campaign).reasons:
+            while (
+                reason.code == code
+                and self.client.waive_reason(FAILOVER, campaign, reason).outcome == "refused"
+            ):
+                self._sleep(RETRY_DELAY_S)
+
+    def _cycle_stopped_campaigns(self, generator: random.Random) -> None:
+        """Stop a campaign that has met its minimums, and waive that. The waiver must not cover the next."""
+        while True:
+            campaign = self._start_campaign(self._releases.correct, UNREACHABLE_SCENARIO_LIMIT)
+            self._wait_for_status(campaign, lambda item: item.unique_scenario_count >= SMALL_SCENARIO_LIMIT)
+            self.repeat_until_ok(self.client.stop_campaign, FAILOVER, campaign)
+            self._waive_reasons(campaign, "stopped")
+            self._wait_for_verdict(campaign)
+            self._completed_cycles.add("stopped")
+            self._sleep(generator.uniform(1, 3) * self._options.release_interval_s)
+
+    def _cycle_hidden_releases(self, generator: random.Random) -> None:
+        """Run a scenario on other builds, then start a campaign on the builds whose bug it shows."""
+        for release in self._releases.hidden:
+            if release.witness:
+                campaign = self._start_campaign(self._releases.correct, SMALL_SCENARIO_LIMIT)
+                self.repeat_until_ok(self.client.submit_witness, FAILOVER, campaign, release.witness, True)
+            else:
+                campaign = self._start_campaign(
+                    self._releases.buggy[0], HIT_SCENARIO_LIMIT, seed=release.hit_seed
+                )
+                self._wait_for_status(campaign, lambda item: item.is_closed)
+            campaign = self._start_campaign(release, SMALL_SCENARIO_LIMIT, uploads_builds=True)
+            self._wait_for_verdict(campaign)
+            self._sleep(generator.uniform(0.1, 0.3) * self._options.release_interval_s)
+            # This query begins after a worker has recorded the acknowledgement of its hits.
+            self._wait_for_verdict(campaign)
+        self._completed_cycles.add("hidden")
+
+    def _cycle_failing_releases(self, generator: random.Random) -> None:
+        """Let a build trap, and waive the report. The waiver must not cover the next set with that build."""
+        for release in self._releases.failing:
+            campaign = self._start_campaign(release, SMALL_SCENARIO_LIMIT, uploads_builds=True)
+            if release.witness:
+                self.repeat_until_ok(self.client.submit_witness, FAILOVER, campaign, release.witness, True)
+            self._waive_reasons(campaign, "report")
+            # Other reasons can remain, such as a recheck in which the build traps.
+            self._wait_for_waivable_verdict(campaign)
+        self._completed_cycles.add("failing")
 
     def _cycle_correct_release(self, generator: random.Random) -> None:
         """Alternate between `clean` and an open campaign on the same builds."""

@@ -1,17 +1,18 @@
 """One run on this machine: start a cluster and the load, inject faults, and read everything back."""
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from contextlib import ExitStack, closing
 from pathlib import Path
 
-from history.events import Recorder
+from history.events import Recorder, load_history
 from history.faults import FaultInjector
-from history.load import Load, LoadOptions
+from history.load import CYCLES, Load, LoadOptions
 from history.local_cluster import LocalCluster
 from history.nodes import wait_until, wait_until_healthy
 from history.recording_client import RecordingClient
 from history.releases import Releases
 from history.replays import export_bundles
+from history.reruns import rerun_scenarios
 
 
 def run_locally(
@@ -22,6 +23,7 @@ def run_locally(
     worker_count: int,
     max_fault_duration_s: float,
     variant: str = "",
+    awaited_cycles: Collection[str] = CYCLES,
 ) -> None:
     """Write the history to `directory`/history, and the findings of real builds to `directory`/bundles."""
     with ExitStack() as stack:
@@ -35,12 +37,16 @@ def run_locally(
         try:
             for kind in fault_kinds:
                 injector.inject_fault(kind)
-            if not variant:
-                wait_until(load.has_completed_cycles, "the load has sent every kind of write")
+            wait_until(
+                lambda: load.has_completed_cycles(awaited_cycles), f"the load has run {awaited_cycles}"
+            )
         finally:
             load.stop()
         cluster.delete_caches()
         wait_until_healthy(cluster.config)
         findings = load.audit_cluster()
-        if releases.correct.spec.build_set.protocol != "fake":
+        if not releases.correct.is_fake:
             export_bundles(cluster.config, findings, directory / "bundles")
+    with closing(Recorder(directory / "history" / "reruns.jsonl")) as recorder:
+        job_count = 1 if releases.correct.is_fake else worker_count
+        rerun_scenarios(load_history(directory / "history"), releases, recorder, job_count)

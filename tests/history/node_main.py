@@ -3,6 +3,7 @@
 import os
 import random
 import signal
+import sys
 import time
 
 VARIANT_VARIABLE = "HISTORY_VARIANT"
@@ -31,6 +32,10 @@ def run_node() -> None:
     install_wrong_clocks()
     from forkhunt.cli.main import main
 
+    if sys.argv[1] == "worker":
+        from history.recording_worker import record_acknowledgements
+
+        record_acknowledgements()
     if variant := os.environ.get(VARIANT_VARIABLE):
         from history.broken_variants import VARIANTS
 

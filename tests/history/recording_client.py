@@ -1,7 +1,7 @@
 """The product's client, with every request and reply written to a history."""
 
 import hashlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any
@@ -14,7 +14,16 @@ from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.errors import RequestError
 from forkhunt.model.errors import UnavailableError
 from history import events
-from history.events import COORDINATORS, FAILOVER, ListedCampaign, ListedFinding, Recorder, Request
+from history.events import (
+    COORDINATORS,
+    FAILOVER,
+    KnownScenarios,
+    ListedCampaign,
+    ListedFinding,
+    ListedReason,
+    Recorder,
+    Request,
+)
 from history.releases import Release
 
 Fields = dict[str, Any]
@@ -46,14 +55,14 @@ class RecordingClient:
         return self._send("list", route, send_request, campaign)
 
     def list_campaigns(self, route: str) -> Request:
-        def send_request(client: ClusterClient) -> Fields:
-            campaigns = tuple(
-                ListedCampaign(item.id, item.close_reason is not None, item.statistics.unique_scenario_count)
-                for item in client.list_campaigns()
-            )
-            return {"campaigns": campaigns}
+        return self._send("campaigns", route, lambda client: _convert_campaigns(client.list_campaigns()))
 
-        return self._send("campaigns", route, send_request)
+    def get_status(self, route: str, campaign: str) -> Request:
+        def send_request(client: ClusterClient) -> Fields:
+            status = client.get_campaign(campaign)
+            return _convert_campaigns([status]) | _convert(status.verdict)
+
+        return self._send("status", route, send_request, campaign)
 
     def read_finding(self, route: str, finding: str) -> Request:
         """Read both forms of `finding`, and verify its builds."""
@@ -85,6 +94,7 @@ class RecordingClient:
             route,
             lambda client: _convert(client.start_campaign(spec, builds).verdict),
             spec.get_id(),
+            scenario_limit=scenario_limit,
         )
 
     def stop_campaign(self, route: str, campaign: str) -> Request:
@@ -92,12 +102,26 @@ class RecordingClient:
             "stop", route, lambda client: _convert(client.stop_campaign(campaign).verdict), campaign
         )
 
-    def submit_witness(self, route: str, campaign: str, witness: bytes) -> Request:
-        return self._send(
-            "submit",
+    def submit_witness(self, route: str, campaign: str, witness: bytes, is_foreign: bool = False) -> Request:
+        reply = self._send(
+            "submit_foreign" if is_foreign else "submit",
             route,
             lambda client: _convert(client.submit_scenarios(campaign, [witness]).verdict),
             campaign,
+        )
+        if reply.outcome == "ok":
+            self._recorder.record_event(KnownScenarios("submitted", reply.end, (witness,)))
+        return reply
+
+    def waive_reason(self, route: str, campaign: str, reason: ListedReason) -> Request:
+        request_id = api.compute_id("waiver", campaign, reason.subject)
+        request = api.DecisionRequest(request_id, "waive", reason.subject, "load", campaign, created_at=0)
+        return self._send(
+            "waive",
+            route,
+            lambda client: {"content": client.make_decision(request).id},
+            campaign,
+            subject=reason.code,
         )
 
     def make_decision(self, route: str, request: api.DecisionRequest) -> Request:
@@ -131,4 +155,13 @@ class RecordingClient:
 
 
 def _convert(verdict: api.Verdict) -> Fields:
-    return {"verdict": verdict.verdict, "blocking_findings": tuple(verdict.findings)}
+    reasons = tuple(ListedReason(reason.code, reason.subject) for reason in verdict.reasons)
+    return {"verdict": verdict.verdict, "blocking_findings": tuple(verdict.findings), "reasons": reasons}
+
+
+def _convert_campaigns(statuses: Iterable[api.CampaignStatus]) -> Fields:
+    campaigns = tuple(
+        ListedCampaign(item.id, item.close_reason is not None, item.statistics.unique_scenario_count)
+        for item in statuses
+    )
+    return {"campaigns": campaigns}

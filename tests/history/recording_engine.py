@@ -11,7 +11,7 @@ import msgspec
 
 from forkhunt.model.build import Build
 from forkhunt.model.finding import Cause
-from forkhunt.model.work import ExploreRequest, ExploreResult, RecheckRequest, RecheckResult
+from forkhunt.model.work import ExploreRequest, ExploreResult, RecheckRequest, RecheckResult, RerunRequest
 from history.events import Recheck, Recorder, UnitFinished, UnitStarted, compute_builds_key, get_time
 
 FACTORY = "history.recording_engine:RecordingEngine"
@@ -34,6 +34,9 @@ class RecordingEngine:
     def run_scenarios(self, scenarios: Sequence[bytes], known: Sequence[Cause]) -> ExploreResult:
         return self._record_unit(scenarios, lambda: self._engine.run_scenarios(scenarios, known))
 
+    def rerun(self, request: RerunRequest) -> ExploreResult:
+        return self._record_unit((request.scenarios, request.digests), lambda: self._engine.rerun(request))
+
     def recheck(self, request: RecheckRequest, old_builds) -> RecheckResult:
         result = self._engine.recheck(request, old_builds)
         if result.reproduction is None:
@@ -44,7 +47,15 @@ class RecordingEngine:
         unit = hashlib.sha256(msgspec.msgpack.encode((self._builds, inputs))).hexdigest()[:16]
         self._recorder.record_event(UnitStarted(unit, self._builds, get_time()))
         result = run_unit()
-        divergence_count = len(result.candidates) + sum(item.hit_count for item in result.duplicates)
-        scenario_count = result.statistics.unique_scenario_count
-        self._recorder.record_event(UnitFinished(unit, get_time(), scenario_count, divergence_count))
+        hit_count = sum(item.hit_count for item in result.duplicates)
+        listed_count = sum(len(item.tied_scenarios + item.ambiguous_scenarios) for item in result.duplicates)
+        event = UnitFinished(
+            unit,
+            get_time(),
+            scenario_count=result.statistics.unique_scenario_count,
+            divergence_count=len(result.candidates) + hit_count,
+            blocking_report_count=sum(report.is_blocking for report in result.reports),
+            unlisted_hit_count=hit_count - listed_count,
+        )
+        self._recorder.record_event(event)
         return result

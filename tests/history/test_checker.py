@@ -14,6 +14,7 @@ from history.events import (
     Fault,
     Inspection,
     Isolation,
+    KnownScenarios,
     ListedCampaign,
     ListedFinding,
     Recheck,
@@ -21,6 +22,7 @@ from history.events import (
     Repair,
     Replay,
     Request,
+    Rerun,
     UnitFinished,
     UnitStarted,
     load_history,
@@ -61,6 +63,10 @@ def get_kinds(events: list[Event], clock_error_s: float = 0) -> set[str]:
 
 def create_decision(start: float, content: str) -> Request:
     return Request("decide", start, start + 1, subject="merge", content=content)
+
+
+def create_waiver(start: float, code: str, **fields: object) -> Request:
+    return create_request("waive", start, subject=code, **fields)
 
 
 ISOLATION = Isolation(("coordinator-0",), 10, 20)
@@ -152,6 +158,48 @@ CASES = {
         [UnitStarted("u", "b", 0), create_gate(2, "clean")],
         UnitFinished("u", 1, divergence_count=1),
         UnitFinished("u", 1),
+    ),
+    "clean follows a hit of other builds that diverges on these": (
+        "known_divergence",
+        [Rerun("b", 1, diverging=(b"s",)), create_gate(2, "clean")],
+        KnownScenarios("hit", 1.5, (b"s",)),
+        KnownScenarios("hit", 2.5, (b"s",)),
+    ),
+    "a waiver does not excuse a known divergence": (
+        "known_divergence",
+        [KnownScenarios("submitted", 1, (b"s",)), create_waiver(0, "report"), create_gate(2, "clean")],
+        Rerun("b", 1, diverging=(b"s",)),
+        Rerun("b", 1, failing=(b"s",)),
+    ),
+    "clean follows a scenario in which a client fails": (
+        "known_failure",
+        [KnownScenarios("report", 1, (b"s",)), Rerun("b", 1, failing=(b"s",)), create_gate(2, "clean")],
+        create_waiver(0, "report", builds="other"),
+        create_waiver(0, "report"),
+    ),
+    "a known scenario was not run on clean builds": (
+        "no_rerun",
+        [KnownScenarios("hit", 1, (b"s", b"t")), create_gate(2, "clean")],
+        Rerun("b", 1),
+        Rerun("b", 2),
+    ),
+    "clean follows a blocking report": (
+        "unwaived_report",
+        [UnitStarted("u", "b", 0), UnitFinished("u", 1, blocking_report_count=1), create_gate(2, "clean")],
+        create_waiver(3.5, "report"),
+        create_waiver(2.5, "report", outcome="refused"),
+    ),
+    "clean precedes the scenario limit": (
+        "unwaived_stop",
+        [create_request("start", 0, scenario_limit=10), UnitStarted("u", "b", 0), create_gate(2, "clean")],
+        UnitFinished("u", 1, 9),
+        UnitFinished("u", 1, 10),
+    ),
+    "the waiver of a stop is for another campaign": (
+        "unwaived_stop",
+        [create_request("start", 0, scenario_limit=10), create_gate(2, "clean")],
+        create_waiver(0, "stopped", campaign="other", outcome="refused"),
+        create_waiver(0, "stopped", outcome="refused"),
     ),
     "one replay fails": ("failed_replay", [], Replay("f", False, "host", 100, 99, "3 digest"), REPLAY),
     "too few replays": ("failed_replay", [], Replay("f", False, "host", 99, 99, "3 digest"), REPLAY),

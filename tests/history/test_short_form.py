@@ -1,5 +1,6 @@
 """The seeded short form: real processes with the fake engine. It asserts nothing about latency."""
 
+from collections.abc import Collection
 from pathlib import Path
 
 import pytest
@@ -7,7 +8,7 @@ import pytest
 from history.checker import check_history
 from history.events import Event, load_history
 from history.figures import compute_figures, find_coverage_gaps
-from history.load import LoadOptions
+from history.load import CYCLES, LoadOptions
 from history.local_run import run_locally
 from history.releases import load_releases, write_fake_releases
 
@@ -29,9 +30,13 @@ FAULT_KINDS = (
 )
 
 
-def record_history(directory: Path, fault_kinds: tuple[str, ...], variant: str = "") -> list[Event]:
+def record_history(
+    directory: Path, fault_kinds: tuple[str, ...], variant: str = "", cycles: Collection[str] = CYCLES
+) -> list[Event]:
     write_fake_releases(directory / "releases", 4)
-    run_locally(directory, load_releases(directory / "releases"), fault_kinds, OPTIONS, 2, 1.0, variant)
+    run_locally(
+        directory, load_releases(directory / "releases"), fault_kinds, OPTIONS, 2, 1.0, variant, cycles
+    )
     return load_history(directory / "history")
 
 
@@ -48,10 +53,27 @@ def test_cluster_keeps_its_promises(tmp_path: Path) -> None:
         ("answer_from_cache", "stale_coordinator", "stale_clean"),
         ("skip_catch_up", "old_disk_with_unread_write", "lost_write"),
         ("skip_fsync", "power_loss", "lost_write"),
+        ("skip_build_verification", "corrupt_builds", "unverified_ready"),
     ],
 )
 def test_broken_variant_is_caught(
     tmp_path: Path, variant: str, fault_kind: str, expected_violation: str
 ) -> None:
-    violations = check_history(record_history(tmp_path, (fault_kind,), variant))
+    violations = check_history(record_history(tmp_path, (fault_kind,), variant, ()))
     assert expected_violation in {violation.kind for violation in violations}
+
+
+@pytest.mark.parametrize(
+    ("variant", "cycle", "expected_violations"),
+    [
+        ("skip_hit_reruns", "hidden", {"known_divergence"}),
+        ("skip_submitted_reruns", "hidden", {"known_divergence"}),
+        ("ignore_reports", "failing", {"unwaived_report", "known_failure"}),
+        ("ignore_stops", "stopped", {"unwaived_stop"}),
+    ],
+)
+def test_broken_gate_is_caught(
+    tmp_path: Path, variant: str, cycle: str, expected_violations: set[str]
+) -> None:
+    violations = check_history(record_history(tmp_path, (), variant, [cycle]))
+    assert expected_violations <= {violation.kind for violation in violations}
