@@ -34,9 +34,9 @@ def test_search_finds_the_missing_sync_that_0_6_0_fixes(load_release):
     synced = load_release("raft-0.4.2", "always-sync").simulator
     assert synced.run(decode_scenario(analysis.minimized.scenario, synced.protocol)).divergences == ()
     recheck = RecheckRequest(analysis.cause, (analysis.minimized,), seed=1, event_budget=300_000)
-    assert engine.recheck(recheck, {}).reproduction is not None
-    fixed = load_release("raft-0.6.0").recheck(recheck, {})
-    assert (fixed.reproduction, fixed.candidates) == (None, ())
+    assert engine.recheck(recheck, engine.builds).reproduction is not None
+    fixed = load_release("raft-0.6.0").recheck(recheck, engine.builds)
+    assert (fixed.reproduction, fixed.candidates, fixed.inconclusive_reasons) == (None, (), ())
 
 
 @pytest.mark.parametrize(("release", "is_diverging"), [("raft-0.4.0", True), ("raft-0.4.2", False)])

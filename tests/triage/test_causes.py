@@ -212,9 +212,9 @@ def test_trigger_with_a_crash_is_never_sufficient(engine):
 def test_recheck_tells_a_fix_from_a_bug_that_remains(engine, load_engine, clean_builds):
     analysis = analyze_witness(engine, "memo-size-cap")
     request = RecheckRequest(analysis.cause, (analysis.minimized,), 1, 200_000)
-    assert engine.recheck(request, {}).reproduction.height == analysis.minimized.height
-    fixed = load_engine(clean_builds).recheck(request, {})
-    assert (fixed.reproduction, fixed.candidates) == (None, ())
+    assert engine.recheck(request, engine.builds).reproduction.height == analysis.minimized.height
+    fixed = load_engine(clean_builds).recheck(request, engine.builds)
+    assert (fixed.reproduction, fixed.candidates, fixed.inconclusive_reasons) == (None, (), ())
     assert fixed.statistics.scenario_count > 10
 
 

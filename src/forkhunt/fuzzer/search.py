@@ -106,7 +106,7 @@ class Search:
             result.divergences or result.contradictions or result.failures or result.ending != "finished"
         ):
             # Whatever is reported must come from a run that a replay repeats.
-            result = self._simulator.run(scenario)
+            result = self._simulator.run(scenario)._replace(deviations=deviations)
         self._event_count += result.event_count
         if self._target is not None:
             self._burst_event_count += result.event_count

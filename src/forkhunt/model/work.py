@@ -2,13 +2,15 @@
 
 import typing
 from collections.abc import Mapping, Sequence
-from typing import Literal
+from typing import Final, Literal
 
 from forkhunt.model.build import Build
 from forkhunt.model.finding import Cause, KnownReport, Report, Reproduction
 from forkhunt.model.scenario import Record
 
 Strategy = Literal["guided", "unguided", "random", "twins", "byzzfuzz"]
+# The search around a finding that a fix must pass. About five core-seconds.
+RECHECK_EVENT_BUDGET: Final = 6_000_000
 
 
 class SearchOptions(Record):

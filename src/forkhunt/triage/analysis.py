@@ -26,7 +26,7 @@ from forkhunt.triage.attribution import (
 from forkhunt.triage.duplicates import explain_divergence
 from forkhunt.triage.goals import DeviationGoal, DivergenceGoal, ExecutionGoal, Hit
 from forkhunt.triage.minimizer import Minimizer
-from forkhunt.triage.reproduction import create_reproduction
+from forkhunt.triage.reproduction import attach_inputs, create_reproduction
 from forkhunt.triage.substitution import is_culprit
 from forkhunt.triage.symptoms import list_symptoms
 from forkhunt.triage.triggers import (
@@ -191,4 +191,12 @@ def analyze_hit(simulator: Simulator, hit: Hit, known: Sequence[Cause]) -> Analy
             trigger = widen_trigger(cause.trigger, features)
             cause = structs.replace(cause, trigger=trigger, hit_rate=min(cause.hit_rate, _WIDENED_HIT_RATE))
     has_new_trigger = not any(_is_same_form(cause, other) for other in known)
-    return Analysis(cause, create_reproduction(*minimal), has_new_trigger=has_new_trigger)
+    others = [
+        other
+        for other in goal.other_hits.values()
+        if explain_divergence(simulator, other.scenario, other.divergence, [*known, cause]).cause is None
+    ]
+    minimized, *candidates = (
+        attach_inputs(simulator, create_reproduction(*each)) for each in (minimal, *others)
+    )
+    return Analysis(cause, minimized, candidates=tuple(candidates), has_new_trigger=has_new_trigger)

@@ -92,7 +92,7 @@ def find_causal_deviation(
     return groups[0][0] if groups else None
 
 
-def _find_joining_clients(
+def find_joining_clients(
     simulator: Simulator, scenario: Scenario, height: int, side: Side, excluded: set[str]
 ) -> set[str]:
     """Return the clients, other than `excluded`, with which the nodes of `side` still form a side."""
@@ -125,7 +125,7 @@ def _attribute_execution(
     for offset in range(_MAX_TIE_SEED_COUNT if can_break_tie else 1):
         variant = structs.replace(scenario, seed=scenario.seed ^ offset)
         for symptom, clients in options:
-            clients |= _find_joining_clients(simulator, variant, divergence.height, symptom.side, clients)
+            clients |= find_joining_clients(simulator, variant, divergence.height, symptom.side, clients)
         best = min(options, key=lambda option: len(option[1]))
         if all(clients == best[1] or len(clients) > len(best[1]) for _, clients in options):
             break

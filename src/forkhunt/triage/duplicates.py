@@ -11,10 +11,11 @@ from msgspec import structs
 from forkhunt.model.finding import Cause
 from forkhunt.model.scenario import Scenario
 from forkhunt.simulator.deviations import FINALIZATION_PREFIX, Deviation
-from forkhunt.simulator.oracle import Divergence
+from forkhunt.simulator.oracle import Divergence, Side
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.attribution import (
     PLAIN_FORK,
+    find_joining_clients,
     group_deviations,
     is_causal,
     is_new_deviation,
@@ -41,6 +42,20 @@ class Explanation(NamedTuple):
     is_doubtful: bool = False
 
 
+def _is_wrong_side(
+    simulator: Simulator,
+    scenario: Scenario,
+    height: int,
+    side: Side,
+    symptoms: Sequence[Symptom],
+    cause: Cause,
+) -> bool:
+    """Test that no client but those of `cause` would join `side`. If one would, another side is wrong."""
+    # A client on another side has already shown that it does not.
+    excluded = {name for found in symptoms for name in found.side.clients}.union(cause.clients)
+    return not find_joining_clients(simulator, scenario, height, side, excluded)
+
+
 def _explain_execution(
     simulator: Simulator, scenario: Scenario, height: int, symptoms: Sequence[Symptom], known: Sequence[Cause]
 ) -> Explanation:
@@ -54,8 +69,10 @@ def _explain_execution(
             for found in symptoms
             if cause.is_sufficient or are_related(found.difference, cause.deviation)
         )
-        symptom = next((found for found in related if set(cause.clients) & set(found.side.clients)), None)
+        symptom = next((found for found in related if set(found.side.clients) <= set(cause.clients)), None)
         if symptom is None or (indexes := match_trigger(cause.trigger, features)) is None:
+            continue
+        if not _is_wrong_side(simulator, scenario, height, symptom.side, symptoms, cause):
             continue
         # With no rule to remove, test the converse: that the hit needs no payload either.
         variant = remove_rules(scenario, indexes or list(features.by_rule))
@@ -68,6 +85,8 @@ def _explain_execution(
 
 
 def _match_deviation(deviation: Deviation, causes: Sequence[Cause]) -> Cause | None:
+    if len(deviation.clients) > len(deviation.other_clients):
+        return None  # The node's client is on the correct side.
     matches = (
         c for c in causes if c.clients == (deviation.client,) and c.deviation in list_behaviors(deviation)
     )

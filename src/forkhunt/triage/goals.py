@@ -93,6 +93,17 @@ class DivergenceGoal(Goal):
         self._deviation: Deviation | None = None
         self._needs_deviation = self._symptom.is_fork
         self.seed_count = _FORK_SEED_COUNT if self._symptom.is_fork else 1
+        # The last, and so the smallest, divergence of each other kind that a rejected scenario had.
+        self.other_hits: dict[tuple[bool, tuple[str, ...]], Hit] = {}
+
+    def _keep_other_hits(self, scenario: Scenario, result: RunResult) -> None:
+        own = self._symptom
+        for divergence in result.divergences:
+            found = list_symptoms(self.simulator.protocol, divergence)[0]
+            has_same_client = not set(found.side.clients).isdisjoint(own.side.clients)
+            if found.is_fork != own.is_fork or not (own.is_fork or has_same_client):
+                kind = found.is_fork, () if found.is_fork else found.side.clients
+                self.other_hits[kind] = Hit(scenario, result, divergence)
 
     def adopt_scenario(self, scenario: Scenario) -> bool:
         simulator = self.simulator
@@ -108,6 +119,8 @@ class DivergenceGoal(Goal):
         else:
             result = simulator.run(scenario)
         divergence = find_symptom(simulator.protocol, result, self.height, self._symptom)
+        if divergence is None:
+            self._keep_other_hits(scenario, result)
         if divergence is None or (
             not self._symptom.is_fork
             and _introduces_cause(simulator.protocol, self.scenario, scenario, divergence, self._known)

@@ -26,6 +26,16 @@ def replace_client(scenario: Scenario, nodes: Collection[int], client: str) -> S
     return structs.replace(scenario, clients=clients, rules=rules)
 
 
+def substitute_client(scenario: Scenario, old: str, new: str) -> Scenario:
+    """Return `scenario` with the client `new` wherever it has `old`."""
+    rules = tuple(
+        structs.replace(rule, client=new) if isinstance(rule, Crash) and rule.client == old else rule
+        for rule in scenario.rules
+    )
+    clients = tuple(new if name == old else name for name in scenario.clients)
+    return structs.replace(scenario, clients=clients, rules=rules)
+
+
 def _is_forking_alone(simulator: Simulator, scenario: Scenario, client: str, seed_count: int) -> bool:
     uniform = replace_client(scenario, range(len(scenario.clients)), client)
     variants = (structs.replace(uniform, seed=scenario.seed ^ offset) for offset in range(seed_count))

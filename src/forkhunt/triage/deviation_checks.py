@@ -1,0 +1,78 @@
+"""Confirms that one build votes or decides alone on equal inputs.
+
+A crash within a step cuts each build's file operations at another point, so builds that conform can recover
+different states. Between steps, everything that a build has published is durable, and they cannot.
+"""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from msgspec import structs
+
+from forkhunt.model.scenario import Crash, Match, Rule, Scenario
+from forkhunt.simulator.deviations import Deviation
+from forkhunt.simulator.result import RunResult
+from forkhunt.simulator.rule_table import is_timed
+from forkhunt.simulator.simulator import Simulator
+from forkhunt.simulator.trace import Step
+from forkhunt.triage.substitution import replace_client
+
+
+class ConfirmedDeviation(NamedTuple):
+    """A run of `scenario` with shadows shows `deviation`."""
+
+    scenario: Scenario
+    deviation: Deviation
+
+
+def _is_crash_within_step(rule: Rule, node: int) -> bool:
+    return isinstance(rule, Crash) and node in rule.nodes and not is_timed(rule)
+
+
+def list_confirmed_deviations(scenario: Scenario, result: RunResult) -> Iterator[Deviation]:
+    """Yield each node's first vote or decision that no other build would make, in a run with shadows."""
+    first_deviations = {found.node: found for found in reversed(result.deviations) if found.is_consensus}
+    for deviation in reversed(first_deviations.values()):
+        is_comparable = not any(_is_crash_within_step(rule, deviation.node) for rule in scenario.rules)
+        if deviation.clients == (deviation.client,) and is_comparable:
+            yield deviation
+
+
+def _move_crashes_between_steps(simulator: Simulator, scenario: Scenario, node: int) -> Scenario:
+    """Return `scenario` in which `node` crashes after each step in which it crashed."""
+    if not any(_is_crash_within_step(rule, node) for rule in scenario.rules):
+        return scenario
+    times_ms: list[int] = []
+
+    def record_crash(step: Step) -> None:
+        if step.node == node and step.has_crashed:
+            times_ms.append(step.time_ms)
+
+    result = simulator.run(scenario, has_shadows=True, shadowed_nodes=(node,), on_step=record_crash)
+    rules, fired = [], []
+    for index, rule in enumerate(scenario.rules):
+        if isinstance(rule, Crash) and _is_crash_within_step(rule, node):
+            fired += [rule] if index in result.fired_rules else []
+            rule = structs.replace(rule, nodes=tuple(other for other in rule.nodes if other != node))
+        if not isinstance(rule, Crash) or rule.nodes:
+            rules.append(rule)
+    fired.sort(key=lambda rule: rule.at.height or 0)
+    for rule, time_ms in zip(fired, times_ms, strict=False):
+        rules.append(structs.replace(rule, at=Match(time_ms=time_ms + 1), nodes=(node,)))
+    return structs.replace(scenario, rules=tuple(rules))
+
+
+def get_lone_client(deviation: Deviation) -> str | None:
+    """Return the build that is alone in producing the output, or else in not producing it."""
+    return next((side[0] for side in (deviation.clients, deviation.other_clients) if len(side) == 1), None)
+
+
+def confirm_deviation(
+    simulator: Simulator, scenario: Scenario, deviation: Deviation, client: str
+) -> ConfirmedDeviation | None:
+    """Return a variant of `scenario` in which the node of `deviation` runs `client` and still deviates."""
+    if client != deviation.client:
+        scenario = replace_client(scenario, (deviation.node,), client)
+    scenario = _move_crashes_between_steps(simulator, scenario, deviation.node)
+    confirmed = list_confirmed_deviations(scenario, simulator.run(scenario, has_shadows=True))
+    return next((ConfirmedDeviation(scenario, found) for found in confirmed if found.client == client), None)
