@@ -17,7 +17,7 @@ from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import decode_scenario
 from forkhunt.model.work import RerunRequest
 from forkhunt.runtimes.loader import load_runtime
-from forkhunt.simulator.deviations import Deviation
+from forkhunt.simulator.deviations import FINALIZATION_PREFIX, Deviation
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.binding import Binding, bind_scenario, list_bindings
@@ -184,8 +184,11 @@ class FixVerifier:
         }
         simulator = Simulator(self._simulator.protocol, self._old_runtimes | successors)
         deviations = simulator.run(scenario, has_shadows=True).deviations
-        omitted = (found for found in deviations if found.client + _NEW_SUFFIX in found.other_clients)
-        return next((found for found in omitted if found.is_decisive and found.height <= height), None)
+        for found in deviations:
+            can_diverge = found.is_decisive or found.behavior.startswith(FINALIZATION_PREFIX)
+            if can_diverge and found.height <= height and found.client + _NEW_SUFFIX in found.other_clients:
+                return found
+        return None
 
 
 def _bind_cause(cause: Cause, binding: Binding) -> Cause:
