@@ -39,7 +39,7 @@ class RecordingEngine:
 
     def recheck(self, request: RecheckRequest, old_builds) -> RecheckResult:
         result = self._engine.recheck(request, old_builds)
-        if result.reproduction is None:
+        if result.reproduction is None and not result.inconclusive_reasons:
             self._recorder.record_event(Recheck(self._builds, request.cause.signature, get_time()))
         return result
 
