@@ -19,6 +19,8 @@ from forkhunt.cli import bundles
 from forkhunt.cli.main import run_command
 from forkhunt.model import abi
 from forkhunt.model.build import Build, compute_file_digest
+from forkhunt.model.finding import Report
+from forkhunt.protocols.nerova.plugin import Nerova
 from forkhunt.triage.bundle import Bundle, read_bundle, write_bundle
 
 SCENARIO = """\
@@ -166,7 +168,37 @@ def test_trap_gives_a_report_bundle_with_a_backtrace(run_text, run_json):
     assert "Client failure of right, node 2" in output
     assert "faulty_function" in output
     assert run_json("explain a.bundle")["report"]["kind"] == "client_failure"
-    assert "report" in run_json("minimize a.bundle --output b.bundle", 2)["error"]
+
+
+@pytest.mark.parametrize(
+    ("stub", "kind"),
+    [(create_stub(0xAA, epilogue="call $faulty_function"), "client_failure"), (create_stub(None), "lag")],
+    ids=["trap", "halt"],
+)
+def test_minimized_report_replays_and_explains(run_json, monkeypatch, stub, kind):
+    Path("right.wasm").write_bytes(stub)
+    run_json("simulate campaign.toml scenario.toml --output a.bundle")
+    monkeypatch.setattr(Nerova, "version", 2)
+    assert "no minimized scenario" in run_json("replay a.bundle --minimized", 2)["error"]
+    result = run_json("minimize a.bundle --output b.bundle")
+    assert (result["atom_count"], result["minimized_atom_count"]) == (1, 0)
+    monkeypatch.setattr(Nerova, "version", 3)
+    for options, fired_rules in (("--minimized", []), ("", [0])):
+        result = run_json(f"replay b.bundle --repeat 2 {options}")
+        assert (result["reproduced_count"], result["fired_rules"]) == (2, fired_rules)
+    for options, is_minimized in (("", True), ("--original", False)):
+        result = run_json(f"explain b.bundle {options}")
+        assert (result["report"]["kind"], result["minimized"]) == (kind, is_minimized)
+        assert ("skew" in result["scenario"]) != is_minimized
+
+
+@pytest.mark.parametrize(("kind", "exit_code"), [("self_contradiction", 3), ("nondeterminism", 2)])
+def test_report_that_no_run_shows_is_not_minimized(run_json, simulated, kind, exit_code):
+    bundle = read_bundle(Path("a.bundle"))
+    report = Report(kind, "left", "left", "message", bundle.original.scenario)
+    write_bundle(Path("a.bundle"), dataclasses.replace(bundle, original=None, report=report))
+    assert kind in run_json("minimize a.bundle --output b.bundle", exit_code)["error"]
+    assert not Path("b.bundle").exists()
 
 
 def test_minimized_bundle_replays_and_explains(run_text, run_json, simulated):

@@ -1,7 +1,7 @@
 """What the commands that take a bundle share."""
 
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Annotated, Final, NamedTuple
@@ -13,7 +13,7 @@ from forkhunt.model.errors import InputError
 from forkhunt.model.finding import Reproduction
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario
-from forkhunt.model.scenario_codec import encode_scenario
+from forkhunt.model.scenario_codec import decode_scenario
 from forkhunt.model.scenario_validation import validate_clients
 from forkhunt.protocols import load_protocol
 from forkhunt.triage.bundle import Bundle, extract_builds, read_bundle, read_manifest
@@ -42,7 +42,11 @@ class OpenBundle(NamedTuple):
         report = self.bundle.report
         if report is None:
             return self.reproduction is self.bundle.minimized
-        return encode_scenario(self.scenario) == report.minimized_scenario
+        encoded = report.minimized_scenario
+        # Only the other scenario of the report can fail to decode.
+        with suppress(InputError):
+            return encoded is not None and decode_scenario(encoded, self.protocol) == self.scenario
+        return False
 
 
 def open_bundle(path: Path, *, prefers_minimized: bool) -> OpenBundle:

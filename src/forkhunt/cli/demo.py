@@ -87,7 +87,7 @@ def _replay_bundle(path: Path) -> tuple[dict[str, Any], str]:
     with use_bundle(path, prefers_minimized=True) as opened:
         simulator = create_simulator(opened.protocol, opened.bundle.builds)
         results = [simulator.run(opened.scenario) for _ in range(REPLAY_COUNT)]
-    reproduced_count = count_reproduced(opened, results, is_own_builds=True)
+        reproduced_count = count_reproduced(simulator, opened, results, is_own_builds=True)
     lines = format_replay(results[0], opened.scenario, opened.protocol)
     lines.append(f"Reproduced in {reproduced_count} of {REPLAY_COUNT} replays.")
     return {"bundle": path, "replay_count": REPLAY_COUNT, "reproduced_count": reproduced_count}, "\n".join(

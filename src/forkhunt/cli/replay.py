@@ -81,7 +81,7 @@ def run_replay(
             first,
             *(simulator.run(scenario, stop_event_count=stop_event or NEVER) for _ in range(repeat - 1)),
         ]
-        reproduced_count = count_reproduced(opened, results, is_own_builds)
+        reproduced_count = count_reproduced(simulator, opened, results, is_own_builds)
         output = convert_result(first, first.get_divergence(reproduction.height) if reproduction else None)
         output |= {"replay_count": repeat, "reproduced_count": reproduced_count, "own_builds": is_own_builds}
         lines = [*log, *format_result(first, scenario, protocol)]
@@ -103,10 +103,12 @@ def run_replay(
         raise typer.Exit(EXIT_NOT_REPRODUCED)
 
 
-def count_reproduced(opened: OpenBundle, results: Sequence[RunResult], is_own_builds: bool) -> int:
+def count_reproduced(
+    simulator: Simulator, opened: OpenBundle, results: Sequence[RunResult], is_own_builds: bool
+) -> int:
     """Count the `results` that show what the bundle recorded."""
+    from forkhunt.triage.reports import is_report_reproduced, is_report_shown
     from forkhunt.triage.reproduction import is_reproduced
-    from forkhunt.triage.tally import list_reports
 
     reproduction, report = opened.reproduction, opened.bundle.report
     if reproduction is not None and is_own_builds:
@@ -117,10 +119,11 @@ def count_reproduced(opened: OpenBundle, results: Sequence[RunResult], is_own_bu
     assert report is not None  # `Bundle` guarantees it.
     if report.kind == "nondeterminism":
         return len(results) if len({result.trace_digest for result in results}) > 1 else 0
-    return sum(
-        any(found[:2] == (report.kind, report.key) for found in list_reports(opened.scenario, result))
-        for result in results
-    )
+    if report.kind == "deviation":
+        # Only a run with shadows shows a deviation, and `results` are of runs without.
+        complete_results = (result for result in results if result.ending != "stopped")
+        return sum(is_report_reproduced(simulator, opened.scenario, report) for _ in complete_results)
+    return sum(is_report_shown(opened.scenario, result, report) for result in results)
 
 
 def _get_digests(builds: Mapping[str, Build]) -> dict[str, str]:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Mapping
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -13,9 +14,7 @@ from forkhunt.cli.outcome import convert_result, format_result
 from forkhunt.cli.output import JsonOption, print_result
 from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
-from forkhunt.model.finding import Report
 from forkhunt.model.scenario import Scenario
-from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.protocols import load_protocol
 from forkhunt.triage.bundle import Bundle, write_bundle
 
@@ -58,24 +57,13 @@ def _create_bundle(
     simulator: Simulator, builds: Mapping[str, Build], scenario: Scenario, result: RunResult
 ) -> Bundle | None:
     """Return a bundle of the first divergence in `result`, or else of its first report."""
-    from forkhunt.simulator.simulator import SIMULATOR_VERSION
+    from forkhunt.triage.reports import collect_reports
     from forkhunt.triage.reproduction import attach_inputs, attach_report_inputs, create_reproduction
-    from forkhunt.triage.tally import list_reports
 
-    original = create_reproduction(scenario, result, result.divergences[0]) if result.divergences else None
-    report = next(
-        (
-            Report(*found, encode_scenario(scenario), SIMULATOR_VERSION)
-            for found in list_reports(scenario, result)
-        ),
-        None,
-    )
-    if original is None and report is None:
-        return None
-    return Bundle(
-        protocol=simulator.protocol.name,
-        protocol_version=simulator.protocol.version,
-        builds=builds,
-        original=original and attach_inputs(simulator, original),
-        report=attach_report_inputs(simulator, report) if report and not original else None,
-    )
+    protocol = simulator.protocol
+    create_bundle = partial(Bundle, protocol=protocol.name, protocol_version=protocol.version, builds=builds)
+    if result.divergences:
+        original = create_reproduction(scenario, result, result.divergences[0])
+        return create_bundle(original=attach_inputs(simulator, original))
+    reports = collect_reports(simulator, scenario, result)
+    return create_bundle(report=attach_report_inputs(simulator, reports[0])) if reports else None
