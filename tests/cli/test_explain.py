@@ -234,3 +234,13 @@ def test_fix_check_is_inconclusive_while_the_run_still_stalls(run_text, simulate
 def test_lag_after_a_fork_beyond_the_fault_budget_is_named(run_text, simulate, clean_builds):
     output = run_text("explain", simulate(FORK_BEYOND_THE_FAULT_BUDGET, clean_builds / "campaign.toml"))
     assert re.search(r"different values at height 1, .* fault budget \(power 8/10 ", output), output
+
+
+def test_deviation_report_is_minimized_and_replayed_with_shadows(run_text, simulate):
+    """Without its last forgery, the witness still provokes the wrong vote, but no fork."""
+    path = simulate(read_witness("lock-lost-on-restart").rpartition("[[rules]]")[0])
+    run_text("minimize", path, "--output", path)
+    assert "Report (deviation): rust sends" in run_text("explain", path)
+    for options in ([], ["--minimized"]):
+        result = json.loads(run_text("replay", path, "--repeat", 2, "--json", *options))
+        assert (result["diverged"], result["reproduced_count"]) == (False, 2)
