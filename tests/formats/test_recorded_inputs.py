@@ -137,7 +137,8 @@ def test_other_builds_get_the_recorded_transactions(run_json, monkeypatch, tmp_p
     monkeypatch.setattr(Nerova, "encode_transactions", encode_truncated_transactions)
     options = ["--minimized", "--builds", clean_builds / "campaign.toml", "--trace", tmp_path / "trace"]
     result = run_json("replay", EXECUTION_BUNDLE, *options)
-    assert (result["diverged"], result["reached_state"]) == (False, True)
+    assert not result["diverged"]
+    assert "the bundle's rust" in result["evidence"]
     steps = map(json.loads, (tmp_path / "trace").read_text().splitlines())
     actual = {record["payload"] for step in steps for record in step["inputs"] if record["kind"] == "submit"}
     expected = decode_inputs(read_bundle(EXECUTION_BUNDLE).minimized.inputs).transactions

@@ -14,7 +14,9 @@ from forkhunt.cli.outcome import convert_result, format_result
 from forkhunt.cli.output import JsonOption, print_result
 from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
+from forkhunt.model.finding import Report, ReportKind
 from forkhunt.model.scenario import Scenario
+from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.protocols import load_protocol
 from forkhunt.triage.bundle import Bundle, write_bundle
 
@@ -57,6 +59,7 @@ def _create_bundle(
     simulator: Simulator, builds: Mapping[str, Build], scenario: Scenario, result: RunResult
 ) -> Bundle | None:
     """Return a bundle of the first divergence in `result`, or else of its first report."""
+    from forkhunt.simulator.simulator import SIMULATOR_VERSION
     from forkhunt.triage.reports import collect_reports
     from forkhunt.triage.reproduction import attach_inputs, attach_report_inputs, create_reproduction
 
@@ -66,4 +69,9 @@ def _create_bundle(
         original = create_reproduction(scenario, result, result.divergences[0])
         return create_bundle(original=attach_inputs(simulator, original))
     reports = collect_reports(simulator, scenario, result)
+    if result.over_budget_forks and result.ending in ("lag", "stall"):
+        # A campaign only counts such runs, but `explain` needs a bundle.
+        kind: ReportKind = "lag" if result.ending == "lag" else "stall"
+        message = "nodes stopped after a fork beyond the fault budget"
+        reports.append(Report(kind, "protocol", None, message, encode_scenario(scenario), SIMULATOR_VERSION))
     return create_bundle(report=attach_report_inputs(simulator, reports[0])) if reports else None
