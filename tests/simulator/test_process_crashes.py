@@ -9,6 +9,7 @@ from scripted_runtime import encode_write, run_script
 
 from forkhunt.cli.files import load_scenario
 from forkhunt.fuzzer.generator import Generator
+from forkhunt.fuzzer.mutators import Mutator
 from forkhunt.model import abi
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Crash, Match, Scenario, TornWrite
@@ -108,7 +109,11 @@ def has_crash_sequence(scenario):
 
 def test_search_draws_process_crashes_before_power_losses():
     generator = Generator(Random(0), PROTOCOL, ["c"], SearchOptions())
-    assert sum(has_crash_sequence(generator.generate_scenario(7)) for _ in range(200)) >= 5
+    assert sum(has_crash_sequence(generator.generate_scenario(7)) for _ in range(200)) >= 20
+    parent = structs.replace(
+        create_scenario(Crash(at=Match(2), nodes=(0,))), clients=("c",) * 4, stakes=(1,) * 4
+    )
+    assert sum(has_crash_sequence(Mutator(generator).mutate(parent)) for _ in range(200)) >= 5
 
 
 def test_minimizer_tries_plainer_crashes():

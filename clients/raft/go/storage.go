@@ -36,6 +36,10 @@ func recoverStorage(config genesis, file []byte) *storage {
 	if len(file) > 0 {
 		emitRecord(kindTruncate, 0, nil, s.fileSize)
 	}
+	// A record that survived a process crash may not be durable yet.
+	if s.fileSize > 0 {
+		emitRecord(kindSync, 0, nil)
+	}
 	return s
 }
 

@@ -13,8 +13,10 @@ from forkhunt.model.scenario import OUTPUT_TYPES, Match, Nodes, Rule, Scenario
 
 _DURATIONS_MS: Final = (30, 100, 300, 600, 1000, 2000)
 _SKEWS_MS: Final = (50, 500, 5000, 60_000, 3_600_000, 86_400_000)
-_DISK_FAULTS: Final[tuple[model.DiskFault, ...]] = ("lose", "lose", "tear", "keep")
+_DISK_FAULTS: Final[tuple[model.DiskFault, ...]] = ("lose", "lose", "tear", "keep", "cache")
 _TYPICAL_HEIGHT_MS: Final = 300
+# The share of coordinated power losses that follow a process crash.
+_PROCESS_CRASH_SHARE: Final = 0.25
 
 
 class FaultGenerator:
@@ -112,6 +114,16 @@ class FaultGenerator:
             return structs.replace(rule, nodes=self._scenario.byzantine, disk="wipe")
         return rule
 
+    def generate_process_crash(self, power_loss: model.Crash) -> model.Crash:
+        """Crash the processes of `power_loss` at a write of its height, which then stays unsynced."""
+        at = Match(power_loss.at.height, power_loss.at.round, "write", skip=self._random.randrange(4))
+        return model.Crash(at=at, nodes=power_loss.nodes, down_ms=1, disk="cache")
+
+    def _add_process_crash(self, crash: model.Crash) -> list[Rule]:
+        if crash.disk in ("lose", "tear") and self._random.random() < _PROCESS_CRASH_SHARE:
+            return [self.generate_process_crash(crash), crash]
+        return [crash]
+
     def generate_restarts(self) -> list[Rule]:
         """Restart one node per client at many heights, so that each recovery reads what the last left."""
         random, heights = self._random, self._scenario.heights
@@ -121,7 +133,8 @@ class FaultGenerator:
             output_type = random.choice(OUTPUT_TYPES)
             skip = random.randrange(random.choice((1, 2, 6))) if output_type != "finalize" else 0
             at, down_ms = Match(height, type=output_type, skip=skip), random.choice((1, 1, 30))
-            rules.append(model.Crash(at=at, nodes=nodes, down_ms=down_ms, disk=random.choice(_DISK_FAULTS)))
+            crash = model.Crash(at=at, nodes=nodes, down_ms=down_ms, disk=random.choice(_DISK_FAULTS))
+            rules += self._add_process_crash(crash)
         return rules
 
     def generate_interruption(self) -> list[Rule]:
@@ -143,7 +156,7 @@ class FaultGenerator:
             down_ms=random.choice((1, 30)),
             disk=random.choice(_DISK_FAULTS),
         )
-        return [drop, crash]
+        return [drop, *self._add_process_crash(crash)]
 
     def generate_pause(self) -> Rule:
         """Freeze a group."""

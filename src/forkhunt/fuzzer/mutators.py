@@ -8,7 +8,7 @@ from msgspec import structs
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.header import assign_clients, generate_network, generate_seed
 from forkhunt.model.groups import sort_nodes
-from forkhunt.model.scenario import Crash, Nodes, Rule, Scenario, Submit, replace_rule
+from forkhunt.model.scenario import POWER_LOSSES, Crash, Nodes, Rule, Scenario, Submit, replace_rule
 
 # Beyond this many rules, a mutant loses some instead of gaining more.
 _RULE_LIMIT = 150
@@ -27,6 +27,7 @@ class Mutator:
             (self._add_attack, 3),
             (self._reassign_clients, 2),
             (self._change_network, 1),
+            (self._split_crash, 1),
         )
         self._mutations, self._weights = zip(*weighted, strict=True)
 
@@ -68,6 +69,15 @@ class Mutator:
     def _change_network(self, scenario: Scenario) -> Scenario:
         return structs.replace(scenario, network=generate_network(self._random))
 
+    def _split_crash(self, scenario: Scenario) -> Scenario:
+        """Precede a power loss with a process crash of the same nodes."""
+        crashes = [rule for rule in scenario.rules if isinstance(rule, Crash) and rule.disk in POWER_LOSSES]
+        if not crashes:
+            return self._mutate_rule(scenario)
+        faults = self._generator.create_fault_generator(scenario)
+        process_crash = faults.generate_process_crash(self._random.choice(crashes))
+        return structs.replace(scenario, rules=(*scenario.rules, process_crash))
+
     def _mutate_rule(self, scenario: Scenario) -> Scenario:
         indexes = [index for index, rule in enumerate(scenario.rules) if not isinstance(rule, Submit)]
         if not indexes:
@@ -77,7 +87,7 @@ class Mutator:
 
     def _change_field(self, scenario: Scenario, rule: Rule) -> Rule:
         random, faults = self._random, self._generator.create_fault_generator(scenario)
-        name = random.choice(rule.__struct_fields__)
+        name = random.choice([name for name in rule.__struct_fields__ if name != "torn_writes"])
         value: Any = getattr(rule, name)
         if name == "at" and value.height is not None:
             field, limit = random.choice((("round", 2), ("skip", 4), ("height", scenario.heights)))
@@ -89,7 +99,9 @@ class Mutator:
         elif name in ("duration_ms", "delay_ms", "down_ms"):
             value = random.choice((value // 2, min(2 * value, 10_000), faults.generate_duration()))
         elif name == "disk":
-            value = random.choice(("lose", "tear", "keep"))
+            value = random.choice(
+                POWER_LOSSES if getattr(rule, "torn_writes", ()) else (*POWER_LOSSES, "cache")
+            )
         return structs.replace(rule, **{name: value})
 
     def _change_nodes(self, scenario: Scenario, nodes: Nodes) -> Nodes:

@@ -58,6 +58,10 @@ impl Storage {
         if !file.is_empty() {
             emit_record(TRUNCATE, 0, &[storage.file_size], &[]);
         }
+        // A record that survived a process crash may not be durable yet.
+        if storage.file_size > 0 {
+            emit_record(SYNC, 0, &[], &[]);
+        }
         storage
     }
 
