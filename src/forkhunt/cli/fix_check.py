@@ -4,8 +4,8 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from forkhunt.cli.bundles import OpenBundle
+from forkhunt.cli.steps import RecordDecoder
 from forkhunt.model.build import Build
-from forkhunt.model.formatter import format_nodes
 from forkhunt.model.work import RECHECK_EVENT_BUDGET
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import create_simulator
@@ -35,10 +35,9 @@ def check_fix(
         check = verifier.verify_fix(bundle.cause, forms, RECHECK_EVENT_BUDGET)
     evidence = None
     if found := check.evidence:
-        evidence = (
-            f"at {found.time_ms} ms on {format_nodes([found.node])}, the bundle's {found.client} "
-            f"{found.behavior}; the new build does not."
-        )
+        action = RecordDecoder(opened.protocol, opened.scenario).format_record(found.node, found.record)
+        position = f"at {found.time_ms} ms on node {found.node}"
+        evidence = f"{position}, the bundle's {found.client} {action}; the new build does not."
     if check.reasons:
         lines = [f"Inconclusive: {reason}." for reason in check.reasons]
     elif evidence is not None:

@@ -5,11 +5,13 @@ and the builds that changed act differently in the state that mattered.
 """
 
 from collections.abc import Mapping, Sequence
+from contextlib import nullcontext
 from itertools import chain
 from typing import Final, NamedTuple
 
 from msgspec import structs
 
+from forkhunt.model import abi
 from forkhunt.model.build import Build
 from forkhunt.model.finding import Cause, Report, Reproduction
 from forkhunt.model.formatter import format_indexes, format_nodes
@@ -17,16 +19,28 @@ from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import decode_scenario
 from forkhunt.model.work import RerunRequest
 from forkhunt.runtimes.loader import load_runtime
-from forkhunt.simulator.deviations import FINALIZATION_PREFIX, Deviation
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator
+from forkhunt.simulator.trace import Step
 from forkhunt.triage.binding import Binding, bind_scenario, list_bindings
+from forkhunt.triage.goals import Hit
+from forkhunt.triage.input_replay import use_recorded_inputs
+from forkhunt.triage.reproduction import find_divergence
 from forkhunt.triage.rerun import generate_neighbors, rerun_scenarios
 from forkhunt.triage.stalls import attribute_stall, is_stalled
 from forkhunt.triage.tally import Tally
 
 # A node's first shadow is the next client by name, and a space sorts before any character of a name.
 _NEW_SUFFIX: Final = " (new)"
+
+
+class ChangedOutput(NamedTuple):
+    """A vote or decision of the old `client` that its successor does not make. `record` is as in the ABI."""
+
+    node: int
+    client: str
+    time_ms: int
+    record: tuple[int, int, bytes]
 
 
 class FixCheck(NamedTuple):
@@ -40,7 +54,7 @@ class FixCheck(NamedTuple):
     tally: Tally
     cause: Cause | None
     reasons: list[str]
-    evidence: Deviation | None
+    evidence: ChangedOutput | None
     diverging_seed: int | None
     missed_rules: list[int]
     missed_nodes: list[int]
@@ -49,13 +63,16 @@ class FixCheck(NamedTuple):
 class _Form(NamedTuple):
     """One form under one binding, and what its run on the old builds reached."""
 
+    reproduction: Reproduction
+    cause: Cause | None
     scenario: Scenario
     height: int
     nodes: frozenset[int]
     fired_rules: frozenset[int]
 
     def list_missed_nodes(self, result: RunResult) -> list[int]:
-        return sorted(node for node in self.nodes if result.finalized_heights.get(node, 0) < self.height)
+        heights = {**result.faulty_finalized_heights, **result.finalized_heights}
+        return sorted(node for node in self.nodes if heights.get(node, 0) < self.height)
 
 
 def _find_halt(simulator: Simulator, scenario: Scenario, result: RunResult) -> str | None:
@@ -87,10 +104,9 @@ class FixVerifier:
     ) -> FixCheck:
         """Run `reproductions`, the smallest first, and then search around them for `event_budget`."""
         simulator = self._simulator
-        scenarios = [decode_scenario(found.scenario, simulator.protocol) for found in reproductions]
         causes = dict.fromkeys(_bind_cause(cause, binding) for binding in self._bindings) if cause else ()
         tally = Tally(simulator, list(causes))
-        forms = self._list_forms(scenarios, reproductions)
+        forms = self._list_forms(cause, reproductions)
         runs: list[tuple[_Form, RunResult]] = []
         halts: list[str] = []
         diverging_seed = None
@@ -101,8 +117,8 @@ class FixVerifier:
         ):
             if position >= len(forms) and (tally.candidates or halts or tally.compute_cost() >= cost_limit):
                 break
-            result = simulator.run(scenario)
-            if same := next(filter(None, tally.add_run(scenario, result, is_unique=False)), None):
+            result, hit_causes = self._run_variant(tally, scenario, None if index is None else forms[index])
+            if same := next(filter(None, hit_causes), None):
                 reason = f"with seed = {scenario.seed}, a variant of the scenario still diverges"
                 return FixCheck(tally, same, [reason], None, scenario.seed, [], [])
             if result.divergences and diverging_seed is None:
@@ -122,8 +138,7 @@ class FixVerifier:
             reasons.append(f"the run no longer gets as far on {format_nodes(missed_nodes)}")
         evidence = None
         if simulator.protocol.has_comparable_outputs:
-            heights = (found.height for found in reproductions)
-            evidence = next(filter(None, map(self._find_changed_behavior, scenarios, heights)), None)
+            evidence = next(filter(None, map(self._find_changed_output, reproductions)), None)
             if evidence is None:
                 reasons.append(
                     "on the finding's inputs, the new builds vote and finalize as the old ones did"
@@ -148,47 +163,88 @@ class FixVerifier:
             reasons.append(f"the report names {report.client}, whose build is unchanged")
         return FixCheck(tally, None, reasons, None, None, [], [])
 
-    def _list_forms(
-        self, scenarios: Sequence[Scenario], reproductions: Sequence[Reproduction]
-    ) -> list[_Form]:
+    def _run_variant(
+        self, tally: Tally, scenario: Scenario, form: _Form | None
+    ) -> tuple[RunResult, list[Cause | None]]:
+        """Run and count `scenario`. If only its seed differs from `form`, it gets the recorded bytes."""
+        encoded, inputs = (form.reproduction.scenario, form.reproduction.inputs) if form else (b"", b"")
+        with use_recorded_inputs(self._simulator, encoded, inputs) if inputs else nullcontext():
+            result = self._simulator.run(scenario)
+            if form and form.cause and (divergence := find_divergence(result, form.reproduction)):
+                # The recorded values identify the finding better than any experiment.
+                tally.add_duplicate(form.cause, Hit(scenario, result, divergence))
+                return result, [form.cause]
+            return result, tally.add_run(scenario, result, is_unique=False)
+
+    def _list_forms(self, cause: Cause | None, reproductions: Sequence[Reproduction]) -> list[_Form]:
         old_simulator = Simulator(self._simulator.protocol, self._old_runtimes)
         forms: dict[Scenario, _Form] = {}
-        for scenario, reproduction in zip(scenarios, reproductions, strict=True):
-            result = old_simulator.run(scenario)
+        for reproduction in reproductions:
+            with use_recorded_inputs(old_simulator, reproduction.scenario, reproduction.inputs) as scenario:
+                result = old_simulator.run(scenario)
             divergence = result.get_divergence(reproduction.height)
             nodes = {node for side in divergence.sides for node in side.nodes} if divergence else set()
             # A run ends at `heights`, although nodes can go on while others lag.
             height = min(reproduction.height, scenario.heights)
             for binding in self._bindings:
                 bound = bind_scenario(scenario, binding)
-                counted = frozenset(nodes & result.finalized_heights.keys())
-                forms.setdefault(bound, _Form(bound, height, counted, result.fired_rules))
+                counted = frozenset(nodes).difference(failure.node for failure in result.failures)
+                forms.setdefault(
+                    bound,
+                    _Form(
+                        reproduction,
+                        cause and _bind_cause(cause, binding),
+                        bound,
+                        height,
+                        counted,
+                        result.fired_rules,
+                    ),
+                )
         return list(forms.values())
 
     def _list_unchanged_suspects(self, cause: Cause | None) -> list[str]:
-        """A change to another build can hide a bug, but it cannot fix it."""
-        names = cause.clients if cause else ()
+        """A change to another build can hide a fork, but it cannot fix it.
+
+        A difference in execution is exempt: it ends only if the outputs agree, whichever side changed.
+        """
+        names = cause.clients if cause and cause.is_fork else ()
         if names and all(self._old_digests.get(name) in self._digests.values() for name in names):
             return [f"the finding names {' and '.join(names)}, whose build is unchanged"]
         return []
 
-    def _find_changed_behavior(self, scenario: Scenario, height: int) -> Deviation | None:
-        """Repeat the old run with the successors as shadows, and return a decisive output that they omit.
+    def _find_changed_output(self, reproduction: Reproduction) -> ChangedOutput | None:
+        """Repeat the old run with the successors as shadows, and return a vote or decision that they omit.
 
         They get the inputs on which the old builds failed, whatever timing they would have by themselves.
         """
+        protocol = self._simulator.protocol
         successors = {
             old + _NEW_SUFFIX: self._simulator.runtimes[new]
             for old, new in self._bindings[0].items()
             if self._old_digests[old] != self._digests[new]
         }
-        simulator = Simulator(self._simulator.protocol, self._old_runtimes | successors)
-        deviations = simulator.run(scenario, has_shadows=True).deviations
-        for found in deviations:
-            can_diverge = found.is_decisive or found.behavior.startswith(FINALIZATION_PREFIX)
-            if can_diverge and found.height <= height and found.client + _NEW_SUFFIX in found.other_clients:
-                return found
-        return None
+        layout = protocol.header_layout
+        old_outputs: dict[tuple[int, bytes], ChangedOutput] = {}
+        new_outputs: set[tuple[int, bytes]] = set()
+
+        def collect_outputs(step: Step) -> None:
+            if (shadow_outputs := step.shadow_outputs.get(step.client + _NEW_SUFFIX)) is None:
+                return
+            new_outputs.update((step.node, payload) for _, _, payload in shadow_outputs)
+            for kind, _, payload in step.outputs:
+                is_vote = kind == abi.SEND and any(
+                    code in layout.vote_types for code in payload[layout.type_offset :][:1]
+                )
+                if is_vote or kind == abi.FINALIZE:
+                    height = int.from_bytes(payload[layout.height_offset if is_vote else 0 :][:8], "little")
+                    if height <= reproduction.height:
+                        output = ChangedOutput(step.node, step.client, step.time_ms, (kind, 0, payload))
+                        old_outputs.setdefault((step.node, payload), output)
+
+        simulator = Simulator(protocol, self._old_runtimes | successors)
+        with use_recorded_inputs(simulator, reproduction.scenario, reproduction.inputs) as scenario:
+            simulator.run(scenario, has_shadows=True, on_step=collect_outputs)
+        return next((output for key, output in old_outputs.items() if key not in new_outputs), None)
 
 
 def _bind_cause(cause: Cause, binding: Binding) -> Cause:

@@ -106,10 +106,14 @@ class Tally:
             if cause is None:
                 self._add_candidate(hit)
                 continue
-            self.duplicate_hits.setdefault(cause.signature, []).append(hit)
+            self.add_duplicate(cause, hit)
             if is_doubtful:
                 self._doubtful_hits.append((cause, hit))
         return hit_causes
+
+    def add_duplicate(self, cause: Cause, hit: Hit) -> None:
+        """Count `hit` under `cause`."""
+        self.duplicate_hits.setdefault(cause.signature, []).append(hit)
 
     def promote_doubtful_hit(self, random: Random, *, is_fork: bool) -> None:
         """Make one duplicate a candidate instead: its evidence could also fit another, rarer bug."""

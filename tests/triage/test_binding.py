@@ -1,0 +1,30 @@
+"""Evidence follows a build's digest, under any name and into any set of builds."""
+
+from forkhunt.triage.binding import list_bindings
+
+OLD = {"c": "c1", "go": "g1", "rust": "r1"}
+IDENTITY = {name: name for name in OLD}
+
+
+def test_rebuilt_clients_keep_their_roles():
+    assert list_bindings(OLD, {"c": "c2", "go": "g1", "rust": "r2"}) == [IDENTITY]
+
+
+def test_previous_release_beside_the_new_one_gets_its_old_role():
+    bindings = list_bindings(OLD, OLD | {"rust": "r2", "rust-previous": "r1"})
+    assert bindings == [IDENTITY | {"rust": "rust-previous"}, IDENTITY]
+
+
+def test_swapped_names_are_bound_by_digest_and_by_name():
+    bindings = list_bindings(OLD, {"c": "g1", "go": "c1", "rust": "r1"})
+    assert bindings == [{"c": "go", "go": "c", "rust": "rust"}, IDENTITY]
+
+
+def test_renamed_and_rebuilt_clients_take_every_role_against_the_others():
+    bindings = list_bindings(OLD, {"x": "1", "y": "2", "z": "3"})
+    assert {pair for binding in bindings for pair in binding.items()} == {(o, n) for o in OLD for n in "xyz"}
+    assert all(len(set(binding.values())) == 3 for binding in bindings)
+
+
+def test_retired_client_is_replaced():
+    assert list_bindings(OLD, {"c": "c1", "go": "g1"}) == [{"c": "c", "go": "go", "rust": "c"}]

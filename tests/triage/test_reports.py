@@ -1,0 +1,117 @@
+"""Reports name the build that is broken, and only a broken one."""
+
+from pathlib import Path
+
+import pytest
+from msgspec import structs
+
+from forkhunt.model.finding import KnownReport
+from forkhunt.model.scenario import Crash, Drop, Match, Scenario, Submit
+from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
+from forkhunt.model.work import RerunRequest
+from forkhunt.protocols.nerova.forgery import BlockChoice
+from forkhunt.protocols.nerova.forgery_search import replace_proposal
+from forkhunt.protocols.nerova.genesis import Genesis
+from forkhunt.protocols.nerova.transaction_types import Step, Transaction
+from forkhunt.triage.deviation_checks import list_confirmed_deviations
+from forkhunt.triage.reports import ReportCollector, is_report_reproduced
+
+PATCHES = Path(__file__).parent / "patches"
+PLAIN = Scenario(
+    version=1, protocol="nerova", heights=4, clients=("go", "c", "rust", "c") * 2, stakes=(10,) * 8
+)
+WITH_TRANSACTION = structs.replace(PLAIN, rules=(Submit(transaction=Transaction()),))
+WRONG_PARENT = replace_proposal(structs.replace(PLAIN, byzantine=(0,)), 2, BlockChoice(defect="parent"))
+# The only validator unbonds, and the others miss that decision (spec/protocol.md, section 8.5).
+PROTOCOL_STALL = Scenario(
+    version=1,
+    protocol="nerova",
+    seed=6104808917228657016,
+    heights=8,
+    clients=("go", "rust", "c"),
+    stakes=(10, 10, 10),
+    genesis=Genesis(max_validators=1),
+    rules=(
+        Submit(
+            at=Match(4, type="finalize", senders=(0,)),
+            transaction=Transaction(sender="node:0", steps=(Step(kind="unbond"),)),
+        ),
+        Drop(at=Match(time_ms=121), duration_ms=2000),
+    ),
+)
+
+
+@pytest.fixture
+def load_patched(build_clients, load_engine):
+    return lambda name: load_engine(build_clients(patches=[PATCHES / f"{name}.patch"]))
+
+
+def submit_scenarios(engine, *scenarios):
+    return engine.run_scenarios(list(map(encode_scenario, scenarios)), ()).reports
+
+
+@pytest.mark.parametrize(
+    ("patch", "scenario", "kind"),
+    [
+        ("trap-at-height-2", PLAIN, "client_failure"),
+        ("header-type-unset", PLAIN, "stall"),
+        ("halt-on-transaction", WITH_TRANSACTION, "stall"),
+        ("parent-unchecked", WRONG_PARENT, "deviation"),
+    ],
+)
+def test_broken_build_gets_a_blocking_report_with_a_smaller_scenario(load_patched, patch, scenario, kind):
+    engine = load_patched(patch)
+    reports = submit_scenarios(engine, scenario)
+    assert {(report.client, report.is_blocking) for report in reports} == {("c", True)}
+    report = engine.minimize_report(next(report for report in reports if report.kind == kind))
+    minimized = decode_scenario(report.minimized_scenario, engine.simulator.protocol)
+    assert len(minimized.clients) < len(scenario.clients)
+    assert is_report_reproduced(engine.simulator, minimized, report)
+
+
+def test_stall_of_the_protocol_does_not_block(load_engine, clean_builds):
+    (report,) = submit_scenarios(load_engine(clean_builds), PROTOCOL_STALL)
+    assert (report.client, report.is_blocking) == (None, False)
+
+
+def test_stall_of_the_protocol_does_not_hide_that_of_a_build(load_patched):
+    reports = submit_scenarios(load_patched("halt-on-transaction"), PROTOCOL_STALL, WITH_TRANSACTION)
+    assert [report.client for report in reports if report.kind in ("stall", "lag")] == [None, "c"]
+
+
+@pytest.mark.parametrize(("known_client", "expected"), [("c", []), ("go", ["c"])])
+def test_known_stall_hides_only_that_of_its_own_build(load_patched, known_client, expected):
+    simulator = load_patched("halt-on-transaction").simulator
+    collector = ReportCollector(simulator, [KnownReport("stall", "earlier", known_client)])
+    collector.add_run(WITH_TRANSACTION, simulator.run(WITH_TRANSACTION))
+    assert [report.client for report in collector.reports] == expected
+
+
+def test_build_that_only_writes_its_disk_differently_is_not_reported(load_patched):
+    engine = load_patched("extra-snapshot")
+    # After the first restart the build writes one more snapshot, so the second crash falls elsewhere in it.
+    scenarios = [
+        structs.replace(
+            PLAIN,
+            heights=12,
+            rules=(
+                Crash(at=Match(height, type="prevote"), nodes=(1,), disk=disk),
+                Crash(at=Match(9, type="sync"), nodes=(1,), down_ms=down_ms, disk=disk),
+            ),
+        )
+        for height in (6, 7, 8)
+        for disk in ("lose", "keep")
+        for down_ms in (1, 500)
+    ]
+    results = [engine.simulator.run(scenario, has_shadows=True) for scenario in scenarios]
+    assert any(result.deviations for result in results)
+    assert not any(map(list, map(list_confirmed_deviations, scenarios, results)))
+    assert submit_scenarios(engine, *scenarios) == ()
+
+
+def test_rerun_finds_a_deviation_of_a_renamed_and_rebuilt_client(load_patched):
+    scenario = structs.replace(WRONG_PARENT, clients=("go", "old-c", "rust", "old-c") * 2)
+    digests = {"go": "1", "old-c": "2", "rust": "3"}
+    request = RerunRequest((encode_scenario(scenario),), digests, has_shadows=True)
+    reports = load_patched("parent-unchecked").rerun(request).reports
+    assert {(report.kind, report.client) for report in reports} >= {("deviation", "c")}
