@@ -16,7 +16,7 @@ from forkhunt.model.finding import KnownReport, Report
 from forkhunt.model.work import ExploreResult, Statistics
 from forkhunt.triage.bundle import read_bundle
 
-FAILURE = Report("client_failure", "key", "alpha", "a trap", b"scenario")
+FAILURE = Report("client_failure", "key", "alpha", "a trap\n  at main", b"scenario")
 
 
 def submit_reports(cluster: ThreadCluster, worker, *reports: Report) -> str:

@@ -77,9 +77,9 @@ def find_obstacles(state: State, campaign: CampaignState) -> Iterator[Reason]:
         if is_blocking:
             # A waiver still holds when the report then recurs on these builds, under another id.
             subject = next((report_id for report_id in ids if report_id in waivers), report.id)
-            yield Reason(
-                "report", f"{report.kind}{f' in {client}' if client else ''}: {report.message}", subject
-            )
+            title = f"{report.kind} in {client}" if client else report.kind
+            summary = report.message.partition("\n")[0]  # A backtrace can follow.
+            yield Reason("report", f"{title}: {summary}", subject)
 
 
 def _find_early_close(campaign: CampaignState) -> Iterator[Reason]:
