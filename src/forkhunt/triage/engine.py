@@ -27,6 +27,7 @@ from forkhunt.triage import reproduction as replays
 from forkhunt.triage.analysis import analyze_hit
 from forkhunt.triage.fix_verification import FixVerifier
 from forkhunt.triage.goals import Hit
+from forkhunt.triage.input_replay import use_recorded_inputs
 from forkhunt.triage.report_minimization import minimize_report
 from forkhunt.triage.rerun import rerun_scenarios
 from forkhunt.triage.steering import Steering
@@ -93,12 +94,12 @@ class LocalEngine:
     def analyze(self, candidate: Reproduction, known: Sequence[Cause]) -> Analysis:
         """Attribute `candidate` to a known cause, or minimize it and derive its signature."""
         simulator = self.simulator
-        scenario = decode_scenario(candidate.scenario, simulator.protocol)
-        result = simulator.run(scenario)
-        divergence = replays.find_divergence(result, candidate)
-        if divergence is None or not replays.is_reproduced(result, candidate):
-            return Analysis(report=replays.report_nondeterminism(simulator, candidate.scenario))
-        return analyze_hit(simulator, Hit(scenario, result, divergence), known)
+        with use_recorded_inputs(simulator, candidate.scenario, candidate.inputs) as scenario:
+            result = simulator.run(scenario)
+            divergence = replays.find_divergence(result, candidate)
+            if divergence is None or not replays.is_reproduced(result, candidate):
+                return Analysis(report=replays.report_nondeterminism(simulator, candidate.scenario))
+            return analyze_hit(simulator, Hit(scenario, result, divergence), known)
 
     def confirm(self, reproduction: Reproduction, replay_count: int) -> Confirmation:
         """Replay `reproduction`. The caller provides the fresh process."""

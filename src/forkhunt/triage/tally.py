@@ -1,13 +1,13 @@
 """Accumulates the runs of one work unit into its result."""
 
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Sequence
 from random import Random
 from typing import Final
 
 from msgspec import structs
 
-from forkhunt.model.finding import Cause, KnownReport, ReportKind, Reproduction
+from forkhunt.model.finding import Cause, KnownReport, Reproduction
 from forkhunt.model.scenario import Scenario, get_action
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.work import Duplicate, ExploreResult, Statistics
@@ -22,28 +22,6 @@ from forkhunt.triage.reproduction import attach_inputs, create_reproduction
 _RUN_COST_EVENTS: Final = 1000
 # A node that fails can consume a whole step's fuel first.
 _FAILURE_COST_EVENTS: Final = 20_000
-
-
-def list_reports(scenario: Scenario, result: RunResult) -> Iterator[tuple[ReportKind, str, str | None, str]]:
-    """Yield the (kind, key, client, message) of everything notable in `result` but its divergences."""
-    for failure in result.failures:
-        first_line = failure.message.partition("\n")[0]
-        message = f"node {failure.node} at {failure.time_ms} ms: {failure.message}"
-        yield "client_failure", f"{failure.client}: {first_line}", failure.client, message
-    for report in result.contradictions[:1]:
-        message = f"node {report.node} finalized two values at height {report.height}"
-        yield "self_contradiction", report.client, report.client, message
-    # After a fork, nodes are expected to stop.
-    if result.ending in ("lag", "stall") and not result.divergences:
-        lowest = min(result.finalized_heights.values(), default=0)
-        clients = sorted(
-            {scenario.clients[node] for node, height in result.finalized_heights.items() if height == lowest}
-        )
-        client = clients[0] if len(clients) == 1 else None
-        message = (
-            f"nodes of {', '.join(clients) or 'no client'} stopped at height {lowest} of {scenario.heights}"
-        )
-        yield "lag" if result.ending == "lag" else "stall", client or "several clients", client, message
 
 
 class Tally:

@@ -1,0 +1,39 @@
+# Broken builds, and what counts as a fix
+
+## Problem
+
+Of 379 single-edit mutants of the C client, 39 trapped and 84 stalled in 2 to 100% of runs, and all were `clean`. A build
+that replaced a bug by a trap or a halt was `fixed`. Making every stall block was no option: the specification has a
+liveness gap, and correct clients stall in about 0.07% of scenarios.
+
+## Which stalls belong to a build
+
+| Option | Why not, or result |
+|---|---|
+| One run with the suspect replaced | Each client draws its own timer jitter, so a stall of the protocol can vanish by chance. At 5 million such stalls in a full campaign, any one-run test raises false alarms. |
+| Shadows: no deviation, so the protocol's | Exact for sends, but blind to a timer that is never set, and unavailable for Raft and native builds. |
+| Repeat with other timing, with and without the suspect | Chosen. 20 stalls in at most 65 trials against none without the suspect. |
+
+The first draft used a cluster of one other build as the reference. For a build whose messages only it can read, that
+build finishes alone, so the two correct ones would have been named. Replacing one build at a time names it.
+
+A build that is already known to stall is replaced before the test, so that it costs one run and hides no other build.
+
+## Which deviations are real
+
+A conforming build that writes one more snapshot "finalized without evidence after a restart": one crash rule cut it and
+its shadows at different syncs. Giving shadows the node's own disk would hide bugs in what is written. Moving the crash to
+the end of its step keeps those, because everything published is durable by then. The price: a bug that needs a cut within
+a step gives no deviation report, only a finding once it forks.
+
+## Whether a run reaches the state that mattered
+
+The old check ran the new builds with the old as shadows. A fix that also shifts timing then never reaches the state, and
+reads `inconclusive`. The reverse has no such gap: the old run is deterministic, and the new build gets its inputs.
+
+Two wrong guesses, found by running the true fixes of all 43 seeded bugs:
+
+- Reusing the deviation comparison gave 4 false `inconclusive`. It stops comparing a shadow at its first different
+  proposal, which in those bugs comes before the vote. The check now compares votes and decisions directly.
+- "A finding whose client is unchanged cannot be fixed" failed for `self-transfer-overflow`, which two clients share, so
+  that the correct one is named. The rule now applies to forks only.
