@@ -1,0 +1,133 @@
+"""A build that crashes, stalls or votes alone is not `clean`. A build that is only different is."""
+
+import json
+import re
+
+import pytest
+from gate_harness import INPUTS, call_json_command, run_campaign
+
+CRASH = """[[rules]]
+action = "crash"
+at = {{ height = {}, type = "{}", skip = {} }}
+nodes = [2]
+disk = "{}"
+down_ms = {}
+"""
+
+
+def assert_blocking_report(gate, campaign, client, kinds):
+    """Assert that only `client` keeps `campaign` from `clean`, and return its first report of `kinds`."""
+    verdict = gate.assert_verdict(campaign, "incomplete")
+    assert gate.list_findings(campaign) == {}
+    reports = gate.list_blocking_reports(campaign)
+    assert {report["client"] for report in reports} == {client}, (reports, verdict)
+    matches = [report for report in reports if report["kind"] in kinds]
+    assert matches, reports
+    [reason] = (item for item in verdict["reasons"] if item["subject"] == matches[0]["id"])
+    assert re.search(rf"\b{client}\b", reason["message"]), reason
+    return matches[0]
+
+
+def assert_minimized_bundle(gate, report):
+    replay = call_json_command("replay", gate.export_bundle(report["id"]), "--minimized", "--repeat", 3)
+    assert (replay["reproduced_count"], replay["diverged"]) == (3, False)
+
+
+@pytest.mark.parametrize(
+    ("patch", "kinds"),
+    [
+        ("trap-at-height-2", {"client_failure"}),
+        ("commit-count-unset", {"client_failure"}),
+        ("header-type-unset", {"stall", "lag"}),
+        ("halt-on-transaction", {"stall", "lag"}),
+        ("halt-after-restart", {"stall", "lag"}),
+    ],
+)
+def test_search_reports_a_broken_build(gate, workspace, patch, kinds):
+    campaign = gate.start_campaign(workspace.write_campaign(workspace.build_clients(patch), "scenarios = 60"))
+    assert_minimized_bundle(gate, assert_blocking_report(gate, campaign, "c", kinds))
+
+
+def test_run_names_the_client_that_fails(workspace, tmp_path):
+    path = workspace.write_campaign(workspace.build_clients("trap-at-height-2"), "scenarios = 5")
+    result = run_campaign(path, tmp_path / "data")
+    assert result.exit_code == 3, result
+    assert re.search(r"^report-\w+ \(client_failure in c, blocking\)", result.stdout, re.MULTILINE), result
+    reports = json.loads(run_campaign(path, tmp_path / "data", "--json").stdout)["reports"]
+    assert {report["client"] for report in reports if report["kind"] == "client_failure"} == {"c"}
+
+
+@pytest.mark.parametrize(
+    ("patch", "scenario", "kinds"),
+    [
+        ("trap-on-amount", "magic-1.toml", {"client_failure"}),
+        ("halt-on-amount", "magic-1.toml", {"stall", "lag"}),
+        ("parent-unchecked", "wrong-parent.toml", {"deviation"}),
+    ],
+)
+def test_rare_report_follows_its_build_until_it_is_fixed(gate, workspace, patch, scenario, kinds):
+    builds, rebuild = workspace.build_clients(patch), workspace.rebuild_client
+    campaign = gate.complete_campaign(workspace.write_campaign(builds), INPUTS / scenario)
+    assert_minimized_bundle(gate, assert_blocking_report(gate, campaign, "c", kinds))
+
+    for client, next_builds in [
+        ("c", builds | {"go": rebuild(builds["go"])}),
+        ("c-v2", {"c-v2": rebuild(builds["c"]), "go": builds["go"], "rust": builds["rust"]}),
+        ("c-previous", workspace.build_clients() | {"c-previous": builds["c"]}),
+    ]:
+        campaign = gate.start_campaign(workspace.write_campaign(next_builds, "scenarios = 3"))
+        assert_blocking_report(gate, campaign, client, kinds)
+
+    gate.assert_verdict(gate.start_campaign(workspace.write_campaign(workspace.build_clients())), "clean")
+
+
+def test_report_of_a_listed_kind_outlives_the_rebuild_of_another_client(gate, workspace):
+    builds, tables = (
+        workspace.build_clients("trap-on-amount"),
+        '[gate]\nblocking_reports = ["client_failure"]\n',
+    )
+    path = workspace.write_campaign(builds, tables=tables)
+    gate.assert_verdict(gate.complete_campaign(path, INPUTS / "magic-1.toml"), "incomplete")
+    path = workspace.write_campaign(builds | {"go": workspace.rebuild_client(builds["go"])}, tables=tables)
+    assert_blocking_report(gate, gate.start_campaign(path), "c", {"client_failure"})
+
+
+def test_waiver_of_a_report_gives_clean_and_is_shown(gate, workspace):
+    builds = workspace.build_clients("trap-on-amount")
+    campaign = gate.complete_campaign(workspace.write_campaign(builds), INPUTS / "magic-1.toml")
+    assert_blocking_report(gate, campaign, "c", {"client_failure"})
+    subjects = {report["id"] for report in gate.list_blocking_reports(campaign)}
+    for subject in subjects:
+        gate.waive_subject(campaign, subject)
+    assert {waiver["subject"] for waiver in gate.assert_verdict(campaign, "clean")["waivers"]} == subjects
+
+    # The waiver is for those digests only.
+    path = workspace.write_campaign(builds | {"c": workspace.rebuild_client(builds["c"])})
+    assert_blocking_report(gate, gate.start_campaign(path), "c", {"client_failure"})
+
+
+def test_stall_of_the_protocol_neither_blocks_nor_hides_that_of_a_client(gate, workspace):
+    path = workspace.write_campaign(workspace.build_clients("halt-on-amount"))
+    campaign = gate.complete_campaign(path, INPUTS / "protocol-stall.toml")
+    gate.assert_verdict(campaign, "clean")
+    assert "stall" in {report["kind"] for report in gate.list_reports(campaign)}
+
+    gate.submit_scenarios(campaign, INPUTS / "client-stall.toml")
+    assert_blocking_report(gate, campaign, "c", {"stall"})
+
+
+def test_build_that_only_writes_its_disk_differently_is_clean(gate, workspace):
+    # After the first restart the build writes one more snapshot, so a later rule hits it and its shadows
+    # at different file operations.
+    crash_pairs = [
+        [(6, "write", 4, "lose", 100), (6, "sync", 0, "lose", 1)],
+        [(7, "prevote", 0, "tear", 500), (9, "sync", 0, "lose", 500)],
+        [(8, "prevote", 0, "keep", 100), (9, "sync", 0, "keep", 1)],
+        [(8, "precommit", 0, "lose", 100), (9, "sync", 0, "tear", 500)],
+    ]
+    scenarios = [
+        workspace.write_scenario("".join(CRASH.format(*crash) for crash in pair), heights=12)
+        for pair in crash_pairs
+    ]
+    path = workspace.write_campaign(workspace.build_clients("extra-snapshot"), "scenarios = 300")
+    gate.assert_verdict(gate.complete_campaign(path, *scenarios), "clean")

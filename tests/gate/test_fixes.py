@@ -1,0 +1,99 @@
+"""`fixed` means the same for the gate and for `replay --builds`, and evidence follows a build's digest."""
+
+import pytest
+from gate_harness import call_json_command, get_witness
+
+QUORUM_BUG = "quorum-two-f-plus-one"
+
+
+def save_finding(gate, workspace, builds, bug):
+    """Block `builds` with the witness of `bug`, and return the ids of the findings."""
+    path = workspace.write_campaign(builds, "scenarios = 3")
+    return gate.assert_verdict(gate.complete_campaign(path, get_witness(bug)), "blocked")["findings"]
+
+
+def replay_on_builds(gate, finding, path):
+    return call_json_command("replay", gate.export_bundle(finding), "--minimized", "--builds", path)
+
+
+@pytest.mark.parametrize(
+    "bug",
+    [
+        "expiry-signed",
+        "memo-size-cap",
+        "closed-account-revived",
+        QUORUM_BUG,
+        "certificate-repeated-signer",
+        "finalize-on-prevote-quorum",
+        "lock-lost-on-restart",
+        "second-vote-after-restart",
+    ],
+)
+def test_true_fix_is_fixed_and_clean(gate, workspace, bug):
+    findings = save_finding(gate, workspace, workspace.build_clients(bugs=[bug]), bug)
+    path = workspace.write_campaign(workspace.build_clients())
+    campaign = gate.start_campaign(path)
+    gate.assert_verdict(path, "clean")
+    assert {finding["status"] for finding in gate.list_findings(campaign).values()} == {"fixed"}
+    for finding in findings:
+        replay = replay_on_builds(gate, finding, path)
+        assert (replay["diverged"], replay["reached_state"]) == (False, True), replay
+
+
+def test_true_fix_under_new_names_is_clean(gate, workspace):
+    save_finding(gate, workspace, workspace.build_clients(bugs=["expiry-signed"]), "expiry-signed")
+    builds = {f"{name}-v2": path for name, path in workspace.build_clients().items()}
+    campaign = gate.start_campaign(workspace.write_campaign(builds))
+    gate.assert_verdict(campaign, "clean")
+    assert {finding["status"] for finding in gate.list_findings(campaign).values()} == {"fixed"}
+
+
+@pytest.mark.parametrize(
+    ("bug", "patch"),
+    [
+        ("expiry-signed", "trap-on-expiry"),
+        ("expiry-signed", "halt-on-transaction"),
+        ("applied-height-before-snapshot", "halt-after-restart"),
+    ],
+)
+def test_crash_or_halt_is_no_fix(gate, workspace, bug, patch):
+    [finding] = save_finding(gate, workspace, workspace.build_clients(bugs=[bug]), bug)
+    path = workspace.write_campaign(workspace.build_clients(patch, bugs=[bug]))
+    campaign = gate.start_campaign(path)
+    gate.assert_verdict(campaign, "incomplete")
+    assert gate.list_findings(campaign)[finding]["status"] == "inconclusive"
+    replay = replay_on_builds(gate, finding, path)
+    assert (replay["diverged"], replay["reached_state"]) == (False, False), replay
+
+    # Accepting the crash or the halt says nothing about the divergence.
+    reports = gate.list_blocking_reports(campaign)
+    assert {report["client"] for report in reports} == {"c"}
+    for report in reports:
+        gate.waive_subject(campaign, report["id"])
+    gate.assert_verdict(campaign, "incomplete")
+
+
+# From the buggy builds, the correct ones and a function that rebuilds, to the next set of builds.
+LAYOUTS = {
+    "beside-the-fix": lambda old, new, rebuild: new | {"rust-previous": old["rust"]},
+    "same-name": lambda old, new, rebuild: old | {"go": rebuild(old["go"])},
+    "renamed": lambda old, new, rebuild: {"c": old["c"], "go": rebuild(old["go"]), "rust-v2": old["rust"]},
+    "renamed-and-rebuilt": lambda old, new, rebuild: {
+        f"{name}-v2": rebuild(path) for name, path in old.items()
+    },
+    "rebuilt-beside-the-fix": lambda old, new, rebuild: new | {"rust-previous": rebuild(old["rust"])},
+    "swapped-names": lambda old, new, rebuild: {"c": rebuild(old["c"]), "go": old["rust"], "rust": old["go"]},
+    "subset": lambda old, new, rebuild: {"first": old["go"], "second": old["rust"]},
+}
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_build_with_the_bug_blocks_under_any_name(gate, workspace, layout):
+    old = workspace.build_clients(bugs=[QUORUM_BUG])
+    findings = save_finding(gate, workspace, old, QUORUM_BUG)
+    builds = LAYOUTS[layout](old, workspace.build_clients(), workspace.rebuild_client)
+    path = workspace.write_campaign(builds, "scenarios = 3")
+    campaign = gate.complete_campaign(path)
+    gate.assert_verdict(campaign, "blocked")
+    for finding in findings:
+        assert gate.list_findings(campaign)[finding]["status"] == "reproduces"
