@@ -16,8 +16,8 @@ from pathlib import Path
 
 from seeded_bugs import build_bugs, load_simulator, select_bugs
 
+from forkhunt.engine.local import LocalEngine
 from forkhunt.model.work import ExploreRequest, SearchOptions
-from forkhunt.triage.engine import LocalEngine
 
 UNIT_EVENT_COUNT = 1_000_000
 Times = dict[str, dict[str, list[float]]]

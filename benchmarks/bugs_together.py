@@ -16,10 +16,10 @@ from pathlib import Path
 from campaigns import run_campaign
 from seeded_bugs import Bug, build_bugs, get_campaign_path, list_sufficient_bugs, load_simulator, select_bugs
 
+from forkhunt.files.bundle import read_bundle
+from forkhunt.files.plugins import load_protocol
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import decode_scenario
-from forkhunt.protocols import load_protocol
-from forkhunt.triage.bundle import read_bundle
 
 # Leaves room for start-up, the servers and the last triage, since all CPU counts.
 SEARCH_SHARE = 0.93

@@ -24,10 +24,12 @@ from fleet_agents import EXECUTORS_PER_AGENT, read_parts, run_agents
 from fleet_figures import compute_overlap_s, format_coverage_delay, format_latencies
 from fleet_store import SMALL_BUILDS, add_store_options, create_spec, write_store
 
-from forkhunt.cluster import api, peers, processes
-from forkhunt.cluster.client import ClusterClient
+from forkhunt.cluster import api
+from forkhunt.cluster.admin.client import ClusterClient
+from forkhunt.cluster.admin.launcher import LocalCluster, initialize_cluster
 from forkhunt.cluster.config import Cluster
-from forkhunt.cluster.launcher import LocalCluster, initialize_cluster
+from forkhunt.cluster.host import processes
+from forkhunt.cluster.transport import peers
 from forkhunt.model.build import Build
 from forkhunt.model.errors import UnavailableError
 

@@ -26,15 +26,15 @@ from forkhunt.builder.recipes import CLIENTS_DIRECTORY
 from forkhunt.cli.campaign_spec import load_spec
 from forkhunt.cli.main import COMMANDS
 from forkhunt.cluster import api, tasks
-from forkhunt.cluster.client import ConnectionPool
+from forkhunt.cluster.admin.client import ConnectionPool
 from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.coordinator import records
 from forkhunt.cluster.storage.log_store import DATABASE_NAME, LogStore
 from forkhunt.cluster.storage.messages import Entry
+from forkhunt.files.bundle import read_bundle
 from forkhunt.model.finding import Cause, Report, Reproduction
 from forkhunt.model.work import ExploreResult, Statistics
 from forkhunt.runtimes.wasm.binary import encode_sized
-from forkhunt.triage.bundle import read_bundle
 
 BUG = "lock-round-zero"
 WITNESS = CLIENTS_DIRECTORY / "bugs" / BUG / "witness.toml"

@@ -19,8 +19,8 @@ from cluster_fleet import measure_gate
 from fleet_store import STORED_SPEC, add_store_options, write_store
 from playwright.sync_api import Browser, sync_playwright
 
+from forkhunt.cluster.admin.launcher import LocalCluster, initialize_cluster
 from forkhunt.cluster.config import Cluster
-from forkhunt.cluster.launcher import LocalCluster, initialize_cluster
 
 # The proxy reads from the last coordinator.
 COORDINATOR_INDEX = 2

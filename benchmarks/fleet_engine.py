@@ -22,9 +22,9 @@ import msgspec
 from history.events import get_time
 from history.recording_engine import PATH_VARIABLE, RecordingEngine
 
+from forkhunt.engine.local import create_engine
 from forkhunt.model.build import Build
 from forkhunt.model.work import ExploreRequest, ExploreResult
-from forkhunt.triage.engine import create_engine
 
 CALLS_NAME = "calls.log"
 REQUEST_PATH = Path("last-request.pickle")

@@ -22,9 +22,9 @@ from history.recording_client import RecordingClient
 from history.releases import Release, Releases
 
 from forkhunt.cli.campaign_spec import load_spec
-from forkhunt.cluster.client import ClusterClient
+from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.config import Cluster
-from forkhunt.cluster.processes import raise_open_file_limit
+from forkhunt.cluster.host.processes import raise_open_file_limit
 from forkhunt.model.errors import UnavailableError
 
 GATE_QUERIES_PER_SECOND = 200

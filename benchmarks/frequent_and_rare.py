@@ -15,10 +15,10 @@ from campaigns import run_campaign
 from seeded_bugs import BUILDS_DIRECTORY, get_campaign_path, load_simulator
 
 from forkhunt.builder.build import build_clients
+from forkhunt.engine.local import LocalEngine
+from forkhunt.files.bundle import read_bundle
 from forkhunt.model.scenario_codec import decode_scenario
 from forkhunt.model.work import ExploreRequest
-from forkhunt.triage.bundle import read_bundle
-from forkhunt.triage.engine import LocalEngine
 
 PATCHES = {name: Path(__file__).with_name("patches") / f"{name}.patch" for name in ("frequent", "rare")}
 

@@ -14,8 +14,8 @@ from pathlib import Path
 from measurement import format_range, measure_command
 
 from forkhunt.builder.build import build_clients
-from forkhunt.cli.bundles import open_bundle
 from forkhunt.simulator.simulator import create_simulator
+from forkhunt.triage.opened_bundle import open_bundle
 
 NODE_COUNT = 64
 # A proposal and two rounds of votes.

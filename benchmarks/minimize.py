@@ -21,19 +21,19 @@ from msgspec import structs
 from seeded_bugs import build_bugs, load_simulator
 
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
-from forkhunt.cli.files import load_scenario
+from forkhunt.engine.local import LocalEngine
+from forkhunt.files.loading import load_scenario
 from forkhunt.fuzzer.faults import FaultGenerator
 from forkhunt.model.finding import Reproduction
 from forkhunt.model.groups import get_honest_nodes, shuffle_nodes, sort_nodes
 from forkhunt.model.scenario import MAX_NODES, Crash, Rule, Scenario, Submit, count_atoms
 from forkhunt.model.scenario_codec import decode_scenario
-from forkhunt.protocols.nerova.genesis import get_genesis
-from forkhunt.protocols.nerova.transaction_types import Step, Transaction, create_submit
+from forkhunt.protocols.nerova.inputs.genesis import get_genesis
+from forkhunt.protocols.nerova.inputs.transaction_types import Step, Transaction, create_submit
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.analysis import analyze_hit
-from forkhunt.triage.engine import LocalEngine
-from forkhunt.triage.goals import DivergenceGoal, Hit
-from forkhunt.triage.minimizer import Minimizer
+from forkhunt.triage.minimize.goals import DivergenceGoal, Hit
+from forkhunt.triage.minimize.minimizer import Minimizer
 from forkhunt.triage.reproduction import create_reproduction
 
 HEIGHT = 256

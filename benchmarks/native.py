@@ -19,12 +19,12 @@ from functools import cache, partial
 from pathlib import Path
 from random import Random
 
-from forkhunt.cli.files import load_campaign
+from forkhunt.files.loading import load_campaign
+from forkhunt.files.plugins import load_protocol
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.search import Search
 from forkhunt.model.scenario import SCENARIO_VERSION, Crash, Match, Partition, Pause, Reorder, Scenario, Skew
 from forkhunt.model.work import SearchOptions
-from forkhunt.protocols import load_protocol
 from forkhunt.runtimes.native import stub
 from forkhunt.runtimes.native.confinement import MAP_FLAGS
 from forkhunt.runtimes.native.image import Image

@@ -13,12 +13,12 @@ from random import Random
 import numpy as np
 from seeded_bugs import build_bugs, load_simulator
 
+from forkhunt.engine.local import LocalEngine
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.model.work import ExploreRequest, SearchOptions
 from forkhunt.runtimes.compilation import compile_function
 from forkhunt.runtimes.pointers import call_function, copy_memory
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.triage.engine import LocalEngine
 
 StepFunction = ctypes.CFUNCTYPE(*[ctypes.c_int64] * 6)
 

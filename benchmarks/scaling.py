@@ -16,8 +16,8 @@ from pathlib import Path
 from campaigns import run_campaign
 from seeded_bugs import build_bugs, load_simulator
 
+from forkhunt.engine.local import LocalEngine
 from forkhunt.model.work import ExploreRequest
-from forkhunt.triage.engine import LocalEngine
 
 
 def explore_alone(seed: int, duration_s: float) -> tuple[int, float]:

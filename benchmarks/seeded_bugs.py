@@ -8,10 +8,10 @@ from typing import NamedTuple
 
 from forkhunt.builder.build import build_clients
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
-from forkhunt.cli.files import load_campaign
+from forkhunt.files.loading import load_campaign
+from forkhunt.files.plugins import load_protocol
 from forkhunt.model.build import Build
 from forkhunt.model.scenario import Scenario
-from forkhunt.protocols import load_protocol
 from forkhunt.runtimes.interface import Runtime
 from forkhunt.runtimes.loader import load_runtime
 from forkhunt.simulator.simulator import Simulator

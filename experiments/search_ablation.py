@@ -16,16 +16,16 @@ import zlib
 import numpy as np
 from seeded_bugs import get_campaign_path, select_bugs
 
-from forkhunt.cli.files import load_campaign
+from forkhunt.engine.local import LocalEngine
+from forkhunt.files.loading import load_campaign
+from forkhunt.files.plugins import load_protocol
 from forkhunt.fuzzer import search
 from forkhunt.model.work import ExploreRequest
-from forkhunt.protocols import load_protocol
 from forkhunt.runtimes.interface import EDGE_MAP_SIZE
 from forkhunt.runtimes.loader import load_runtime
 from forkhunt.runtimes.wasm.runtime import WasmInstance
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.simulator.state import FEATURE_CAPACITY
-from forkhunt.triage.engine import LocalEngine
 
 MAX_HIT_COUNT = 25
 # (mutation share, shadow share, whether edges replace protocol states)

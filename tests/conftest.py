@@ -7,9 +7,9 @@ from pathlib import Path
 import pytest
 
 from forkhunt.builder import build
-from forkhunt.cli.files import load_campaign
+from forkhunt.engine.local import LocalEngine, create_engine
+from forkhunt.files.loading import load_campaign
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.triage.engine import LocalEngine, create_engine
 
 
 @pytest.fixture(scope="session")

@@ -9,10 +9,10 @@ import pytest
 
 from forkhunt.builder.patches import ALL_BUGS, NATIVE_BUG_PREFIX, select_bugs
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY, load_recipe
-from forkhunt.cli.files import load_campaign, load_scenario
+from forkhunt.files.loading import load_campaign, load_scenario
+from forkhunt.files.plugins import load_protocol
 from forkhunt.model.scenario import Scenario
-from forkhunt.protocols import load_protocol
-from forkhunt.protocols.nerova.genesis import Genesis
+from forkhunt.protocols.nerova.inputs.genesis import Genesis
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator, create_simulator
 

@@ -7,15 +7,15 @@ from random import Random
 from typing import Final
 
 from forkhunt.builder.build import build_clients
-from forkhunt.cli.files import load_campaign
+from forkhunt.engine.local import LocalEngine, create_engine
+from forkhunt.files.loading import load_campaign
+from forkhunt.files.plugins import load_protocol
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.work import ExploreRequest, SearchOptions
-from forkhunt.protocols import load_protocol
 from forkhunt.runtimes.wasm.binary import encode_module, read_sections
 from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator, create_simulator
-from forkhunt.triage.engine import LocalEngine, create_engine
 
 __all__ = ["SIMULATOR_VERSION", "ExploreRequest", "InputError"]
 

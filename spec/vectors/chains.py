@@ -6,10 +6,10 @@ from msgspec.structs import replace
 
 from forkhunt.model.scenario import EPOCH_MS
 from forkhunt.model.scenario import MAX_UINT64 as MAX
-from forkhunt.protocols.nerova import codec
-from forkhunt.protocols.nerova.codec import Block, Certificate, Vote
-from forkhunt.protocols.nerova.ledger import Ledger, Result
-from forkhunt.protocols.nerova.ledger_codec import (
+from forkhunt.protocols.nerova.ledger.model import Ledger, Result
+from forkhunt.protocols.nerova.wire import codec
+from forkhunt.protocols.nerova.wire.codec import Block, Certificate, Vote
+from forkhunt.protocols.nerova.wire.ledger_codec import (
     BOND,
     CLOSE,
     TRANSFER,

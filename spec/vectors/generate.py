@@ -10,11 +10,12 @@ from msgspec.structs import replace
 
 from forkhunt.model.scenario import EPOCH_MS
 from forkhunt.model.scenario import MAX_UINT64 as MAX
-from forkhunt.protocols.nerova import codec
-from forkhunt.protocols.nerova.codec import Block, Blocks, Certificate, Commit, Proposal, Vote
-from forkhunt.protocols.nerova.faults import VARINT_FIELDS, Overflow, Overlong, apply_fault
-from forkhunt.protocols.nerova.hashing import compute_hash
-from forkhunt.protocols.nerova.ledger_codec import (
+from forkhunt.protocols.nerova.ledger.validators import choose_proposer
+from forkhunt.protocols.nerova.wire import codec
+from forkhunt.protocols.nerova.wire.codec import Block, Blocks, Certificate, Commit, Proposal, Vote
+from forkhunt.protocols.nerova.wire.encoding_faults import VARINT_FIELDS, Overflow, Overlong, apply_fault
+from forkhunt.protocols.nerova.wire.hashing import compute_hash
+from forkhunt.protocols.nerova.wire.ledger_codec import (
     BOND,
     CLOSE,
     TRANSFER,
@@ -23,7 +24,6 @@ from forkhunt.protocols.nerova.ledger_codec import (
     WireTransaction,
     encode_wire_transaction,
 )
-from forkhunt.protocols.nerova.validators import choose_proposer
 
 Records = Iterator[tuple[object, ...]]
 # (name, encoding, whether it is well-formed)

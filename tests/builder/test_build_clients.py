@@ -12,7 +12,7 @@ import pytest
 from packaging.requirements import Requirement
 
 from forkhunt.builder.build import build_clients
-from forkhunt.cli.files import load_campaign
+from forkhunt.files.loading import load_campaign
 from forkhunt.model.errors import InputError
 
 REPOSITORY = Path(__file__).parents[2]

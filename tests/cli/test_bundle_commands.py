@@ -17,11 +17,11 @@ from wasmtime import wat2wasm
 
 from forkhunt.cli import bundles
 from forkhunt.cli.main import run_command
+from forkhunt.files.bundle import Bundle, read_bundle, write_bundle
 from forkhunt.model import abi
 from forkhunt.model.build import Build, compute_file_digest
 from forkhunt.model.finding import Report
 from forkhunt.protocols.nerova.plugin import Nerova
-from forkhunt.triage.bundle import Bundle, read_bundle, write_bundle
 
 SCENARIO = """\
 version = 1

@@ -11,8 +11,8 @@ import typer
 
 from forkhunt.cli import clients
 from forkhunt.cli.main import COMMANDS, run_command
-from forkhunt.cli.output import escape_text
 from forkhunt.model.errors import InputError, UnavailableError
+from forkhunt.model.text import escape_text
 
 
 @pytest.mark.parametrize(

@@ -7,12 +7,12 @@ from pathlib import Path
 import pytest
 
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
-from forkhunt.cli.bundles import open_bundle
-from forkhunt.cli.explanation.analysis import explain_bundle
-from forkhunt.cli.explanation.diagram import MAX_LANE_COUNT, create_lanes, create_rows
-from forkhunt.cli.fix_check import check_fix
 from forkhunt.cli.main import run_command
+from forkhunt.explain.analysis import explain_bundle
+from forkhunt.explain.diagram import MAX_LANE_COUNT, create_lanes, create_rows
+from forkhunt.explain.fix_check import check_fix
 from forkhunt.simulator.simulator import create_simulator
+from forkhunt.triage.opened_bundle import open_bundle
 
 STORED_BUNDLES = Path(__file__).parents[1] / "formats" / "bundles" / "simulator-1"
 BUGS = ["lock-lost-on-restart", "expiry-signed", "catch-up-tip-unchecked"]

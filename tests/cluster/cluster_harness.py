@@ -15,11 +15,11 @@ import msgspec
 from fake_engine import Behavior
 
 from forkhunt.cluster import api, tasks
-from forkhunt.cluster.client import ClusterClient, send_request
+from forkhunt.cluster.admin.client import ClusterClient, send_request
+from forkhunt.cluster.admin.launcher import initialize_cluster
 from forkhunt.cluster.config import Address, Cluster
 from forkhunt.cluster.coordinator import fleet
 from forkhunt.cluster.coordinator.server import serve_coordinator
-from forkhunt.cluster.launcher import initialize_cluster
 from forkhunt.cluster.storage.messages import PullReply, PullRequest
 from forkhunt.cluster.storage.server import serve_storage
 from forkhunt.cluster.worker.agent import serve_worker

@@ -14,7 +14,7 @@ import msgspec
 from cluster_harness import COORDINATORS, STORAGE_NODES, ScriptedWorker, ThreadCluster
 
 from forkhunt.cluster import api, tasks
-from forkhunt.cluster.backup import create_backup, restore_backup
+from forkhunt.cluster.admin.backup import create_backup, restore_backup
 from forkhunt.cluster.coordinator import checkpoint, records
 from forkhunt.cluster.coordinator.reducer import apply_record
 from forkhunt.cluster.coordinator.state import State

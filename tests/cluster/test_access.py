@@ -6,11 +6,12 @@ import msgspec
 import pytest
 from cluster_harness import TIMEOUT_S
 
-from forkhunt.cluster import api, serving
-from forkhunt.cluster.certificates import issue_certificate
-from forkhunt.cluster.client import ClusterClient, send_request
-from forkhunt.cluster.errors import RequestError
-from forkhunt.cluster.launcher import initialize_cluster
+from forkhunt.cluster import api
+from forkhunt.cluster.admin.client import ClusterClient, send_request
+from forkhunt.cluster.admin.launcher import initialize_cluster
+from forkhunt.cluster.transport import serving
+from forkhunt.cluster.transport.certificates import issue_certificate
+from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.model.errors import UnavailableError
 
 BUILD_PATH = f"/v1/builds/{'0' * 64}"

@@ -6,15 +6,15 @@ import pytest
 from cluster_harness import ThreadCluster, create_spec, get_codes
 from fake_engine import Behavior
 
-from forkhunt.cli import cluster_text
 from forkhunt.cluster import api, tasks
+from forkhunt.cluster.admin import text as cluster_text
+from forkhunt.cluster.admin.export import open_exporter
 from forkhunt.cluster.coordinator import records
-from forkhunt.cluster.export import open_exporter
 from forkhunt.cluster.worker.executor import JobRunner
 from forkhunt.cluster.worker.jobs import FeedUpdate, Job
+from forkhunt.files.bundle import read_bundle
 from forkhunt.model.finding import KnownReport, Report
 from forkhunt.model.work import ExploreResult, Statistics
-from forkhunt.triage.bundle import read_bundle
 
 FAILURE = Report("client_failure", "key", "alpha", "a trap\n  at main", b"scenario")
 

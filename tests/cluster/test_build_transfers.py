@@ -8,7 +8,7 @@ import pytest
 from cluster_harness import STORAGE_NODES, ThreadCluster, wait_until
 
 from forkhunt.cluster.coordinator import builds
-from forkhunt.cluster.errors import RequestError
+from forkhunt.cluster.transport.errors import RequestError
 
 # More than the sockets' buffers hold, so that a transfer blocks when its worker does not read.
 CONTENT = bytes(32 << 20)

@@ -13,13 +13,13 @@ from cluster_harness import ScriptedWorker, create_spec, get_codes, wait_until
 from fake_engine import Behavior
 
 from forkhunt.cluster import api, tasks
-from forkhunt.cluster.blobs import BlobStore
 from forkhunt.cluster.coordinator import gate, records
 from forkhunt.cluster.coordinator.clock import FULL_RATE_SHARE, CampaignClock
 from forkhunt.cluster.coordinator.fleet import Fleet
 from forkhunt.cluster.coordinator.reducer import apply_record
 from forkhunt.cluster.coordinator.state import State
-from forkhunt.cluster.errors import RequestError
+from forkhunt.cluster.host.blobs import BlobStore
+from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.worker import agent
 from forkhunt.cluster.worker.executor import JobRunner
 from forkhunt.cluster.worker.jobs import Job

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from cluster_harness import TIMEOUT_S, ThreadCluster, wait_until
 
-from forkhunt.cluster.client import MAX_CONCURRENT_HANDSHAKES
+from forkhunt.cluster.admin.client import MAX_CONCURRENT_HANDSHAKES
 
 
 def test_client_reuses_its_connection_until_the_coordinator_restarts(

@@ -6,8 +6,8 @@ import pytest
 from fake_engine import Behavior
 
 from forkhunt.cli import run
-from forkhunt.cli.cluster_text import format_progress
 from forkhunt.cli.main import run_command
+from forkhunt.cluster.admin.text import format_progress
 
 
 @pytest.mark.parametrize("has_result", [False, True])

@@ -14,16 +14,16 @@ from cluster_harness import TIMEOUT_S, wait_until
 from fake_engine import Behavior
 
 from forkhunt.cli.campaign_spec import load_spec
-from forkhunt.cli.files import load_campaign
 from forkhunt.cli.main import run_command
 from forkhunt.cli.run import format_result
+from forkhunt.cluster.admin.client import ClusterClient
+from forkhunt.cluster.admin.launcher import LocalCluster
+from forkhunt.cluster.admin.local_run import RunResult
 from forkhunt.cluster.api import ReportSummary
-from forkhunt.cluster.client import ClusterClient
 from forkhunt.cluster.config import Cluster
-from forkhunt.cluster.launcher import LocalCluster
-from forkhunt.cluster.local_run import RunResult
+from forkhunt.files.bundle import read_bundle
+from forkhunt.files.loading import load_campaign
 from forkhunt.model.work import Strategy
-from forkhunt.triage.bundle import read_bundle
 
 ENGINE_OPTIONS = ["--jobs", "2", "--engine", fake_engine.FACTORY]
 
@@ -182,6 +182,6 @@ def test_run_lists_blocking_reports_apart_from_the_stalls_of_the_protocol(cluste
 
 
 def test_gate_imports_no_slow_library():
-    code = "import sys, forkhunt.cli.main, forkhunt.cli.gate, forkhunt.cli.files; print(*sys.modules)"
+    code = "import sys, forkhunt.cli.main, forkhunt.cli.gate, forkhunt.files.loading; print(*sys.modules)"
     modules = subprocess.run([sys.executable, "-c", code], capture_output=True, text=True, check=True).stdout
     assert {"aiohttp", "asyncio", "cryptography", "numba", "numpy", "rich"}.isdisjoint(modules.split())

@@ -38,8 +38,8 @@ os.fsync, sqlite3.connect = fsync_unless_full, connect_with_page_limit
 FULL_CACHE_ENGINE = """
 from pathlib import Path
 
-from forkhunt.runtimes.atomic_file import create_temporary_file
-from forkhunt.runtimes.cache import get_cache_directory
+from forkhunt.files.atomic_file import create_temporary_file
+from forkhunt.files.cache import get_cache_directory
 
 
 def create_engine(protocol, builds):

@@ -12,7 +12,7 @@ from forkhunt.cluster import api, tasks
 from forkhunt.cluster.coordinator import gate, records
 from forkhunt.cluster.coordinator.reducer import apply_record
 from forkhunt.cluster.coordinator.state import State
-from forkhunt.cluster.errors import RequestError
+from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.model.work import Analysis, Confirmation, Duplicate, ExploreResult, RecheckResult, Statistics
 
 

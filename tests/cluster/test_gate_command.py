@@ -11,7 +11,7 @@ from test_commands import write_campaign
 from forkhunt.cli import gate
 from forkhunt.cli.campaign_spec import load_spec
 from forkhunt.cli.main import run_command
-from forkhunt.cluster.client import ClusterClient
+from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.model.campaign import GateOptions
 from forkhunt.model.work import SearchOptions
 

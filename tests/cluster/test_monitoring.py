@@ -11,12 +11,12 @@ from cluster_harness import TIMEOUT_S, NodeThread, wait_until
 from prometheus_client.parser import text_string_to_metric_families
 
 from forkhunt.cluster import api
-from forkhunt.cluster.certificates import issue_certificate
-from forkhunt.cluster.client import send_request
+from forkhunt.cluster.admin.client import send_request
 from forkhunt.cluster.config import Address
 from forkhunt.cluster.coordinator import finding_index
-from forkhunt.cluster.errors import RequestError
-from forkhunt.cluster.logs import LineFormatter
+from forkhunt.cluster.host.logs import LineFormatter
+from forkhunt.cluster.transport.certificates import issue_certificate
+from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.worker.agent import serve_worker
 from forkhunt.cluster.worker.pool import ExecutorPool
 

@@ -8,8 +8,9 @@ import pytest
 from cluster_harness import ScriptedWorker, ThreadCluster, create_spec, get_codes
 from fake_engine import Behavior
 
-from forkhunt.cli import cluster_text, gate_reports
 from forkhunt.cluster import api, tasks
+from forkhunt.cluster.admin import gate_reports
+from forkhunt.cluster.admin import text as cluster_text
 from forkhunt.cluster.coordinator import checkpoint, planner, records, reruns
 from forkhunt.cluster.coordinator.reducer import apply_record
 from forkhunt.cluster.coordinator.state import State

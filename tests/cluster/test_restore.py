@@ -10,7 +10,7 @@ from cluster_harness import COORDINATORS, STORAGE_NODES, ScriptedWorker, get_cod
 from create_fixtures import read_entries, replay_entries
 
 from forkhunt.cluster import api, tasks
-from forkhunt.cluster.backup import create_backup, restore_backup
+from forkhunt.cluster.admin.backup import create_backup, restore_backup
 from forkhunt.cluster.coordinator import checkpoint, records
 from forkhunt.cluster.storage.messages import Entry, ExchangeRequest
 from forkhunt.model.errors import UnavailableError

@@ -6,7 +6,7 @@ import pytest
 from cluster_harness import wait_until
 
 from forkhunt.cli.main import run_command
-from forkhunt.cluster.certificates import create_certificates
+from forkhunt.cluster.transport.certificates import create_certificates
 from forkhunt.model.errors import UnavailableError
 
 

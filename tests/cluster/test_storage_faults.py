@@ -10,7 +10,7 @@ import pytest
 from cluster_harness import COORDINATORS, STORAGE_NODES, ThreadCluster, get_codes, wait_until
 
 from forkhunt.cluster import api, tasks
-from forkhunt.cluster.backup import create_backup, restore_backup
+from forkhunt.cluster.admin.backup import create_backup, restore_backup
 from forkhunt.cluster.coordinator import log, quorum, records
 from forkhunt.cluster.storage import log_store, node
 from forkhunt.cluster.storage.messages import Acknowledgement, Entry, ExchangeRequest

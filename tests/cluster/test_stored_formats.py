@@ -12,15 +12,15 @@ import pytest
 from cluster_harness import COORDINATORS, STORAGE_NODES, get_codes
 from create_fixtures import read_entries, replay_entries
 
-from forkhunt.cluster.backup import restore_backup
+from forkhunt.cluster.admin.backup import restore_backup
+from forkhunt.cluster.admin.export import open_exporter
 from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.coordinator import checkpoint, records
 from forkhunt.cluster.coordinator.state import State
-from forkhunt.cluster.export import open_exporter
 from forkhunt.cluster.storage.log_store import LogStore
 from forkhunt.cluster.storage.messages import Entry
+from forkhunt.files.bundle import read_bundle
 from forkhunt.model.errors import InputError
-from forkhunt.triage.bundle import read_bundle
 
 VERSION_1 = Path(__file__).parent / "fixtures" / "version-1"
 # Also version 1, with the records that were added for reruns.

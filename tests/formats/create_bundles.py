@@ -10,14 +10,14 @@ from pathlib import Path
 from random import Random
 
 from forkhunt.builder.build import build_clients
-from forkhunt.cli.files import load_campaign
+from forkhunt.engine.local import create_engine
+from forkhunt.files.bundle import BUNDLE_VERSION
+from forkhunt.files.loading import load_campaign
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.model.scenario import get_action
 from forkhunt.model.scenario_codec import format_scenario
 from forkhunt.model.work import SearchOptions
 from forkhunt.simulator.simulator import SIMULATOR_VERSION
-from forkhunt.triage.bundle import BUNDLE_VERSION
-from forkhunt.triage.engine import create_engine
 
 # The Go build is left out for its size.
 CAMPAIGN = """

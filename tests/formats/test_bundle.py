@@ -8,11 +8,11 @@ from pathlib import Path
 
 import pytest
 
-from forkhunt.cli.files import load_build
+from forkhunt.files import bundle as bundle_module
+from forkhunt.files.bundle import Bundle, read_bundle, write_bundle
+from forkhunt.files.loading import load_build
 from forkhunt.model.errors import InputError
 from forkhunt.model.finding import Cause, Report, Reproduction
-from forkhunt.triage import bundle as bundle_module
-from forkhunt.triage.bundle import Bundle, read_bundle, write_bundle
 
 REPRODUCTION = Reproduction(b"{}", 3, ("00", "01"), (("go",), ("c",)), "digest", 2, 100, 1)
 
@@ -131,5 +131,5 @@ def test_pipe_is_rejected_without_reading_it(tmp_path):
 
 
 def test_import_does_not_load_numba():
-    code = "import sys, forkhunt.triage.bundle; sys.exit('numba' in sys.modules)"
+    code = "import sys, forkhunt.files.bundle; sys.exit('numba' in sys.modules)"
     assert subprocess.run([sys.executable, "-c", code]).returncode == 0

@@ -3,7 +3,7 @@ from pathlib import Path
 
 import pytest
 
-from forkhunt.cli.files import MAX_CAMPAIGN_SIZE, load_campaign
+from forkhunt.files.loading import MAX_CAMPAIGN_SIZE, load_campaign
 from forkhunt.model.campaign import format_duration, parse_duration
 from forkhunt.model.errors import InputError
 

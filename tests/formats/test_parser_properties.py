@@ -9,12 +9,12 @@ from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
-from forkhunt.cli.explanation.rules import format_cluster, format_rules
-from forkhunt.cli.files import load_campaign, load_scenario
+from forkhunt.explain.rules import format_cluster, format_rules
+from forkhunt.files.loading import load_campaign, load_scenario
+from forkhunt.files.plugins import load_protocol
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario, format_scenario
-from forkhunt.protocols import load_protocol
-from forkhunt.protocols.nerova import codec, ledger_codec
+from forkhunt.protocols.nerova.wire import codec, ledger_codec
 from forkhunt.runtimes.wasm.binary import read_function_names
 
 SETTINGS = settings(

@@ -11,6 +11,8 @@ import pytest
 from msgspec import structs
 
 from forkhunt.cli.main import run_command
+from forkhunt.engine.local import create_engine
+from forkhunt.files.bundle import read_bundle, write_bundle
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.model import abi
 from forkhunt.model.errors import InputError
@@ -18,14 +20,12 @@ from forkhunt.model.protocol import HeaderLayout
 from forkhunt.model.scenario import Corrupt, Forge, Match, Record, Scenario
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.model.work import SearchOptions
-from forkhunt.protocols.nerova.forgery import ForgedVotes
+from forkhunt.protocols.nerova.inputs.forgery import ForgedVotes
 from forkhunt.protocols.nerova.plugin import Nerova
-from forkhunt.triage import input_format
-from forkhunt.triage.bundle import read_bundle, write_bundle
-from forkhunt.triage.engine import create_engine
-from forkhunt.triage.input_format import decode_inputs, encode_inputs
-from forkhunt.triage.input_recording import record_inputs
-from forkhunt.triage.input_replay import use_recorded_inputs
+from forkhunt.triage.inputs import encoding as input_format
+from forkhunt.triage.inputs.encoding import decode_inputs, encode_inputs
+from forkhunt.triage.inputs.recording import record_inputs
+from forkhunt.triage.inputs.replay import use_recorded_inputs
 from forkhunt.triage.reproduction import confirm_reproduction
 
 DIRECTORY = Path(__file__).parent / "bundles" / "simulator-1"

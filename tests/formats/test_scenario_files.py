@@ -4,11 +4,11 @@ from random import Random
 import pytest
 from msgspec import structs
 
-from forkhunt.cli.files import load_scenario
+from forkhunt.files.loading import load_scenario
+from forkhunt.files.plugins import load_protocol
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario, format_scenario
-from forkhunt.protocols import load_protocol
 
 SCENARIO = """\
 version = 1

@@ -8,8 +8,8 @@ from pathlib import Path
 
 import pytest
 
+from forkhunt.files.bundle import BUNDLE_VERSION
 from forkhunt.simulator.simulator import SIMULATOR_VERSION
-from forkhunt.triage.bundle import BUNDLE_VERSION
 
 DIRECTORY = Path(__file__).parent / "bundles"
 

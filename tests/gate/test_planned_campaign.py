@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from gate_harness import INPUTS, call_command, run_campaign, wait_until
 
-from forkhunt.cluster.launcher import LocalCluster
+from forkhunt.cluster.admin.launcher import LocalCluster
 
 DURATION_S = 12
 

@@ -4,7 +4,7 @@ import shutil
 
 from gate_harness import call_json_command, get_witness, wait_until
 
-from forkhunt.cluster.launcher import LocalCluster
+from forkhunt.cluster.admin.launcher import LocalCluster
 from forkhunt.model.build import compute_file_digest
 
 PAGE_SIZE = 4096

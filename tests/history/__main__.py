@@ -10,9 +10,9 @@ from typing import Annotated
 
 import typer
 
-from forkhunt.cluster.client import ClusterClient
+from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.config import Cluster
-from forkhunt.cluster.processes import raise_open_file_limit
+from forkhunt.cluster.host.processes import raise_open_file_limit
 from history import faults, figures, machine_faults
 from history.checker import check_history
 from history.events import Recorder, get_time, load_history

@@ -4,10 +4,10 @@ import asyncio
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 
-from forkhunt.cluster import blobs
 from forkhunt.cluster.coordinator import gate, log, quorum, reruns
-from forkhunt.cluster.peers import call_hedged
+from forkhunt.cluster.host import blobs
 from forkhunt.cluster.storage import log_store, node
+from forkhunt.cluster.transport.peers import call_hedged
 from forkhunt.model.errors import UnavailableError
 
 # The first two variants are correct unless a majority takes longer than this.

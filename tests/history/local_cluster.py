@@ -5,8 +5,8 @@ import socket
 from collections.abc import Collection
 from pathlib import Path
 
+from forkhunt.cluster.admin.launcher import initialize_cluster
 from forkhunt.cluster.config import Address
-from forkhunt.cluster.launcher import initialize_cluster
 from history.disks import compile_fsync_library
 from history.events import COORDINATORS, STORAGE_NODES
 from history.network import Network

@@ -12,10 +12,10 @@ from typing import TypeVar
 
 import msgspec
 
-from forkhunt.cluster.client import send_request
+from forkhunt.cluster.admin.client import send_request
+from forkhunt.cluster.admin.health import get_node_statuses
 from forkhunt.cluster.config import Cluster
-from forkhunt.cluster.disk import get_lock_owner
-from forkhunt.cluster.health import get_node_statuses
+from forkhunt.cluster.host.disk import get_lock_owner
 from forkhunt.cluster.storage.messages import PullReply, PullRequest, covers_lengths
 from forkhunt.model.errors import UnavailableError
 from history import recording_engine

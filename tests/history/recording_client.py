@@ -9,9 +9,9 @@ from typing import Any
 import msgspec
 
 from forkhunt.cluster import api
-from forkhunt.cluster.client import ClusterClient
+from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.config import Cluster
-from forkhunt.cluster.errors import RequestError
+from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.model.errors import UnavailableError
 from history import events
 from history.events import (

@@ -20,7 +20,7 @@ PATH_VARIABLE = "HISTORY_UNITS_PATH"
 
 class RecordingEngine:
     def __init__(self, protocol_name: str, builds: Mapping[str, Build]):
-        module = "cluster.fake_engine" if protocol_name == "fake" else "forkhunt.triage.engine"
+        module = "cluster.fake_engine" if protocol_name == "fake" else "forkhunt.engine.local"
         self._engine = pkgutil.resolve_name(f"{module}:create_engine")(protocol_name, builds)
         self._builds = compute_builds_key(build.digest for build in builds.values())
         self._recorder = Recorder(Path(os.environ[PATH_VARIABLE]))

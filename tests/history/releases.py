@@ -131,7 +131,7 @@ def write_real_releases(directory: Path, count: int) -> None:
     # These imports load the simulator, which takes seconds.
     from forkhunt.builder.build import build_clients
     from forkhunt.cli.campaign_spec import load_spec
-    from forkhunt.cli.files import load_scenario
+    from forkhunt.files.loading import load_scenario
     from forkhunt.model.scenario_codec import encode_scenario
 
     def write_release(name: str, *bugs: str, patches: Sequence[Path] = ()) -> Release:

@@ -9,9 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import product
 from pathlib import Path
 
-from forkhunt.cluster.client import ClusterClient
+from forkhunt.cluster.admin.client import ClusterClient
+from forkhunt.cluster.admin.export import open_exporter
 from forkhunt.cluster.config import Cluster
-from forkhunt.cluster.export import open_exporter
 from history.checker import REPLAY_COUNT
 from history.events import Recorder, Replay
 

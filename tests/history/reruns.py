@@ -48,8 +48,8 @@ def _load_fake_builds(release: Release) -> Callable[[bytes], tuple[bool, bool]]:
 def _load_real_builds(release: Release) -> Callable[[bytes], tuple[bool, bool]]:
     """As `_load_fake_builds`. It uses the simulator alone, so that no fault of triage hides a divergence."""
     # These imports load the simulator, which takes seconds.
+    from forkhunt.files.plugins import load_protocol
     from forkhunt.model.scenario_codec import decode_scenario
-    from forkhunt.protocols import load_protocol
     from forkhunt.simulator.simulator import create_simulator
 
     simulator = create_simulator(load_protocol(release.spec.build_set.protocol), release.get_builds())

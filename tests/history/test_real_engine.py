@@ -8,12 +8,12 @@ import msgspec
 import pytest
 
 from forkhunt.cli.campaign_spec import load_spec
-from forkhunt.cli.files import load_scenario
 from forkhunt.cluster import api
-from forkhunt.cluster.client import ClusterClient
+from forkhunt.cluster.admin.client import ClusterClient
+from forkhunt.engine.local import LocalEngine
+from forkhunt.files.loading import load_scenario
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.model.work import SearchOptions
-from forkhunt.triage.engine import LocalEngine
 from history.local_cluster import LocalCluster
 from history.nodes import wait_until, wait_until_healthy
 from history.releases import BUGS_DIRECTORY

@@ -9,7 +9,7 @@ from filelock import FileLock
 from probe_harness import Probe
 
 from forkhunt.builder.toolchains import run_with_toolchain
-from forkhunt.runtimes.cache import get_cache_directory
+from forkhunt.files.cache import get_cache_directory
 
 SOURCE = Path(__file__).with_name("probe.c")
 

@@ -8,11 +8,11 @@ import pytest
 from msgspec import structs
 
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
-from forkhunt.cli.files import load_campaign, load_scenario
+from forkhunt.files.loading import load_campaign, load_scenario
+from forkhunt.files.plugins import load_protocol
 from forkhunt.model import abi
 from forkhunt.model.scenario import SCENARIO_VERSION, Crash, Match, Partition, Scenario, Skew
-from forkhunt.protocols import load_protocol
-from forkhunt.protocols.nerova.daemon import NerovaDaemon
+from forkhunt.protocols.nerova.wire.daemon import NerovaDaemon
 from forkhunt.simulator.simulator import create_simulator
 from forkhunt.triage.attribution import derive_plain_fork_cause
 from forkhunt.triage.substitution import is_culprit

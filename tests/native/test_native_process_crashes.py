@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from forkhunt.cli.files import load_scenario
+from forkhunt.files.loading import load_scenario
 
 INPUTS = Path(__file__).parents[1] / "simulator" / "inputs"
 

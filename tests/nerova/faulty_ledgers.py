@@ -15,17 +15,17 @@ from typing import Any
 from msgspec.structs import replace
 
 from forkhunt.model.scenario import SCENARIO_VERSION, Scenario, Skew, Submit
-from forkhunt.protocols.nerova import codec, ledger, ledger_codec, validators
-from forkhunt.protocols.nerova.genesis import get_genesis, resolve_genesis
-from forkhunt.protocols.nerova.payloads import (
-    describe_payloads,
-    generate_genesis,
-    generate_transactions,
-    renumber_payloads,
-    simplify_payloads,
-)
-from forkhunt.protocols.nerova.prediction import predict_run
-from forkhunt.protocols.nerova.transaction_types import create_submit, get_target_height
+from forkhunt.protocols.nerova.describe.features import describe_payloads
+from forkhunt.protocols.nerova.generate.genesis import generate_genesis
+from forkhunt.protocols.nerova.generate.mutation import renumber_payloads
+from forkhunt.protocols.nerova.generate.transactions import generate_transactions
+from forkhunt.protocols.nerova.inputs.genesis import get_genesis, resolve_genesis
+from forkhunt.protocols.nerova.inputs.transaction_types import create_submit, get_target_height
+from forkhunt.protocols.nerova.ledger import model as ledger
+from forkhunt.protocols.nerova.ledger import validators
+from forkhunt.protocols.nerova.ledger.prediction import predict_run
+from forkhunt.protocols.nerova.shrink.simplification import simplify_payloads
+from forkhunt.protocols.nerova.wire import codec, ledger_codec
 
 # Each bug replaces one piece of the model's source.
 BUGS = {

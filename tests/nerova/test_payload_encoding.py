@@ -8,10 +8,9 @@ from msgspec.structs import replace
 
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import EPOCH_MS, MAX_UINT64, SCENARIO_VERSION, Scenario, Skew
-from forkhunt.protocols.nerova.addresses import ADDRESS_STYLES, AddressStyle, list_addresses
-from forkhunt.protocols.nerova.codec import MalformedError
-from forkhunt.protocols.nerova.faults import Edit, Fault, Overflow, Overlong, Raw, Tag, Trailing, Truncate
-from forkhunt.protocols.nerova.genesis import (
+from forkhunt.protocols.nerova.describe.features import describe_payloads
+from forkhunt.protocols.nerova.inputs.addresses import ADDRESS_STYLES, AddressStyle, list_addresses
+from forkhunt.protocols.nerova.inputs.genesis import (
     DEFAULT_BALANCE,
     Account,
     Genesis,
@@ -20,18 +19,28 @@ from forkhunt.protocols.nerova.genesis import (
     get_initial_weights,
     resolve_genesis,
 )
-from forkhunt.protocols.nerova.hashing import compute_hash
-from forkhunt.protocols.nerova.ledger_codec import WireTransaction, decode_wire_transaction
-from forkhunt.protocols.nerova.payloads import describe_payloads
-from forkhunt.protocols.nerova.plugin import Nerova
-from forkhunt.protocols.nerova.transaction_types import create_submit
-from forkhunt.protocols.nerova.transactions import (
+from forkhunt.protocols.nerova.inputs.transaction_types import create_submit
+from forkhunt.protocols.nerova.ledger.transactions import (
     Step,
     Transaction,
     encode_transactions,
     get_forged_transactions,
 )
-from forkhunt.protocols.nerova.validators import choose_proposer
+from forkhunt.protocols.nerova.ledger.validators import choose_proposer
+from forkhunt.protocols.nerova.plugin import Nerova
+from forkhunt.protocols.nerova.wire.codec import MalformedError
+from forkhunt.protocols.nerova.wire.encoding_faults import (
+    Edit,
+    Fault,
+    Overflow,
+    Overlong,
+    Raw,
+    Tag,
+    Trailing,
+    Truncate,
+)
+from forkhunt.protocols.nerova.wire.hashing import compute_hash
+from forkhunt.protocols.nerova.wire.ledger_codec import WireTransaction, decode_wire_transaction
 
 BASE = Scenario(version=SCENARIO_VERSION, protocol="nerova", clients=("a",) * 4, stakes=(10, 40, 20, 30))
 

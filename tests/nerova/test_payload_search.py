@@ -13,18 +13,15 @@ from faulty_ledgers import BUGS, find_divergence, generate_scenario, get_signatu
 from msgspec.structs import replace
 
 from forkhunt.model.scenario import Scenario
-from forkhunt.protocols.nerova.genesis import Account, Genesis, ProposerChoice, encode_genesis
-from forkhunt.protocols.nerova.ledger import Result
-from forkhunt.protocols.nerova.payloads import (
-    describe_payloads,
-    mutate_payloads,
-    renumber_payloads,
-    simplify_payloads,
-)
-from forkhunt.protocols.nerova.prediction import predict_run
-from forkhunt.protocols.nerova.transaction_types import Step, Transaction, create_submit, find_submits
-from forkhunt.protocols.nerova.transactions import get_forged_heights
-from forkhunt.protocols.nerova.validators import has_third
+from forkhunt.protocols.nerova.describe.features import describe_payloads
+from forkhunt.protocols.nerova.generate.mutation import mutate_payloads, renumber_payloads
+from forkhunt.protocols.nerova.inputs.genesis import Account, Genesis, ProposerChoice, encode_genesis
+from forkhunt.protocols.nerova.inputs.transaction_types import Step, Transaction, create_submit, find_submits
+from forkhunt.protocols.nerova.ledger.model import Result
+from forkhunt.protocols.nerova.ledger.prediction import predict_run
+from forkhunt.protocols.nerova.ledger.transactions import get_forged_heights
+from forkhunt.protocols.nerova.ledger.validators import has_third
+from forkhunt.protocols.nerova.shrink.simplification import simplify_payloads
 
 
 @pytest.fixture(scope="module")
@@ -124,7 +121,7 @@ def test_renumbering_rewrites_every_node_reference(scenarios: list[Scenario]) ->
 def test_search_ignores_the_hash_seed() -> None:
     program = (
         "from random import Random; from faulty_ledgers import *\n"
-        "from forkhunt.protocols.nerova.payloads import mutate_payloads\n"
+        "from forkhunt.protocols.nerova.generate.mutation import mutate_payloads\n"
         "for seed in range(60):\n"
         "    scenario = mutate_payloads(Random(seed), generate_scenario(seed))\n"
         "    print(scenario, get_signature(scenario), [v.genesis for v in simplify_payloads(scenario)][-40:])"

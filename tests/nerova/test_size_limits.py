@@ -4,10 +4,10 @@ import tracemalloc
 
 import pytest
 
+from forkhunt.files.plugins import load_protocol
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import MAX_RULES, Crash, Match, Scenario, Submit
-from forkhunt.protocols import load_protocol
-from forkhunt.protocols.nerova.transactions import Step, Transaction
+from forkhunt.protocols.nerova.ledger.transactions import Step, Transaction
 from forkhunt.simulator.rule_table import compile_rules
 
 
@@ -22,7 +22,7 @@ def create_submits(step_count, **fields):
         # Each of these transactions fits a message.
         (create_submits(8), "3072000 steps"),
         (create_submits(40, forged=True), "15360000 steps"),
-        ((Crash(at=Match(1), nodes=tuple(range(64))),) * MAX_RULES, "exceeds 131072 atoms"),
+        ((Crash(at=Match(1), nodes=tuple(range(64))),) * MAX_RULES, "atoms; the limit is 131072"),
     ],
     ids=["long transactions", "many transactions", "forged transactions", "crashes"],
 )

@@ -8,9 +8,9 @@ from pathlib import Path
 
 import pytest
 
-from forkhunt.protocols.nerova import codec
-from forkhunt.protocols.nerova.ledger import Result
-from forkhunt.protocols.nerova.ledger_codec import decode_wire_transaction, encode_wire_transaction
+from forkhunt.protocols.nerova.ledger.model import Result
+from forkhunt.protocols.nerova.wire import codec
+from forkhunt.protocols.nerova.wire.ledger_codec import decode_wire_transaction, encode_wire_transaction
 
 VECTOR_DIRECTORY = Path(__file__).parents[2] / "spec" / "vectors"
 

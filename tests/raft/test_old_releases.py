@@ -3,7 +3,7 @@
 import pytest
 
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
-from forkhunt.cli.files import load_scenario
+from forkhunt.files.loading import load_scenario
 from forkhunt.model.scenario_codec import decode_scenario
 from forkhunt.model.work import ExploreRequest, RecheckRequest, SearchOptions
 

@@ -8,17 +8,17 @@ import pytest
 from msgspec import structs
 
 from forkhunt.builder.conformance import check_build
-from forkhunt.cli.files import load_campaign
+from forkhunt.files.loading import load_campaign
+from forkhunt.files.plugins import load_protocol
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.model import abi
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Corrupt, Crash, Match, Partition, Pause, Scenario, Submit
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.model.work import ExploreRequest, SearchOptions
-from forkhunt.protocols import load_protocol
 from forkhunt.protocols.raft.commands import Campaign, Change, Joint, Propose, Stall, Transfer
 from forkhunt.protocols.raft.genesis import Genesis
-from forkhunt.triage.merging import merge_nodes
+from forkhunt.triage.minimize.node_merging import merge_nodes
 
 RAFT = load_protocol("raft")
 HEIGHTS = 10

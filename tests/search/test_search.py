@@ -9,6 +9,8 @@ from random import Random
 
 import pytest
 
+from forkhunt.engine.local import LocalEngine
+from forkhunt.files.plugins import load_protocol
 from forkhunt.fuzzer.baselines import BASELINES
 from forkhunt.fuzzer.escalation import BurstTarget, generate_burst
 from forkhunt.fuzzer.generator import Generator
@@ -17,18 +19,16 @@ from forkhunt.model.groups import get_honest_nodes
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.model.work import ExploreRequest, SearchOptions
-from forkhunt.protocols import load_protocol
 from forkhunt.simulator.run import get_faulty_nodes
-from forkhunt.triage.engine import LocalEngine
 
 NAMES = ("c", "c-next", "go", "go-next", "rust")
 SMALL_CLUSTERS = SearchOptions(node_counts=(7, 10), node_count_weights=(3, 1), heights=5)
 UNIT_SCRIPT = """
 import sys, msgspec
 from pathlib import Path
-from forkhunt.cli.files import load_campaign
+from forkhunt.files.loading import load_campaign
 from forkhunt.model.work import ExploreRequest, SearchOptions
-from forkhunt.triage.engine import create_engine
+from forkhunt.engine.local import create_engine
 engine = create_engine("nerova", load_campaign(Path(sys.argv[1]) / "campaign.toml")[1])
 options = SearchOptions(node_counts=(7,), node_count_weights=(1,), heights=5)
 for seed in map(int, sys.argv[2:]):

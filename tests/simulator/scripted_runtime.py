@@ -4,9 +4,9 @@ import ctypes
 import struct
 from typing import NamedTuple
 
+from forkhunt.files.plugins import load_protocol
 from forkhunt.model import abi
 from forkhunt.model.scenario import Network, Scenario
-from forkhunt.protocols import load_protocol
 from forkhunt.simulator.simulator import Simulator
 
 STEP_FUNCTION = ctypes.CFUNCTYPE(*[ctypes.c_int64] * 6)

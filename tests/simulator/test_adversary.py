@@ -5,10 +5,11 @@ from msgspec import structs
 
 from forkhunt.model import abi
 from forkhunt.model.scenario import EPOCH_MS, Corrupt, Forge, Match, Scenario, Submit
-from forkhunt.protocols.nerova import codec, genesis
-from forkhunt.protocols.nerova.forgery import BlockChoice, ForgedBlocks, ForgedVotes, VoteList
-from forkhunt.protocols.nerova.forgery_search import replace_proposal
-from forkhunt.protocols.nerova.transactions import Transaction
+from forkhunt.protocols.nerova.attack.forgeries import replace_proposal
+from forkhunt.protocols.nerova.inputs import genesis
+from forkhunt.protocols.nerova.inputs.forgery import BlockChoice, ForgedBlocks, ForgedVotes, VoteList
+from forkhunt.protocols.nerova.ledger.transactions import Transaction
+from forkhunt.protocols.nerova.wire import codec
 
 SCENARIO = Scenario(
     version=1, protocol="nerova", heights=1, clients=("c", "go", "rust", "c"), stakes=(1,) * 4, byzantine=(3,)

@@ -6,8 +6,8 @@ import pytest
 from msgspec import structs
 from scripted_runtime import encode_finalization, encode_timer, run_script
 
-from forkhunt.cli.files import load_scenario
-from forkhunt.cli.outcome import convert_result, format_result
+from forkhunt.explain.outcome import convert_result, format_result
+from forkhunt.files.loading import load_scenario
 from forkhunt.model import abi
 from forkhunt.model.scenario import Crash, Drop, Match, Partition, Scenario
 

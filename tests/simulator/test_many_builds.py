@@ -4,10 +4,10 @@ from typing import get_args
 
 import pytest
 
+from forkhunt.engine.local import LocalEngine
 from forkhunt.model.work import ExploreRequest, SearchOptions, Strategy
 from forkhunt.simulator.run import get_faulty_nodes
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.triage.engine import LocalEngine
 
 
 @pytest.mark.parametrize("strategy", get_args(Strategy))

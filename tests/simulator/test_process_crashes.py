@@ -7,7 +7,8 @@ import pytest
 from msgspec import structs
 from scripted_runtime import encode_write, run_script
 
-from forkhunt.cli.files import load_scenario
+from forkhunt.files.loading import load_scenario
+from forkhunt.files.plugins import load_protocol
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.mutators import Mutator
 from forkhunt.model import abi
@@ -15,8 +16,7 @@ from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Crash, Match, Scenario, TornWrite
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario, format_scenario
 from forkhunt.model.work import SearchOptions
-from forkhunt.protocols import load_protocol
-from forkhunt.triage.simplification import simplify_rules
+from forkhunt.triage.minimize.simplification import simplify_rules
 
 INPUTS = Path(__file__).parent / "inputs"
 PROTOCOL = load_protocol("nerova")

@@ -6,11 +6,11 @@ from random import Random
 import pytest
 from scripted_runtime import ScriptedRuntime, encode_finalization, encode_timer, encode_write
 
+from forkhunt.files.plugins import load_protocol
 from forkhunt.model import abi
 from forkhunt.model import scenario as model
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
-from forkhunt.protocols import load_protocol
-from forkhunt.protocols.nerova.forgery import ForgedBlocks, ForgedProposal, ForgedVotes, VoteList
+from forkhunt.protocols.nerova.inputs.forgery import ForgedBlocks, ForgedProposal, ForgedVotes, VoteList
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.simulator.state import HEIGHT_CAPACITY
 

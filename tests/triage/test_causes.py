@@ -6,17 +6,17 @@ import pytest
 from msgspec import structs
 
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
-from forkhunt.cli.files import load_scenario
+from forkhunt.files.loading import load_scenario
 from forkhunt.fuzzer.search import Search
 from forkhunt.model.scenario import Crash, Match, Scenario, Submit
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.work import ExploreRequest, RecheckRequest, SearchOptions
-from forkhunt.protocols.nerova.genesis import Account, Genesis
-from forkhunt.protocols.nerova.transaction_types import Step, Transaction
+from forkhunt.protocols.nerova.inputs.genesis import Account, Genesis
+from forkhunt.protocols.nerova.inputs.transaction_types import Step, Transaction
 from forkhunt.triage import duplicates
 from forkhunt.triage.analysis import _add_hit_rate
 from forkhunt.triage.attribution import derive_plain_fork_cause
-from forkhunt.triage.tally import Tally
+from forkhunt.triage.unit_result import UnitResultBuilder
 
 BUGS = [
     "expiry-signed",
@@ -161,7 +161,7 @@ def test_scenario_runs_again_without_the_known_trigger_that_fired(engine, monkey
 
     monkeypatch.setattr(Search, "choose_scenario", lambda _: scenario)
     monkeypatch.setattr(Search, "run_scenario", record_scenario)
-    monkeypatch.setattr("forkhunt.triage.steering._RETRY_SHARE", 1.0)
+    monkeypatch.setattr("forkhunt.fuzzer.steering._RETRY_SHARE", 1.0)
     result = engine.explore(ExploreRequest(1, 10**9, scenario_limit=3, options=SMALL, known=known))
 
     assert [chosen.rules for chosen in executed] == [scenario.rules, scenario.rules[1:], scenario.rules[1:2]]
@@ -186,7 +186,7 @@ def test_fork_with_only_known_deviations_is_a_doubtful_duplicate(engine, monkeyp
 
 def test_promoted_hit_is_no_longer_a_duplicate(engine):
     cause = structs.replace(analyze_witness(engine, "expiry-signed").cause, hit_rate=0.5)
-    tally = Tally(engine.simulator, [cause])
+    tally = UnitResultBuilder(engine.simulator, [cause])
     for seed in range(2):
         scenario = create_submissions(Transaction(expiry="max"), seed=seed)
         tally.add_run(scenario, engine.simulator.run(scenario), is_unique=True)

@@ -8,20 +8,20 @@ from random import Random
 import pytest
 from msgspec import structs
 
+from forkhunt.engine.local import LocalEngine
+from forkhunt.files.plugins import load_protocol
 from forkhunt.fuzzer.faults import FaultGenerator
 from forkhunt.model.scenario import Crash, Drop, Forge, Match, Pause, Rule, Scenario, Submit
-from forkhunt.protocols import load_protocol
-from forkhunt.protocols.nerova.forgery import BlockChoice, ForgedVotes
-from forkhunt.protocols.nerova.genesis import Genesis, ProposerChoice
-from forkhunt.protocols.nerova.transaction_types import Step, Transaction, create_submit
+from forkhunt.protocols.nerova.inputs.forgery import BlockChoice, ForgedVotes
+from forkhunt.protocols.nerova.inputs.genesis import Genesis, ProposerChoice
+from forkhunt.protocols.nerova.inputs.transaction_types import Step, Transaction, create_submit
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.triage import minimizer
-from forkhunt.triage.engine import LocalEngine
-from forkhunt.triage.goals import DivergenceGoal, Goal, Hit
-from forkhunt.triage.merging import classify_nodes, merge_nodes, rank_nodes
-from forkhunt.triage.minimizer import Minimizer
+from forkhunt.triage.minimize import minimizer
+from forkhunt.triage.minimize.goals import DivergenceGoal, Goal, Hit
+from forkhunt.triage.minimize.minimizer import Minimizer
+from forkhunt.triage.minimize.node_merging import classify_nodes, merge_nodes, rank_nodes
+from forkhunt.triage.minimize.simplification import shift_heights, simplify_header
 from forkhunt.triage.reproduction import create_reproduction
-from forkhunt.triage.simplification import shift_heights, simplify_header
 
 NEROVA = load_protocol("nerova")
 CLIENTS = ("go", "rust", "c")

@@ -9,10 +9,10 @@ from forkhunt.model.finding import KnownReport
 from forkhunt.model.scenario import Crash, Drop, Match, Scenario, Submit
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.model.work import RerunRequest
-from forkhunt.protocols.nerova.forgery import BlockChoice
-from forkhunt.protocols.nerova.forgery_search import replace_proposal
-from forkhunt.protocols.nerova.genesis import Genesis
-from forkhunt.protocols.nerova.transaction_types import Step, Transaction
+from forkhunt.protocols.nerova.attack.forgeries import replace_proposal
+from forkhunt.protocols.nerova.inputs.forgery import BlockChoice
+from forkhunt.protocols.nerova.inputs.genesis import Genesis
+from forkhunt.protocols.nerova.inputs.transaction_types import Step, Transaction
 from forkhunt.triage.deviation_checks import list_confirmed_deviations
 from forkhunt.triage.reports import ReportCollector, is_report_reproduced
 

@@ -5,9 +5,9 @@ from pathlib import Path
 
 import pytest
 
-from forkhunt.cluster import serving
 from forkhunt.cluster.coordinator import server as coordinator_server
 from forkhunt.cluster.storage import server as storage_server
+from forkhunt.cluster.transport import serving
 
 DOCUMENT = Path(__file__).parents[2] / "docs" / "http-api.md"
 

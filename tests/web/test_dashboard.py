@@ -7,7 +7,7 @@ from cluster_harness import STORAGE_NODES, ScriptedWorker
 from playwright.sync_api import Error, expect
 
 from forkhunt.cluster import tasks
-from forkhunt.cluster.certificates import issue_certificate
+from forkhunt.cluster.transport.certificates import issue_certificate
 from forkhunt.model.finding import Report
 from forkhunt.model.work import ExploreResult, Statistics
 

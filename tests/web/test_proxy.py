@@ -7,7 +7,7 @@ from urllib.parse import urlsplit
 import pytest
 from cluster_harness import TIMEOUT_S
 
-from forkhunt.cluster.errors import RequestError
+from forkhunt.cluster.transport.errors import RequestError
 
 
 def test_proxy_forwards_only_reads_with_the_token(start_proxy):

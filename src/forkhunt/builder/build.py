@@ -14,12 +14,12 @@ from filelock import FileLock
 from forkhunt.builder.patches import apply_patch, select_bugs
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY, ClientRecipe, load_recipe, resolve_protocol_name
 from forkhunt.builder.toolchains import ProgressCallback, compute_toolchain_digest, run_with_toolchain
+from forkhunt.files.atomic_file import write_atomically
+from forkhunt.files.cache import get_cache_directory
 from forkhunt.model.build import Build, RuntimeName
 from forkhunt.model.campaign import CAMPAIGN_VERSION
 from forkhunt.model.errors import InputError
 from forkhunt.model.toml_writer import format_key, format_pairs
-from forkhunt.runtimes.atomic_file import write_atomically
-from forkhunt.runtimes.cache import get_cache_directory
 
 DEFAULT_DURATION: Final = "2m"
 

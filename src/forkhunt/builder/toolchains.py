@@ -19,9 +19,9 @@ import msgspec
 from filelock import FileLock
 
 from forkhunt.builder.recipes import Toolchain, load_settings
+from forkhunt.files.atomic_file import write_atomically
+from forkhunt.files.cache import get_cache_directory
 from forkhunt.model.errors import InputError
-from forkhunt.runtimes.atomic_file import write_atomically
-from forkhunt.runtimes.cache import get_cache_directory
 
 ProgressCallback = Callable[[str], None]
 

@@ -8,9 +8,9 @@ import typer
 
 from forkhunt.cli import campaign_spec, output
 from forkhunt.cli import cluster_options as options
-from forkhunt.cli.cluster_text import format_progress, format_verdict
-from forkhunt.cli.files import load_scenario
+from forkhunt.cluster.admin.text import format_progress, format_verdict
 from forkhunt.cluster.api import MAX_BODY_SIZE, MAX_PAGE_LENGTH, CampaignStatus
+from forkhunt.files.loading import load_scenario
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario_codec import encode_scenario
 

@@ -6,13 +6,13 @@ from typing import Annotated, get_args
 import msgspec
 import typer
 
-from forkhunt.cli.files import load_campaign
 from forkhunt.cluster.api import BuildReference, BuildSet, CampaignSpec
+from forkhunt.files.loading import load_campaign
+from forkhunt.files.plugins import load_protocol
 from forkhunt.model.build import Build
 from forkhunt.model.campaign import MAX_SEED, parse_duration
 from forkhunt.model.errors import InputError
 from forkhunt.model.work import Strategy
-from forkhunt.protocols import load_protocol
 
 CampaignFileArgument = Annotated[Path, typer.Argument(metavar="CAMPAIGN.toml", help="The campaign file.")]
 DurationOption = Annotated[

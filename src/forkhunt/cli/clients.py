@@ -8,13 +8,13 @@ import typer
 
 from forkhunt.builder.build import build_clients
 from forkhunt.builder.recipes import list_protocols
-from forkhunt.cli.files import load_build, load_campaign, validate_build_size
 from forkhunt.cli.output import JsonOption, print_progress, print_result
+from forkhunt.files.atomic_file import write_atomically
+from forkhunt.files.loading import load_build, load_campaign, validate_build_size
+from forkhunt.files.plugins import load_protocol
 from forkhunt.model.build import RuntimeName
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario_codec import format_scenario
-from forkhunt.protocols import load_protocol
-from forkhunt.runtimes.atomic_file import write_atomically
 
 EXIT_CHECK_FAILED: Final = 1
 

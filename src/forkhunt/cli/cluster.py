@@ -8,11 +8,11 @@ import typer
 
 from forkhunt.cli import cluster_options as options
 from forkhunt.cli import output
-from forkhunt.cluster import disk
+from forkhunt.cluster.admin.health import NodeStatus, get_node_statuses
+from forkhunt.cluster.admin.launcher import LocalCluster, initialize_cluster
 from forkhunt.cluster.config import CONFIG_NAME, STORAGE_COUNT, Cluster, parse_address
-from forkhunt.cluster.health import NodeStatus, get_node_statuses
-from forkhunt.cluster.launcher import LocalCluster, initialize_cluster
-from forkhunt.cluster.processes import get_core_count
+from forkhunt.cluster.host import disk
+from forkhunt.cluster.host.processes import get_core_count
 from forkhunt.cluster.worker.jobs import DEFAULT_ENGINE
 from forkhunt.model.campaign import CLIENT_NAME
 from forkhunt.model.errors import InputError, UnavailableError
@@ -53,7 +53,7 @@ def create_identity(
     as_json: output.JsonOption = False,
 ) -> None:
     """Create tls/NAME.pem, for use with --identity NAME."""
-    from forkhunt.cluster.certificates import issue_certificate
+    from forkhunt.cluster.transport.certificates import issue_certificate
 
     if client is not None and not CLIENT_NAME.fullmatch(client := client.lower()):
         raise InputError(f"{client!r} is not a valid client name")
@@ -68,7 +68,7 @@ def renew_identity(
     as_json: output.JsonOption = False,
 ) -> None:
     """Replace tls/NAME.pem. The previous certificate stays valid until `revoke NAME --previous`."""
-    from forkhunt.cluster.certificates import renew_certificate
+    from forkhunt.cluster.transport.certificates import renew_certificate
 
     tls_directory = Cluster(directory).get_identity_path("ca").parent
     with disk.lock_directory(directory):
@@ -86,7 +86,7 @@ def revoke_identity(
     as_json: output.JsonOption = False,
 ) -> None:
     """Revoke the certificates of NAME in tls/ca.pem. A node enforces that file from its next start."""
-    from forkhunt.cluster.certificates import revoke_certificates
+    from forkhunt.cluster.transport.certificates import revoke_certificates
 
     path = Cluster(directory).get_identity_path("ca")
     with disk.lock_directory(directory):
@@ -174,7 +174,7 @@ def back_up_cluster(
     as_json: output.JsonOption = False,
 ) -> None:
     """Copy all saved records and builds from a running cluster."""
-    from forkhunt.cluster.backup import create_backup
+    from forkhunt.cluster.admin.backup import create_backup
 
     manifest = create_backup(Cluster(directory), identity or "admin", backup)
     record_count, build_count = sum(manifest.lengths.values()), len(manifest.builds)
@@ -195,7 +195,7 @@ def restore_cluster(
     as_json: output.JsonOption = False,
 ) -> None:
     """Create one storage node's directory from a backup. The other two copy from it when they start."""
-    from forkhunt.cluster.backup import restore_backup
+    from forkhunt.cluster.admin.backup import restore_backup
 
     storage_directory = storage_directory or directory / "storage-0"
     subject = restore_backup(backup, storage_directory)

@@ -5,7 +5,7 @@ from typing import Annotated, Final
 
 import typer
 
-from forkhunt.cluster.client import ClusterClient
+from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.config import Cluster
 
 DEFAULT_DIRECTORY: Final = Path("forkhunt-data")

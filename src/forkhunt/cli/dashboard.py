@@ -6,8 +6,8 @@ import typer
 
 from forkhunt.cli import cluster_options as options
 from forkhunt.cli import output
+from forkhunt.cluster.admin.launcher import LOCAL_HOST, create_listener
 from forkhunt.cluster.config import Address, Cluster
-from forkhunt.cluster.launcher import LOCAL_HOST, create_listener
 
 
 def open_dashboard(
@@ -18,7 +18,7 @@ def open_dashboard(
     as_json: output.JsonOption = False,
 ) -> None:
     """Print a private, read-only URL of the dashboard, and serve it on this machine until Ctrl-C."""
-    from forkhunt.cluster.serving import run_until_stopped
+    from forkhunt.cluster.transport.serving import run_until_stopped
     from forkhunt.web.proxy import serve_proxy
 
     cluster = Cluster(directory, coordinators=coordinators or ())

@@ -9,13 +9,14 @@ import typer
 
 from forkhunt.builder.build import build_clients
 from forkhunt.builder.recipes import load_recipe, resolve_protocol_name
-from forkhunt.cli.bundles import EXIT_NOT_REPRODUCED, use_bundle
+from forkhunt.cli.bundles import EXIT_NOT_REPRODUCED
 from forkhunt.cli.cluster_options import JobsOption
-from forkhunt.cli.outcome import format_result as format_replay
 from forkhunt.cli.output import JsonOption, print_json, print_progress, print_text
 from forkhunt.cli.replay import count_reproduced
 from forkhunt.cli.run import describe_result, format_result, run_with_progress
-from forkhunt.cluster.local_run import RunResult
+from forkhunt.cluster.admin.local_run import RunResult
+from forkhunt.explain.outcome import format_result as format_replay
+from forkhunt.triage.opened_bundle import use_bundle
 
 REPLAY_COUNT: Final = 100
 

@@ -5,10 +5,12 @@ from typing import Annotated, Final
 
 import typer
 
-from forkhunt.cli.bundles import EXIT_NOT_REPRODUCED, BundleArgument, use_bundle
-from forkhunt.cli.outcome import convert_result
-from forkhunt.cli.output import JsonOption, escape_line, print_progress, print_result
+from forkhunt.cli.bundles import EXIT_NOT_REPRODUCED, BundleArgument
+from forkhunt.cli.output import JsonOption, print_progress, print_result
+from forkhunt.explain.outcome import convert_result
 from forkhunt.model.scenario_codec import format_scenario
+from forkhunt.model.text import escape_line
+from forkhunt.triage.opened_bundle import use_bundle
 
 _MAX_LINE_LENGTH: Final = 320
 
@@ -25,8 +27,8 @@ def run_explain(
     as_json: JsonOption = False,
 ) -> None:
     """Show who finalized what, the steps that led there, and where the clients first behaved differently."""
-    from forkhunt.cli.explanation.analysis import explain_bundle
-    from forkhunt.cli.explanation.page import render_page
+    from forkhunt.explain.analysis import explain_bundle
+    from forkhunt.explain.page import render_page
 
     with use_bundle(bundle_path, prefers_minimized=not is_original) as opened:
         explanation = explain_bundle(opened, bundle_path)

@@ -8,11 +8,11 @@ import typer
 
 from forkhunt.cli import cluster_options as options
 from forkhunt.cli import output
-from forkhunt.cli.cluster_text import format_finding, format_report
+from forkhunt.cluster.admin.client import ClusterClient
+from forkhunt.cluster.admin.export import open_exporter
+from forkhunt.cluster.admin.text import format_finding, format_report
 from forkhunt.cluster.api import BuildSet, Decision, DecisionRequest
-from forkhunt.cluster.client import ClusterClient
-from forkhunt.cluster.export import open_exporter
-from forkhunt.triage.bundle import BUNDLE_SUFFIX
+from forkhunt.files.bundle import BUNDLE_SUFFIX
 
 app = typer.Typer()
 

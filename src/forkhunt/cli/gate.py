@@ -13,7 +13,8 @@ from msgspec import structs
 
 from forkhunt.cli import cluster_options as options
 from forkhunt.cli import output
-from forkhunt.cli.cluster_text import format_progress, format_verdict
+from forkhunt.cluster.admin.client import ClusterClient
+from forkhunt.cluster.admin.text import format_progress, format_verdict
 from forkhunt.cluster.api import (
     EXIT_CODES,
     BuildReference,
@@ -23,7 +24,6 @@ from forkhunt.cluster.api import (
     Reason,
     Verdict,
 )
-from forkhunt.cluster.client import ClusterClient
 from forkhunt.model.campaign import parse_duration
 from forkhunt.model.errors import InputError, UnavailableError
 
@@ -131,7 +131,7 @@ def _withhold_clean(reply: Reply) -> Reply:
 def _write_reports(
     client: ClusterClient, reply: Reply, junit_path: Path | None, markdown_path: Path | None
 ) -> None:
-    from forkhunt.cli.gate_reports import GateReport, format_junit, format_markdown
+    from forkhunt.cluster.admin.gate_reports import GateReport, format_junit, format_markdown
 
     report = GateReport(_get_verdict(reply))
     if isinstance(reply, CampaignStatus):
@@ -148,7 +148,7 @@ def _write_reports(
 
 def _create_file_query(client: ClusterClient, path: Path) -> Callable[[], Reply]:
     """Return the query for the campaign that `campaign start` makes of the file at `path` with no option."""
-    from forkhunt.cli.files import load_campaign
+    from forkhunt.files.loading import load_campaign
 
     # A verdict is for the digests of the builds, under any version of the plug-in, which is slow to load.
     campaign, builds = load_campaign(path, validates_protocol=False, needs_distinct_builds=True)

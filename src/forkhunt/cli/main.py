@@ -11,8 +11,8 @@ from typing import Annotated, Final
 import typer
 
 from forkhunt.cli import output
+from forkhunt.files.atomic_file import is_disk_full
 from forkhunt.model.errors import InputError, UnavailableError
-from forkhunt.runtimes.atomic_file import is_disk_full
 
 # Name: ("module:attribute" under forkhunt.cli, summary). The attribute is a command function or a
 # `typer.Typer` group. A command sets its exit code by raising `typer.Exit`. Only the requested

@@ -9,16 +9,17 @@ from typing import TYPE_CHECKING, Annotated, Any, NamedTuple
 import typer
 from msgspec import structs
 
-from forkhunt.cli.bundles import EXIT_NOT_REPRODUCED, BundleArgument, OpenBundle, use_bundle
+from forkhunt.cli.bundles import EXIT_NOT_REPRODUCED, BundleArgument
 from forkhunt.cli.output import JsonOption, print_error, print_progress, print_result
+from forkhunt.files.bundle import Bundle, write_bundle
 from forkhunt.model.errors import InputError
 from forkhunt.model.finding import Report, Reproduction
 from forkhunt.model.scenario import count_atoms
 from forkhunt.model.scenario_codec import decode_scenario
-from forkhunt.triage.bundle import Bundle, write_bundle
+from forkhunt.triage.opened_bundle import OpenBundle, use_bundle
 
 if TYPE_CHECKING:
-    from forkhunt.triage.engine import LocalEngine
+    from forkhunt.engine.local import LocalEngine
 
 
 class _NotReproducedError(Exception):
@@ -39,8 +40,8 @@ def run_minimize(
     as_json: JsonOption = False,
 ) -> None:
     """Shrink the scenario while it shows the same divergence or report. Exits with 3 if it shows neither."""
+    from forkhunt.engine.local import LocalEngine
     from forkhunt.simulator.simulator import create_simulator
-    from forkhunt.triage.engine import LocalEngine
 
     def validate_kind(opened: OpenBundle) -> None:
         if opened.bundle.report is not None and opened.bundle.report.kind == "nondeterminism":

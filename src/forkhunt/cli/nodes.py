@@ -13,9 +13,9 @@ import typer
 
 from forkhunt.cli import output
 from forkhunt.cli.cluster_options import DEFAULT_DIRECTORY, CoordinatorsOption, EngineOption, JobsOption
-from forkhunt.cluster import disk, logs, processes
+from forkhunt.cluster.admin.launcher import create_listener
 from forkhunt.cluster.config import Address, Cluster, parse_address
-from forkhunt.cluster.launcher import create_listener
+from forkhunt.cluster.host import disk, logs, processes
 from forkhunt.cluster.worker.jobs import DEFAULT_ENGINE
 from forkhunt.model.errors import InputError
 
@@ -60,8 +60,8 @@ def run_storage(
     as_json: output.JsonOption = False,
 ) -> None:
     """Run a storage node. It answers only after it has verified its disk and caught up from both others."""
-    from forkhunt.cluster.serving import run_until_stopped
     from forkhunt.cluster.storage.server import serve_storage
+    from forkhunt.cluster.transport.serving import run_until_stopped
 
     cluster = Cluster(cluster_directory, storage=storage or ())
     with _run_node(f"storage-{index}", directory, log_format, parent_id, as_json):
@@ -82,7 +82,7 @@ def run_coordinator(
 ) -> None:
     """Run a coordinator. Its directory holds only a cache of builds."""
     from forkhunt.cluster.coordinator.server import serve_coordinator
-    from forkhunt.cluster.serving import run_until_stopped
+    from forkhunt.cluster.transport.serving import run_until_stopped
     from forkhunt.web.assets import create_asset_routes
 
     cluster = Cluster(cluster_directory, storage=storage or ())
@@ -111,7 +111,7 @@ def run_worker(
     as_json: output.JsonOption = False,
 ) -> None:
     """Run a worker. Its directory holds only a cache of builds."""
-    from forkhunt.cluster.serving import run_until_stopped
+    from forkhunt.cluster.transport.serving import run_until_stopped
     from forkhunt.cluster.worker.agent import serve_worker
     from forkhunt.cluster.worker.pool import ExecutorPool
 

@@ -1,13 +1,14 @@
 """What commands print. Results go to stdout and everything else to stderr."""
 
 import json
-import re
 import sys
 from os import PathLike
 from typing import Annotated, Final
 
 import msgspec
 import typer
+
+from forkhunt.model.text import escape_text
 
 # Exit codes 0, 1, 3 and 4 are the gate's verdicts, so no other error can use them.
 EXIT_BAD_INPUT: Final = 2
@@ -16,21 +17,7 @@ EXIT_INTERNAL_ERROR: Final = 70
 EXIT_INTERRUPTED: Final = 130
 EXIT_BROKEN_PIPE: Final = 141
 
-_NOT_PRINTABLE_ASCII: Final = re.compile(r"[^ -~\n\t]")
-
 JsonOption = Annotated[bool, typer.Option("--json", help="Print one JSON object on stdout.")]
-
-
-def escape_text(text: str) -> str:
-    """Replace the characters that a terminal would interpret, except newline and tab, with escapes."""
-    return _NOT_PRINTABLE_ASCII.sub(
-        lambda match: match[0] if match[0].isprintable() else ascii(match[0])[1:-1], text
-    )
-
-
-def escape_line(text: str) -> str:
-    """Like `escape_text`, but also escape newlines, so that `text` cannot pose as several lines."""
-    return escape_text(text).replace("\n", "\\n")
 
 
 def print_json(value: object) -> None:

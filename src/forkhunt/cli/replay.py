@@ -11,12 +11,13 @@ from typing import TYPE_CHECKING, Annotated, Final
 
 import typer
 
-from forkhunt.cli.bundles import EXIT_NOT_REPRODUCED, BundleArgument, OpenBundle, use_bundle
-from forkhunt.cli.files import load_campaign
-from forkhunt.cli.outcome import convert_result, format_result
+from forkhunt.cli.bundles import EXIT_NOT_REPRODUCED, BundleArgument
 from forkhunt.cli.output import JsonOption, print_progress, print_result
+from forkhunt.explain.outcome import convert_result, format_result
+from forkhunt.files.loading import load_campaign
 from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
+from forkhunt.triage.opened_bundle import OpenBundle, use_bundle
 
 if TYPE_CHECKING:
     from forkhunt.simulator.result import RunResult
@@ -46,7 +47,7 @@ def run_replay(
     as_json: JsonOption = False,
 ) -> None:
     """Replay a bundle. Exits with 3 if it does not reproduce on its own builds."""
-    from forkhunt.cli.fix_check import check_fix
+    from forkhunt.explain.fix_check import check_fix
     from forkhunt.simulator.run import NEVER
     from forkhunt.simulator.simulator import create_simulator
 
@@ -134,7 +135,7 @@ def _run_observed(
     simulator: Simulator, opened: OpenBundle, log_node: int | None, trace_path: Path | None, stop_event: int
 ) -> tuple[RunResult, list[str]]:
     """Run once, streaming the trace to `trace_path`. Returns the result and the log of `log_node`."""
-    from forkhunt.cli.steps import RecordDecoder, format_log_lines
+    from forkhunt.explain.steps import RecordDecoder, format_log_lines
 
     decoder = RecordDecoder(opened.protocol, opened.scenario)
     log: list[str] = []

@@ -12,10 +12,10 @@ from msgspec import structs
 
 from forkhunt.cli import campaign_spec, output
 from forkhunt.cli.cluster_options import EngineOption, JobsOption
-from forkhunt.cli.cluster_text import format_finding, format_progress, format_report, format_verdict
+from forkhunt.cluster.admin.local_run import RunResult, run_campaign
+from forkhunt.cluster.admin.text import format_finding, format_progress, format_report, format_verdict
 from forkhunt.cluster.api import EXIT_CODES, CampaignStatus, Finding
-from forkhunt.cluster.local_run import RunResult, run_campaign
-from forkhunt.cluster.processes import get_core_count
+from forkhunt.cluster.host.processes import get_core_count
 from forkhunt.cluster.worker.jobs import DEFAULT_ENGINE
 from forkhunt.model.errors import InputError
 

@@ -9,16 +9,16 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from forkhunt.cli.files import load_campaign, load_scenario
-from forkhunt.cli.outcome import convert_result, format_result
 from forkhunt.cli.output import JsonOption, print_result
+from forkhunt.explain.outcome import convert_result, format_result
+from forkhunt.files.bundle import Bundle, write_bundle
+from forkhunt.files.loading import load_campaign, load_scenario
+from forkhunt.files.plugins import load_protocol
 from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
 from forkhunt.model.finding import Report, ReportKind
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import encode_scenario
-from forkhunt.protocols import load_protocol
-from forkhunt.triage.bundle import Bundle, write_bundle
 
 if TYPE_CHECKING:
     from forkhunt.simulator.result import RunResult

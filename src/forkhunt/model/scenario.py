@@ -11,6 +11,7 @@ MAX_NODES: Final = 64
 MAX_INSTANCES: Final = 128
 MAX_HEIGHTS: Final = 100_000
 MAX_RULES: Final = 65_536
+MAX_ATOMS: Final = 1 << 17
 MAX_UINT64: Final = (1 << 64) - 1
 # The wall clock at the start of every run.
 EPOCH_MS: Final = 1_800_000_000_000

@@ -13,8 +13,8 @@ import numba
 from filelock import FileLock
 from numba.core import caching
 
-from forkhunt.runtimes.atomic_file import create_temporary_file
-from forkhunt.runtimes.cache import get_cache_directory
+from forkhunt.files.atomic_file import create_temporary_file
+from forkhunt.files.cache import get_cache_directory
 from forkhunt.runtimes.pointers import Function
 from forkhunt.runtimes.source_digest import compute_source_digest
 

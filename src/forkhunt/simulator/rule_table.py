@@ -5,11 +5,10 @@ from functools import lru_cache
 from operator import itemgetter
 from typing import Final, NamedTuple
 
-from forkhunt.model import abi
 from forkhunt.model import scenario as model
-from forkhunt.model.errors import InputError
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import OUTPUT_TYPES, Match, Nodes, Rule, Scenario
+from forkhunt.model.scenario_encoding import encode_transactions
 from forkhunt.simulator import state
 from forkhunt.simulator.memory import get_address
 from forkhunt.simulator.network import INBOUND, OUTBOUND
@@ -93,18 +92,12 @@ def compile_rules(scenario: Scenario, protocol: Protocol) -> RuleTable:
     """Return the rows for `scenario`."""
     type_codes: dict[str | None, int] = {None: state.NONE, **protocol.message_types}  # type: ignore[dict-item]
     type_codes.update({name: state.FINALIZE_TYPE + index for index, name in enumerate(OUTPUT_TYPES)})
-    submit_indexes = [index for index, rule in enumerate(scenario.rules) if isinstance(rule, model.Submit)]
-    encodings = protocol.encode_transactions(scenario) if submit_indexes else []
-    transactions = dict(zip(submit_indexes, encodings, strict=True))
+    transactions = encode_transactions(scenario, protocol)
     rows: list[tuple[int, ...]] = []
     for index, rule in enumerate(scenario.rules):
         transaction = transactions.get(index, b"")
-        if len(transaction) > abi.PAYLOAD_CAPACITY:
-            raise InputError(f"rules[{index}]: the transaction exceeds {abi.PAYLOAD_CAPACITY} bytes")
         # The plug-in encodes a transaction as empty if only its adversary carries it.
         if transaction or index not in transactions:
             rows.extend(_create_rows(rule, index, _get_effect(rule, transaction), type_codes))
-        if len(rows) > state.ROW_CAPACITY // 2:
-            raise InputError(f"rules[{index}]: the scenario exceeds {state.ROW_CAPACITY // 2} atoms")
-    rows.sort(key=itemgetter(0))
+        rows.sort(key=itemgetter(0))
     return RuleTable(rows, transactions)

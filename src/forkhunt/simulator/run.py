@@ -9,6 +9,7 @@ from forkhunt.model import abi
 from forkhunt.model.errors import InputError
 from forkhunt.model.protocol import Adversary, Message, Protocol
 from forkhunt.model.scenario import MAX_UINT64, Corrupt, Crash, Forge, Scenario
+from forkhunt.model.scenario_encoding import encode_genesis
 from forkhunt.runtimes.interface import Instance, Runtime
 from forkhunt.simulator import entries, state
 from forkhunt.simulator.disk import EMPTY_DISK, Disk, crash_disk
@@ -71,9 +72,7 @@ class Run:
             raise InputError(
                 f"the scenario names client {unknown[0]!r}; the builds are {', '.join(runtimes)}"
             )
-        self.genesis = protocol.encode_genesis(scenario)
-        if len(self.genesis) > abi.PAYLOAD_CAPACITY:
-            raise InputError(f"the encoded genesis exceeds {abi.PAYLOAD_CAPACITY} bytes")
+        self.genesis = encode_genesis(scenario, protocol)
         self.rule_table = compile_rules(scenario, protocol)
         self.faulty_nodes = get_faulty_nodes(scenario)
         nodes = frozenset(range(len(scenario.clients)))

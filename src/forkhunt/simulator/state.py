@@ -5,7 +5,7 @@ from typing import Any, Final
 import numpy as np
 
 from forkhunt.model import abi
-from forkhunt.model.scenario import MAX_HEIGHTS, MAX_INSTANCES
+from forkhunt.model.scenario import MAX_ATOMS, MAX_HEIGHTS, MAX_INSTANCES
 
 # numba types a numpy record structurally, which mypy cannot express.
 State = Any
@@ -17,7 +17,7 @@ WHEEL_SIZE: Final = 1 << 10
 EVENT_CAPACITY: Final = 1 << 22
 RECORD_CAPACITY: Final = 1 << 23
 ARENA_CAPACITY: Final = 1 << 32
-ROW_CAPACITY: Final = 1 << 18
+ROW_CAPACITY: Final = 2 * MAX_ATOMS
 HEIGHT_CAPACITY: Final = 2 * MAX_HEIGHTS
 STEP_DIGEST_CAPACITY: Final = 1 << 16
 FEATURE_CAPACITY: Final = 1 << 18

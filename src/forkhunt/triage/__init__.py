@@ -1,1 +1,1 @@
-"""Confirmation, minimization, signatures and bundles."""
+"""Minimization, attribution, grouping and fix verification."""

@@ -14,6 +14,15 @@ from forkhunt.fuzzer.header import generate_seed, generate_stakes
 from forkhunt.model.errors import InputError
 from forkhunt.model.finding import Cause
 from forkhunt.model.scenario import MAX_UINT64, Crash, Scenario
+from forkhunt.model.triggers import (
+    count_rules,
+    describe_scenario,
+    is_distinctive,
+    is_part_of,
+    is_self_contained,
+    match_trigger,
+    widen_trigger,
+)
 from forkhunt.model.work import Analysis
 from forkhunt.simulator.deviations import RESTART_SUFFIX
 from forkhunt.simulator.simulator import Simulator
@@ -24,20 +33,11 @@ from forkhunt.triage.attribution import (
     find_causal_deviation,
 )
 from forkhunt.triage.duplicates import explain_divergence
-from forkhunt.triage.goals import DeviationGoal, DivergenceGoal, ExecutionGoal, Hit
-from forkhunt.triage.minimizer import Minimizer
+from forkhunt.triage.minimize.goals import DeviationGoal, DivergenceGoal, ExecutionGoal, Hit
+from forkhunt.triage.minimize.minimizer import Minimizer
 from forkhunt.triage.reproduction import attach_inputs, create_reproduction
 from forkhunt.triage.substitution import is_culprit
 from forkhunt.triage.symptoms import list_symptoms
-from forkhunt.triage.triggers import (
-    count_rules,
-    describe_scenario,
-    is_distinctive,
-    is_part_of,
-    is_self_contained,
-    match_trigger,
-    widen_trigger,
-)
 
 _PROBE_COUNT: Final = 30
 _MAX_PROBE_ATTEMPTS: Final = 150

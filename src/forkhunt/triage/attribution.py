@@ -13,12 +13,12 @@ from msgspec import structs
 from forkhunt.model.finding import Cause
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario
+from forkhunt.model.triggers import create_trigger, describe_scenario
 from forkhunt.simulator.deviations import FINALIZATION_PREFIX, RESTART_SUFFIX, Deviation
 from forkhunt.simulator.oracle import Divergence, Side
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.substitution import find_forking_clients, has_exact_shadows, replace_client
 from forkhunt.triage.symptoms import Symptom, find_symptom, list_symptoms
-from forkhunt.triage.triggers import create_trigger, describe_scenario
 
 _MAX_SUBSTITUTIONS: Final = 6
 # The behavior of a cause in which shadows show no deviation.

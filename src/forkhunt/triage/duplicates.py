@@ -10,6 +10,7 @@ from msgspec import structs
 
 from forkhunt.model.finding import Cause
 from forkhunt.model.scenario import Scenario
+from forkhunt.model.triggers import describe_scenario, list_unrelated_rules, match_trigger, remove_rules
 from forkhunt.simulator.deviations import FINALIZATION_PREFIX, Deviation
 from forkhunt.simulator.oracle import Divergence, Side
 from forkhunt.simulator.simulator import Simulator
@@ -22,10 +23,9 @@ from forkhunt.triage.attribution import (
     list_behaviors,
     truncate_scenario,
 )
-from forkhunt.triage.goals import find_same_deviation
+from forkhunt.triage.minimize.goals import find_same_deviation
 from forkhunt.triage.substitution import is_explained
 from forkhunt.triage.symptoms import Symptom, are_related, find_symptom, list_symptoms
-from forkhunt.triage.triggers import describe_scenario, list_unrelated_rules, match_trigger, remove_rules
 
 _SAMPLED_NODE_COUNT: Final = 2
 _MAX_TESTED_DEVIATIONS: Final = 2

@@ -23,12 +23,12 @@ from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.simulator.trace import Step
 from forkhunt.triage.binding import Binding, bind_scenario, list_bindings
-from forkhunt.triage.goals import Hit
-from forkhunt.triage.input_replay import use_recorded_inputs
+from forkhunt.triage.inputs.replay import use_recorded_inputs
+from forkhunt.triage.minimize.goals import Hit
 from forkhunt.triage.reproduction import find_divergence
 from forkhunt.triage.rerun import generate_neighbors, rerun_scenarios
 from forkhunt.triage.stalls import attribute_stall, is_stalled
-from forkhunt.triage.tally import Tally
+from forkhunt.triage.unit_result import UnitResultBuilder
 
 # A node's first shadow is the next client by name, and a space sorts before any character of a name.
 _NEW_SUFFIX: Final = " (new)"
@@ -51,7 +51,7 @@ class FixCheck(NamedTuple):
     diverged. `missed_rules` and `missed_nodes` refer to the first form.
     """
 
-    tally: Tally
+    tally: UnitResultBuilder
     cause: Cause | None
     reasons: list[str]
     evidence: ChangedOutput | None
@@ -105,7 +105,7 @@ class FixVerifier:
         """Run `reproductions`, the smallest first, and then search around them for `event_budget`."""
         simulator = self._simulator
         causes = dict.fromkeys(_bind_cause(cause, binding) for binding in self._bindings) if cause else ()
-        tally = Tally(simulator, list(causes))
+        tally = UnitResultBuilder(simulator, list(causes))
         forms = self._list_forms(cause, reproductions)
         runs: list[tuple[_Form, RunResult]] = []
         halts: list[str] = []
@@ -164,7 +164,7 @@ class FixVerifier:
         return FixCheck(tally, None, reasons, None, None, [], [])
 
     def _run_variant(
-        self, tally: Tally, scenario: Scenario, form: _Form | None
+        self, tally: UnitResultBuilder, scenario: Scenario, form: _Form | None
     ) -> tuple[RunResult, list[Cause | None]]:
         """Run and count `scenario`. If only its seed differs from `form`, it gets the recorded bytes."""
         encoded, inputs = (form.reproduction.scenario, form.reproduction.inputs) if form else (b"", b"")

@@ -10,8 +10,8 @@ from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator
 from forkhunt.simulator.trace import Step
-from forkhunt.triage.input_recording import record_inputs
-from forkhunt.triage.input_replay import use_recorded_inputs
+from forkhunt.triage.inputs.recording import record_inputs
+from forkhunt.triage.inputs.replay import use_recorded_inputs
 
 _STEP_DIGEST_SIZE = 2
 

@@ -14,7 +14,7 @@ from forkhunt.model.scenario_codec import decode_scenario
 from forkhunt.model.work import RerunRequest, SearchOptions
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.binding import bind_scenario, list_bindings
-from forkhunt.triage.tally import Tally
+from forkhunt.triage.unit_result import UnitResultBuilder
 
 # A search starts with this many runs that change only the seed, since a rebuild can just move a race.
 _RESEEDED_RUN_COUNT: Final = 64
@@ -36,12 +36,14 @@ def generate_neighbors(
             yield None, mutator.mutate(parents[index])
 
 
-def rerun_scenarios(simulator: Simulator, digests: Mapping[str, str], request: RerunRequest) -> Tally:
+def rerun_scenarios(
+    simulator: Simulator, digests: Mapping[str, str], request: RerunRequest
+) -> UnitResultBuilder:
     """Run the scenarios of `request` under each binding to the `digests` of `simulator`."""
     bindings = list_bindings(request.digests, digests)
     decoded = (decode_scenario(data, simulator.protocol) for data in request.scenarios)
     parents = list(dict.fromkeys(bind_scenario(each, binding) for each in decoded for binding in bindings))
-    tally = Tally(simulator, request.known, request.known_reports)
+    tally = UnitResultBuilder(simulator, request.known, request.known_reports)
     for scenario in parents:
         tally.run_scenario(scenario, has_shadows=request.has_shadows)
     cost_limit = tally.compute_cost() + request.event_budget

@@ -7,8 +7,8 @@ from msgspec import structs
 
 from forkhunt.model.finding import Cause
 from forkhunt.model.scenario import Crash, Scenario
+from forkhunt.model.triggers import describe_scenario, match_trigger, remove_rules
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.triage.triggers import describe_scenario, match_trigger, remove_rules
 
 # Another client draws other timeouts, so one run without a fork shows little.
 _SEED_COUNT: Final = 32

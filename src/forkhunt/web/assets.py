@@ -8,7 +8,7 @@ from typing import Final
 from aiohttp import web
 
 from forkhunt.cluster.config import READERS
-from forkhunt.cluster.serving import Call, Route
+from forkhunt.cluster.transport.serving import Call, Route
 
 SECURITY_HEADERS: Final = {
     # Trusted Types make the browser reject every assignment of a string that it would parse as markup.

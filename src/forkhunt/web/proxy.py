@@ -13,9 +13,9 @@ from typing import Final
 from aiohttp import web
 
 from forkhunt.cluster.config import Address, Cluster
-from forkhunt.cluster.errors import RequestError
-from forkhunt.cluster.peers import Peer, call_hedged, connect_coordinators, create_session
-from forkhunt.cluster.serving import convert_errors
+from forkhunt.cluster.transport.errors import RequestError
+from forkhunt.cluster.transport.peers import Peer, call_hedged, connect_coordinators, create_session
+from forkhunt.cluster.transport.serving import convert_errors
 from forkhunt.web.assets import SECURITY_HEADERS
 
 HEDGE_DELAY_S: Final = 0.5

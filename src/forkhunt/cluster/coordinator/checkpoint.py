@@ -13,9 +13,9 @@ import zstandard
 
 from forkhunt.cluster.coordinator import quorum, records
 from forkhunt.cluster.coordinator.state import State
-from forkhunt.cluster.errors import RequestError
-from forkhunt.cluster.peers import Peer, call_hedged, call_with_retries
 from forkhunt.cluster.storage.messages import ExchangeReply, ExchangeRequest
+from forkhunt.cluster.transport.errors import RequestError
+from forkhunt.cluster.transport.peers import Peer, call_hedged, call_with_retries
 from forkhunt.model.errors import UnavailableError
 
 # Raise the version whenever `State` or the reducer changes. Other versions are ignored.

@@ -5,7 +5,7 @@ import time
 from forkhunt.cluster.api import Decision, DecisionRequest
 from forkhunt.cluster.coordinator import gate, views
 from forkhunt.cluster.coordinator.state import State
-from forkhunt.cluster.errors import RequestError
+from forkhunt.cluster.transport.errors import RequestError
 
 
 def create_decision(state: State, request: DecisionRequest, actor: str) -> Decision:

@@ -26,8 +26,6 @@ from forkhunt.cluster.coordinator.records import (
     decode_entry,
     encode_entry,
 )
-from forkhunt.cluster.errors import RequestError
-from forkhunt.cluster.peers import TRANSFER_TIMEOUT_S, Peer, call_hedged, discard_outcome
 from forkhunt.cluster.storage.messages import (
     PAGE_SIZE,
     Entry,
@@ -39,6 +37,8 @@ from forkhunt.cluster.storage.messages import (
     intersect_lengths,
     unite_lengths,
 )
+from forkhunt.cluster.transport.errors import RequestError
+from forkhunt.cluster.transport.peers import TRANSFER_TIMEOUT_S, Peer, call_hedged, discard_outcome
 from forkhunt.model.errors import UnavailableError
 
 T = TypeVar("T")

@@ -8,15 +8,15 @@ from typing import Final, get_args
 from prometheus_client import Metric
 
 from forkhunt.cluster import api
+from forkhunt.cluster.admin.health import NodeStatus, get_node_statuses
 from forkhunt.cluster.config import READERS, Cluster
 from forkhunt.cluster.coordinator import gate, reruns
 from forkhunt.cluster.coordinator.finding_index import FindingIndex, GroupQuery
 from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.scheduler import Scheduler
 from forkhunt.cluster.coordinator.state import CampaignState, State
-from forkhunt.cluster.health import NodeStatus, get_node_statuses
-from forkhunt.cluster.metrics import create_metric, create_metrics_route
-from forkhunt.cluster.serving import Call, Route
+from forkhunt.cluster.host.metrics import create_metric, create_metrics_route
+from forkhunt.cluster.transport.serving import Call, Route
 from forkhunt.model.errors import UnavailableError
 
 # Probing opens a connection to every server, so all readers share one probe.

@@ -5,8 +5,8 @@ from collections.abc import Awaitable, Callable, Collection, Sequence
 from itertools import combinations
 from typing import Final, TypeVar
 
-from forkhunt.cluster.peers import call_with_retries, cancel_futures
 from forkhunt.cluster.storage.messages import Acknowledgement
+from forkhunt.cluster.transport.peers import call_with_retries, cancel_futures
 
 Reply = TypeVar("Reply", bound=Acknowledgement)
 

@@ -10,8 +10,6 @@ from forkhunt.cluster.api import compute_id
 from forkhunt.cluster.coordinator import records, reruns
 from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.state import State
-from forkhunt.cluster.errors import RequestError
-from forkhunt.cluster.serving import TokenBucket
 from forkhunt.cluster.storage.messages import Position
 from forkhunt.cluster.tasks import (
     Analyzed,
@@ -33,6 +31,8 @@ from forkhunt.cluster.tasks import (
     compress_scenarios,
     get_kind,
 )
+from forkhunt.cluster.transport.errors import RequestError
+from forkhunt.cluster.transport.serving import TokenBucket
 from forkhunt.model.finding import Cause, Report, Reproduction
 from forkhunt.model.work import (
     Analysis,

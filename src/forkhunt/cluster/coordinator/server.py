@@ -14,22 +14,22 @@ import zstandard
 from aiohttp import web
 
 from forkhunt.cluster import api
-from forkhunt.cluster.blobs import DIGEST_ROUTE
 from forkhunt.cluster.config import READERS, Cluster, Role
 from forkhunt.cluster.coordinator import checkpoint, decisions, gate, records, views
 from forkhunt.cluster.coordinator.builds import BuildCache
 from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.monitoring import Monitor
+from forkhunt.cluster.coordinator.recovery import salvage_findings
 from forkhunt.cluster.coordinator.reducer import apply_record
 from forkhunt.cluster.coordinator.results import ResultRecorder
-from forkhunt.cluster.coordinator.salvage import salvage_findings
 from forkhunt.cluster.coordinator.scheduler import Scheduler
 from forkhunt.cluster.coordinator.state import CampaignState, State
-from forkhunt.cluster.errors import RequestError
-from forkhunt.cluster.peers import Peer, connect_storage, create_session
-from forkhunt.cluster.serving import Call, Route, serve_routes
+from forkhunt.cluster.host.blobs import DIGEST_ROUTE
 from forkhunt.cluster.storage.messages import PAGE_SIZE, Position, covers_lengths
 from forkhunt.cluster.tasks import FeedRequest, PollRequest, ScenarioTask, Submission
+from forkhunt.cluster.transport.errors import RequestError
+from forkhunt.cluster.transport.peers import Peer, connect_storage, create_session
+from forkhunt.cluster.transport.serving import Call, Route, serve_routes
 from forkhunt.model.campaign import CAMPAIGN_VERSION, convert_campaign
 from forkhunt.model.finding import Report, Reproduction
 

@@ -14,10 +14,10 @@ from forkhunt.cluster.coordinator.records import (
     ReportAdded,
     TaskFailed,
 )
-from forkhunt.cluster.errors import RequestError
 from forkhunt.cluster.storage.messages import Lengths, Position
 from forkhunt.cluster.tasks import BatchKind, Snapshot, Task, get_kind
 from forkhunt.cluster.timeline import Timeline
+from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.model.finding import Cause
 from forkhunt.model.work import Statistics
 

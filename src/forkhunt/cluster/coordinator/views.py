@@ -19,8 +19,8 @@ from forkhunt.cluster.coordinator import reruns
 from forkhunt.cluster.coordinator.records import OccurrenceSaved, ReportAdded
 from forkhunt.cluster.coordinator.reports import find_reports
 from forkhunt.cluster.coordinator.state import BuildState, CampaignState, State
-from forkhunt.cluster.errors import RequestError
 from forkhunt.cluster.tasks import HIT_KINDS, TRIAGE_TASK_TYPES
+from forkhunt.cluster.transport.errors import RequestError
 
 
 def restrict_verdict(state: State, verdict: Verdict, client: str | None) -> Verdict:

@@ -7,11 +7,11 @@ from functools import partial
 from pathlib import Path
 from typing import Final
 
-from forkhunt.cluster.blobs import BlobStore
 from forkhunt.cluster.coordinator import records
-from forkhunt.cluster.errors import RequestError
-from forkhunt.cluster.peers import TRANSFER_TIMEOUT_S, Peer, call_hedged
+from forkhunt.cluster.host.blobs import BlobStore
 from forkhunt.cluster.storage.messages import Entry
+from forkhunt.cluster.transport.errors import RequestError
+from forkhunt.cluster.transport.peers import TRANSFER_TIMEOUT_S, Peer, call_hedged
 from forkhunt.model.errors import UnavailableError
 
 _CAMPAIGN_TAG: Final = records.CampaignStarted.__name__.encode()

@@ -9,10 +9,10 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Final
 
-from forkhunt.cluster import disk
+from forkhunt.cluster.host import disk
 from forkhunt.cluster.storage.messages import PAGE_SIZE, CrashVector, Entry, Lengths, Position
+from forkhunt.files.atomic_file import create_full_disk_error, sync_path
 from forkhunt.model.errors import InputError
-from forkhunt.runtimes.atomic_file import create_full_disk_error, sync_path
 
 DATABASE_NAME: Final = "log.sqlite"
 FORMAT_VERSION: Final = 1

@@ -8,9 +8,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Final
 
-from forkhunt.cluster import disk
-from forkhunt.cluster.errors import RequestError
-from forkhunt.cluster.peers import DEFAULT_TIMEOUT_S, Peer, call_hedged
+from forkhunt.cluster.host import disk
 from forkhunt.cluster.storage.builds import BuildReplica
 from forkhunt.cluster.storage.log_store import DATABASE_NAME, CorruptDatabaseError, LogStore
 from forkhunt.cluster.storage.messages import (
@@ -27,8 +25,10 @@ from forkhunt.cluster.storage.messages import (
     covers_lengths,
     intersect_lengths,
 )
+from forkhunt.cluster.transport.errors import RequestError
+from forkhunt.cluster.transport.peers import DEFAULT_TIMEOUT_S, Peer, call_hedged
+from forkhunt.files.atomic_file import is_disk_full, sync_path
 from forkhunt.model.errors import UnavailableError
-from forkhunt.runtimes.atomic_file import is_disk_full, sync_path
 
 REPAIR_INTERVAL_S: Final = 1.0
 CATCH_UP_RETRY_S: Final = 0.1

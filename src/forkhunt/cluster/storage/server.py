@@ -10,16 +10,16 @@ import msgspec
 from aiohttp import web
 from prometheus_client import Metric
 
-from forkhunt.cluster import disk
-from forkhunt.cluster.blobs import DIGEST_ROUTE
 from forkhunt.cluster.config import Cluster
-from forkhunt.cluster.errors import RequestError
-from forkhunt.cluster.metrics import create_metric, create_metrics_route
-from forkhunt.cluster.peers import connect_storage, create_session
-from forkhunt.cluster.serving import Call, Route, serve_routes
+from forkhunt.cluster.host import disk
+from forkhunt.cluster.host.blobs import DIGEST_ROUTE
+from forkhunt.cluster.host.metrics import create_metric, create_metrics_route
 from forkhunt.cluster.storage.messages import ExchangeRequest, Position, PullRequest
 from forkhunt.cluster.storage.node import StorageNode
-from forkhunt.runtimes.atomic_file import commit_file, create_temporary_file
+from forkhunt.cluster.transport.errors import RequestError
+from forkhunt.cluster.transport.peers import connect_storage, create_session
+from forkhunt.cluster.transport.serving import Call, Route, serve_routes
+from forkhunt.files.atomic_file import commit_file, create_temporary_file
 
 MAX_BODY_SIZE: Final = 128 << 20
 CHECKPOINT_NAME: Final = "checkpoint"

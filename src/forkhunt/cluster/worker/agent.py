@@ -18,12 +18,12 @@ from prometheus_client import Metric
 from forkhunt.cluster import tasks
 from forkhunt.cluster.api import MAX_BODY_SIZE, BuildSet
 from forkhunt.cluster.config import Cluster
-from forkhunt.cluster.errors import RequestError
-from forkhunt.cluster.metrics import create_metric, create_metrics_route
-from forkhunt.cluster.peers import call_with_retries, connect_coordinators, create_session
-from forkhunt.cluster.serving import serve_routes
+from forkhunt.cluster.host.metrics import create_metric, create_metrics_route
 from forkhunt.cluster.storage.messages import Position
 from forkhunt.cluster.tasks import Assignment, Explored, ExploreTask, Failed, Outcome
+from forkhunt.cluster.transport.errors import RequestError
+from forkhunt.cluster.transport.peers import call_with_retries, connect_coordinators, create_session
+from forkhunt.cluster.transport.serving import serve_routes
 from forkhunt.cluster.worker.jobs import BuildFiles, Job, find_full_disk
 from forkhunt.cluster.worker.link import CoordinatorLink
 from forkhunt.cluster.worker.pool import ExecutorPool

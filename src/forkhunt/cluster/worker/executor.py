@@ -18,7 +18,7 @@ from typing import Final, Generic, TypeVar
 import msgspec
 
 from forkhunt.cluster import tasks
-from forkhunt.cluster.processes import exit_with_parent
+from forkhunt.cluster.host.processes import exit_with_parent
 from forkhunt.cluster.worker.jobs import (
     FRAME_HEADER,
     BuildFiles,
@@ -27,11 +27,11 @@ from forkhunt.cluster.worker.jobs import (
     encode_frame,
     find_full_disk,
 )
+from forkhunt.files.cache import get_cache_directory
 from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
 from forkhunt.model.finding import Cause, Report, Reproduction
 from forkhunt.model.work import AuditSample, CorpusEntry, Engine, ExploreRequest, RecheckRequest, RerunRequest
-from forkhunt.runtimes.cache import get_cache_directory
 
 T = TypeVar("T")
 

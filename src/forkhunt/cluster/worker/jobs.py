@@ -11,7 +11,7 @@ import msgspec
 from forkhunt.cluster.tasks import Failed, Snapshot, Task
 from forkhunt.model.build import RuntimeName
 
-DEFAULT_ENGINE: Final = "forkhunt.triage.engine:create_engine"
+DEFAULT_ENGINE: Final = "forkhunt.engine.local:create_engine"
 FRAME_HEADER: Final = struct.Struct("<I")
 
 # (digest, runtime, path) by client name.

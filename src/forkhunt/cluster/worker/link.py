@@ -13,8 +13,10 @@ import msgspec
 import zstandard
 
 from forkhunt.cluster.api import BuildSet
-from forkhunt.cluster.blobs import BlobStore
-from forkhunt.cluster.peers import (
+from forkhunt.cluster.host.blobs import BlobStore
+from forkhunt.cluster.storage.messages import Position, covers_lengths
+from forkhunt.cluster.tasks import FeedRequest, PollReply, PollRequest, Snapshot, Submission
+from forkhunt.cluster.transport.peers import (
     TRANSFER_TIMEOUT_S,
     Peer,
     call_hedged,
@@ -22,8 +24,6 @@ from forkhunt.cluster.peers import (
     cancel_futures,
     discard_outcome,
 )
-from forkhunt.cluster.storage.messages import Position, covers_lengths
-from forkhunt.cluster.tasks import FeedRequest, PollReply, PollRequest, Snapshot, Submission
 from forkhunt.cluster.worker.pool import FeedVersion
 from forkhunt.model.errors import UnavailableError
 

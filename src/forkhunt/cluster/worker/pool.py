@@ -11,7 +11,7 @@ from typing import Final, NamedTuple
 
 import msgspec
 
-from forkhunt.cluster import disk, processes
+from forkhunt.cluster.host import disk, processes
 from forkhunt.cluster.storage.messages import Lengths, unite_lengths
 from forkhunt.cluster.tasks import ConfirmTask, Failed, Outcome, Snapshot
 from forkhunt.cluster.worker.jobs import FRAME_HEADER, FeedUpdate, Job, encode_frame

@@ -7,20 +7,21 @@ from msgspec import structs
 
 from forkhunt.model.protocol import Adversary, HeaderLayout, History, PayloadFeatures, Protocol
 from forkhunt.model.scenario import Forge, Match, Nodes, Rule, Scenario, replace_rule
-from forkhunt.protocols.nerova import (
-    codec,
-    evidence,
-    forgery_search,
-    genesis,
-    payloads,
-    schedule,
-    stake_shifts,
-    transactions,
-)
-from forkhunt.protocols.nerova.adversary import Coalition, has_forged_signature
-from forkhunt.protocols.nerova.daemon import NerovaDaemon
-from forkhunt.protocols.nerova.forgery import BlockChoice, Forgery
-from forkhunt.protocols.nerova.formatter import NerovaFormatter
+from forkhunt.protocols.nerova.attack import forgeries, schedule
+from forkhunt.protocols.nerova.attack.adversary import Coalition, has_forged_signature
+from forkhunt.protocols.nerova.describe import evidence
+from forkhunt.protocols.nerova.describe.features import describe_payloads
+from forkhunt.protocols.nerova.describe.formatter import NerovaFormatter
+from forkhunt.protocols.nerova.generate import stake_shifts
+from forkhunt.protocols.nerova.generate.genesis import generate_genesis
+from forkhunt.protocols.nerova.generate.mutation import mutate_payloads, renumber_payloads
+from forkhunt.protocols.nerova.generate.transactions import generate_transactions
+from forkhunt.protocols.nerova.inputs import genesis
+from forkhunt.protocols.nerova.inputs.forgery import BlockChoice, Forgery
+from forkhunt.protocols.nerova.ledger import transactions
+from forkhunt.protocols.nerova.shrink.simplification import simplify_payloads
+from forkhunt.protocols.nerova.wire import codec
+from forkhunt.protocols.nerova.wire.daemon import NerovaDaemon
 
 
 def _list_forge_rules(scenario: Scenario) -> list[tuple[int, Forge]]:
@@ -72,15 +73,15 @@ class Nerova(Protocol):
         return NerovaFormatter(self, scenario)
 
     def generate_genesis(self, random: Random, scenario: Scenario) -> genesis.Genesis:
-        return payloads.generate_genesis(random, scenario)
+        return generate_genesis(random, scenario)
 
     def generate_transactions(self, random: Random, scenario: Scenario) -> Scenario:
-        rules = payloads.generate_transactions(random, scenario)
+        rules = generate_transactions(random, scenario)
         scenario = structs.replace(scenario, rules=(*scenario.rules, *rules))
         return self._carry_forged_transactions(stake_shifts.add_stake_shift_at_random(random, scenario))
 
     def generate_forgery(self, random: Random, scenario: Scenario) -> Scenario:
-        return forgery_search.generate_forgery(random, scenario)
+        return forgeries.generate_forgery(random, scenario)
 
     def generate_schedule(self, random: Random, scenario: Scenario) -> Scenario:
         return schedule.generate_schedule(random, scenario) if scenario.byzantine else scenario
@@ -91,33 +92,32 @@ class Nerova(Protocol):
         return schedule.plan_heights(random, scenario, [scenario.heights]) if scenario.byzantine else scenario
 
     def choose_leader(self, scenario: Scenario, height: int, round_number: int, nodes: Nodes) -> Scenario:
-        return forgery_search.add_rules(scenario, [], [genesis.ProposerChoice(height, round_number, nodes)])
+        return forgeries.add_rules(scenario, [], [genesis.ProposerChoice(height, round_number, nodes)])
 
     def generate_small_mutation(self, random: Random, at: Match, receivers: Nodes) -> list[Rule]:
-        return [Forge(at=at, receivers=receivers, forgery=forgery_search.generate_small_mutation(random, at))]
+        return [Forge(at=at, receivers=receivers, forgery=forgeries.generate_small_mutation(random, at))]
 
     def mutate_payloads(self, random: Random, scenario: Scenario) -> Scenario:
         forge_rules = _list_forge_rules(scenario)
         if random.random() * len(scenario.rules) < len(forge_rules):
             index, rule = random.choice(forge_rules)
-            forgery = forgery_search.mutate_forgery(random, rule.forgery)
+            forgery = forgeries.mutate_forgery(random, rule.forgery)
             return replace_rule(scenario, index, structs.replace(rule, forgery=forgery))
-        return self._carry_forged_transactions(payloads.mutate_payloads(random, scenario))
+        return self._carry_forged_transactions(mutate_payloads(random, scenario))
 
     def simplify_payloads(self, scenario: Scenario) -> Iterator[Scenario]:
-        yield from payloads.simplify_payloads(scenario)
-        yield from forgery_search.simplify_forgeries(scenario)
+        yield from simplify_payloads(scenario)
+        yield from forgeries.simplify_forgeries(scenario)
 
     def describe_payloads(self, scenario: Scenario) -> PayloadFeatures:
-        features = payloads.describe_payloads(scenario)
+        features = describe_payloads(scenario)
         forged = {
-            index: forgery_search.describe_forgery(rule.forgery)
-            for index, rule in _list_forge_rules(scenario)
+            index: forgeries.describe_forgery(rule.forgery) for index, rule in _list_forge_rules(scenario)
         }
         return features._replace(by_rule=features.by_rule | forged)
 
     def renumber_payloads(self, scenario: Scenario, new_indexes: Sequence[int]) -> Scenario:
-        return payloads.renumber_payloads(scenario, new_indexes)
+        return renumber_payloads(scenario, new_indexes)
 
     def shift_payloads(self, scenario: Scenario, height_offset: int) -> Scenario:
         if scenario.genesis is None:
@@ -136,5 +136,5 @@ class Nerova(Protocol):
         planned = {choice.height for choice in genesis.get_genesis(scenario).proposers}
         for height in transactions.get_forged_heights(scenario):
             if height not in planned:
-                scenario = forgery_search.replace_proposal(scenario, height, BlockChoice(variant=1))
+                scenario = forgeries.replace_proposal(scenario, height, BlockChoice(variant=1))
         return scenario

@@ -13,11 +13,11 @@ import msgspec
 import wasmtime
 from llvmlite import binding as llvm
 
+from forkhunt.files.atomic_file import write_atomically
+from forkhunt.files.cache import get_cache_directory
 from forkhunt.model.build import Build
 from forkhunt.model.campaign import MAX_BUILD_SIZE
 from forkhunt.model.errors import InputError
-from forkhunt.runtimes.atomic_file import write_atomically
-from forkhunt.runtimes.cache import get_cache_directory
 from forkhunt.runtimes.source_digest import compute_source_digest
 from forkhunt.runtimes.wasm import layout
 from forkhunt.runtimes.wasm.binary import HEADER

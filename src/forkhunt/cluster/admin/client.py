@@ -1,0 +1,262 @@
+"""A blocking client for readers and admins. It avoids asyncio and aiohttp, which are slow to import."""
+
+import http.client
+import queue
+import socket
+import threading
+import time
+import weakref
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import suppress
+from pathlib import Path
+from ssl import SSLContext
+from typing import Final, TypeVar
+from urllib.parse import quote, urlencode
+
+import msgspec
+
+from forkhunt.cluster import api
+from forkhunt.cluster.config import Address, Cluster
+from forkhunt.cluster.transport.errors import RequestError, create_error
+from forkhunt.model.build import Build
+from forkhunt.model.errors import UnavailableError
+
+T = TypeVar("T")
+
+# (socket timeout, hedge delay) in seconds.
+READ_TIMING: Final = (5.0, 0.15)
+WRITE_TIMING: Final = (15.0, 0.5)
+TRANSFER_TIMING: Final = (150.0, 5.0)
+MAX_IDLE_CONNECTIONS: Final = 256
+# Requests that queue during an outage share connections afterwards, instead of each paying for a handshake.
+MAX_CONCURRENT_HANDSHAKES: Final = 2
+
+
+class ConnectionPool:
+    """Keeps connections to one server open, because a TLS handshake costs more than ten requests."""
+
+    def __init__(self, tls: SSLContext, address: Address, server_name: str):
+        self._tls = tls
+        self._address = address
+        self._server_name = server_name
+        self._idle: list[http.client.HTTPConnection] = []
+        self._handshake_count = 0
+        self._has_changed = threading.Condition()
+        weakref.finalize(self, _close_connections, self._idle)
+
+    def send_request(self, method: str, path: str, body: bytes | None, timeout_s: float) -> bytes:
+        """Return the body of a successful reply. The request must be idempotent. Thread-safe."""
+        try:
+            if connection := self._take_connection(timeout_s):
+                try:
+                    return self._use_connection(connection, method, path, body, timeout_s)
+                except (OSError, http.client.HTTPException) as error:
+                    with self._has_changed:
+                        _close_connections(self._idle)
+                    # Any other error can mean that the server restarted while the connection was idle.
+                    if isinstance(error, TimeoutError):
+                        raise
+                with self._has_changed:
+                    self._handshake_count += 1
+            try:
+                connection = self._open_connection(timeout_s)
+            finally:
+                with self._has_changed:
+                    self._handshake_count -= 1
+                    self._has_changed.notify()
+            return self._use_connection(connection, method, path, body, timeout_s)
+        except (OSError, http.client.HTTPException) as error:
+            raise UnavailableError(f"{self._address}: {error}") from None
+
+    def _take_connection(self, timeout_s: float) -> http.client.HTTPConnection | None:
+        """Return an idle connection, or None after reserving a handshake."""
+        with self._has_changed:
+            if not self._has_changed.wait_for(
+                lambda: self._idle or self._handshake_count < MAX_CONCURRENT_HANDSHAKES, timeout_s
+            ):
+                raise TimeoutError("timed out")
+            if self._idle:
+                return self._idle.pop()
+            self._handshake_count += 1
+            return None
+
+    def _open_connection(self, timeout_s: float) -> http.client.HTTPConnection:
+        connection = http.client.HTTPConnection(*self._address)
+        with socket.create_connection(self._address, timeout_s) as plain_socket:
+            plain_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            connection.sock = self._tls.wrap_socket(plain_socket, server_hostname=self._server_name)
+        return connection
+
+    def _use_connection(
+        self,
+        connection: http.client.HTTPConnection,
+        method: str,
+        path: str,
+        body: bytes | None,
+        timeout_s: float,
+    ) -> bytes:
+        try:
+            connection.sock.settimeout(timeout_s)
+            connection.request(method, path, body)
+            response = connection.getresponse()
+            content = response.read()
+        except BaseException:
+            connection.close()
+            raise
+        # http.client would reopen a closed connection without TLS.
+        if connection.sock is not None and len(self._idle) < MAX_IDLE_CONNECTIONS:
+            with self._has_changed:
+                self._idle.append(connection)
+                self._has_changed.notify()
+        else:
+            connection.close()
+        if response.status != 200:
+            raise create_error(response.status, content, self._address)
+        return content
+
+
+def _close_connections(connections: list[http.client.HTTPConnection]) -> None:
+    with suppress(IndexError):
+        while True:
+            connections.pop().close()
+
+
+def send_request(
+    tls: SSLContext,
+    address: Address,
+    server_name: str,
+    method: str,
+    path: str,
+    body: bytes | None,
+    timeout_s: float,
+) -> bytes:
+    """Return the body of one successful reply from the server whose certificate names `server_name`."""
+    return ConnectionPool(tls, address, server_name).send_request(method, path, body, timeout_s)
+
+
+class ClusterClient:
+    """Every request is idempotent, so one that is slow is also sent to the next coordinator."""
+
+    def __init__(self, cluster: Cluster, identity: str):
+        tls = cluster.create_tls_context(identity)
+        self._coordinators = [ConnectionPool(tls, address, "coordinator") for address in cluster.coordinators]
+
+    def get_verdict(self, campaign: str) -> api.Verdict:
+        """Return the verdict of a campaign."""
+        return self._get(f"/v1/gate/{_quote(campaign)}", api.Verdict)
+
+    def get_health(self) -> api.Health:
+        """Return the health of the first coordinator that reaches a majority."""
+        return self._get("/v1/health", api.Health)
+
+    def get_campaign(self, campaign: str) -> api.CampaignStatus:
+        """Return the status of a campaign."""
+        return self._get(f"/v1/campaigns/{_quote(campaign)}", api.CampaignStatus)
+
+    def list_campaigns(self) -> list[api.CampaignStatus]:
+        """Return all campaigns, oldest first."""
+        return self._get("/v1/campaigns", api.CampaignList).campaigns
+
+    def list_findings(self, campaign: str | None = None) -> Iterator[api.Finding]:
+        """Yield every finding. With a `campaign`, each has its status on that campaign's builds."""
+        after: str | None = ""
+        while after is not None:
+            page = self._get(f"/v1/findings?{_encode_query(after=after, campaign=campaign)}", api.FindingPage)
+            yield from page.findings
+            after = page.next
+
+    def list_reproducing_findings(self, campaign: str) -> list[api.Finding]:
+        """Return the first 100 findings that reproduce on the builds of a campaign."""
+        path = f"/v1/campaigns/{_quote(campaign)}/findings?status=reproduces"
+        return self._get(path, api.FindingGroups).findings
+
+    def get_finding(self, finding: str, campaign: str | None = None) -> api.FindingDetail:
+        """Return a finding with both of its forms."""
+        return self._get(
+            f"/v1/findings/{_quote(finding)}?{_encode_query(campaign=campaign)}", api.FindingDetail
+        )
+
+    def list_reports(self, campaign: str) -> list[api.ReportSummary]:
+        """Return the reports on the builds of a campaign."""
+        return self._get(f"/v1/campaigns/{_quote(campaign)}/reports", api.ReportList).reports
+
+    def get_report(self, report: str) -> api.ReportDetail:
+        """Return a report with its scenario."""
+        return self._get(f"/v1/reports/{_quote(report)}", api.ReportDetail)
+
+    def download_build(self, digest: str, path: Path) -> None:
+        """Write a stored build to `path`."""
+        path.write_bytes(self._send_hedged("GET", f"/v1/builds/{digest}", None, TRANSFER_TIMING))
+
+    def start_campaign(self, spec: api.CampaignSpec, builds: Mapping[str, Build]) -> api.CampaignStatus:
+        """Upload `builds` and start the campaign, unless it exists."""
+        for build in builds.values():
+            self._send_hedged("PUT", f"/v1/builds/{build.digest}", build.path.read_bytes(), TRANSFER_TIMING)
+        return self._post("/v1/campaigns", spec, api.CampaignStatus)
+
+    def stop_campaign(self, campaign: str) -> api.CampaignStatus:
+        """Close a campaign. Issued work still runs."""
+        return self._post(f"/v1/campaigns/{_quote(campaign)}/stop", None, api.CampaignStatus)
+
+    def submit_scenarios(self, campaign: str, scenarios: Sequence[bytes]) -> api.CampaignStatus:
+        """Add scenarios, in canonical encoding, to a campaign."""
+        request = api.SubmitRequest(tuple(scenarios))
+        return self._post(f"/v1/campaigns/{_quote(campaign)}/scenarios", request, api.CampaignStatus)
+
+    def make_decision(self, request: api.DecisionRequest) -> api.Decision:
+        """Record a merge, split or waiver."""
+        if request.created_at is None:
+            request = msgspec.structs.replace(request, created_at=time.time())
+        return self._post("/v1/decisions", request, api.Decision)
+
+    def _get(self, path: str, reply_type: type[T]) -> T:
+        return msgspec.json.decode(self._send_hedged("GET", path, None, READ_TIMING), type=reply_type)
+
+    def _post(self, path: str, body: object, reply_type: type[T]) -> T:
+        data = msgspec.json.encode(body)
+        if len(data) > api.MAX_BODY_SIZE:
+            raise RequestError(413, f"the request has {len(data)} bytes; the limit is {api.MAX_BODY_SIZE}")
+        return msgspec.json.decode(self._send_hedged("POST", path, data, WRITE_TIMING), type=reply_type)
+
+    def _send_hedged(self, method: str, path: str, body: bytes | None, timing: tuple[float, float]) -> bytes:
+        timeout_s, hedge_delay_s = timing
+        # The first coordinator schedules: writes wake it at once, and reads stay clear of its load.
+        pools = self._coordinators[::-1] if method == "GET" else self._coordinators
+        return _call_hedged(
+            pools, lambda pool: pool.send_request(method, path, body, timeout_s), hedge_delay_s
+        )
+
+
+def _call_hedged(servers: Sequence[T], call: Callable[[T], bytes], delay_s: float) -> bytes:
+    replies: queue.SimpleQueue[bytes | Exception] = queue.SimpleQueue()
+
+    def call_server(server: T) -> None:
+        try:
+            replies.put(call(server))
+        except Exception as error:
+            replies.put(error)
+
+    remaining = list(servers)
+    errors: list[str] = []
+    while len(errors) < len(servers):
+        if remaining:
+            # A daemon thread that waits for a paused coordinator does not delay the exit.
+            threading.Thread(target=call_server, args=[remaining.pop(0)], daemon=True).start()
+        try:
+            reply = replies.get(timeout=delay_s if remaining else None)
+        except queue.Empty:
+            continue
+        if isinstance(reply, bytes):
+            return reply
+        if not isinstance(reply, UnavailableError):
+            raise reply
+        errors.append(str(reply))
+    raise UnavailableError("; ".join(errors))
+
+
+def _quote(text: str) -> str:
+    return quote(text, safe="", errors="replace")
+
+
+def _encode_query(**parameters: str | None) -> str:
+    return urlencode({key: value for key, value in parameters.items() if value is not None}, errors="replace")

@@ -1,0 +1,122 @@
+"""A verdict as JUnit XML and as Markdown."""
+
+import re
+from collections.abc import Iterable, Sequence
+from typing import Final, NamedTuple
+from xml.etree import ElementTree
+
+from forkhunt.cluster.admin.text import (
+    format_finding,
+    format_progress,
+    format_reason,
+    format_report_title,
+    format_verdict,
+    list_notices,
+)
+from forkhunt.cluster.api import CampaignStatus, Finding, ReportSummary, Verdict
+from forkhunt.model.text import escape_text
+
+_BACKTICKS: Final = re.compile("`+")
+
+
+class GateReport(NamedTuple):
+    """`findings` reproduce on the builds. All but `verdict` can be missing."""
+
+    verdict: Verdict
+    status: CampaignStatus | None = None
+    findings: Sequence[Finding] = ()
+    reports: Sequence[ReportSummary] = ()
+
+
+def format_junit(report: GateReport) -> str:
+    """Return a suite in which the case `verdict` passes only for `clean`, and each finding fails."""
+    verdict = report.verdict
+    suite = ElementTree.Element("testsuite", name=verdict.campaign or "forkhunt")
+    properties = ElementTree.SubElement(suite, "properties")
+    for name, digest in verdict.builds.items():
+        ElementTree.SubElement(properties, "property", name=escape_text(f"build.{name}"), value=digest)
+
+    def add_case(group: str, name: str, result: str | None, message: str, details: str) -> None:
+        case = ElementTree.SubElement(suite, "testcase", classname=f"forkhunt.{group}", name=name)
+        attributes = {"message": escape_text(message)} if result else {}
+        # XML 1.0 cannot represent most control characters, even as references.
+        ElementTree.SubElement(case, result or "system-out", attributes).text = escape_text(details)
+
+    # CI systems count a skipped case as a pass, so a missing verdict is an error.
+    result = {"clean": None, "blocked": "failure"}.get(verdict.verdict, "error")
+    add_case("gate", "verdict", result, verdict.verdict, format_verdict(verdict))
+    for finding in report.findings:
+        add_case("findings", finding.id, "failure", finding.summary, format_finding(finding))
+    for item in report.reports:
+        message = f"{format_report_title(item.kind, item.client)}: not a divergence"
+        add_case(f"reports.{item.kind}", item.id, "skipped", message, item.message)
+    for waiver in verdict.waivers:
+        add_case(
+            "waivers", escape_text(waiver.subject), "skipped", f"waived by {waiver.actor}", waiver.reason
+        )
+
+    root = ElementTree.Element("testsuites", name="forkhunt")
+    root.append(suite)
+    paths = {"tests": "testcase", "failures": "*/failure", "errors": "*/error", "skipped": "*/skipped"}
+    for attribute, path in paths.items():
+        for element in (root, suite):
+            element.set(attribute, str(len(suite.findall(path))))
+    ElementTree.indent(root)
+    return f'<?xml version="1.0" encoding="UTF-8"?>\n{ElementTree.tostring(root, encoding="unicode")}\n'
+
+
+def format_markdown(report: GateReport) -> str:
+    """Return a summary in GitHub Flavored Markdown."""
+    verdict, status = report.verdict, report.status
+    blocks = [f"# Release gate: {verdict.verdict}"]
+    if status:
+        blocks.append(f"Campaign `{status.id}`, {format_progress(status)}.")
+    blocks += _format_table("Reasons", ["Reason"], ([format_reason(item)] for item in verdict.reasons))
+    blocks += _format_table(
+        f"Divergences ({len(report.findings):,} of {verdict.finding_count:,})",
+        ["Finding", "Clients", "Summary", "Height", "Hits", "Minimized atoms"],
+        (
+            [
+                item.id,
+                ", ".join(item.clients),
+                item.summary,
+                item.height,
+                item.hit_count,
+                item.minimized_atom_count,
+            ]
+            for item in report.findings
+        ),
+    )
+    blocks += _format_table(
+        f"Other reports ({len(report.reports):,} of {sum(verdict.report_counts.values()):,})",
+        ["Report", "Kind", "Client", "Message"],
+        ([item.id, item.kind, item.client or "", item.message] for item in report.reports),
+    )
+    blocks += _format_table("Not covered by the verdict", ["Runs", "Count"], list_notices(verdict))
+    blocks += _format_table(
+        "Waivers",
+        ["Subject", "Admin", "Reason"],
+        ([item.subject, item.actor, item.reason] for item in verdict.waivers),
+    )
+    blocks += _format_table("Builds", ["Client", "SHA-256"], verdict.builds.items())
+    if status:
+        fired_counts = sorted(status.statistics.fired_counts.items(), key=lambda item: -item[1])
+        blocks += _format_table("Faults that fired", ["Action", "Count"], fired_counts)
+    return "\n\n".join(blocks) + "\n"
+
+
+def _format_table(title: str, columns: Sequence[str], rows: Iterable[Sequence[str | int]]) -> list[str]:
+    lines = [[*map(_format_cell, row)] for row in rows]
+    table = "\n".join(f"| {' | '.join(cells)} |" for cells in [columns, ["---"] * len(columns), *lines])
+    return [f"## {title}", table] if lines else []
+
+
+def _format_cell(value: str | int) -> str:
+    """Text becomes a code span: backslash escapes would not stop automatic links and mentions."""
+    if isinstance(value, int):
+        return f"{value:,}"
+    # Renderers disagree on whether a pipe after an escaped backslash ends the cell.
+    text = " ".join(escape_text(value).split()).replace("\\|", "\\ |").replace("|", "\\|")
+    fence = "`" * (1 + max(map(len, _BACKTICKS.findall(text)), default=0))
+    padding = " " if "`" in text else ""
+    return f"{fence}{padding}{text}{padding}{fence}" if text else ""

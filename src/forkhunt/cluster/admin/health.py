@@ -1,0 +1,61 @@
+"""Asks each node of a cluster for its state."""
+
+from concurrent.futures import ThreadPoolExecutor
+from typing import Final, Literal
+
+import msgspec
+
+from forkhunt.cluster.admin.client import send_request
+from forkhunt.cluster.api import Health
+from forkhunt.cluster.config import Address, Cluster
+from forkhunt.cluster.storage.messages import PullReply, PullRequest
+from forkhunt.model.errors import UnavailableError
+
+TIMEOUT_S: Final = 3.0
+
+
+class NodeStatus(msgspec.Struct):
+    """`build_count` is set for storage nodes, and the counts of workers and executors for coordinators.
+
+    A `degraded` storage node has caught up, but has a problem that needs an admin. `error` names it.
+    """
+
+    name: str
+    address: str
+    state: Literal["ready", "catching_up", "degraded", "unavailable"] = "unavailable"
+    error: str | None = None
+    record_count: int | None = None
+    build_count: int | None = None
+    worker_count: int | None = None
+    executor_count: int | None = None
+
+
+def get_node_statuses(cluster: Cluster, identity: str) -> list[NodeStatus]:
+    """Return the storage nodes' states, then the coordinators'. `identity` is an admin or coordinator."""
+    tls = cluster.create_tls_context(identity)
+
+    def get_status(name: str, address: Address) -> NodeStatus:
+        status = NodeStatus(name, str(address))
+        try:
+            if name.startswith("storage"):
+                body = msgspec.msgpack.encode(PullRequest((0, 0, 0), None))
+                content = send_request(tls, address, name, "POST", "/v1/pull", body, TIMEOUT_S)
+                reply = msgspec.msgpack.decode(content, type=PullReply)
+                status.state = (
+                    ("degraded" if reply.problems else "ready") if reply.is_ready else "catching_up"
+                )
+                status.error = "; ".join(reply.problems) or None
+                status.record_count, status.build_count = sum(reply.lengths.values()), len(reply.builds)
+            else:
+                content = send_request(tls, address, "coordinator", "GET", "/v1/health", None, TIMEOUT_S)
+                health = msgspec.json.decode(content, type=Health)
+                status.state, status.record_count = "ready", sum(health.lengths.values())
+                status.worker_count, status.executor_count = health.worker_count, health.executor_count
+        except UnavailableError as error:
+            status.error = str(error)
+        return status
+
+    nodes = {f"storage-{index}": address for index, address in enumerate(cluster.storage)}
+    nodes |= {f"coordinator-{index}": address for index, address in enumerate(cluster.coordinators)}
+    with ThreadPoolExecutor(len(nodes)) as pool:
+        return list(pool.map(get_status, nodes, nodes.values()))

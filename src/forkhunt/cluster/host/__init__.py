@@ -1,0 +1,1 @@
+"""What a node uses of its machine: disks, processes, logs and metrics."""

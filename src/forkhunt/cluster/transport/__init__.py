@@ -1,0 +1,1 @@
+"""Mutual TLS, requests between nodes, and their errors."""

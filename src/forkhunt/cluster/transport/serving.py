@@ -1,0 +1,180 @@
+"""What every node's program shares: the event loop, mutual TLS, roles, and request limits."""
+
+import asyncio
+import gc
+import logging
+import signal
+import socket
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Coroutine, Sequence
+from contextlib import asynccontextmanager, suppress
+from functools import lru_cache
+from ssl import SSLContext
+from types import ModuleType
+from typing import Any, Final, NamedTuple, TypeVar
+
+import msgspec
+import uvloop
+from aiohttp import web
+
+from forkhunt.cluster.config import Role
+from forkhunt.cluster.transport.acceptor import accept_connections
+from forkhunt.cluster.transport.errors import ErrorReply, RequestError
+from forkhunt.files.atomic_file import is_disk_full
+from forkhunt.model.errors import InputError, UnavailableError
+
+T = TypeVar("T")
+
+REQUESTS_PER_SECOND: Final = 2000
+REQUEST_BURST: Final = 4000
+
+_logger = logging.getLogger(__name__)
+
+
+class Identity(NamedTuple):
+    """The subject of a peer's certificate. `client` limits a reader to that client's findings."""
+
+    name: str
+    role: str
+    client: str | None
+
+
+class Call(NamedTuple):
+    """An authenticated request."""
+
+    request: web.Request
+    identity: Identity
+    codec: ModuleType
+
+    async def read_body(self, body_type: type[T]) -> T:
+        """Return the decoded and validated body."""
+        max_size = self.request.client_max_size
+        if (self.request.content_length or 0) > max_size:
+            raise RequestError(413, f"the request exceeds the limit of {max_size} bytes")
+        try:
+            body: T = self.codec.decode(await self.request.read(), type=body_type)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            raise RequestError(400, f"invalid request body: {error}") from None
+        return body
+
+    def read_query(self, query_type: type[T]) -> T:
+        """Return the validated query parameters."""
+        try:
+            return msgspec.convert(dict(self.request.query), query_type, strict=False)
+        except msgspec.ValidationError as error:
+            raise RequestError(400, f"invalid query: {error}") from None
+
+
+class Route(NamedTuple):
+    """`handler` returns a response, or a value to encode."""
+
+    method: str
+    path: str
+    roles: Collection[Role]
+    handler: Callable[[Call], Awaitable[object]]
+
+
+class TokenBucket:
+    """Admits `rate` events a second on average, and `burst` at once."""
+
+    def __init__(self, rate: float, burst: float):
+        self._rate = rate
+        self._burst = self._tokens = burst
+        self._updated_at = time.monotonic()
+
+    def take_token(self) -> bool:
+        """Return whether one more event is within the limit."""
+        now = time.monotonic()
+        self._tokens = min(self._burst, self._tokens + (now - self._updated_at) * self._rate)
+        self._updated_at = now
+        if self._tokens < 1:
+            return False
+        self._tokens -= 1
+        return True
+
+
+@asynccontextmanager
+async def serve_routes(
+    routes: Sequence[Route], listener: socket.socket, tls: SSLContext, codec: ModuleType, max_body_size: int
+) -> AsyncIterator[None]:
+    """Serve `routes` on `listener` for the duration of the block."""
+
+    @lru_cache(maxsize=1 << 16)
+    def get_bucket(name: str, host: str | None) -> TokenBucket:
+        return TokenBucket(REQUESTS_PER_SECOND, REQUEST_BURST)
+
+    def create_handler(route: Route) -> Callable[[web.Request], Awaitable[web.StreamResponse]]:
+        async def handle_request(request: web.Request) -> web.StreamResponse:
+            identity = _get_identity(request)
+            # Traffic between servers is exempt: it is a consequence of requests that were admitted.
+            is_server = identity.role in ("coordinator", "storage")
+            if not is_server and not get_bucket(identity.name, request.remote).take_token():
+                raise RequestError(429, f"more than {REQUESTS_PER_SECOND} requests a second")
+            if identity.role not in route.roles:
+                raise RequestError(403, f"role {identity.role} cannot {route.method} {request.path}")
+            reply = await route.handler(Call(request, identity, codec))
+            if isinstance(reply, web.StreamResponse):
+                return reply
+            content_type = "application/json" if codec is msgspec.json else "application/msgpack"
+            return web.Response(body=codec.encode(reply), content_type=content_type)
+
+        return handle_request
+
+    application = web.Application(client_max_size=max_body_size, middlewares=[convert_errors])
+    for route in routes:
+        application.router.add_route(route.method, route.path, create_handler(route))
+    # Nothing is acknowledged before it is durable, so shutdown need not wait for open requests.
+    runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.01)
+    await runner.setup()
+    try:
+        assert runner.server is not None
+        async with accept_connections(listener, runner.server, tls):
+            yield
+    finally:
+        await runner.cleanup()
+
+
+def run_until_stopped(main: Coroutine[Any, Any, None]) -> None:
+    """Run `main` until it returns, or SIGTERM or SIGINT cancels it."""
+
+    async def run_main() -> None:
+        task = asyncio.create_task(main)
+        for number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(number, task.cancel)
+        with suppress(asyncio.CancelledError):
+            await task
+
+    # A full collection stalls a coordinator for as long as it takes to visit its whole state.
+    gc.set_threshold(20_000, 20, 100)
+    uvloop.run(run_main())
+
+
+def _get_identity(request: web.Request) -> Identity:
+    certificate = request.get_extra_info("peercert")
+    if not certificate:
+        raise UnavailableError("the connection is closed")
+    subject = dict(attribute for name in certificate["subject"] for attribute in name)
+    return Identity(subject["commonName"], subject["organizationalUnitName"], subject.get("organizationName"))
+
+
+@web.middleware
+async def convert_errors(
+    request: web.Request, handler: Callable[[web.Request], Awaitable[web.StreamResponse]]
+) -> web.StreamResponse:
+    """Turn the expected exceptions of `handler` into error replies."""
+    try:
+        return await handler(request)
+    except RequestError as error:
+        status, message = error.status, str(error)
+    except InputError as error:
+        status, message = 400, str(error)
+    except web.HTTPError as error:
+        status, message = error.status, error.text or error.reason
+    except (UnavailableError, ConnectionError) as error:
+        status, message = 503, str(error)
+    except OSError as error:
+        _logger.error("%s %s: %s", request.method, request.path, error)
+        status, message = 507 if is_disk_full(error) else 503, str(error)
+    return web.Response(
+        status=status, body=msgspec.json.encode(ErrorReply(message)), content_type="application/json"
+    )

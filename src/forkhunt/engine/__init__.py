@@ -1,0 +1,1 @@
+"""The work units: explore, analyze, confirm, recheck."""

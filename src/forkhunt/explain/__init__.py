@@ -1,0 +1,1 @@
+"""The only package that words a cause: summaries, text and HTML."""

@@ -1,0 +1,210 @@
+"""Replays a bundle, and gathers what the text and the page say about it."""
+
+import shlex
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from forkhunt.explain.difference import Comparison, Difference, find_difference
+from forkhunt.explain.liveness import explain_liveness
+from forkhunt.explain.node_view import format_node_view
+from forkhunt.explain.outcome import format_divergence, format_result
+from forkhunt.explain.rules import format_cluster, format_rules
+from forkhunt.explain.steps import RecordDecoder
+from forkhunt.explain.timeline import Event, TimelineRecorder
+from forkhunt.model import abi
+from forkhunt.model.formatter import format_nodes
+from forkhunt.simulator.oracle import Divergence
+from forkhunt.simulator.result import RunResult
+from forkhunt.simulator.simulator import Simulator, create_simulator
+from forkhunt.simulator.trace import Step
+from forkhunt.triage.opened_bundle import OpenBundle
+from forkhunt.triage.symptoms import list_symptoms
+
+
+class Section(NamedTuple):
+    """One screen has room for `line_limit` of the `lines`: the first ones, or with `keeps_end` the last."""
+
+    title: str
+    lines: Sequence[str]
+    line_limit: int = 12
+    keeps_end: bool = False
+
+    def select_lines(self, limit: int) -> list[str]:
+        """Return at most `limit` of the lines, and a note on any others."""
+        if len(self.lines) <= limit + 1:
+            return list(self.lines)
+        note = f"({len(self.lines) - limit} {'earlier' if self.keeps_end else 'more'} lines: see --json)"
+        return [note, *self.lines[-limit:]] if self.keeps_end else [*self.lines[:limit], note]
+
+
+class Explanation(NamedTuple):
+    """`events` are those at `heights`. The evidence is about `focus_node`, up to `focus_time_ms`."""
+
+    decoder: RecordDecoder
+    result: RunResult
+    divergence: Divergence | None
+    difference: Difference | None
+    sections: list[Section]
+    heights: range
+    events: Sequence[Event]
+    focus_node: int
+    focus_time_ms: int | None
+
+
+def explain_bundle(opened: OpenBundle, path: Path) -> Explanation:
+    """Explain the scenario of `opened`, which was read from `path`."""
+    bundle, protocol, reproduction, scenario = opened
+    simulator, decoder = create_simulator(protocol, bundle.builds), RecordDecoder(protocol, scenario)
+    result = simulator.run(scenario)
+    divergence = result.get_divergence(reproduction.height) if reproduction else None
+    execution = _explain_execution(simulator, decoder, divergence) if divergence else []
+    suspects = bundle.cause.clients if bundle.cause else ()
+    difference = find_difference(simulator, decoder, divergence, suspects) if divergence else None
+
+    node, time_ms, heights = _choose_focus(simulator, opened, result, divergence, difference)
+    recorder = TimelineRecorder(decoder, heights, node)
+    simulator.run(scenario, on_step=recorder.record_step)
+    own_events = [
+        event
+        for event in recorder.events
+        if event.node == node and (time_ms is None or event.time_ms <= time_ms)
+    ]
+    replay = f"forkhunt replay {shlex.quote(str(path))}{' --minimized' * opened.is_minimized}"
+    stop_option = f" --stop-at {own_events[-1].event_count}" if own_events and divergence else ""
+    outcome = (
+        format_divergence(divergence, protocol) if divergence else format_result(result, scenario, protocol)
+    )
+    form = "Minimal" if opened.is_minimized else "Original"
+    sections = [
+        _format_heading(opened),
+        Section(outcome[0], [line.removeprefix("  ") for line in outcome[1:]], 40)
+        if divergence
+        else Section("Outcome:", "\n".join(outcome).split("\n"), 40),
+        Section("Why it did not finish:", explain_liveness(simulator, scenario, result, bundle.builds), 8),
+        Section(
+            f"{form} scenario (h is height, r is round):",
+            format_cluster(scenario) + format_rules(decoder.formatter, result.fired_rules),
+            14,
+        ),
+        _format_difference(difference) if difference else _format_no_difference(opened, divergence),
+        Section("The block that they executed differently:", execution),
+        # The votes say nothing about a difference in execution.
+        Section(
+            f"What node {node} saw and did:",
+            [] if execution else format_node_view(own_events, decoder, recorder.weights),
+            12,
+            keeps_end=True,
+        ),
+        Section(f"Log of node {node}:", list(recorder.log), 4, keeps_end=True),
+        Section(
+            "Next:",
+            [
+                f"inspect:     {replay} --log {node}{stop_option} --trace trace.jsonl",
+                f"test a fix:  {replay} --builds CAMPAIGN",
+            ],
+        ),
+    ]
+    sections = [section for index, section in enumerate(sections) if section.lines or index == 0]
+    return Explanation(
+        decoder, result, divergence, difference, sections, heights, recorder.events, node, time_ms
+    )
+
+
+def _explain_execution(simulator: Simulator, decoder: RecordDecoder, divergence: Divergence) -> list[str]:
+    """Call it right after the run that gave `divergence`, whose messages it reads."""
+    if list_symptoms(simulator.protocol, divergence)[0].is_fork:
+        return []
+    sides = divergence.sides
+    labels = [", ".join(side.clients) for side in sides]
+    if len(set(labels)) < len(labels):
+        labels = [format_nodes(side.nodes) for side in sides]
+    values = {label: (side.value, side.detail) for label, side in zip(labels, sides, strict=True)}
+    return decoder.formatter.explain_execution(simulator.get_history(), divergence.height, values)
+
+
+def _choose_focus(
+    simulator: Simulator,
+    opened: OpenBundle,
+    result: RunResult,
+    divergence: Divergence | None,
+    difference: Difference | None,
+) -> tuple[int, int | None, range]:
+    """Return the node whose view is the evidence, the time at which that ends, and the heights to show."""
+    if divergence is not None and difference is not None:
+        deviation = difference.deviation
+        return deviation.node, deviation.time_ms, range(deviation.height, divergence.height + 1)
+    if divergence is not None:
+        node = min(divergence.sides, key=lambda side: len(side.nodes)).nodes[0]
+        return node, None, range(max(1, divergence.height - 1), divergence.height + 1)
+    report = opened.bundle.report
+    kind = report.kind if report else None
+    time_ms = None
+    if kind == "self_contradiction" and result.contradictions:
+        node, height = result.contradictions[0].node, result.contradictions[0].height
+        # The second value comes after a restart, which can be at any later height.
+        return node, None, range(height, max(height, result.finalized_heights.get(node, 0)) + 2)
+    if result.failures and (kind == "client_failure" or not result.finalized_heights):
+        named = (failure for failure in result.failures if report and failure.client == report.client)
+        node, _, time_ms, _ = next(named, result.failures[0])
+        height = _find_finalized_height(simulator, opened, node)
+    else:
+        height, node = min(
+            ((height, node) for node, height in result.finalized_heights.items()), default=(0, 0)
+        )
+    return node, time_ms, range(height + 1, height + 2)
+
+
+def _find_finalized_height(simulator: Simulator, opened: OpenBundle, node: int) -> int:
+    """A result has no height for a node that failed."""
+    heights = [0]
+
+    def collect_heights(step: Step) -> None:
+        for kind, _, payload in step.outputs if step.node == node else ():
+            if kind == abi.FINALIZE:
+                heights.append(abi.FINALIZE_HEADER.unpack_from(payload)[0])
+
+    simulator.run(opened.scenario, on_step=collect_heights)
+    return max(heights)
+
+
+def _format_heading(opened: OpenBundle) -> Section:
+    bundle = opened.bundle
+    if bundle.report is not None:
+        # The outcome has the rest of a failure's message.
+        return Section(f"Report ({bundle.report.kind}): {bundle.report.message.partition(chr(10))[0]}", [])
+    if bundle.cause is None:
+        return Section(
+            "This bundle is not minimized; `forkhunt minimize` shrinks it and names its cause.", []
+        )
+    return Section(f"{bundle.finding_id or bundle.cause.signature}: {bundle.cause.summary}", [])
+
+
+def _format_difference(difference: Difference) -> Section:
+    deviation = difference.deviation
+    lines = [
+        line
+        for comparison in (difference.state, difference.output)
+        if comparison
+        for line in _format_comparison(comparison)
+    ]
+    clients, other_clients = ", ".join(deviation.clients), ", ".join(deviation.other_clients)
+    summary = f"{clients} {deviation.behavior}; {other_clients} would not."
+    title = (
+        f"First difference, with the inputs of node {deviation.node} ({deviation.client}) fed to each build:"
+    )
+    return Section(title, lines if difference.output else [f"At {deviation.time_ms} ms, {summary}"])
+
+
+def _format_comparison(comparison: Comparison) -> list[str]:
+    width = max(map(len, comparison.reactions))
+    return [
+        f"At {comparison.time_ms} ms it {comparison.input}. Then:",
+        *(f"  {clients:{width}}  {reaction}" for clients, reaction in comparison.reactions.items()),
+    ]
+
+
+def _format_no_difference(opened: OpenBundle, divergence: Divergence | None) -> Section:
+    is_compared = divergence is not None and opened.protocol.has_comparable_outputs
+    line = "None found: no build voted or finalized alone while the builds could be compared."
+    return Section("First difference:", [line] * is_compared)

@@ -1,0 +1,89 @@
+"""The events of a run at the heights that matter, in order."""
+
+from collections import deque
+from typing import Final, Literal, NamedTuple
+
+from forkhunt.explain.steps import RecordDecoder, format_log_lines
+from forkhunt.model import abi
+from forkhunt.simulator.history import decode_finalization
+from forkhunt.simulator.trace import Step
+
+# A stalled cluster resends for as long as the run lasts, so only the latest events are kept.
+_MAX_EVENT_COUNT: Final = 400_000
+_MAX_LOG_LINES: Final = 200
+
+EventKind = Literal["receive", "send", "timer", "submit", "finalize", "crash", "restart"]
+
+
+class Event(NamedTuple):
+    """What `node` saw or did. `text` decodes `payload`.
+
+    `peer` is the sender of a received message, and the receiver of a sent one or `abi.BROADCAST`. A
+    message `is_injected` if its sender's client never sent it: a rule forged or corrupted it.
+    """
+
+    time_ms: int
+    event_count: int
+    node: int
+    kind: EventKind
+    text: str = ""
+    peer: int = -1
+    payload: bytes = b""
+    is_injected: bool = False
+
+
+class TimelineRecorder:
+    """Collects the events of each node that is working on one of `heights`, and messages for those.
+
+    `weights` are the voting powers at the last of the heights, and `log` is the end of the log, both as
+    `focus_node` has them.
+    """
+
+    def __init__(self, decoder: RecordDecoder, heights: range, focus_node: int) -> None:
+        self.decoder, self.heights, self.focus_node = decoder, heights, focus_node
+        self.events: deque[Event] = deque(maxlen=_MAX_EVENT_COUNT)
+        self.weights = tuple(decoder.protocol.get_initial_weights(decoder.formatter.scenario))
+        self.log: deque[str] = deque(maxlen=_MAX_LOG_LINES)
+        self._finalized_heights: dict[int, int] = {}
+        self._sent_hashes: set[int] = set()
+
+    def record_step(self, step: Step) -> None:
+        """Append the events of `step`."""
+        node, decoder = step.node, self.decoder
+        is_restart = node in self._finalized_heights
+        is_working = self._finalized_heights.setdefault(node, 0) + 1 in self.heights
+        if node == self.focus_node and is_working:
+            self.log += format_log_lines(step)
+
+        def add_event(
+            kind: EventKind, text: str, peer: int = -1, payload: bytes = b"", is_injected: bool = False
+        ) -> None:
+            self.events.append(
+                Event(step.time_ms, step.event_count, node, kind, text, peer, payload, is_injected)
+            )
+
+        for record in (*step.inputs, *step.outputs):
+            kind, argument, payload = record
+            if kind in (abi.MESSAGE, abi.SEND):
+                sender = argument if kind == abi.MESSAGE else decoder.identities[node]
+                if kind == abi.SEND:
+                    self._sent_hashes.add(hash((sender, payload)))
+                height, _ = decoder.get_position(kind, payload)
+                is_injected = hash((sender, payload)) not in self._sent_hashes
+                is_catching_up = not decoder.is_vote(payload) and height < self.heights.stop
+                if height in self.heights or (is_working and (is_injected or is_catching_up)):
+                    text = decoder.format_content(node, record)
+                    add_event("send" if kind == abi.SEND else "receive", text, argument, payload, is_injected)
+            elif kind == abi.FINALIZE:
+                report = decode_finalization(node, step.client, payload)
+                self._finalized_heights[node] = max(report.height, self._finalized_heights[node])
+                if report.height in self.heights:
+                    add_event("finalize", decoder.format_record(node, record), -1, payload)
+                if node == self.focus_node and report.height < self.heights[-1]:
+                    self.weights = report.weights or self.weights
+            elif is_working and kind in (abi.TIMER, abi.SUBMIT):
+                add_event("timer" if kind == abi.TIMER else "submit", decoder.format_record(node, record))
+            elif is_working and kind == abi.START and is_restart:
+                add_event("restart", f"restarts as {step.client}")
+        if step.has_crashed and is_working:
+            add_event("crash", "crashes")

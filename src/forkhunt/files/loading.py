@@ -1,0 +1,110 @@
+"""Loading of campaign, scenario and build files."""
+
+from collections.abc import Collection, Mapping
+from pathlib import Path
+from typing import Final
+
+from forkhunt.files.documents import open_document
+from forkhunt.files.plugins import load_protocol
+from forkhunt.model.build import Build, RuntimeName, compute_file_digest
+from forkhunt.model.campaign import MAX_BUILD_SIZE, Campaign, convert_campaign
+from forkhunt.model.documents import FieldError
+from forkhunt.model.errors import InputError
+from forkhunt.model.protocol import Protocol
+from forkhunt.model.scenario import Scenario
+from forkhunt.model.scenario_codec import convert_scenario
+from forkhunt.model.scenario_encoding import validate_encoding
+from forkhunt.model.scenario_validation import validate_clients
+
+MAX_CAMPAIGN_SIZE: Final = 1 << 20
+MAX_SCENARIO_SIZE: Final = 1 << 24
+
+_RUNTIMES_BY_MAGIC_NUMBER: Final[dict[bytes, RuntimeName]] = {
+    b"\0asm": "wasm",
+    b"\x7fELF": "native",
+    b"PK\3\4": "native",
+}
+
+
+def load_campaign(
+    path: Path, *, validates_protocol: bool = True, needs_distinct_builds: bool = False
+) -> tuple[Campaign, dict[str, Build]]:
+    """Return the campaign at `path`, and its builds by client name.
+
+    `validates_protocol` loads the protocol's plug-in, which can take a second. `needs_distinct_builds`
+    refuses two names for one digest.
+    """
+    with open_document(path, MAX_CAMPAIGN_SIZE) as document:
+        campaign = convert_campaign(document)
+        builds = {}
+        for name, build_file in campaign.builds.items():
+            try:
+                builds[name] = load_build(path.parent / build_file.path, build_file.runtime)
+            except InputError as error:
+                raise FieldError(("builds", name, "path"), str(error)) from None
+        if needs_distinct_builds:
+            _validate_distinct_digests(builds)
+        if validates_protocol:
+            _load_named_protocol(campaign.protocol)
+        return campaign, builds
+
+
+def load_scenario(path: Path, client_names: Collection[str] | None = None) -> Scenario:
+    """Return the TOML or JSON scenario at `path`.
+
+    With `client_names`, it is about to run: it can name only those, and the plug-in must encode it.
+    """
+    with open_document(path, MAX_SCENARIO_SIZE) as document:
+        name = next((value for key, value in document.items() if key.lower() == "protocol"), None)
+        if not isinstance(name, str):
+            raise FieldError(("protocol",), 'expected the name of a protocol, as in protocol = "NAME"')
+        protocol = _load_named_protocol(name.lower())
+        scenario = convert_scenario(document, protocol)
+        if client_names is not None:
+            validate_clients(scenario, client_names)
+            validate_encoding(scenario, protocol)
+        return scenario
+
+
+def load_build(path: Path, runtime: RuntimeName | None = None) -> Build:
+    """Return the build at `path`, which must be for `runtime`, if given.
+
+    Only its size and magic number are checked here; the runtime checks the rest.
+    """
+    if not path.is_file():
+        raise InputError(f"build {path} does not exist or is not a regular file")
+    validate_build_size(path)
+    with path.open("rb") as file:
+        magic_number = file.read(4)
+    actual = _RUNTIMES_BY_MAGIC_NUMBER.get(magic_number)
+    if actual is None or runtime not in (None, actual):
+        expected = runtime or "wasm or native"
+        raise InputError(f"build {path} is not a {expected} build: it starts with {magic_number!r}")
+    return Build(compute_file_digest(path), actual, path.resolve())
+
+
+def validate_build_size(path: Path) -> None:
+    """Raise `InputError` if the file at `path` exceeds `MAX_BUILD_SIZE`."""
+    if (size := path.stat().st_size) > MAX_BUILD_SIZE:
+        raise InputError(
+            f"build {path} is larger than the limit of {MAX_BUILD_SIZE} bytes: it has {size}; "
+            "strip its debug information"
+        )
+
+
+def _validate_distinct_digests(builds: Mapping[str, Build]) -> None:
+    first_names: dict[str, str] = {}
+    for name, build in builds.items():
+        if (first_name := first_names.setdefault(build.digest, name)) != name:
+            raise FieldError(
+                ("builds", name, "path"),
+                f"builds {first_name!r} and {name!r} have the same digest, {build.digest[:16]}, and a build "
+                "cannot diverge from itself; correct the path, or remove one of them",
+            )
+
+
+def _load_named_protocol(name: str) -> Protocol:
+    try:
+        return load_protocol(name)
+    except InputError as error:
+        raise FieldError(("protocol",), str(error)) from None

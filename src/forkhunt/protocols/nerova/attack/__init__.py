@@ -1,0 +1,1 @@
+"""Byzantine messages, and schedules at quorum boundaries."""

@@ -1,0 +1,1 @@
+"""Classifies and formats messages, values and payloads."""

@@ -1,0 +1,1 @@
+"""Generates and mutates the genesis and transactions."""

@@ -1,0 +1,1 @@
+"""The types with which a scenario states its genesis, transactions and forgeries."""

@@ -1,0 +1,1 @@
+"""The ledger model, which resolves relative quantities."""

@@ -1,0 +1,1 @@
+"""Simplifies payloads."""

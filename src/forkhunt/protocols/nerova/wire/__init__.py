@@ -1,0 +1,1 @@
+"""Byte formats: messages, transactions, hashes and the daemon interface."""

@@ -1,0 +1,1 @@
+"""Records and replays what a plug-in contributes to a run."""

@@ -1,0 +1,1 @@
+"""Shrinks a scenario while it meets a goal."""

@@ -1,0 +1,339 @@
+"""Shrinks a scenario while it meets a goal (docs/minimization.md).
+
+A run costs the square of the cluster size, so the passes shrink the cluster as early as they can.
+It also costs its length, so a late cause is first minimized at a low height.
+The budgets count runs and events, not time, so that the result is the same on every machine.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
+from copy import copy
+from functools import partial
+from itertools import islice
+from typing import Final
+
+from msgspec import structs
+
+from forkhunt.model.errors import InputError
+from forkhunt.model.scenario import Rule, Scenario, Submit
+from forkhunt.triage.minimize.goals import Goal
+from forkhunt.triage.minimize.node_merging import classify_nodes, merge_nodes, rank_nodes
+from forkhunt.triage.minimize.simplification import (
+    narrow_rules,
+    shift_heights,
+    simplify_header,
+    simplify_rules,
+)
+from forkhunt.triage.substitution import replace_client
+
+# After this many runs, only candidates that remove atoms still run.
+MAX_RUN_COUNT: Final = 3000
+# After this many events in consecutive failed attempts to remove nodes, only small clusters are still tried.
+MAX_WASTED_EVENT_COUNT: Final = 3_000_000
+# Up to this many nodes, runs are cheap enough to repeat with other seeds.
+_SMALL_NODE_COUNT: Final = 10
+# From this few nodes, one node less is not worth other seeds.
+_TINY_NODE_COUNT: Final = 4
+_ATTEMPTS_PER_SHAPE: Final = 2
+# Seeds for a candidate that turns a big cluster into a small one, which makes every later run cheap.
+_SHRINKING_SEED_COUNT: Final = 4
+# In heights before the goal's. Only large runs try the second.
+_WINDOW_SIZES: Final = (2, 17)
+# Heights of a shifted run besides its window: the goal's, and one without rules at the start.
+_WINDOW_MARGIN: Final = 2
+# Shifting pays if it makes runs at least this many times shorter.
+_MIN_SHIFT_RATIO: Final = 4
+_UNSHIFT_ATTEMPT_COUNT: Final = 12
+
+RuleFilter = Callable[[Rule], bool]
+
+
+def _list_chunk_sizes(item_count: int) -> Iterator[int]:
+    """Yield halving sizes down to 1."""
+    while item_count > 2:
+        item_count = (item_count + 1) // 2
+        yield item_count
+    yield 1
+
+
+class Minimizer:
+    """Leaves its result in `goal`."""
+
+    def __init__(self, goal: Goal) -> None:
+        self._goal, self._protocol = goal, goal.simulator.protocol
+        self.run_count = 0
+        self._wasted_event_count = 0
+        self._rejected: set[Scenario] = set()
+        # A dictionary for its order.
+        self._adopted: dict[Scenario, None] = {}
+        self._pinned: dict[Scenario, Scenario] = {}
+        self._record_adoption()
+
+    def minimize(self) -> None:
+        """Apply every pass until none makes progress, so that no single atom is removable."""
+        goal = self._goal
+        if self._minimize_shifted():
+            self._remove_atoms()
+            return
+        self._try_projections()
+        previous = None
+        while goal.scenario != previous:
+            previous = goal.scenario
+            self._merge_classes()
+            self._remove_rules(last_seed_count=goal.seed_count)
+            self._apply_variants(self._list_client_variants)
+            self._merge_classes()
+            self._remove_nodes(moves_stake=True)
+            self._apply_variants(partial(simplify_header, self._protocol), changes_cluster=True)
+            self._apply_variants(self._protocol.simplify_payloads)
+            self._remove_nodes(moves_stake=False)
+            self._apply_variants(narrow_rules, removes_atoms=True)
+            self._apply_variants(simplify_rules)
+            self._try_scenario(
+                structs.replace(goal.scenario, heights=min(goal.scenario.heights, goal.height))
+            )
+
+    def _remove_atoms(self) -> None:
+        previous = None
+        while self._goal.scenario != previous:
+            previous = self._goal.scenario
+            self._remove_rules(last_seed_count=1)
+            self._apply_variants(narrow_rules, removes_atoms=True)
+
+    def _record_adoption(self) -> None:
+        self._adopted[self._goal.scenario] = None
+        # Reading the leaders now saves a run later.
+        if self._goal.simulator.recorded_scenario is self._goal.scenario:
+            self._pin_leaders()
+
+    def _shift_goal(self) -> Goal | None:
+        """Return a copy of the goal that the rules of the last heights meet at the start of a run."""
+        goal = self._goal
+        for size in _WINDOW_SIZES:
+            shifted_goal = copy(goal)
+            shifted_goal.height = size + _WINDOW_MARGIN
+            if goal.height < _MIN_SHIFT_RATIO * shifted_goal.height:
+                break
+            recent = self._filter_rules(self._pin_leaders(), partial(self._is_recent, size))
+            shifted = shift_heights(self._protocol, recent, shifted_goal.height - goal.height)
+            for offset in range(goal.seed_count if size == _WINDOW_SIZES[0] else 1):
+                self.run_count += 1
+                with suppress(InputError):
+                    if shifted_goal.adopt_scenario(structs.replace(shifted, seed=shifted.seed ^ offset)):
+                        return shifted_goal
+        return None
+
+    def _minimize_shifted(self) -> bool:
+        """Minimize a short copy of a long run, and return whether its minimal form meets the goal."""
+        shifted_goal = self._shift_goal()
+        if shifted_goal is None:
+            return False
+        inner = Minimizer(shifted_goal)
+        inner.minimize()
+        self.run_count += inner.run_count
+        return self._adopt_shifted_form(inner, self._goal.height - shifted_goal.height)
+
+    def _adopt_shifted_form(self, inner: "Minimizer", offset: int) -> bool:
+        """Try the last form that `inner` adopted, then ever earlier ones. Return whether the last worked."""
+        protocol, forms = self._protocol, list(inner._adopted)
+        minimal = inner._goal.scenario
+        if self._try_scenario(shift_heights(protocol, minimal, offset)):
+            return True
+        pinned = shift_heights(protocol, inner._pin_leaders(), offset)
+        node_count = len(pinned.clients)
+        for attempt in range(_UNSHIFT_ATTEMPT_COUNT if node_count <= _SMALL_NODE_COUNT else 0):
+            # Leaders and timing depend on the height, and the previous leader decides who starts first.
+            variant = protocol.choose_leader(pinned, self._goal.height - 1, 0, (attempt % node_count,))
+            if self._try_scenario(structs.replace(variant, seed=variant.seed ^ attempt)):
+                self._apply_variants(protocol.simplify_payloads)
+                return True
+        for distance in sorted(_list_chunk_sizes(len(forms))):
+            form = forms[-distance]
+            if len(form.clients) == len(forms[0].clients) > _SMALL_NODE_COUNT:
+                break
+            if self._try_cluster(shift_heights(protocol, inner._pin_leaders(form), offset)):
+                break
+        return False
+
+    def _try_scenario(
+        self, scenario: Scenario | None, *, seed_count: int = 1, removes_atoms: bool = False
+    ) -> bool:
+        """Adopt `scenario`, with the first of `seed_count` seeds that meets the goal."""
+        if scenario is None:
+            return False
+        simulator = self._goal.simulator
+        is_costly = _SMALL_NODE_COUNT < len(scenario.clients) < len(self._goal.scenario.clients)
+        for offset in range(seed_count):
+            variant = structs.replace(scenario, seed=scenario.seed ^ offset)
+            is_over_budget = self.run_count >= MAX_RUN_COUNT or (
+                is_costly and self._wasted_event_count >= MAX_WASTED_EVENT_COUNT
+            )
+            # Two passes can undo each other. Removals alone cannot cycle.
+            if not removes_atoms and (is_over_budget or variant in self._adopted):
+                return False
+            if variant in self._rejected:
+                continue
+            self.run_count += 1
+            first_event = simulator.executed_event_count
+            try:
+                if self._goal.adopt_scenario(variant):
+                    self._record_adoption()
+                    if is_costly:
+                        self._wasted_event_count = 0
+                    return True
+            except InputError:
+                # A merge can make a payload invalid, such as by overflowing a stake.
+                return False
+            self._rejected.add(variant)
+            if is_costly:
+                self._wasted_event_count += simulator.executed_event_count - first_event
+        return False
+
+    def _try_cluster(self, scenario: Scenario | None) -> bool:
+        """Try other nodes or stakes. They redraw the timing, so a cheap candidate gets several seeds."""
+        if scenario is None or len(scenario.clients) > _SMALL_NODE_COUNT:
+            return self._try_scenario(scenario)
+        is_shrinking = len(self._goal.scenario.clients) > _SMALL_NODE_COUNT
+        seed_count = _SHRINKING_SEED_COUNT if is_shrinking else self._goal.seed_count
+        return self._try_scenario(scenario, seed_count=seed_count)
+
+    def _pin_leaders(self, scenario: Scenario | None = None) -> Scenario:
+        """Return `scenario`, or the goal's, with the leaders of the goal's height fixed for any stakes.
+
+        Pins are adopted only as part of a smaller candidate, so simplifying them away cannot cycle.
+        """
+        scenario, height = scenario or self._goal.scenario, self._goal.height
+        if scenario not in self._pinned:
+            pinned = scenario
+            for round_number, node in self._goal.simulator.list_leaders(scenario, height).items():
+                pinned = self._protocol.choose_leader(pinned, height, round_number, (node,))
+            self._pinned[scenario] = pinned
+        return self._pinned[scenario]
+
+    def _filter_rules(self, scenario: Scenario, is_kept: RuleFilter) -> Scenario:
+        """Also end the run soon after the goal's height."""
+        height = self._goal.height
+        rules = tuple(rule for rule in scenario.rules if (rule.at.height or 0) <= height and is_kept(rule))
+        return structs.replace(scenario, rules=rules, heights=min(scenario.heights, height + 1))
+
+    def _is_recent(self, size: int, rule: Rule) -> bool:
+        return (rule.at.height or 0) >= self._goal.height - size
+
+    def _list_filters(self) -> Iterator[RuleFilter]:
+        """Yield the usual shapes of a cause: recent rules, those and transactions, or all that fired."""
+        goal = self._goal
+        fired = {goal.scenario.rules[index] for index in goal.result.fired_rules}
+
+        def is_kept(size: int, keeps_transactions: bool, rule: Rule) -> bool:
+            # A transaction can matter without its rule firing, if the adversary carries it.
+            is_recent = self._is_recent(size, rule)
+            return (
+                (is_recent or keeps_transactions) if isinstance(rule, Submit) else is_recent and rule in fired
+            )
+
+        for keeps_transactions in (False, True):
+            for size in _WINDOW_SIZES[: 1 + goal.is_large]:
+                yield partial(is_kept, size, keeps_transactions)
+        yield partial(is_kept, goal.height, True)
+
+    def _merge_by_outcome(self, scenario: Scenario) -> Scenario | None:
+        """Keep one node for each role, client and finalized value, with only its own faults."""
+        divergence = self._goal.result.get_divergence(self._goal.height)
+        sides = [side.nodes for side in divergence.sides] if divergence else []
+        classes = classify_nodes(scenario, sides)
+        kept = rank_nodes(self._protocol, scenario, classes)[: len(set(classes))]
+        if len(kept) == len(classes):
+            return None
+        return merge_nodes(self._protocol, scenario, kept, moves_stake=True, classes=classes)
+
+    def _try_projections(self) -> None:
+        """Guess a whole class of rules to remove: first on a tiny cluster, where a miss costs little."""
+        goal = self._goal
+        filters = list(self._list_filters())
+        for is_kept in (lambda rule: isinstance(rule, Submit), *filters):
+            if self._try_scenario(self._merge_by_outcome(self._filter_rules(goal.scenario, is_kept))):
+                filters = list(self._list_filters())
+                break
+        if not self._try_scenario(self._filter_rules(goal.scenario, filters[0])):
+            # The removed transactions may have decided who leads.
+            base = self._pin_leaders() if goal.is_large else goal.scenario
+            for is_kept in filters:
+                candidate = self._filter_rules(base, is_kept)
+                if candidate.rules == base.rules or self._try_scenario(candidate):
+                    break
+
+    def _list_client_variants(self, scenario: Scenario) -> Iterator[Scenario]:
+        """Give the suspect's build to other clients' nodes, so that their bugs cannot contribute."""
+        if suspect := self._goal.suspect:
+            for other in sorted(set(scenario.clients) - {suspect}):
+                nodes = {node for node, name in enumerate(scenario.clients) if name == other}
+                yield replace_client(scenario, nodes, suspect)
+
+    def _merge_classes(self) -> None:
+        """Keep one node of each class, or else twice as many in turn, up to half of the cluster."""
+        classes = classify_nodes(self._goal.scenario)
+        size = min(len(set(classes)), len(classes) // 2)
+        while len(classes) > _TINY_NODE_COUNT and size <= len(classes) // 2:
+            base = self._pin_leaders()
+            kept = rank_nodes(self._protocol, base, classes)[:size]
+            if self._try_cluster(merge_nodes(self._protocol, base, kept, moves_stake=True, classes=classes)):
+                return
+            size *= 2
+
+    def _remove_rules(self, *, last_seed_count: int) -> None:
+        """Delete chunks of halving size, in one sweep per size, from the end so that checkpoints last."""
+        goal = self._goal
+        for size in (len(goal.scenario.rules) or 1, *_list_chunk_sizes(len(goal.scenario.rules))):
+            previous = goal.scenario
+            # A rule that only shifts the timing can go if another seed does the same.
+            seed_count = last_seed_count if size == 1 and len(previous.clients) <= _SMALL_NODE_COUNT else 1
+            for end in range(len(previous.rules), 0, -size):
+                rules = goal.scenario.rules
+                remaining = rules[: max(0, end - size)] + rules[end:]
+                candidate = structs.replace(goal.scenario, rules=remaining)
+                self._try_scenario(candidate, seed_count=seed_count, removes_atoms=True)
+            # The last rules to go often leave a scenario that depends on this cluster's timing.
+            if goal.scenario != previous and len(previous.clients) > _SMALL_NODE_COUNT:
+                self._merge_classes()
+
+    def _remove_nodes(self, *, moves_stake: bool) -> None:
+        """Delete chunks of halving size, starting with the light nodes of the largest classes."""
+        base = self._pin_leaders()
+        classes = classify_nodes(base)
+        kept = rank_nodes(self._protocol, base, classes)
+        attempt_counts: Counter[tuple[int, ...]] = Counter()
+        for size in _list_chunk_sizes(len(kept)):
+            for end in range(len(kept), 0, -size):
+                remaining = kept[: max(0, end - size)] + kept[end:]
+                # Candidates with as many nodes of each class mostly share their outcome.
+                shape = tuple(sorted(classes.index(classes[node]) for node in remaining))
+                attempt_counts[shape] += len(remaining) > _SMALL_NODE_COUNT
+                # One node cannot disagree with another.
+                if len(remaining) < 2 or attempt_counts[shape] > _ATTEMPTS_PER_SHAPE:
+                    continue
+                candidate = merge_nodes(
+                    self._protocol, base, remaining, moves_stake=moves_stake, classes=classes
+                )
+                has_retries = moves_stake and len(kept) > _TINY_NODE_COUNT
+                if self._try_cluster(candidate) if has_retries else self._try_scenario(candidate):
+                    kept = remaining
+
+    def _apply_variants(
+        self,
+        list_variants: Callable[[Scenario], Iterable[Scenario]],
+        *,
+        changes_cluster: bool = False,
+        removes_atoms: bool = False,
+    ) -> None:
+        """Adopt each variant that works, continuing from the same position in the new list."""
+        position = 0
+        variants = iter(list_variants(self._pin_leaders() if changes_cluster else self._goal.scenario))
+        try_variant = (
+            self._try_cluster if changes_cluster else partial(self._try_scenario, removes_atoms=removes_atoms)
+        )
+        while (variant := next(variants, None)) is not None:
+            if try_variant(variant):
+                variants = islice(list_variants(self._goal.scenario), position, None)
+            else:
+                position += 1
