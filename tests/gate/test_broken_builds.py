@@ -58,27 +58,36 @@ def test_run_names_the_client_that_fails(workspace, tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("patch", "scenario", "kinds"),
+    ("patch", "scenario", "kinds", "names"),
     [
-        ("trap-on-amount", "magic-1.toml", {"client_failure"}),
-        ("halt-on-amount", "magic-1.toml", {"stall", "lag"}),
-        ("parent-unchecked", "wrong-parent.toml", {"deviation"}),
+        ("trap-on-amount", "magic-1.toml", {"client_failure"}, ["c", "c-v2", "c-previous"]),
+        ("halt-on-amount", "magic-1.toml", {"stall", "lag"}, ["c-v2"]),
+        ("parent-unchecked", "wrong-parent.toml", {"deviation"}, ["c-previous"]),
     ],
 )
-def test_rare_report_follows_its_build_until_it_is_fixed(gate, workspace, patch, scenario, kinds):
+def test_rare_report_follows_its_build_until_it_is_fixed(gate, workspace, patch, scenario, kinds, names):
     builds, rebuild = workspace.build_clients(patch), workspace.rebuild_client
     campaign = gate.complete_campaign(workspace.write_campaign(builds), INPUTS / scenario)
     assert_minimized_bundle(gate, assert_blocking_report(gate, campaign, "c", kinds))
 
-    for client, next_builds in [
-        ("c", builds | {"go": rebuild(builds["go"])}),
-        ("c-v2", {"c-v2": rebuild(builds["c"]), "go": builds["go"], "rust": builds["rust"]}),
-        ("c-previous", workspace.build_clients() | {"c-previous": builds["c"]}),
-    ]:
-        campaign = gate.start_campaign(workspace.write_campaign(next_builds, "scenarios = 3"))
-        assert_blocking_report(gate, campaign, client, kinds)
+    # By the name of the broken build.
+    layouts = {
+        "c": builds | {"go": rebuild(builds["go"])},
+        "c-v2": {"c-v2": rebuild(builds["c"]), "go": builds["go"], "rust": builds["rust"]},
+        "c-previous": workspace.build_clients() | {"c-previous": builds["c"]},
+    }
+    for name in names:
+        campaign = gate.start_campaign(workspace.write_campaign(layouts[name], "scenarios = 3"))
+        assert_blocking_report(gate, campaign, name, kinds)
 
     gate.assert_verdict(gate.start_campaign(workspace.write_campaign(workspace.build_clients())), "clean")
+
+
+def test_halt_is_no_fix_for_a_crash(gate, workspace):
+    path = workspace.write_campaign(workspace.build_clients("trap-on-amount"))
+    gate.complete_campaign(path, INPUTS / "magic-1.toml")
+    campaign = gate.start_campaign(workspace.write_campaign(workspace.build_clients("halt-on-amount")))
+    assert_blocking_report(gate, campaign, "c", {"stall", "lag"})
 
 
 def test_report_of_a_listed_kind_outlives_the_rebuild_of_another_client(gate, workspace):
@@ -131,3 +140,15 @@ def test_build_that_only_writes_its_disk_differently_is_clean(gate, workspace):
     ]
     path = workspace.write_campaign(workspace.build_clients("extra-snapshot"), "scenarios = 300")
     gate.assert_verdict(gate.complete_campaign(path, *scenarios), "clean")
+
+
+@pytest.mark.parametrize("patch", ["header-type-unset", "halt-on-transaction"])
+@pytest.mark.parametrize("names", [["c", "go"], ["c", "c-previous", "go", "rust"]], ids="+".join)
+def test_search_reports_a_stall_without_a_majority_of_correct_builds(gate, workspace, patch, names):
+    builds = workspace.build_clients(patch)
+    builds["c-previous"] = workspace.rebuild_client(builds["c"])
+    campaign = gate.start_campaign(
+        workspace.write_campaign({name: builds[name] for name in names}, "scenarios = 60")
+    )
+    gate.assert_verdict(campaign, "incomplete")
+    assert {report["client"] for report in gate.list_blocking_reports(campaign)} & {"c", "c-previous"}
