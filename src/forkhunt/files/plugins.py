@@ -3,9 +3,10 @@
 from collections.abc import Iterator
 from functools import cache
 from importlib.metadata import entry_points
+from typing import cast
 
 from forkhunt.model.errors import InputError
-from forkhunt.model.protocol import Protocol
+from forkhunt.model.protocol import Protocol, Wire
 from forkhunt.model.scenario import OUTPUT_TYPES
 
 
@@ -17,14 +18,21 @@ def load_protocol(name: str) -> Protocol:
         raise InputError(f"unknown protocol {name!r}; installed: {', '.join(sorted(installed.names))}")
     label = f"plug-in {installed[name].value}"
     try:
-        protocol = installed[name].load()()
+        plugin_class = installed[name].load()
+        if not issubclass(plugin_class, Wire):
+            raise InputError(f"{label} is not a subclass of forkhunt.model.protocol.Wire")
+        protocol = create_protocol(plugin_class)
     except (ImportError, AttributeError, TypeError) as error:
         raise InputError(f"{label} does not load: {type(error).__name__}: {error}") from error
-    if not isinstance(protocol, Protocol):
-        raise InputError(f"{label} is not a subclass of forkhunt.model.protocol.Protocol")
     if problem := next(_list_problems(protocol, name), None):
         raise InputError(f"{label}: {problem}")
     return protocol
+
+
+def create_protocol(plugin_class: type[Wire]) -> Protocol:
+    """Return an instance of `plugin_class`, with the defaults of the roles that it lacks."""
+    defaults = {key: getattr(Protocol, key) for key in dir(Protocol) if not hasattr(plugin_class, key)}
+    return cast("Protocol", type(plugin_class.__name__, (plugin_class,), defaults)())
 
 
 def _list_problems(protocol: Protocol, entry_point_name: str) -> Iterator[str]:

@@ -6,17 +6,13 @@ from typing import Final
 
 from msgspec import structs
 
+from forkhunt.fuzzer import tuning
 from forkhunt.model import scenario as model
 from forkhunt.model.groups import get_honest_nodes, shuffle_nodes, sort_nodes, take_until, take_within
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import OUTPUT_TYPES, Match, Nodes, Rule, Scenario
 
-_DURATIONS_MS: Final = (30, 100, 300, 600, 1000, 2000)
-_SKEWS_MS: Final = (50, 500, 5000, 60_000, 3_600_000, 86_400_000)
 _DISK_FAULTS: Final[tuple[model.DiskFault, ...]] = ("lose", "lose", "tear", "keep", "cache")
-_TYPICAL_HEIGHT_MS: Final = 300
-# The share of coordinated power losses that follow a process crash.
-_PROCESS_CRASH_SHARE: Final = 0.25
 
 
 class FaultGenerator:
@@ -47,7 +43,7 @@ class FaultGenerator:
         return sort_nodes({self._scenario.clients[node]: node for node in order}.values())
 
     def generate_group(self) -> Nodes:
-        """Return one node, one node per client, or a group at a third or a quorum of the power."""
+        """Return one node, one node per client, or a group that a quorum can spare, needs or is."""
         random, weights = self._random, self._weights
         order = shuffle_nodes(random, self._nodes)
         total = sum(weights)
@@ -56,26 +52,31 @@ class FaultGenerator:
             return (order[0],)
         if style < 4:
             return self._choose_client_nodes(order)
+        quorum = self._protocol.get_quorum(total)
         if style == 4:
-            return sort_nodes(take_within(order, weights, (total - 1) // 3) or order[:1])
-        return sort_nodes(take_until(order, weights, total * (style - 4) // 3 + 1))
+            return sort_nodes(take_within(order, weights, total - quorum) or order[:1])
+        return sort_nodes(take_until(order, weights, total - quorum + 1 if style == 5 else quorum))
 
     def generate_duration(self) -> int:
         """Return a duration from well below a round to several rounds."""
-        return self._random.choice(_DURATIONS_MS)
+        return self._random.choice(tuning.DURATIONS_MS)
 
     def generate_match(self, types: Sequence[str] = ()) -> Match:
         """Return a protocol position, or sometimes a time."""
         random, heights = self._random, self._scenario.heights
-        if random.random() < 0.15:
-            return Match(time_ms=random.randrange(heights * _TYPICAL_HEIGHT_MS))
-        round_number = None if random.random() < 0.6 else random.choice((0, 0, 0, 1))
+        if random.random() < tuning.TIMED_MATCH_PROBABILITY:
+            return Match(time_ms=random.randrange(heights * tuning.TYPICAL_HEIGHT_MS))
+        round_number = None if random.random() < tuning.ANY_ROUND_PROBABILITY else random.choice((0, 0, 0, 1))
         return Match(random.randint(1, heights), round_number, random.choice(types or self._message_types))
 
     def _generate_selection(self) -> tuple[Match, Nodes | None]:
         random = self._random
         senders = self.generate_group() if random.random() < 0.5 else None
-        receivers = self.generate_group() if senders is None or random.random() < 0.6 else None
+        receivers = (
+            self.generate_group()
+            if senders is None or random.random() < tuning.RECEIVER_GROUP_PROBABILITY
+            else None
+        )
         return structs.replace(self.generate_match(), senders=senders), receivers
 
     def generate_drop(self) -> Rule:
@@ -100,17 +101,19 @@ class FaultGenerator:
     def generate_crash(self) -> Rule:
         """Crash a group at a send, a finalization or a file operation."""
         random, clients = self._random, self._scenario.clients
-        at = self.generate_match(OUTPUT_TYPES if random.random() < 0.6 else ())
+        at = self.generate_match(OUTPUT_TYPES if random.random() < tuning.FILE_CRASH_PROBABILITY else ())
         if at.type in OUTPUT_TYPES[1:]:
             at = structs.replace(at, round=None, skip=random.randrange(random.choice((2, 6))))
-        rule = model.Crash(at=at, nodes=self.generate_group(), down_ms=random.choice((1, *_DURATIONS_MS)))
+        rule = model.Crash(
+            at=at, nodes=self.generate_group(), down_ms=random.choice((1, *tuning.DURATIONS_MS))
+        )
         rule = structs.replace(rule, disk=random.choice(_DISK_FAULTS))
         if self._upgrades and random.random() < 0.5:
             old, new = random.choice(self._upgrades)
             nodes = [node for node in shuffle_nodes(random, self._nodes) if clients[node] == old]
             # One node keeps the old build, so that every build stays represented.
             return structs.replace(rule, nodes=sort_nodes(nodes[1:] or nodes or rule.nodes), client=new)
-        if self._scenario.byzantine and random.random() < 0.05:
+        if self._scenario.byzantine and random.random() < tuning.WIPE_PROBABILITY:
             return structs.replace(rule, nodes=self._scenario.byzantine, disk="wipe")
         return rule
 
@@ -120,7 +123,7 @@ class FaultGenerator:
         return model.Crash(at=at, nodes=power_loss.nodes, down_ms=1, disk="cache")
 
     def _add_process_crash(self, crash: model.Crash) -> list[Rule]:
-        if crash.disk in ("lose", "tear") and self._random.random() < _PROCESS_CRASH_SHARE:
+        if crash.disk in ("lose", "tear") and self._random.random() < tuning.PROCESS_CRASH_PROBABILITY:
             return [self.generate_process_crash(crash), crash]
         return [crash]
 
@@ -148,7 +151,7 @@ class FaultGenerator:
         drop = model.Drop(
             at=Match(height, type=random.choice(protocol.round_steps or types)),
             receivers=random.choice((None, others)),
-            duration_ms=random.choice(_DURATIONS_MS[-2:]),
+            duration_ms=random.choice(tuning.DURATIONS_MS[-2:]),
         )
         crash = model.Crash(
             at=Match(height, type=random.choice([*(protocol.round_steps or types), "sync"])),
@@ -166,7 +169,7 @@ class FaultGenerator:
 
     def generate_skew(self) -> Rule:
         """Move a group's clocks."""
-        offset_ms = self._random.choice(_SKEWS_MS) * self._random.choice((-1, 1))
+        offset_ms = self._random.choice(tuning.SKEWS_MS) * self._random.choice((-1, 1))
         return model.Skew(at=self.generate_match(), nodes=self.generate_group(), offset_ms=offset_ms)
 
     def generate_corruption(self) -> Rule:
@@ -184,13 +187,13 @@ class FaultGenerator:
 def add_twins(random: Random, protocol: Protocol, scenario: Scenario) -> Scenario:
     """Run each Byzantine node twice, and split the twins across a partition at the quorum boundary."""
     weights = protocol.get_initial_weights(scenario)
-    needed = 2 * sum(weights) // 3 + 1 - sum(weights[node] for node in scenario.byzantine)
+    needed = protocol.get_quorum(sum(weights)) - sum(weights[node] for node in scenario.byzantine)
     side = take_until(shuffle_nodes(random, get_honest_nodes(scenario)), weights, needed)
     if random.random() < 0.5:
         side.pop()
     partition = model.Partition(
         at=Match(height=random.randint(1, scenario.heights)),
         nodes=sort_nodes([*side, *scenario.byzantine]),
-        duration_ms=random.choice(_DURATIONS_MS[2:]),
+        duration_ms=random.choice(tuning.DURATIONS_MS[2:]),
     )
     return structs.replace(scenario, twins=scenario.byzantine, rules=(*scenario.rules, partition))

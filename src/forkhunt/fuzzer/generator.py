@@ -2,21 +2,15 @@
 
 from collections.abc import Sequence
 from random import Random
-from typing import Final
 
 from msgspec import structs
 
+from forkhunt.fuzzer import tuning
 from forkhunt.fuzzer.faults import FaultGenerator, add_twins
 from forkhunt.fuzzer.header import assign_clients, choose_byzantine, create_cluster
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import MAX_HEIGHTS, Scenario
 from forkhunt.model.work import SearchOptions
-
-# Some bugs need a long history. Long runs use the smallest clusters, where a height is cheapest.
-_LONG_RUN_SHARE: Final = 0.08
-_LONG_RUN_FACTORS: Final = (2, 4, 4, 4, 8, 8, 16, 32)
-# A plug-in's schedules reflect what its author expected, so a few are replaced by general ones.
-_GENERAL_SCHEDULE_SHARE: Final = 0.04
 
 
 class Generator:
@@ -40,8 +34,8 @@ class Generator:
     def generate_header(self, node_count: int, *, has_byzantine: bool, suspect: str | None) -> Scenario:
         """Return a scenario without rules."""
         random, protocol, heights = self.random, self.protocol, self.options.heights
-        if node_count <= min(self.options.node_counts) and random.random() < _LONG_RUN_SHARE:
-            heights = min(heights * random.choice(_LONG_RUN_FACTORS), MAX_HEIGHTS)
+        if node_count <= min(self.options.node_counts) and random.random() < tuning.LONG_RUN_PROBABILITY:
+            heights = min(heights * random.choice(tuning.LONG_RUN_FACTORS), MAX_HEIGHTS)
         scenario = create_cluster(random, protocol, node_count, heights)
         scenario = structs.replace(scenario, genesis=protocol.generate_genesis(random, scenario))
         if has_byzantine:
@@ -58,7 +52,7 @@ class Generator:
     def add_schedule(self, scenario: Scenario) -> Scenario:
         """Add the plug-in's coordinated faults, or general ones where it has none."""
         scheduled = self.protocol.generate_schedule(self.random, scenario)
-        if scheduled is not scenario and self.random.random() >= _GENERAL_SCHEDULE_SHARE:
+        if scheduled is not scenario and self.random.random() >= tuning.GENERAL_SCHEDULE_PROBABILITY:
             return scheduled
         rules = self.create_fault_generator(scenario).generate_interruption()
         return structs.replace(scenario, rules=(*scenario.rules, *rules))
@@ -66,20 +60,24 @@ class Generator:
     def generate_scenario(self, node_count: int) -> Scenario:
         """Return a new scenario."""
         random, protocol = self.random, self.protocol
-        suspect = random.choice(self.names) if random.random() < 0.5 else None
-        scenario = self.generate_header(node_count, has_byzantine=random.random() < 0.8, suspect=suspect)
+        suspect = random.choice(self.names) if random.random() < tuning.SUSPECT_PROBABILITY else None
+        scenario = self.generate_header(
+            node_count, has_byzantine=random.random() < tuning.BYZANTINE_PROBABILITY, suspect=suspect
+        )
         # A long history matters only if it has content.
-        if random.random() < 0.7 or scenario.heights > self.options.heights:
+        if random.random() < tuning.TRANSACTION_PROBABILITY or scenario.heights > self.options.heights:
             scenario = protocol.generate_transactions(random, scenario)
-        has_schedules = random.random() < 0.55
-        if scenario.byzantine and random.random() < (0.3 if has_schedules else 0.7):
+        has_schedules = random.random() < tuning.SCHEDULE_PROBABILITY
+        if scenario.byzantine and random.random() < (
+            tuning.SCHEDULED_FORGERY_PROBABILITY if has_schedules else tuning.FORGERY_PROBABILITY
+        ):
             for _ in range(random.randint(1, 4)):
                 scenario = protocol.generate_forgery(random, scenario)
         for _ in range(random.randint(1, 2) if has_schedules else 0):
             scenario = self.add_schedule(scenario)
-        if scenario.byzantine and not has_schedules and random.random() < 0.15:
+        if scenario.byzantine and not has_schedules and random.random() < tuning.TWIN_PROBABILITY:
             scenario = add_twins(random, protocol, scenario)
-        if not has_schedules and random.random() < 0.5:
+        if not has_schedules and random.random() < tuning.RESTART_PROBABILITY:
             restarts = self.create_fault_generator(scenario).generate_restarts()
             scenario = structs.replace(scenario, rules=(*scenario.rules, *restarts))
         return self.add_faults(scenario, random.randint(0, 2) if has_schedules else random.randint(1, 8))

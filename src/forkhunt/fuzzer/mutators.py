@@ -5,13 +5,11 @@ from typing import Any
 
 from msgspec import structs
 
+from forkhunt.fuzzer import tuning
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.header import assign_clients, generate_network, generate_seed
 from forkhunt.model.groups import sort_nodes
 from forkhunt.model.scenario import POWER_LOSSES, Crash, Nodes, Rule, Scenario, Submit, replace_rule
-
-# Beyond this many rules, a mutant loses some instead of gaining more.
-_RULE_LIMIT = 150
 
 
 class Mutator:
@@ -36,7 +34,9 @@ class Mutator:
         random = self._random
         for mutation in random.choices(self._mutations, self._weights, k=random.choice((1, 1, 2, 3, 5))):
             scenario = (
-                mutation(scenario) if len(scenario.rules) < _RULE_LIMIT else self._delete_rules(scenario)
+                mutation(scenario)
+                if len(scenario.rules) < tuning.MUTANT_RULE_LIMIT
+                else self._delete_rules(scenario)
             )
         return structs.replace(scenario, seed=generate_seed(random))
 
@@ -58,7 +58,7 @@ class Mutator:
         return scenario
 
     def _add_attack(self, scenario: Scenario) -> Scenario:
-        if scenario.byzantine and self._random.random() < 0.4:
+        if scenario.byzantine and self._random.random() < tuning.MUTANT_FORGERY_PROBABILITY:
             return self._protocol.generate_forgery(self._random, scenario)
         return self._generator.add_schedule(scenario)
 

@@ -4,12 +4,17 @@ import typing
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from random import Random
-from typing import Any, Final, NamedTuple
+from types import UnionType
+from typing import Any, Final, Generic, NamedTuple, TypeVar, cast
 
 from forkhunt.model.daemon import Daemon
 from forkhunt.model.errors import InputError
 from forkhunt.model.formatter import Formatter
 from forkhunt.model.scenario import Match, Nodes, Rule, Scenario
+
+GenesisT = TypeVar("GenesisT")
+TransactionT = TypeVar("TransactionT")
+ForgeryT = TypeVar("ForgeryT")
 
 # How two finalized values differ when the nodes decided differently, rather than executed differently.
 OTHER_DECISION: Final = "another block"
@@ -69,11 +74,11 @@ class PayloadFeatures(NamedTuple):
     defaults: frozenset[str] = frozenset()
 
 
-class Protocol(ABC):
-    """A protocol plug-in (docs/adding-a-protocol.md). Every method is a pure function of its arguments.
+class Wire(ABC):
+    """The one required role of a plug-in: what a run needs (docs/adding-a-protocol.md).
 
-    A plug-in sets the attributes that have no default, and implements the two abstract methods. The
-    other defaults describe a protocol without a genesis of its own, transactions or forgeries.
+    A plug-in adds the optional roles below as further base classes. Every method of every role is a pure
+    function of its arguments.
     """
 
     name: str
@@ -84,10 +89,6 @@ class Protocol(ABC):
     version: int = 1
     # The message types of one round, in order. Empty means all of `message_types`.
     round_steps: tuple[str, ...] = ()
-    # The types of `Scenario.genesis`, `Submit.transaction` and `Forge.forgery`, for msgspec.
-    genesis_type: Any = None
-    transaction_type: Any = None
-    forgery_type: Any = None
     # None if the protocol has no native clients.
     daemon: Daemon | None = None
     # Whether correct clients produce equal bytes from equal inputs, which randomized timeouts rule out.
@@ -106,13 +107,9 @@ class Protocol(ABC):
         """Return each node's voting power at height 1."""
         return scenario.stakes
 
-    def encode_transactions(self, scenario: Scenario) -> list[bytes]:
-        """Return the transaction of each `Submit` rule, in rule order."""
-        raise InputError(f"protocol {self.name!r} has no transactions, so a rule cannot submit one")
-
-    def create_adversary(self, scenario: Scenario, history: History) -> Adversary:
-        """Return the function that builds this run's forged messages."""
-        raise InputError(f"protocol {self.name!r} has no forgeries, so a rule cannot forge messages")
+    def get_quorum(self, total_weight: int) -> int:
+        """Return the lowest weight of which any two groups share more than the fault limit."""
+        return (total_weight + self.get_fault_limit(total_weight)) // 2 + 1
 
     def has_forged_signature(self, scenario: Scenario, history: History, data: bytes) -> bool:
         """Test whether the corrupt message `data` would pass for something that an honest node never sent.
@@ -120,6 +117,85 @@ class Protocol(ABC):
         A scenario's author can compute signatures and checksums. Such a message is not delivered.
         """
         return False
+
+
+class Workload(Generic[GenesisT, TransactionT]):
+    """Genesis options and transactions. The two types are those of a scenario's payloads, for msgspec."""
+
+    genesis_type: type[GenesisT] | UnionType | None = None
+    transaction_type: type[TransactionT] | UnionType | None = None
+
+    def encode_transactions(self, scenario: Scenario) -> list[bytes]:
+        """Return the transaction of each `Submit` rule, in rule order."""
+        raise InputError(f"protocol {scenario.protocol!r} has no transactions, so a rule cannot submit one")
+
+    def generate_genesis(self, random: Random, scenario: Scenario) -> GenesisT | None:
+        """Return a genesis for the nodes of `scenario`."""
+        return None
+
+    def generate_transactions(self, random: Random, scenario: Scenario) -> Scenario:
+        """Return `scenario`, which has its genesis, with transactions."""
+        return scenario
+
+    def mutate_payloads(self, random: Random, scenario: Scenario) -> Scenario:
+        """Return `scenario` with a small change to its genesis, transactions or forgeries."""
+        return scenario
+
+
+class Forgeries(Generic[ForgeryT]):
+    """The adversary's messages. `forgery_type` is the type of `Forge.forgery`, for msgspec."""
+
+    forgery_type: type[ForgeryT] | UnionType | None = None
+
+    def create_adversary(
+        self, scenario: Scenario, history: History
+    ) -> Callable[[ForgeryT, Message], list[tuple[int, bytes]]]:
+        """Return the function that builds this run's forged messages."""
+        raise InputError(f"protocol {scenario.protocol!r} has no forgeries, so a rule cannot forge messages")
+
+    def generate_forgery(self, random: Random, scenario: Scenario) -> Scenario:
+        """Return `scenario`, which has Byzantine nodes, with one more forgery."""
+        return scenario
+
+    def generate_small_mutation(self, random: Random, at: Match, receivers: Nodes) -> list[Rule]:
+        """Return rules that send `receivers` the Byzantine messages `at`, with one field slightly off."""
+        return []
+
+
+class Schedules:
+    """Faults that aim at the protocol's rounds and quorums."""
+
+    def generate_schedule(self, random: Random, scenario: Scenario) -> Scenario:
+        """Return `scenario` with coordinated faults that aim at the protocol's quorum boundaries."""
+        return scenario
+
+    def replace_schedules(self, random: Random, scenario: Scenario) -> Scenario:
+        """Return `scenario`, whose only rules are transactions, with a schedule at its last height."""
+        return self.generate_schedule(random, scenario)
+
+    def choose_leader(self, scenario: Scenario, height: int, round_number: int, nodes: Nodes) -> Scenario:
+        """Return `scenario` with one of `nodes` leading that round, if the protocol allows a choice."""
+        return scenario
+
+
+class Shrinking:
+    """What the minimizer needs in order to change payloads."""
+
+    def simplify_payloads(self, scenario: Scenario) -> Iterator[Scenario]:
+        """Yield variants with strictly simpler payloads, the largest simplifications first."""
+        return iter(())
+
+    def renumber_payloads(self, scenario: Scenario, new_indexes: Sequence[int]) -> Scenario:
+        """Rewrite node references in payloads: node `i` becomes `new_indexes[i]`, several to one."""
+        return scenario
+
+    def shift_payloads(self, scenario: Scenario, height_offset: int) -> Scenario:
+        """Add `height_offset` to the heights that payloads name, and drop what falls below height 1."""
+        return scenario
+
+
+class Formatting(Wire):
+    """Labels for observations, and decoding for people."""
 
     def describe_value_difference(self, expected: tuple[bytes, bytes], actual: tuple[bytes, bytes]) -> str:
         """Classify how two (finalized value, detail) pairs differ, without quoting either."""
@@ -134,54 +210,14 @@ class Protocol(ABC):
         """Name the part of a STATE code that restricts votes, such as a lock, or return ""."""
         return ""
 
-    def create_formatter(self, scenario: Scenario) -> Formatter:
-        """Return what decodes the messages, transactions and values of `scenario` for people."""
-        return Formatter(self, scenario)
-
-    def generate_genesis(self, random: Random, scenario: Scenario) -> Any:
-        """Return a genesis for the nodes of `scenario`."""
-        return None
-
-    def generate_transactions(self, random: Random, scenario: Scenario) -> Scenario:
-        """Return `scenario`, which has its genesis, with transactions."""
-        return scenario
-
-    def generate_forgery(self, random: Random, scenario: Scenario) -> Scenario:
-        """Return `scenario`, which has Byzantine nodes, with one more forgery."""
-        return scenario
-
-    def generate_schedule(self, random: Random, scenario: Scenario) -> Scenario:
-        """Return `scenario` with coordinated faults that aim at the protocol's quorum boundaries."""
-        return scenario
-
-    def replace_schedules(self, random: Random, scenario: Scenario) -> Scenario:
-        """Return `scenario`, whose only rules are transactions, with a schedule at its last height."""
-        return self.generate_schedule(random, scenario)
-
-    def choose_leader(self, scenario: Scenario, height: int, round_number: int, nodes: Nodes) -> Scenario:
-        """Return `scenario` with one of `nodes` leading that round, if the protocol allows a choice."""
-        return scenario
-
-    def generate_small_mutation(self, random: Random, at: Match, receivers: Nodes) -> list[Rule]:
-        """Return rules that send `receivers` the Byzantine messages `at`, with one field slightly off."""
-        return []
-
-    def mutate_payloads(self, random: Random, scenario: Scenario) -> Scenario:
-        """Return `scenario` with a small change to its genesis, transactions or forgeries."""
-        return scenario
-
-    def simplify_payloads(self, scenario: Scenario) -> Iterator[Scenario]:
-        """Yield variants with strictly simpler payloads, the largest simplifications first."""
-        return iter(())
-
     def describe_payloads(self, scenario: Scenario) -> PayloadFeatures:
         """Return the features from which triggers and signatures are built."""
         return PayloadFeatures(frozenset(), {})
 
-    def renumber_payloads(self, scenario: Scenario, new_indexes: Sequence[int]) -> Scenario:
-        """Rewrite node references in payloads: node `i` becomes `new_indexes[i]`, several to one."""
-        return scenario
+    def create_formatter(self, scenario: Scenario) -> Formatter:
+        """Return what decodes the messages, transactions and values of `scenario` for people."""
+        return Formatter(cast("Protocol", self), scenario)  # Loading has added the other roles.
 
-    def shift_payloads(self, scenario: Scenario, height_offset: int) -> Scenario:
-        """Add `height_offset` to the heights that payloads name, and drop what falls below height 1."""
-        return scenario
+
+class Protocol(Workload[Any, Any], Forgeries[Any], Schedules, Shrinking, Formatting):
+    """All roles, with their defaults. A loaded plug-in has the default of whatever it lacks."""

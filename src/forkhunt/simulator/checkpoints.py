@@ -8,9 +8,9 @@ import numpy as np
 from msgspec import structs
 
 from forkhunt.simulator.run import Run, get_crashing_nodes
+from forkhunt.simulator.state import STATE
 
-# Runs are compared by rows, whose last three fields (address, rule index, end time) may differ.
-_COMPARED_FIELD_COUNT: Final = -3
+_ROW_TYPE: Final = STATE["rows"].base
 
 
 def _count_early_rows(run: Run, height: int) -> int:
@@ -20,12 +20,11 @@ def _count_early_rows(run: Run, height: int) -> int:
 def _describe_prefix(run: Run, height: int) -> object:
     """Return everything that decides how `run` goes before its first output at `height`."""
     table, scenario = run.rule_table, run.scenario
-    early_rows = table.rows[: _count_early_rows(run, height)]
-    rules = [
-        (row[:_COMPARED_FIELD_COUNT], scenario.rules[row[-2]], table.transactions.get(row[-2]))
-        for row in early_rows
-    ]
-    return structs.replace(scenario, rules=()), run.genesis, run.faulty_nodes, rules
+    rows = np.array(table.rows[: _count_early_rows(run, height)], _ROW_TYPE)
+    rules = [(scenario.rules[index], table.transactions.get(index)) for index in rows["rule_index"].tolist()]
+    # These two fields differ between runs that are otherwise equal.
+    rows["address"] = rows["rule_index"] = 0
+    return structs.replace(scenario, rules=()), run.genesis, run.faulty_nodes, rules, rows.tobytes()
 
 
 class Checkpoint:

@@ -9,11 +9,11 @@ from forkhunt.runtimes.compilation import compile_function
 from forkhunt.runtimes.pointers import copy_memory, store_int64
 from forkhunt.simulator import kernel, network, outputs
 from forkhunt.simulator.events import pack_header, schedule_event, store_record
-from forkhunt.simulator.state import TRIGGER, Row, State
+from forkhunt.simulator.state import TRIGGER, KernelState, KernelStates, StoredRecord
 
 
 @compile_function
-def start_run(states: State, genesis_address: int, genesis_length: int) -> None:
+def start_run(states: KernelStates, genesis_address: int, genesis_length: int) -> None:
     """Store the genesis as the first record, and schedule the rules that a time triggers."""
     state = states[0]
     store_record(state, 0, abi.START, pack_header(abi.START, 0, genesis_length), genesis_address)
@@ -22,31 +22,33 @@ def start_run(states: State, genesis_address: int, genesis_length: int) -> None:
 
 
 @compile_function
-def run_kernel(states: State) -> int:
+def run_kernel(states: KernelStates) -> int:
     """Call `kernel.run_kernel`."""
     return kernel.run_kernel(states[0])
 
 
 @compile_function
-def start_node(states: State, node_index: int, context: int, inbox_address: int, step_address: int) -> None:
+def start_node(
+    states: KernelStates, node_index: int, context: int, inbox_address: int, step_address: int
+) -> None:
     """Call `kernel.start_node`."""
     kernel.start_node(states[0], node_index, context, inbox_address, step_address)
 
 
 @compile_function
-def fail_node(states: State, node_index: int, reason: int) -> None:
+def fail_node(states: KernelStates, node_index: int, reason: int) -> None:
     """Call `outputs.fail_node`."""
     outputs.fail_node(states[0], node_index, reason)
 
 
 @compile_function
-def inject_message(states: State, row_index: int, sender: int, address: int, length: int) -> None:
+def inject_message(states: KernelStates, row_index: int, sender: int, address: int, length: int) -> None:
     """Call `network.inject_message`."""
     network.inject_message(states[0], row_index, sender, address, length)
 
 
 @compile_function
-def load_file(states: State, node_index: int, file: int, address: int, length: int) -> bool:
+def load_file(states: KernelStates, node_index: int, file: int, address: int, length: int) -> bool:
     """Hand a file to a restarted instance, one chunk a step. Return whether the instance survived."""
     state = states[0]
     node = state.nodes[node_index]
@@ -63,7 +65,7 @@ def load_file(states: State, node_index: int, file: int, address: int, length: i
 
 
 @compile_function
-def _select_record(state: State, count: int, record: Row, detail: int) -> int:
+def _select_record(state: KernelState, count: int, record: StoredRecord, detail: int) -> int:
     selected = state.selection[count]
     selected.argument = record.header >> 16 & 0xFFFF
     selected.detail = detail
@@ -73,7 +75,7 @@ def _select_record(state: State, count: int, record: Row, detail: int) -> int:
 
 
 @compile_function
-def select_messages(states: State, first_record: int, message_type: int, height: int) -> int:
+def select_messages(states: KernelStates, first_record: int, message_type: int, height: int) -> int:
     """List the nodes' messages of one type and height, with their rounds. Return their count."""
     state, count = states[0], 0
     for index in range(first_record, state.record_count):
@@ -85,7 +87,7 @@ def select_messages(states: State, first_record: int, message_type: int, height:
 
 
 @compile_function
-def select_disk_operations(states: State, first_record: int, node_index: int) -> int:
+def select_disk_operations(states: KernelStates, first_record: int, node_index: int) -> int:
     """List a node's file operations, with their kinds. Return their count."""
     state, count = states[0], 0
     for index in range(first_record, state.record_count):

@@ -12,8 +12,8 @@ from forkhunt.simulator.state import (
     NONE,
     RECORD_CAPACITY,
     WHEEL_SIZE,
-    Row,
-    State,
+    KernelState,
+    Queue,
 )
 
 # A queue is a linked list of chunks, so that consecutive events share cache lines. The last slot of a
@@ -23,7 +23,7 @@ _LINK: Final = _CHUNK_SIZE - 1
 
 
 @compile_function
-def _allocate_chunk(state: State) -> int:
+def _allocate_chunk(state: KernelState) -> int:
     """Return the index of a chunk's first slot, or 0 if the run is out of events."""
     chunk: int = state.free_chunk
     if chunk:
@@ -37,7 +37,7 @@ def _allocate_chunk(state: State) -> int:
 
 
 @compile_function
-def push_event(state: State, queue: Row, time: int, kind: int, node_index: int, subject: int) -> None:
+def push_event(state: KernelState, queue: Queue, time: int, kind: int, node_index: int, subject: int) -> None:
     """Append an event to `queue`, which is a node or a slot of the wheel."""
     tail = queue.queue_tail
     if not queue.queue_head or tail & _LINK == _LINK:
@@ -55,7 +55,7 @@ def push_event(state: State, queue: Row, time: int, kind: int, node_index: int, 
 
 
 @compile_function
-def pop_event(state: State, queue: Row) -> None:
+def pop_event(state: KernelState, queue: Queue) -> None:
     """Remove the event at `queue.queue_head`."""
     head = queue.queue_head + 1
     if head == queue.queue_tail or head & _LINK == _LINK:
@@ -68,14 +68,14 @@ def pop_event(state: State, queue: Row) -> None:
 
 
 @compile_function
-def schedule_event(state: State, time: int, kind: int, node_index: int, subject: int) -> None:
+def schedule_event(state: KernelState, time: int, kind: int, node_index: int, subject: int) -> None:
     """Schedule an event, at least one millisecond from now so that time always advances."""
     time = max(time, state.now + 1)
     push_event(state, state.wheel[time & (WHEEL_SIZE - 1)], time, kind, node_index, subject)
 
 
 @compile_function
-def mark_ready(state: State, node_index: int) -> None:
+def mark_ready(state: KernelState, node_index: int) -> None:
     """Let a node step at the current time."""
     node = state.nodes[node_index]
     if not node.is_ready:
@@ -85,7 +85,7 @@ def mark_ready(state: State, node_index: int) -> None:
 
 
 @compile_function
-def append_to_node(state: State, kind: int, node_index: int, subject: int) -> None:
+def append_to_node(state: KernelState, kind: int, node_index: int, subject: int) -> None:
     """Append a due event to its node's queue."""
     push_event(state, state.nodes[node_index], state.now, kind, node_index, subject)
     mark_ready(state, node_index)
@@ -98,7 +98,7 @@ def pack_header(kind: int, argument: int, length: int) -> int:
 
 
 @compile_function
-def store_record(state: State, node_index: int, kind: int, header: int, address: int) -> int:
+def store_record(state: KernelState, node_index: int, kind: int, header: int, address: int) -> int:
     """Copy a payload into the arena. Return its record's index, or NONE if the run is out of space."""
     length = header >> 32
     index: int = state.record_count

@@ -19,8 +19,8 @@ from forkhunt.simulator.state import (
     SKEW,
     SUBMIT,
     WAKE,
+    KernelState,
     Row,
-    State,
 )
 
 
@@ -37,7 +37,7 @@ def is_target(row: Row, node_index: int) -> bool:
 
 
 @compile_function
-def add_request(state: State, kind: int, subject: int, detail: int) -> None:
+def add_request(state: KernelState, kind: int, subject: int, detail: int) -> None:
     """Queue work for Python, which gets it when the current step ends."""
     request = state.requests[state.request_count]
     request.kind = kind
@@ -47,14 +47,14 @@ def add_request(state: State, kind: int, subject: int, detail: int) -> None:
 
 
 @compile_function
-def _start_row(state: State, row: Row) -> None:
+def _start_row(state: KernelState, row: Row) -> None:
     row.end_time = state.now + row.duration_ms
     state.quiet_time = max(state.quiet_time, row.end_time + (row.amount if row.action <= DUPLICATE else 0))
     state.event_count += row.action != SUBMIT
 
 
 @compile_function
-def _apply_to_node(state: State, row_index: int, node_index: int) -> None:
+def _apply_to_node(state: KernelState, row_index: int, node_index: int) -> None:
     row = state.rows[row_index]
     node = state.nodes[node_index]
     if row.action == PAUSE:
@@ -73,7 +73,7 @@ def _apply_to_node(state: State, row_index: int, node_index: int) -> None:
 
 
 @compile_function
-def fire_row(state: State, row_index: int, record_index: int) -> None:
+def fire_row(state: KernelState, row_index: int, record_index: int) -> None:
     """Apply a rule that acts once. `record_index` is the message that triggered it, if any."""
     row = state.rows[row_index]
     _start_row(state, row)
@@ -89,7 +89,7 @@ def fire_row(state: State, row_index: int, record_index: int) -> None:
 
 
 @compile_function
-def _find_first_row(state: State, height: int) -> int:
+def _find_first_row(state: KernelState, height: int) -> int:
     low: int = state.timed_row_count
     high = state.row_count
     while low < high:
@@ -103,7 +103,7 @@ def _find_first_row(state: State, height: int) -> int:
 
 @compile_function
 def match_rows(
-    state: State, node_index: int, output_type: int, height: int, round_number: int, record_index: int
+    state: KernelState, node_index: int, output_type: int, height: int, round_number: int, record_index: int
 ) -> None:
     """Fire the rules that this output triggers, and list in `state.matched` those that act on it."""
     state.matched_count = 0

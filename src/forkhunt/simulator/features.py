@@ -4,14 +4,19 @@ from forkhunt.model import abi
 from forkhunt.runtimes.compilation import compile_function
 from forkhunt.runtimes.pointers import load_int64, load_uint32
 from forkhunt.simulator.hashing import mix
-from forkhunt.simulator.state import FEATURE_CAPACITY, Row, State
+from forkhunt.simulator.state import (
+    FEATURE_CAPACITY,
+    KernelState,
+    Node,
+    StoredRecord,
+)
 
 _TRANSITION, _SEND, _RECEIVE = range(3)
 _NOT_A_VOTE, _NIL_VOTE, _SAME_VOTE, _OTHER_VOTE = range(4)
 
 
 @compile_function
-def _add_feature(state: State, node: Row, kind: int, detail: int) -> None:
+def _add_feature(state: KernelState, node: Node, kind: int, detail: int) -> None:
     if state.collects_features and node.is_honest:
         context = node.state_code << 16 | node.client << 4 | node.has_restarted << 2 | kind
         index = mix(mix(1, context), detail) & (FEATURE_CAPACITY - 1)
@@ -28,14 +33,14 @@ def _compare(left: int, right: int) -> int:
 
 
 @compile_function
-def note_transition(state: State, node: Row, height: int, round_number: int, code: int) -> None:
+def note_transition(state: KernelState, node: Node, height: int, round_number: int, code: int) -> None:
     """Record the change from the node's current state to a reported one."""
     movement = _compare(height, node.height) << 2 | min(max(round_number - node.round_number, 0), 2)
     _add_feature(state, node, _TRANSITION, code << 16 | min(round_number, 2) << 4 | movement)
 
 
 @compile_function
-def note_send(state: State, node: Row, record: Row) -> None:
+def note_send(state: KernelState, node: Node, record: StoredRecord) -> None:
     """Record a send. A vote at a height that another node finalized is close to a fork."""
     relation = _NOT_A_VOTE
     if (
@@ -54,7 +59,7 @@ def note_send(state: State, node: Row, record: Row) -> None:
 
 
 @compile_function
-def note_injected(state: State, node: Row, record: Row) -> None:
+def note_injected(state: KernelState, node: Node, record: StoredRecord) -> None:
     """Record in which state a node met a forged, corrupt or duplicate message."""
     position = _compare(record.height, node.height) << 2 | _compare(record.round_number, node.round_number)
     _add_feature(state, node, _RECEIVE, min(record.type, 15) << 4 | position)

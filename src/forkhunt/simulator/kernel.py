@@ -38,7 +38,7 @@ from forkhunt.simulator.state import (
     TRIGGER,
     WAKE,
     WHEEL_SIZE,
-    State,
+    KernelState,
 )
 
 # A run ends after this long, plus ten latencies, without a fault, a finalization or a new round.
@@ -51,7 +51,9 @@ _NANOSECONDS_PER_MS: Final = 1_000_000
 
 
 @compile_function
-def start_node(state: State, node_index: int, context: int, inbox_address: int, step_address: int) -> None:
+def start_node(
+    state: KernelState, node_index: int, context: int, inbox_address: int, step_address: int
+) -> None:
     """Attach a new instance to a node or a shadow. A node's first input is START."""
     node = state.nodes[node_index]
     node.context, node.inbox_address, node.step_address = context, inbox_address, step_address
@@ -65,7 +67,7 @@ def start_node(state: State, node_index: int, context: int, inbox_address: int, 
 
 
 @compile_function
-def call_client(state: State, node_index: int, length: int, skew_ms: int) -> bool:
+def call_client(state: KernelState, node_index: int, length: int, skew_ms: int) -> bool:
     """Step an instance on its filled inbox. Return whether it produced a valid outbox."""
     node = state.nodes[node_index]
     # Some language runtimes take a monotonic clock of 0 for a broken one.
@@ -84,7 +86,7 @@ def call_client(state: State, node_index: int, length: int, skew_ms: int) -> boo
 
 
 @compile_function
-def _fill_inbox(state: State, node_index: int) -> int:
+def _fill_inbox(state: KernelState, node_index: int) -> int:
     """Move queued events into the inbox, and return its length."""
     node = state.nodes[node_index]
     length = 0
@@ -121,7 +123,7 @@ def _fill_inbox(state: State, node_index: int) -> int:
 
 
 @compile_function
-def _step_node(state: State, node_index: int) -> None:
+def _step_node(state: KernelState, node_index: int) -> None:
     node = state.nodes[node_index]
     length = _fill_inbox(state, node_index)
     if length == 0:
@@ -148,7 +150,7 @@ def _step_node(state: State, node_index: int) -> None:
 
 
 @compile_function
-def _advance_time(state: State) -> None:
+def _advance_time(state: KernelState) -> None:
     """Move to the next millisecond, and hand out its events."""
     state.now += 1
     # Later events return to the slot, so it is emptied into the spare slot first.
@@ -172,7 +174,7 @@ def _advance_time(state: State) -> None:
 
 
 @compile_function
-def _get_deadline(state: State) -> int:
+def _get_deadline(state: KernelState) -> int:
     if state.conflict_height < HEIGHT_CAPACITY and not state.ignores_conflict:
         return int(state.progress_time + CONFLICT_TIMEOUT_MS)
     timeout_ms = STALL_TIMEOUT_MS + 10 * (state.latency_ms + state.jitter_ms + state.batch_ms)
@@ -180,7 +182,7 @@ def _get_deadline(state: State) -> int:
 
 
 @compile_function
-def run_kernel(state: State) -> int:
+def run_kernel(state: KernelState) -> int:
     """Run until the scenario ends or Python has work. Return the reason."""
     state.request_count = 0
     state.last_node = NONE

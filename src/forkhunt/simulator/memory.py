@@ -4,13 +4,17 @@ import ctypes
 import mmap
 from collections.abc import Iterable
 from contextlib import suppress
-from typing import Any, Final
+from typing import Any, Final, cast
 
 import numba
 import numpy as np
 from numpy.typing import NDArray
 
-from forkhunt.simulator.state import ARENA_CAPACITY, STATE, State
+from forkhunt.simulator.state import (
+    ARENA_CAPACITY,
+    STATE,
+    KernelStates,
+)
 
 _MAP_NORESERVE: Final = 0x4000
 Table = NDArray[Any]
@@ -44,7 +48,7 @@ class KernelMemory:
         self.arena = _reserve(ARENA_CAPACITY)
         fields = self._bytes.view(STATE)
         # Compiled code reads any record's fields as attributes, and plain Python only a recarray's.
-        self.states: State = fields.view(np.recarray) if numba.config.DISABLE_JIT else fields
+        self.states = cast("KernelStates", fields.view(np.recarray) if numba.config.DISABLE_JIT else fields)
         self._arena_view = self.arena.data
         self._selection: Table = fields["selection"][0]
         scalar_names = [name for name in STATE.names or () if not STATE[name].shape]

@@ -17,8 +17,8 @@ from forkhunt.simulator.state import (
     NONE,
     PARTITION,
     REORDER,
-    Row,
-    State,
+    KernelState,
+    StoredRecord,
 )
 
 # Bits of a partition row's `amount`: the directions that it cuts.
@@ -28,7 +28,7 @@ _MAX_ROUND_CHANGES = 16
 
 
 @compile_function
-def store_message(state: State, sender: int, address: int, length: int) -> int:
+def store_message(state: KernelState, sender: int, address: int, length: int) -> int:
     """Store and classify a message. Return its record's index, or NONE."""
     header = pack_header(abi.MESSAGE, state.nodes[sender].identity, length)
     record_index = store_record(state, sender, abi.SEND, header, address)
@@ -42,18 +42,18 @@ def store_message(state: State, sender: int, address: int, length: int) -> int:
 
 
 @compile_function
-def _hash_position(state: State, record: Row) -> int:
+def _hash_position(state: KernelState, record: StoredRecord) -> int:
     """Key jitter by position, not content: removing a transaction then changes no latency."""
     return mix(mix(state.seed, record.height), record.round_number << 16 | record.node << 8 | record.type)
 
 
 @compile_function
-def _schedule_arrival(state: State, time: int, kind: int, receiver: int, record_index: int) -> None:
+def _schedule_arrival(state: KernelState, time: int, kind: int, receiver: int, record_index: int) -> None:
     schedule_event(state, time + -time % state.batch_ms, kind, receiver, record_index)
 
 
 @compile_function
-def _route_to(state: State, record_index: int, receiver: int, position_hash: int) -> None:
+def _route_to(state: KernelState, record_index: int, receiver: int, position_hash: int) -> None:
     record = state.records[record_index]
     # Nodes that have finished wait for the others instead of running further heights.
     if record.height > state.target_height <= state.nodes[receiver].finalized_height:
@@ -84,7 +84,7 @@ def _route_to(state: State, record_index: int, receiver: int, position_hash: int
 
 
 @compile_function
-def _match_partitions(state: State) -> None:
+def _match_partitions(state: KernelState) -> None:
     active_count = 0
     for index in range(state.partition_count):
         row_index = state.partitions[index]
@@ -97,7 +97,7 @@ def _match_partitions(state: State) -> None:
 
 
 @compile_function
-def send_message(state: State, sender: int, destination: int, address: int, length: int) -> None:
+def send_message(state: KernelState, sender: int, destination: int, address: int, length: int) -> None:
     """Send a client's message to every instance of node `destination`, or of all other nodes."""
     record_index = store_message(state, sender, address, length)
     if record_index == NONE:
@@ -120,7 +120,7 @@ def send_message(state: State, sender: int, destination: int, address: int, leng
 
 
 @compile_function
-def inject_message(state: State, row_index: int, sender: int, address: int, length: int) -> None:
+def inject_message(state: KernelState, row_index: int, sender: int, address: int, length: int) -> None:
     """Send an adversary's message to the row's targets, with the minimum latency and in order."""
     record_index = store_message(state, sender, address, length)
     if record_index == NONE:

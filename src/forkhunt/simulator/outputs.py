@@ -19,7 +19,7 @@ from forkhunt.simulator.state import (
     SYNC_TYPE,
     TIMER,
     WRITE_TYPE,
-    State,
+    KernelState,
 )
 
 _MAX_TIMER_DELAY_MS = 1 << 40
@@ -52,7 +52,7 @@ def _is_valid_record(header: int, address: int) -> bool:
 
 
 @compile_function
-def fail_node(state: State, node_index: int, reason: int) -> None:
+def fail_node(state: KernelState, node_index: int, reason: int) -> None:
     """Stop a node for the rest of the run, which no longer waits for it."""
     node = state.nodes[node_index]
     node.status = FAILED
@@ -62,7 +62,7 @@ def fail_node(state: State, node_index: int, reason: int) -> None:
 
 
 @compile_function
-def validate_outbox(state: State, node_index: int) -> bool:
+def validate_outbox(state: KernelState, node_index: int) -> bool:
     """Return whether every record of the outbox is well-formed; if not, fail the node."""
     node = state.nodes[node_index]
     address, end = node.outbox_address, node.outbox_address + node.outbox_length
@@ -87,7 +87,7 @@ def _have_equal_values(left: int, right: int) -> bool:
 
 
 @compile_function
-def store_finalization(state: State, node_index: int, header: int, address: int) -> int:
+def store_finalization(state: KernelState, node_index: int, header: int, address: int) -> int:
     """Store a FINALIZE record. Return its index, or NONE."""
     record_index = store_record(state, node_index, abi.FINALIZE, header, address)
     if record_index != NONE:
@@ -97,7 +97,7 @@ def store_finalization(state: State, node_index: int, header: int, address: int)
 
 
 @compile_function
-def _compare_with_any_node(state: State, height: int, record_index: int) -> None:
+def _compare_with_any_node(state: KernelState, height: int, record_index: int) -> None:
     """Note conflicts that involve faulty nodes too. Only the oracle reads them, so they change no run."""
     while state.highest_any_height < height:
         state.highest_any_height += 1
@@ -111,7 +111,7 @@ def _compare_with_any_node(state: State, height: int, record_index: int) -> None
 
 
 @compile_function
-def _finalize(state: State, node_index: int, header: int, address: int) -> None:
+def _finalize(state: KernelState, node_index: int, header: int, address: int) -> None:
     """Store a finalization. The kernel only notes the lowest conflict; the oracle judges them afterwards."""
     node = state.nodes[node_index]
     height = load_int64(address)
@@ -136,14 +136,14 @@ def _finalize(state: State, node_index: int, header: int, address: int) -> None:
 
 
 @compile_function
-def store_disk_record(state: State, node_index: int, header: int, address: int) -> None:
+def store_disk_record(state: KernelState, node_index: int, header: int, address: int) -> None:
     """Log a file operation. Only a restart reads files, so other nodes' operations are not kept."""
     if state.nodes[node_index].keeps_disk:
         store_record(state, node_index, header & 0xFFFF, header, address)
 
 
 @compile_function
-def _apply_record(state: State, node_index: int, header: int, address: int) -> None:
+def _apply_record(state: KernelState, node_index: int, header: int, address: int) -> None:
     node = state.nodes[node_index]
     kind, argument = header & 0xFFFF, header >> 16 & 0xFFFF
     if kind == abi.SEND:
@@ -167,7 +167,7 @@ def _apply_record(state: State, node_index: int, header: int, address: int) -> N
 
 
 @compile_function
-def apply_outbox(state: State, node_index: int) -> None:
+def apply_outbox(state: KernelState, node_index: int) -> None:
     """Apply the outbox up to the record, if any, after which a rule crashes the node.
 
     Afterwards `outbox_length` covers the applied records only.

@@ -24,7 +24,7 @@ _NETWORK_ACTIONS: Final = {
 
 
 class RuleTable(NamedTuple):
-    """`rows` follow `state.ROW`, sorted by height. They point into `transactions`, by rule index."""
+    """`rows` follow `state.Row`, sorted by height. They point into `transactions`, by rule index."""
 
     rows: list[tuple[int, ...]]
     transactions: dict[int, bytes]

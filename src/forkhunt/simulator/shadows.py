@@ -8,7 +8,7 @@ from forkhunt.runtimes.compilation import compile_function
 from forkhunt.runtimes.pointers import load_int64
 from forkhunt.simulator.network import store_message
 from forkhunt.simulator.outputs import get_record_size, store_disk_record, store_finalization
-from forkhunt.simulator.state import RUNNING, Row, State
+from forkhunt.simulator.state import RUNNING, KernelState, Node
 
 _BYTE_MASK, _SYNC_MASK = (1 << 26) - 1, (1 << 40) - 1
 
@@ -26,7 +26,7 @@ def _advance_progress(progress: int, address: int, finalized_height: int) -> int
 
 
 @compile_function
-def store_shadow_outputs(state: State, shadow_index: int, node: Row, finalized_height: int) -> None:
+def store_shadow_outputs(state: KernelState, shadow_index: int, node: Node, finalized_height: int) -> None:
     """Store a shadow's outputs. If its node crashed, they stop at the same point."""
     limit = offset = 0
     while offset < node.outbox_length:

@@ -1,15 +1,14 @@
 """The kernel's whole state: one flat record, shared by compiled code and Python."""
 
-from typing import Any, Final
+import typing
+from collections.abc import Sequence
+from typing import Annotated, Final
 
 import numpy as np
 
 from forkhunt.model import abi
 from forkhunt.model.scenario import MAX_ATOMS, MAX_HEIGHTS, MAX_INSTANCES
-
-# numba types a numpy record structurally, which mypy cannot express.
-State = Any
-Row = Any
+from forkhunt.runtimes.record_types import create_record_type
 
 NONE: Final = -1
 MAX_SHADOWS: Final = 3
@@ -42,66 +41,186 @@ INTERRUPTED, FINISHED, TIMED_OUT, EXHAUSTED, STOPPED = range(5)
 STEP_FAILURE, MALFORMED_OUTPUT, OVERSIZED_FILES = range(3)
 
 
-def _define(integers: str, *arrays: tuple[str, Any, int]) -> np.dtype[np.void]:
-    fields: list[Any] = [(name, np.int64) for name in integers.split()]
-    return np.dtype(fields + [(name, item, (count,)) for name, item, count in arrays], align=True)
+# The classes below declare numpy record types, which `create_record_type` derives. None is instantiated.
+class Queue(typing.Protocol):
+    """A linked list of events: a slot of the wheel, or a node's."""
+
+    queue_head: int
+    queue_tail: int
 
 
-# Routing reads only the first fields, which fit in one cache line.
-NODE: Final = _define(
-    """identity finalized_height status queue_head queue_tail is_ready paused_until shadow_count
-    context inbox_address step_address outbox_address outbox_length
-    client is_honest keeps_disk first_shadow skew_ms has_restarted output_size
-    height round_number state_code""",
-    ("timer_generations", np.int64, abi.TIMER_COUNT),
-)
-EVENT: Final = np.dtype([("time", np.int64), ("subject", np.int32), ("node", np.int16), ("kind", np.int16)])
-WHEEL_SLOT: Final = _define("queue_head queue_tail")
-# A stored input or output. `header` is the record header with which a node receives it.
-# `input_type` is that of the input which caused it (NONE: injected). `digest` is set only with shadows.
-RECORD: Final = _define(
-    "header address node client state_code has_restarted kind type height round_number time input_type digest"
-)
-# A compiled rule. Node sets are two 64-bit masks. `end_time` is NONE until the row starts.
-ROW: Final = _define(
-    """height round_number type senders_low senders_high time_ms skip action targets_low targets_high
-    duration_ms amount address rule_index end_time"""
-)
-REQUEST: Final = _define("kind subject detail")
-# A record that Python asked for. Its payload is a range of the arena.
-SELECTED: Final = _define("argument detail start end")
-# The first honest finalization of a height, a mask of the clients whose honest nodes finalized it,
-# and the first finalization by any node.
-HEIGHT: Final = _define("record clients any_record")
+class Node:
+    """A node, a twin or a shadow. Routing reads only the first fields, which fit in one cache line."""
 
-# Copied whole by a checkpoint.
-_SCALARS: Final = """now seed latency_ms jitter_ms batch_ms target_height instance_count
-    type_offset height_offset round_offset value_offset header_size vote_types
-    progress_time quiet_time highest_round round_change_count
-    unfinished_count conflict_height ignores_conflict highest_output_height highest_height
-    any_conflict_height highest_any_height
-    digest step_count event_count delivery_count is_exhausted
-    event_top free_chunk record_count arena_address arena_size ready_head ready_tail
-    row_count timed_row_count partition_count matched_count request_count
-    stop_event_count stop_height is_single_stepping
-    scratch_address last_node inbox_length input_type has_shadows collects_features feature_count"""
+    identity: int
+    finalized_height: int
+    status: int
+    queue_head: int
+    queue_tail: int
+    is_ready: int
+    paused_until: int
+    shadow_count: int
+    context: int
+    inbox_address: int
+    step_address: int
+    outbox_address: int
+    outbox_length: int
+    client: int
+    is_honest: int
+    keeps_disk: int
+    first_shadow: int
+    skew_ms: int
+    has_restarted: int
+    output_size: int
+    height: int
+    round_number: int
+    state_code: int
+    timer_generations: Annotated[list[int], abi.TIMER_COUNT]
 
-STATE: Final = _define(
-    _SCALARS,
-    ("ready", np.int64, MAX_INSTANCES),
-    ("wheel", WHEEL_SLOT, WHEEL_SIZE + 1),
-    ("nodes", NODE, MAX_INSTANCES * (1 + MAX_SHADOWS)),
+
+class Event:
+    time: int
+    subject: Annotated[int, np.int32]
+    node: Annotated[int, np.int16]
+    kind: Annotated[int, np.int16]
+
+
+class StoredRecord:
+    """An input or output. `header` is the record header with which a node receives it.
+
+    `input_type` is that of the input which caused it (NONE: injected). `digest` is set only with shadows.
+    """
+
+    header: int
+    address: int
+    node: int
+    client: int
+    state_code: int
+    has_restarted: int
+    kind: int
+    type: int
+    height: int
+    round_number: int
+    time: int
+    input_type: int
+    digest: int
+
+
+class Row:
+    """A compiled rule. Node sets are two 64-bit masks. `end_time` is NONE until the row starts."""
+
+    height: int
+    round_number: int
+    type: int
+    senders_low: int
+    senders_high: int
+    time_ms: int
+    skip: int
+    action: int
+    targets_low: int
+    targets_high: int
+    duration_ms: int
+    amount: int
+    address: int
+    rule_index: int
+    end_time: int
+
+
+class Request:
+    kind: int
+    subject: int
+    detail: int
+
+
+class SelectedRecord:
+    """A record that Python asked for. Its payload is a range of the arena."""
+
+    argument: int
+    detail: int
+    start: int
+    end: int
+
+
+class Height:
+    """The first honest finalization, a mask of the clients with one, and the first by any node."""
+
+    record: int
+    clients: int
+    any_record: int
+
+
+class KernelState:
+    """A checkpoint copies everything before `nodes` as one block."""
+
+    now: int
+    seed: int
+    latency_ms: int
+    jitter_ms: int
+    batch_ms: int
+    target_height: int
+    instance_count: int
+    type_offset: int
+    height_offset: int
+    round_offset: int
+    value_offset: int
+    header_size: int
+    vote_types: int
+    progress_time: int
+    quiet_time: int
+    highest_round: int
+    round_change_count: int
+    unfinished_count: int
+    conflict_height: int
+    ignores_conflict: int
+    highest_output_height: int
+    highest_height: int
+    any_conflict_height: int
+    highest_any_height: int
+    digest: int
+    step_count: int
+    event_count: int
+    delivery_count: int
+    is_exhausted: int
+    event_top: int
+    free_chunk: int
+    record_count: int
+    arena_address: int
+    arena_size: int
+    ready_head: int
+    ready_tail: int
+    row_count: int
+    timed_row_count: int
+    partition_count: int
+    matched_count: int
+    request_count: int
+    stop_event_count: int
+    stop_height: int
+    is_single_stepping: int
+    scratch_address: int
+    last_node: int
+    inbox_length: int
+    input_type: int
+    has_shadows: int
+    collects_features: int
+    feature_count: int
+    ready: Annotated[list[int], MAX_INSTANCES]
+    wheel: Annotated[list[Queue], WHEEL_SIZE + 1]
+    nodes: Annotated[list[Node], MAX_INSTANCES * (1 + MAX_SHADOWS)]
     # Where a step stores its outbox address, then a copy of its inbox.
-    ("scratch", np.uint8, 8 + abi.INBOX_CAPACITY),
-    ("partitions", np.int32, ROW_CAPACITY),
-    ("matched", np.int32, ROW_CAPACITY),
-    ("requests", REQUEST, ROW_CAPACITY),
-    ("rows", ROW, ROW_CAPACITY),
-    ("heights", HEIGHT, HEIGHT_CAPACITY),
-    ("events", EVENT, EVENT_CAPACITY),
-    ("records", RECORD, RECORD_CAPACITY),
-    ("selection", SELECTED, RECORD_CAPACITY),
-    ("step_digests", np.uint16, STEP_DIGEST_CAPACITY),
-    ("seen_features", np.uint8, FEATURE_CAPACITY),
-    ("new_features", np.int32, FEATURE_CAPACITY),
-)
+    scratch: Annotated[list[Annotated[int, np.uint8]], 8 + abi.INBOX_CAPACITY]
+    partitions: Annotated[list[Annotated[int, np.int32]], ROW_CAPACITY]
+    matched: Annotated[list[Annotated[int, np.int32]], ROW_CAPACITY]
+    requests: Annotated[list[Request], ROW_CAPACITY]
+    rows: Annotated[list[Row], ROW_CAPACITY]
+    heights: Annotated[list[Height], HEIGHT_CAPACITY]
+    events: Annotated[list[Event], EVENT_CAPACITY]
+    records: Annotated[list[StoredRecord], RECORD_CAPACITY]
+    selection: Annotated[list[SelectedRecord], RECORD_CAPACITY]
+    step_digests: Annotated[list[Annotated[int, np.uint16]], STEP_DIGEST_CAPACITY]
+    seen_features: Annotated[list[Annotated[int, np.uint8]], FEATURE_CAPACITY]
+    new_features: Annotated[list[Annotated[int, np.int32]], FEATURE_CAPACITY]
+
+
+# An array of one record, as Python passes the state to compiled code.
+KernelStates = Sequence[KernelState]
+STATE: Final = create_record_type(KernelState)

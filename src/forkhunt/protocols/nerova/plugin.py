@@ -45,6 +45,9 @@ class Nerova(Protocol):
     def get_fault_limit(self, total_weight: int) -> int:
         return (total_weight - 1) // 3
 
+    def get_quorum(self, total_weight: int) -> int:
+        return 2 * total_weight // 3 + 1
+
     def get_initial_weights(self, scenario: Scenario) -> Sequence[int]:
         return genesis.get_initial_weights(scenario)
 

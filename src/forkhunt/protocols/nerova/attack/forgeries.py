@@ -42,10 +42,10 @@ def generate_vote_list(random: Random) -> VoteList:
     return VoteList(random.choice(PADDINGS), random.random() < 0.3) if random.random() < 0.85 else VoteList()
 
 
-def generate_block(random: Random, round_number: int | None, oddity_rate: float) -> BlockChoice:
-    """Return a derived block, which has a padded certificate or a defect at `oddity_rate`."""
-    parent_votes = generate_vote_list(random) if random.random() < oddity_rate else None
-    defect = random.choice(_DEFECTS) if random.random() < oddity_rate / 3 else "none"
+def generate_block(random: Random, round_number: int | None, defect_probability: float) -> BlockChoice:
+    """Return a derived block, which has a padded certificate or a defect at `defect_probability`."""
+    parent_votes = generate_vote_list(random) if random.random() < defect_probability else None
+    defect = random.choice(_DEFECTS) if random.random() < defect_probability / 3 else "none"
     return BlockChoice(round_number, random.choice((1, 2, 2)), parent_votes, defect)
 
 
@@ -56,7 +56,7 @@ def replace_proposal(scenario: Scenario, height: int, block: BlockChoice) -> Sce
     return add_rules(scenario, rules, [ProposerChoice(height, 0, scenario.byzantine)])
 
 
-def _choose_victims(random: Random, scenario: Scenario) -> Nodes:
+def _choose_receivers(random: Random, scenario: Scenario) -> Nodes:
     """Return a few honest nodes, one of each client, or many."""
     order = shuffle_nodes(random, get_honest_nodes(scenario))
     if random.random() < 0.7:
@@ -84,7 +84,7 @@ def generate_forgery(random: Random, scenario: Scenario) -> Scenario:
     kind = random.random()
     if kind < 0.3:
         return replace_proposal(scenario, height, generate_block(random, None, 0.8))
-    victims = _choose_victims(random, scenario)
+    receivers = _choose_receivers(random, scenario)
     block = generate_block(random, 0, 0.15)
     rules: list[Rule] = []
     proposers = []
@@ -96,13 +96,13 @@ def generate_forgery(random: Random, scenario: Scenario) -> Scenario:
             earlier_count=random.choice((0, 0, 1, 1, 2, 7)),
             later_count=random.choice((0, 0, 0, 1, 2)),
         )
-        rules.append(Forge(at=at, receivers=victims, forgery=forgery))
+        rules.append(Forge(at=at, receivers=receivers, forgery=forgery))
         if forgery.earlier_count and random.random() < 0.4:
-            # The victims lag, so that they execute the batch's real commits, and its set changes, first.
+            # The receivers lag, so that they execute the batch's real commits, and its set changes, first.
             missed = range(max(1, height - forgery.earlier_count), height + 1)
-            rules += [Drop(at=Match(earlier), receivers=victims, duration_ms=400) for earlier in missed]
+            rules += [Drop(at=Match(earlier), receivers=receivers, duration_ms=400) for earlier in missed]
         elif at.type == "precommit" or random.random() < 0.3:
-            rules.append(Drop(at=Match(height, 0, "precommit"), receivers=victims, duration_ms=300))
+            rules.append(Drop(at=Match(height, 0, "precommit"), receivers=receivers, duration_ms=300))
     else:
         # An offset of 1 sends everything early, through the next-height buffer, and 2 is beyond it.
         offset = min(height - 1, random.choices((0, 1, 2), (13, 6, 1))[0])
@@ -110,7 +110,7 @@ def generate_forgery(random: Random, scenario: Scenario) -> Scenario:
         proposal = ForgedProposal(height_offset=offset, block=block, impersonates=random.random() < 0.2)
         votes = ForgedVotes(height_offset=offset, block=block, padding=random.choice(_VOTE_PADDINGS))
         flood = _generate_flood(random, block, offset) if random.random() < 0.4 else []
-        rules += [Forge(at=at, receivers=victims, forgery=forgery) for forgery in (proposal, votes, *flood)]
+        rules += [Forge(at=at, receivers=receivers, forgery=forgery) for forgery in (proposal, votes, *flood)]
         if random.random() < 0.7:
             proposers.append(ProposerChoice(height, 0, scenario.byzantine))
     return add_rules(scenario, rules, proposers)

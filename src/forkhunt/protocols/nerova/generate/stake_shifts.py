@@ -15,22 +15,22 @@ from forkhunt.protocols.nerova.wire.codec import MAX_BLOCK_TRANSACTIONS
 from forkhunt.protocols.nerova.wire.ledger_codec import MAX_STEPS
 
 # Pays for the bonds. Random transactions rarely use this address.
-_SPONSOR: Final = "account:63"
+_FUNDING_ACCOUNT: Final = "account:63"
 
 
 def _choose_changes(random: Random, scenario: Scenario) -> dict[int, int]:
     """Return the difference in stake by node."""
     stakes = scenario.stakes
     ranking = rank_nodes(get_node_addresses(scenario), stakes)
-    seat_count = get_genesis(scenario).max_validators
-    if seat_count < len(ranking) and random.random() < 0.7:
+    validator_count = get_genesis(scenario).max_validators
+    if validator_count < len(ranking) and random.random() < 0.7:
         # Members and candidates tie, or change ranks.
-        members, candidates = ranking[:seat_count], ranking[seat_count:]
-        movers, target = random.choice(((candidates, members[-1]), (members, candidates[0])))
-        movers = random.sample(movers, min(len(movers), random.choice((1, 2, 4))))
+        members, candidates = ranking[:validator_count], ranking[validator_count:]
+        changed_nodes, target = random.choice(((candidates, members[-1]), (members, candidates[0])))
+        changed_nodes = random.sample(changed_nodes, min(len(changed_nodes), random.choice((1, 2, 4))))
         return {
             node: max(0, stakes[target] + random.choice((0, 0, 0, 0, 1, -1))) - stakes[node]
-            for node in movers
+            for node in changed_nodes
         }
     honest = shuffle_nodes(random, get_honest_nodes(scenario))
     cohort = honest[: random.randint(1, max(1, len(honest) // 2))]
@@ -61,7 +61,7 @@ def add_stake_shift(random: Random, scenario: Scenario, height: int) -> Scenario
         if change > 0
     ]
     transactions = [
-        Transaction(_SPONSOR, steps=tuple(bonds[start : start + MAX_STEPS]))
+        Transaction(_FUNDING_ACCOUNT, steps=tuple(bonds[start : start + MAX_STEPS]))
         for start in range(0, len(bonds), MAX_STEPS)
     ]
     transactions += [
@@ -70,8 +70,10 @@ def add_stake_shift(random: Random, scenario: Scenario, height: int) -> Scenario
         if change < 0
     ]
     genesis = get_genesis(scenario)
-    if bonds and all(account.address != _SPONSOR for account in genesis.accounts):
-        genesis = replace(genesis, accounts=(*genesis.accounts, Account(_SPONSOR, min(total, headroom))))
+    if bonds and all(account.address != _FUNDING_ACCOUNT for account in genesis.accounts):
+        genesis = replace(
+            genesis, accounts=(*genesis.accounts, Account(_FUNDING_ACCOUNT, min(total, headroom)))
+        )
     node = random.choice(list_entry_nodes(scenario))
     rules = [create_submit(height, node, item) for item in transactions[:MAX_BLOCK_TRANSACTIONS]]
     return limit_byzantine_power(replace(scenario, genesis=genesis, rules=(*scenario.rules, *rules)))

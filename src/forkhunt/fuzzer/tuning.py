@@ -1,0 +1,72 @@
+"""The tuning constants of the search. Those without a comment share the one above them."""
+
+from typing import Final
+
+# Some bugs need a long history. Long runs use the smallest clusters, where a height is cheapest.
+LONG_RUN_PROBABILITY: Final = 0.08
+LONG_RUN_FACTORS: Final = (2, 4, 4, 4, 8, 8, 16, 32)
+
+# A plug-in's schedules reflect what its author expected, so a few are replaced by general ones.
+GENERAL_SCHEDULE_PROBABILITY: Final = 0.04
+
+# A voting bug forks only if its client has most of the stake, and other bugs need an even mix.
+SUSPECT_PROBABILITY: Final = 0.5
+
+# Each kind of input is absent from some scenarios, so that a frequent bug in it hides no other.
+BYZANTINE_PROBABILITY: Final = 0.8
+TRANSACTION_PROBABILITY: Final = 0.7
+SCHEDULE_PROBABILITY: Final = 0.55
+TWIN_PROBABILITY: Final = 0.15
+RESTART_PROBABILITY: Final = 0.5
+
+# Unrelated forgeries often derail a schedule.
+SCHEDULED_FORGERY_PROBABILITY: Final = 0.3
+FORGERY_PROBABILITY: Final = 0.7
+
+# Cumulative. Real stakes are Zipf; equal and small ones put quorums at exact boundaries.
+ZIPF_STAKE_THRESHOLD: Final = 0.55
+EQUAL_STAKE_THRESHOLD: Final = 0.8
+
+# Nodes without power, and totals near an integer limit, take code paths of their own.
+ZERO_STAKE_PROBABILITY: Final = 0.15
+HUGE_STAKE_PROBABILITY: Final = 0.2
+
+# Many light Byzantine nodes matter to a client that counts signers instead of power.
+LIGHT_BYZANTINE_PROBABILITY: Final = 0.25
+
+# Cumulative. The default network batches the most deliveries into a step, so it is the cheapest.
+DEFAULT_NETWORK_THRESHOLD: Final = 0.8
+FAST_NETWORK_THRESHOLD: Final = 0.9
+
+# From well below a round to several rounds.
+DURATIONS_MS: Final = (30, 100, 300, 600, 1000, 2000)
+
+# From below a block interval to a day.
+SKEWS_MS: Final = (50, 500, 5000, 60_000, 3_600_000, 86_400_000)
+
+# Spreads timed faults over a run.
+TYPICAL_HEIGHT_MS: Final = 300
+
+# A process crash matters only before a later power loss, so most crashes lose power.
+PROCESS_CRASH_PROBABILITY: Final = 0.25
+
+# A protocol position survives a change of timing, and a time does not.
+TIMED_MATCH_PROBABILITY: Final = 0.15
+
+# Most heights have one round, so a rule for a later one rarely fires.
+ANY_ROUND_PROBABILITY: Final = 0.6
+
+# A fault that only some nodes see makes their views differ.
+RECEIVER_GROUP_PROBABILITY: Final = 0.6
+
+# Recovery bugs need a crash between two file operations.
+FILE_CRASH_PROBABILITY: Final = 0.6
+
+# A wipe adds little to a node that is already Byzantine.
+WIPE_PROBABILITY: Final = 0.05
+
+# Beyond this many rules, a mutant loses some instead of gaining more.
+MUTANT_RULE_LIMIT: Final = 150
+
+# An added attack is a forgery or else a schedule, which finds more.
+MUTANT_FORGERY_PROBABILITY: Final = 0.4
