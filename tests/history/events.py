@@ -186,6 +186,12 @@ class Replay(Event):
     outcome: str
 
 
+class UnfinishedCycle(Event):
+    """The load's cycle `name` had not run to its end once when the run ended."""
+
+    name: str
+
+
 class Audit(Event):
     """After `start`, with all faults undone, the load read everything back."""
 
@@ -206,6 +212,7 @@ AnyEvent = (
     | Inspection
     | Crash
     | Replay
+    | UnfinishedCycle
     | Audit
 )
 

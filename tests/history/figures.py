@@ -18,6 +18,7 @@ from history.events import (
     Replay,
     Request,
     Rerun,
+    UnfinishedCycle,
     UnitFinished,
 )
 
@@ -88,6 +89,7 @@ def compute_figures(events: Sequence[Event]) -> dict[str, Any]:
         "rerun_count": sum(rerun.scenario_count for rerun in reruns),
         "diverging_rerun_count": sum(len(rerun.diverging) for rerun in reruns),
         "failing_rerun_count": sum(len(rerun.failing) for rerun in reruns),
+        "unfinished_cycles": sorted(item.name for item in select_events(events, UnfinishedCycle)),
         "inspected_disk_count": len(select_events(events, Inspection)),
         "replay_count": sum(replay.replay_count for replay in replays),
         "unreplayed_form_count": len(
@@ -107,6 +109,7 @@ def find_coverage_gaps(figures: dict[str, Any]) -> list[str]:
     counts |= {name: figures["known_scenario_counts"][name] for name in ("hit", "report", "submitted")}
     counts |= {name: figures[name] for name in ("rerun_count", "inspected_disk_count")}
     gaps = [f"{name} is 0" for name, count in counts.items() if not count]
+    gaps += [f"the cycle {name!r} is unfinished" for name in figures["unfinished_cycles"]]
     return gaps + ["some hits have no scenario"] * bool(figures["unlisted_hit_count"])
 
 

@@ -136,8 +136,8 @@ class Load:
             return self._start_campaign(release, SMALL_SCENARIO_LIMIT, uploads_builds=True), release.witness
         return None
 
-    def has_completed_cycles(self, names: Collection[str]) -> bool:
-        return self._completed_cycles.issuperset(names)
+    def get_unfinished_cycles(self, names: Collection[str]) -> set[str]:
+        return set(names) - self._completed_cycles
 
     def send_write(self, route: str) -> Request:
         """Try once to start a campaign of one scenario. A gate query shows whether that write survives."""

@@ -1,10 +1,10 @@
 """One run on this machine: start a cluster and the load, inject faults, and read everything back."""
 
 from collections.abc import Collection, Iterable
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
-from history.events import Recorder, load_history
+from history.events import Recorder, UnfinishedCycle, load_history
 from history.faults import FaultInjector
 from history.load import CYCLES, Load, LoadOptions
 from history.local_cluster import LocalCluster
@@ -37,9 +37,13 @@ def run_locally(
         try:
             for kind in fault_kinds:
                 injector.inject_fault(kind)
-            wait_until(
-                lambda: load.has_completed_cycles(awaited_cycles), f"the load has run {awaited_cycles}"
-            )
+            # The audit and the checks still run after a timeout, which is a coverage gap.
+            with suppress(TimeoutError):
+                wait_until(
+                    lambda: not load.get_unfinished_cycles(awaited_cycles), "the load's cycles have run"
+                )
+            for name in load.get_unfinished_cycles(awaited_cycles):
+                recorder.record_event(UnfinishedCycle(name))
         finally:
             load.stop()
         cluster.delete_caches()
