@@ -9,7 +9,7 @@ from forkhunt.cluster.admin.launcher import initialize_cluster
 from forkhunt.cluster.config import Address
 from history.disks import compile_fsync_library
 from history.events import COORDINATORS, STORAGE_NODES
-from history.network import Network
+from history.network import start_network_process
 from history.node_main import VARIANT_VARIABLE
 from history.nodes import Node
 
@@ -29,7 +29,7 @@ class LocalCluster:
             [addresses[name] for name in STORAGE_NODES],
             [addresses[name] for name in COORDINATORS],
         )
-        self.network = Network()
+        self._network_process, self.network = start_network_process()
         self.workers = tuple(f"worker-{index}" for index in range(worker_count))
         self.nodes: dict[str, Node] = {}
         library = compile_fsync_library(directory)
@@ -71,5 +71,6 @@ class LocalCluster:
     def close(self) -> None:
         self.kill_nodes(self.nodes)
         self.network.close()
+        self._network_process.shutdown()
         for reservation in self._reservations.values():
             reservation.close()
