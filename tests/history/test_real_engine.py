@@ -70,7 +70,7 @@ def test_build_that_never_finalizes_is_incomplete(
 ) -> None:
     silent = build_clients(patches=[PATCHES_DIRECTORY / "never-finalizes.patch"])
     verdict = wait_until_settled(client, start_campaign(client, silent)).verdict
-    assert (verdict.verdict, get_reason_codes(verdict)) == ("incomplete", {"minimum"})
+    assert (verdict.verdict, get_reason_codes(verdict)) == ("incomplete", {"minimum", "report"})
     assert wait_until_settled(client, start_campaign(client, clean_builds)).verdict.verdict == "clean"
 
 
