@@ -21,9 +21,8 @@ from forkhunt.files.loading import load_campaign
 from forkhunt.files.plugins import load_protocol
 from forkhunt.fuzzer import search
 from forkhunt.model.work import ExploreRequest
-from forkhunt.runtimes.interface import EDGE_MAP_SIZE
 from forkhunt.runtimes.loader import load_runtime
-from forkhunt.runtimes.wasm.runtime import WasmInstance
+from forkhunt.runtimes.wasm.probes import ProbedRuntime, Probes
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.simulator.state import FEATURE_CAPACITY
 
@@ -39,25 +38,14 @@ VARIANTS = {
 
 
 class EdgeSimulator(Simulator):
-    """Reports the builds' new edges as features."""
-
-    def __init__(self, protocol, runtimes):
-        super().__init__(protocol, runtimes)
-        self._edge_maps = {runtime: np.zeros(EDGE_MAP_SIZE, np.uint8) for runtime in runtimes.values()}
-        stop_instance = WasmInstance.stop
-
-        def collect_and_stop(instance):
-            instance.collect_edges(self._edge_maps[instance._runtime])
-            stop_instance(instance)
-
-        WasmInstance.stop = collect_and_stop
+    """Reports the builds' new basic blocks as features."""
 
     def run(self, scenario, *, collects_features=False, **options):
         result = super().run(scenario, **options)
         features = []
         for name, runtime in self.runtimes.items():
-            edges = np.flatnonzero(self._edge_maps[runtime]) + zlib.crc32(name.encode())
-            self._edge_maps[runtime][:] = 0
+            edges = np.flatnonzero(runtime.tables.block_counts) + zlib.crc32(name.encode())
+            runtime.clear_counters()
             edges %= FEATURE_CAPACITY
             features += edges[self._memory.seen_features[edges] == 0].tolist()
         self._memory.seen_features[features] = 1
@@ -68,7 +56,10 @@ def measure_variant(trial):
     name, variant, budget, seed = trial
     search._MUTATION_SHARE, search._SHADOW_SHARE, has_edges = VARIANTS[variant]
     builds = load_campaign(get_campaign_path(name))[1]
-    runtimes = {client: load_runtime(build, instrumented=has_edges) for client, build in builds.items()}
+    runtimes = {
+        client: ProbedRuntime(build, Probes.BLOCKS) if has_edges else load_runtime(build)
+        for client, build in builds.items()
+    }
     engine = LocalEngine((EdgeSimulator if has_edges else Simulator)(load_protocol("nerova"), runtimes))
     engine.explore(ExploreRequest(seed=0, event_budget=1))
     started, hit_count, corpus = time.process_time(), 0, ()

@@ -1,4 +1,5 @@
 # CC must be zig's C compiler, for example CC="python -m ziglang cc".
+ZIG = $(CC:cc=)
 CLANG_TIDY ?= clang-tidy
 VECTORS ?= ../../spec/vectors
 # Trapping needs no sanitizer runtime, which zig would have to compile first.
@@ -20,12 +21,20 @@ with_temporary = temporary=$$(mktemp -d) && trap 'rm -rf "$$temporary"' EXIT
 
 .PHONY: wasm daemon test lint
 
+# zig compiles its C library with DWARF that holds absolute paths, unless -s strips the whole module. So the
+# link command that -v prints is run again without -s, and -Xclang keeps the client's own line tables.
 wasm:
 	$(with_temporary) && \
-	$(CC) $(LANGUAGE) $(WASM_TARGET) -mexec-model=reactor -O2 -flto -g0 \
-		-Wl,-z,stack-size=131072 $(CORE) $(WASM) -o "$$temporary/client.wasm" && \
-	$(CC) $(LANGUAGE) -O1 -s tools/strip_dwarf.c -o "$$temporary/strip_dwarf" && \
-	"$$temporary/strip_dwarf" < "$$temporary/client.wasm" > "$(output)"
+	library=$$($(ZIG) env | sed -n 's/.*\.lib_dir = "\(.*\)".*/\1/p') && \
+	{ $(CC) -v -s $(LANGUAGE) $(WASM_TARGET) -mexec-model=reactor -O2 -flto \
+		-Xclang -debug-info-kind=line-tables-only -Xclang -dwarf-version=4 \
+		-fdebug-compilation-dir=clients/c "-fdebug-prefix-map=$$library=/zig/lib" \
+		-Wl,-z,stack-size=131072 $(CORE) $(WASM) -o "$$temporary/client.wasm" 2> "$$temporary/log" || \
+		{ grep -E -A 2 'error|warning' "$$temporary/log" | grep -v -e -cc1 >&2; exit 1; }; } && \
+	options=$$(sed -n 's/^wasm-ld \(.*\) -s \(.*\) -o \/.*/\1 \2/p' "$$temporary/log") && \
+	sed -n 's/^wasm-ld .* -o \//\//p' "$$temporary/log" | sed 's| /|\n/|g' | \
+		xargs -d '\n' $(ZIG) wasm-ld $$options -o && \
+	cp "$$temporary/client.wasm" "$(output)"
 
 daemon:
 	$(CC) $(LANGUAGE) $(DAEMON_TARGET) -static -pthread -O2 -flto -g0 $(CORE) $(DAEMON) -o "$(output)"
@@ -41,9 +50,8 @@ lint:
 	$(CC) $(LANGUAGE) $(WARNINGS) -O1 -g0 $(WASM_TARGET) -mexec-model=reactor $(CORE) $(WASM) \
 		-o "$$temporary/wasm" && \
 	$(CC) $(LANGUAGE) $(WARNINGS) -O1 -g0 $(CORE) $(DAEMON) -o "$$temporary/daemon" && \
-	$(CC) $(LANGUAGE) $(WARNINGS) -O1 -g0 $(CORE) $(TESTS) -o "$$temporary/tests" && \
-	$(CC) $(LANGUAGE) $(WARNINGS) -O1 -g0 tools/strip_dwarf.c -o "$$temporary/strip_dwarf"
+	$(CC) $(LANGUAGE) $(WARNINGS) -O1 -g0 $(CORE) $(TESTS) -o "$$temporary/tests"
 ifneq ($(CLANG_TIDY),)
-	printf '%s\n' $(CORE) $(DAEMON) $(TESTS) tools/strip_dwarf.c | \
+	printf '%s\n' $(CORE) $(DAEMON) $(TESTS) | \
 		xargs -P 8 -I {} $(CLANG_TIDY) --quiet {} -- $(LANGUAGE)
 endif

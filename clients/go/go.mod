@@ -1,3 +1,3 @@
-module nerova/client
+module clients/go
 
 go 1.26

@@ -1,7 +1,7 @@
 """Time the WebAssembly runtime on Nerova builds: `python tests/runtimes/benchmark_wasm.py BUILD...`.
 
 Records a fault-free run of 32 nodes and 10 heights, with one record a step, then replays it from compiled
-code on the plain and the instrumented build alternately. Prints medians, and the range of the step time.
+code on the plain build and each probed one alternately. Prints medians, and the range of the step time.
 """
 
 import resource
@@ -12,11 +12,12 @@ from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
-from wasm_harness import EPOCH_NS, MILLISECOND, load_file, record_cluster
+from wasm_harness import ALL_PROBES, EPOCH_NS, MILLISECOND, load_file, record_cluster
 
 from forkhunt.runtimes.compilation import compile_function
-from forkhunt.runtimes.interface import EDGE_MAP_SIZE, Runtime
+from forkhunt.runtimes.interface import Runtime
 from forkhunt.runtimes.pointers import call_function, copy_memory
+from forkhunt.runtimes.wasm.probes import Probes
 
 NODE_COUNT = 32
 HEIGHT = 10
@@ -41,7 +42,7 @@ def count_page_faults() -> int:
 
 
 def measure_run(runtime: Runtime, steps: NDArray[np.int64], expected_length: int) -> dict[str, float]:
-    edge_map, outbox = np.full(EDGE_MAP_SIZE, 0, np.uint8), np.zeros(1, np.int64)
+    outbox = np.zeros(1, np.int64)
     times = [time.perf_counter()]
     instances = [runtime.start(index) for index in range(NODE_COUNT)]
     times.append(time.perf_counter())
@@ -49,26 +50,22 @@ def measure_run(runtime: Runtime, steps: NDArray[np.int64], expected_length: int
     if replay_steps(steps, nodes, outbox.ctypes.data) != expected_length:
         raise RuntimeError("the replay differs from the recording")
     times.append(time.perf_counter())
-    for instance in instances:
-        instance.collect_edges(edge_map)
-    times.append(time.perf_counter())
     instances[0].save()
     times.append(time.perf_counter())
     for instance in instances:
         instance.stop()
     times.append(time.perf_counter())
-    start, replay, collect, save, stop = np.diff(times) * 1e6
+    start, replay, save, stop = np.diff(times) * 1e6
     return {
         "step_ns": replay * 1000 / len(steps),
         "start_stop_us": (start + stop) / NODE_COUNT,
-        "collect_us": collect / NODE_COUNT,
         "save_us": save,
-        "edges": np.count_nonzero(edge_map),
     }
 
 
 def benchmark_build(path: Path) -> None:
-    runtimes = {"plain": load_file(path), "instrumented": load_file(path, instrumented=True)}
+    runtimes = {"plain": load_file(path), **{kind.name: load_file(path, kind) for kind in Probes}}
+    runtimes["all"] = load_file(path, ALL_PROBES)
     recording = record_cluster(runtimes["plain"], NODE_COUNT, HEIGHT)
     inboxes = np.frombuffer(b"".join(step.inbox for step in recording), np.uint8)
     addresses = np.cumsum([inboxes.ctypes.data, *(len(step.inbox) for step in recording)])

@@ -2,11 +2,11 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from wasm_harness import assemble_client, write_build
+from wasm_harness import assemble_client, load_file, write_build
 
 from forkhunt.builder.toolchains import run_with_toolchain
 from forkhunt.runtimes.interface import Runtime
-from forkhunt.runtimes.loader import load_runtime
+from forkhunt.runtimes.wasm.probes import Probes
 
 
 @pytest.fixture
@@ -20,9 +20,9 @@ def temporary_cache(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
 def load_client(tmp_path: Path, temporary_cache: Path) -> Callable[..., Runtime]:
     """Return a function from the arguments of `assemble_client` to a runtime."""
 
-    def load(step_code: str, declarations: str = "", *, instrumented: bool = False) -> Runtime:
+    def load(step_code: str, declarations: str = "", *, probes: Probes | None = None) -> Runtime:
         build = write_build(tmp_path, assemble_client(step_code, declarations))
-        return load_runtime(build, instrumented=instrumented)
+        return load_file(build.path, probes)
 
     return load
 

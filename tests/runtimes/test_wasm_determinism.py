@@ -9,9 +9,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from wasm_harness import load_file, record_cluster, replay_step, run_command, run_step
-
-from forkhunt.runtimes.interface import EDGE_MAP_SIZE
+from wasm_harness import ALL_PROBES, load_file, record_cluster, replay_step, run_command, run_step
 
 CLIENT_NAMES = ["c", "go", "rust"]
 
@@ -62,15 +60,12 @@ def test_results_are_equal_without_the_jit(go_probe_path):
     script = """
 import sys
 from pathlib import Path
-import numpy as np
-from wasm_harness import load_file, run_step
-runtime = load_file(Path(sys.argv[1]), instrumented=True)
+from wasm_harness import ALL_PROBES, load_file, run_step
+runtime = load_file(Path(sys.argv[1]), ALL_PROBES)
 for seed in (0, 2**63 - 1):
     instance = runtime.start(seed)
     print(run_step(instance), run_step(runtime.restore(instance.save())), run_step(instance, b"panic"))
-    edge_map = np.zeros(1 << 14, np.uint8)
-    instance.collect_edges(edge_map)
-    print(instance.get_failure(), instance.read_log(), edge_map.nonzero()[0].tolist())
+    print(instance.get_failure(), instance.read_log(), runtime.tables.block_counts.tolist())
     instance.stop()
 """
     compiled, interpreted = (
@@ -88,11 +83,11 @@ for seed in (0, 2**63 - 1):
 
 
 @pytest.mark.parametrize("name", CLIENT_NAMES)
-def test_bundled_client_repeats_with_coverage_and_from_snapshots(clean_builds, name):
+def test_bundled_client_repeats_with_probes_and_from_snapshots(clean_builds, name):
     path = clean_builds / f"{name}.wasm"
     recording = record_cluster(load_file(path), node_count=4, height=12)
-    runtime = load_file(path, instrumented=True)
-    edge_maps = []
+    runtime = load_file(path, ALL_PROBES)
+    counters = []
     for snapshot_interval in (len(recording), 7):
         instances = [runtime.start(index) for index in range(4)]
         for index, step in enumerate(recording, 1):
@@ -102,9 +97,9 @@ def test_bundled_client_repeats_with_coverage_and_from_snapshots(clean_builds, n
                 snapshot = instance.save()
                 instances[step.node_index] = runtime.restore(snapshot)
                 instance.stop()
-        edge_maps.append(np.zeros(EDGE_MAP_SIZE, np.uint8))
+        counters.append(runtime.counter_bytes.copy())
+        assert np.count_nonzero(runtime.tables.block_counts) > 100
+        runtime.clear_counters()
         for instance in instances:
-            instance.collect_edges(edge_maps[-1])
             instance.stop()
-    assert np.count_nonzero(edge_maps[0]) > 100
-    assert np.array_equal(*edge_maps)
+    assert np.array_equal(*counters)

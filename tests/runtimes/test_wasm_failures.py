@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 import wasmtime
-from wasm_harness import load_file, run_command, run_step, write_build
+from wasm_harness import ALL_PROBES, load_file, run_command, run_step, write_build
 
 from forkhunt.model.abi import OUTBOX_CAPACITY
 from forkhunt.runtimes.loader import load_runtime
@@ -139,14 +139,14 @@ def test_inbox_outside_the_memory_fails_the_first_step(tmp_path, temporary_cache
     assert instance.get_failure().startswith("invalid inbox")
 
 
-@pytest.mark.parametrize("instrumented", [False, True])
-def test_recursion_limit_is_the_logical_one(load_client, instrumented):
+@pytest.mark.parametrize("probes", [None, ALL_PROBES])
+def test_recursion_limit_is_the_logical_one(load_client, probes):
     # $descend is charged 64 bytes, 8 for its parameter and 1 for its 15 bytes of code.
     runtime = load_client(
         "(call $descend (local.get $input))",
         """(func $descend (param i32)
             (br_if 0 (i32.eqz (local.get 0))) (call $descend (i32.sub (local.get 0) (i32.const 1))))""",
-        instrumented=instrumented,
+        probes=probes,
     )
     deepest = (2 << 20) // 73 - 3
     assert run_command(runtime.start(1), deepest) is not None

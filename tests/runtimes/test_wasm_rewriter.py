@@ -5,10 +5,17 @@ import struct
 
 import pytest
 import wasmtime
-from wasm_harness import INBOX_OFFSET, OUTBOX_LENGTH, assemble_client, run_step, write_build
+from wasm_harness import (
+    ALL_PROBES,
+    INBOX_OFFSET,
+    OUTBOX_LENGTH,
+    assemble_client,
+    load_file,
+    run_step,
+    write_build,
+)
 
 from forkhunt.model.errors import InputError
-from forkhunt.runtimes.loader import load_runtime
 from forkhunt.runtimes.wasm.binary import Section, encode_integer, encode_module, encode_sized, read_sections
 from forkhunt.runtimes.wasm.compiler import create_engine
 from forkhunt.runtimes.wasm.decoder import skip_instruction
@@ -109,12 +116,12 @@ def run_original(content: bytes, inboxes: list[bytes]) -> list[bytes]:
     return outboxes
 
 
-@pytest.mark.parametrize("instrumented", [False, True])
-def test_generated_programs_behave_like_the_originals(tmp_path, temporary_cache, instrumented):
+@pytest.mark.parametrize("probes", [None, ALL_PROBES])
+def test_generated_programs_behave_like_the_originals(tmp_path, temporary_cache, probes):
     inboxes = [struct.pack("<I", number) for number in range(5)]
     for seed in range(100):
         content = generate_client(seed)
-        instance = load_runtime(write_build(tmp_path, content), instrumented=instrumented).start(1)
+        instance = load_file(write_build(tmp_path, content).path, probes).start(1)
         assert [run_step(instance, inbox) for inbox in inboxes] == run_original(content, inboxes), (
             f"seed {seed}"
         )
@@ -132,7 +139,7 @@ def test_corrupt_modules_are_refused_or_run(tmp_path, temporary_cache):
                 generator.choice([0, 1, 2, 0x7F, 0x80, generator.randrange(256)])
             ]
         try:
-            runtime = load_runtime(write_build(tmp_path, bytes(content)), instrumented=True)
+            runtime = load_file(write_build(tmp_path, bytes(content)).path, ALL_PROBES)
         except InputError as error:
             assert str(error).isprintable(), f"seed {seed}"
             continue

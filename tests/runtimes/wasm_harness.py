@@ -17,7 +17,9 @@ from forkhunt.model.scenario import EPOCH_MS
 from forkhunt.runtimes.interface import STEP_FAILED, Instance, Runtime
 from forkhunt.runtimes.loader import load_runtime
 from forkhunt.runtimes.pointers import call_function
+from forkhunt.runtimes.wasm.probes import ProbedRuntime, Probes
 
+ALL_PROBES = ~Probes(0)
 MILLISECOND = 1_000_000
 EPOCH_NS = EPOCH_MS * MILLISECOND
 INITIAL_PAGE_COUNT = 3
@@ -79,8 +81,9 @@ def write_build(directory: Path, content: bytes) -> Build:
     return describe_build(path)
 
 
-def load_file(path: Path, *, instrumented: bool = False) -> Runtime:
-    return load_runtime(describe_build(path), instrumented=instrumented)
+def load_file(path: Path, probes: Probes | None = None) -> Runtime:
+    build = describe_build(path)
+    return ProbedRuntime(build, probes) if probes else load_runtime(build)
 
 
 def run_step(

@@ -1,4 +1,4 @@
-module forkhunt/raft
+module clients/raft/go
 
 go 1.26
 

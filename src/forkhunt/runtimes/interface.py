@@ -3,12 +3,7 @@
 import typing
 from typing import Final
 
-import numpy as np
-from numpy.typing import NDArray
-
 STEP_FAILED: Final = -1
-# Size of a build's edge-coverage map, in one-byte entries.
-EDGE_MAP_SIZE: Final = 1 << 14
 
 
 class Instance(typing.Protocol):
@@ -32,9 +27,6 @@ class Instance(typing.Protocol):
 
     def read_log(self) -> bytes:
         """Return and clear the (bounded) text that the client logged."""
-
-    def collect_edges(self, edge_map: NDArray[np.uint8]) -> None:
-        """OR the edges that this instance executed into `edge_map`; a no-op if not instrumented."""
 
     def save(self) -> object:
         """Return a snapshot, taken between steps, for `Runtime.restore`."""

@@ -7,10 +7,10 @@ from forkhunt.runtimes.interface import Runtime
 from forkhunt.runtimes.wasm.runtime import WasmRuntime
 
 
-def load_runtime(build: Build, *, instrumented: bool = False, daemon: Daemon | None = None) -> Runtime:
-    """Load `build`, with edge coverage if `instrumented`. Keep the result: it pools instances."""
+def load_runtime(build: Build, *, daemon: Daemon | None = None) -> Runtime:
+    """Load `build`. Keep the result: it pools instances."""
     if build.runtime == "wasm":
-        return WasmRuntime(build, instrumented=instrumented)
+        return WasmRuntime(build)
     if daemon is None:
         raise InputError(f"build {build.path} is native, but the protocol has no daemon interface")
     # Imported here so that WebAssembly campaigns do not pay for its libraries at each start.

@@ -109,7 +109,7 @@ def _validate_build(build: Build) -> None:
         content = build.path.read_bytes()
         try:
             wasmtime.Module.validate(create_engine(multi_memory=False), content)
-            rewrite_module(content, instrumented=False)
+            rewrite_module(content)
         except (wasmtime.WasmtimeError, InputError) as error:
             reason = describe_error(error)
             raise InputError(f"build {build.digest} is corrupt or unsupported: {reason}") from None

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"nerova/client/core"
+	"clients/go/core"
 )
 
 func TestSenderQueuesNewestMessagesAndRequeuesAfterFailure(t *testing.T) {

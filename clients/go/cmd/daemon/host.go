@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"nerova/client/core"
+	"clients/go/core"
 )
 
 // A daemon is the core.Host of a native node. The node calls its Host methods with mutex held.

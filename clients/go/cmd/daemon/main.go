@@ -10,7 +10,7 @@ import (
 	"os"
 	"strings"
 
-	"nerova/client/core"
+	"clients/go/core"
 )
 
 func main() {

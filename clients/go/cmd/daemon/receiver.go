@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"nerova/client/core"
+	"clients/go/core"
 )
 
 // userIndex is the sender index of a connection whose frames are submitted transactions.

@@ -6,7 +6,7 @@ package main
 import (
 	"unsafe"
 
-	"nerova/client/core"
+	"clients/go/core"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"nerova/client/core"
+	"clients/go/core"
 )
 
 // Outbox record kinds.

@@ -8,7 +8,6 @@ from typing import Any, Final
 
 import cffi
 import numpy as np
-from numpy.typing import NDArray
 
 from forkhunt.model.abi import INBOX_CAPACITY
 from forkhunt.model.build import Build
@@ -77,9 +76,6 @@ class NativeInstance:
 
     def read_log(self) -> bytes:
         return self._node.console.take_log()
-
-    def collect_edges(self, edge_map: NDArray[np.uint8]) -> None:
-        """Native builds are not instrumented."""
 
     def save(self) -> object:
         raise NotImplementedError("native instances have no snapshots; check supports_snapshots")

@@ -1,6 +1,6 @@
 """Read and write the sections of a WebAssembly binary. Readers expect a validated module."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from enum import IntEnum
 from typing import Final, NamedTuple, TypeVar
 
@@ -44,12 +44,20 @@ class FunctionType(NamedTuple):
     results: bytes
 
 
+class Body(NamedTuple):
+    """The range of a function's instructions in the code section. `local_count` excludes parameters."""
+
+    start: int
+    end: int
+    local_count: int
+
+
 class Reader:
     """A cursor over encoded bytes. Reading past the end raises IndexError."""
 
-    def __init__(self, data: bytes) -> None:
+    def __init__(self, data: bytes, offset: int = 0) -> None:
         self.data = data
-        self.offset = 0
+        self.offset = offset
 
     def read_byte(self) -> int:
         self.offset += 1
@@ -95,16 +103,50 @@ def read_vector(data: bytes, read_item: Callable[[Reader], Item]) -> list[Item]:
     return [read_item(reader) for _ in range(reader.read_unsigned() if data else 0)]
 
 
-def read_sections(module: bytes) -> dict[Section, bytes]:
-    """Return the content of every section; that of an absent section is empty."""
-    sections = dict.fromkeys(Section, b"")
+def measure_vector_header(vector: bytes) -> int:
+    """Return the size of the item count that starts `vector`."""
+    reader = Reader(vector)
+    reader.read_unsigned()
+    return reader.offset
+
+
+def iterate_sections(module: bytes) -> Iterator[tuple[int, int, bytes]]:
+    """Yield the id of each section, and the offset and bytes of its content."""
     reader = Reader(module)
     reader.offset = len(HEADER)
     while reader.offset < len(module):
         section_id, content = reader.read_byte(), reader.read_sized()
+        yield section_id, reader.offset - len(content), content
+
+
+def read_sections(module: bytes) -> dict[Section, bytes]:
+    """Return the content of every section; that of an absent section is empty."""
+    sections = dict.fromkeys(Section, b"")
+    for section_id, _, content in iterate_sections(module):
         if section_id != Section.NAMES or Reader(content).read_name() == "name":
             sections[Section(section_id)] = content
     return sections
+
+
+def read_custom_sections(module: bytes) -> dict[str, bytes]:
+    """Return the payloads of the custom sections, by name."""
+    readers = [Reader(content) for kind, _, content in iterate_sections(module) if kind == Section.NAMES]
+    return {reader.read_name(): reader.data[reader.offset :] for reader in readers}
+
+
+def read_bodies(code_section: bytes) -> list[Body]:
+    """Return the function bodies in the content of a code section."""
+
+    def read_body(reader: Reader) -> Body:
+        end = reader.read_unsigned() + reader.offset
+        local_count = 0
+        for _ in range(reader.read_unsigned()):
+            local_count += reader.read_unsigned()
+            reader.read_byte()
+        start, reader.offset = reader.offset, end
+        return Body(start, end, local_count)
+
+    return read_vector(code_section, read_body)
 
 
 def read_function_names(name_section: bytes) -> dict[int, str]:

@@ -1,13 +1,12 @@
 """Rewrite the function bodies of a validated module. Compiled, as it visits every instruction."""
 
+from collections.abc import Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from forkhunt.runtimes.compilation import compile_function
-from forkhunt.runtimes.interface import EDGE_MAP_SIZE
-from forkhunt.runtimes.wasm import layout
 from forkhunt.runtimes.wasm import templates as code
 from forkhunt.runtimes.wasm.decoder import read_unsigned, skip_instruction, skip_integer
 from forkhunt.runtimes.wasm.jumps import DISPATCH_SIZE, resolve_jump, track_blocks
@@ -26,7 +25,8 @@ _INTEGER_SIZE: Final = 5
 
 # Indexes of counters.
 _OUTPUT_LENGTH: Final = 0
-_EDGE_COUNT: Final = 1
+_INSERTION_INDEX: Final = 1
+_INSTRUCTION_COUNT: Final = 2
 
 
 class TableWriteError(Exception):
@@ -40,6 +40,11 @@ class _Output(NamedTuple):
     counters: NDArray[np.int64]
     operands: NDArray[np.int64]
     dispatch: NDArray[np.int64]
+    # Rows of an offset in the input, and a range of `inserted_code`. The last row is a sentinel.
+    insertions: NDArray[np.int64]
+    inserted_code: bytes
+    # Rows of an instruction's offset in the output and in the input. It can be empty.
+    offset_map: NDArray[np.int64]
 
 
 @compile_function
@@ -80,10 +85,16 @@ def _write_template(output: _Output, template: int) -> None:
 
 
 @compile_function
-def _write_probe(output: _Output, probe_template: int) -> None:
-    output.operands[code.EDGE_OFFSET] = layout.EDGES + output.counters[_EDGE_COUNT] % EDGE_MAP_SIZE
-    output.counters[_EDGE_COUNT] += 1
-    _write_template(output, probe_template)
+def _start_instruction(output: _Output, offset: int) -> None:
+    """Map the instruction at `offset`, and write what is inserted before it."""
+    row = output.counters[_INSTRUCTION_COUNT]
+    if row < len(output.offset_map):
+        output.offset_map[row, 0], output.offset_map[row, 1] = output.counters[_OUTPUT_LENGTH], offset
+    output.counters[_INSTRUCTION_COUNT] += 1
+    while output.insertions[output.counters[_INSERTION_INDEX], 0] == offset:
+        row = output.counters[_INSERTION_INDEX]
+        _write_range(output, output.inserted_code, output.insertions[row, 1], output.insertions[row, 2])
+        output.counters[_INSERTION_INDEX] += 1
 
 
 @compile_function
@@ -105,9 +116,12 @@ def _write_prologue(output: _Output, section: bytes, start: int, end: int, param
         group_size, offset = read_unsigned(section, offset)
         local_count += group_size
         offset += 1
-    _write_integer(output, group_count + 1)
+    has_insertions = output.insertions[output.counters[_INSERTION_INDEX], 0] < end
+    _write_integer(output, group_count + (3 if has_insertions else 1))
     _write_range(output, section, groups_start, offset)
     _write_template(output, code.DECLARE_LOCALS)
+    if has_insertions:
+        _write_template(output, code.DECLARE_SCRATCH_LOCALS)
     for index in range(code.ADDED_LOCAL_COUNT):
         output.operands[code.STACK_LOCAL + index] = local_count + index
     # The last term stands for spilled temporaries, whose number depends on the host's code generator.
@@ -144,8 +158,7 @@ def _write_bodies(
     output: _Output,
     section: bytes,
     parameter_counts: NDArray[np.int64],
-    is_covered: NDArray[np.bool_],
-    probe_template: int,
+    is_client_code: NDArray[np.bool_],
 ) -> int:
     """Write the code section, and return -1 or the index of a body that modifies a table."""
     end = skip_integer(section, 0)
@@ -155,14 +168,15 @@ def _write_bodies(
         end = offset + size
         size_offset = output.counters[_OUTPUT_LENGTH]
         _write_integer(output, 0)
+        first_row = output.counters[_INSTRUCTION_COUNT]
         offset = _write_prologue(output, section, offset, end, parameter_counts[body_index])
         starts_block = True
         jump_offset, jump_label = 0, 0
         while offset < end:
             opcode = section[offset]
-            # An empty block adds nothing to the probe of the block after it.
-            if starts_block and is_covered[body_index] and opcode != code.END:
-                _write_probe(output, probe_template)
+            _start_instruction(output, offset)
+            if starts_block and is_client_code[body_index] and opcode != code.END:
+                _write_template(output, code.CHARGE_BLOCK)
             next_offset = skip_instruction(section, offset)
             if offset == jump_offset:
                 _write_byte(output, code.BR)
@@ -174,6 +188,8 @@ def _write_bodies(
             track_blocks(output.dispatch, section, offset)
             starts_block = opcode in _BRANCH_POINTS
             offset = next_offset
+        if first_row < len(output.offset_map):  # The prologue counts as a part of the first instruction.
+            output.offset_map[first_row, 0] = size_offset
         _store_integer(output, size_offset, output.counters[_OUTPUT_LENGTH] - size_offset - _INTEGER_SIZE)
     return -1
 
@@ -181,22 +197,30 @@ def _write_bodies(
 def rewrite_bodies(
     section: bytes,
     parameter_counts: list[int],
-    is_covered: list[bool],
+    is_client_code: list[bool],
     module_operands: dict[int, int],
+    insertions: Sequence[tuple[int, bytes]],
     *,
-    instrumented: bool,
-) -> tuple[bytes, int]:
-    """Return the rewritten code `section` and its number of edges. The lists have one entry for each body."""
+    maps_offsets: bool,
+) -> tuple[bytes, NDArray[np.int64]]:
+    """Return the rewritten code `section`, and the offset map if `maps_offsets`.
+
+    The lists have one entry for each body. `insertions` holds code to write before the instructions at the
+    given offsets, in the order of the offsets.
+    """
     operands = np.array([module_operands.get(index, 0) for index in range(code.OPERAND_COUNT)], np.int64)
-    arrays = np.array(parameter_counts, np.int64), np.array(is_covered, np.bool_)
+    arrays = np.array(parameter_counts, np.int64), np.array(is_client_code, np.bool_)
     dispatch = np.zeros(DISPATCH_SIZE, np.int64)
-    length = 0
+    rows = np.array([(offset, 0, len(text)) for offset, text in [*insertions, (len(section), b"")]], np.int64)
+    rows[:, 2] = np.cumsum(rows[:, 2])
+    rows[1:, 1] = rows[:-1, 2]
+    inserted_code = b"".join(text for _, text in insertions)
+    length = instruction_count = 0
     for _ in ("measure", "write"):
-        output = _Output(np.empty(length, np.uint8), np.zeros(2, np.int64), operands, dispatch)
-        body_index = _write_bodies(
-            output, section, *arrays, code.RECORD_EDGE if instrumented else code.SKIP_EDGE
-        )
-        if body_index >= 0:
+        data, counters = np.empty(length, np.uint8), np.zeros(3, np.int64)
+        offset_map = np.empty((instruction_count * maps_offsets, 2), np.int64)
+        output = _Output(data, counters, operands, dispatch, rows, inserted_code, offset_map)
+        if (body_index := _write_bodies(output, section, *arrays)) >= 0:
             raise TableWriteError(body_index)
-        length = output.counters[_OUTPUT_LENGTH]
-    return output.data.tobytes(), int(output.counters[_EDGE_COUNT])
+        length, instruction_count = counters[_OUTPUT_LENGTH], counters[_INSTRUCTION_COUNT]
+    return data.tobytes(), offset_map

@@ -4,10 +4,12 @@ import fcntl
 import hashlib
 import os
 import re
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from functools import cache
 from importlib.metadata import version
 from pathlib import Path
-from typing import Final, NamedTuple
+from typing import Final, NamedTuple, TypeVar
 
 import msgspec
 import wasmtime
@@ -21,8 +23,11 @@ from forkhunt.model.errors import InputError
 from forkhunt.runtimes.source_digest import compute_source_digest
 from forkhunt.runtimes.wasm import layout
 from forkhunt.runtimes.wasm.binary import HEADER
-from forkhunt.runtimes.wasm.rewriter import ModuleInfo, rewrite_module
+from forkhunt.runtimes.wasm.rewriter import Instrumentation, ModuleInfo, rewrite_module
 
+Value = TypeVar("Value")
+
+_CHECKSUM_SIZE: Final = hashlib.sha256().digest_size
 # These are nondeterministic, hold state that a snapshot would miss, or are unknown to the decoder.
 _DISABLED_FEATURES: Final = (
     "wasm_threads",
@@ -87,7 +92,20 @@ def _compute_compiler_digest() -> str:
     return hashlib.sha256(f"{host} {compute_source_digest(Path(__file__).parent)}".encode()).hexdigest()
 
 
-def _read_build(build: Build) -> bytes:
+def _can_use_threads() -> bool:
+    return _get_thread_pool_owner() == os.getpid()
+
+
+@contextmanager
+def _refuse_invalid_module() -> Iterator[None]:
+    try:
+        yield
+    except wasmtime.WasmtimeError as error:
+        raise InputError(f"it is corrupt or unsupported: {describe_error(error)}") from None
+
+
+def read_build(build: Build) -> bytes:
+    """Return the validated content of `build`, or raise InputError."""
     try:
         with build.path.open("rb") as file:
             content = file.read(MAX_BUILD_SIZE + 1)
@@ -99,6 +117,9 @@ def _read_build(build: Build) -> bytes:
         raise InputError(f"its SHA-256 is {digest}, expected {build.digest}")
     if not content.startswith(HEADER):
         raise InputError("it does not start with the header of a WebAssembly core module")
+    with _refuse_invalid_module():
+        # With one memory allowed, no instruction of the client can address the control memory.
+        wasmtime.Module.validate(create_engine(multi_memory=False, parallel=_can_use_threads()), content)
     return content
 
 
@@ -107,16 +128,10 @@ def _compute_checksum(info: ModuleInfo, code_path: Path) -> str:
         return hashlib.file_digest(file, lambda: hashlib.sha256(msgspec.json.encode(info))).hexdigest()
 
 
-def _compile_build(build: Build, code_path: Path, *, instrumented: bool) -> None:
-    content = _read_build(build)
-    parallel = _get_thread_pool_owner() == os.getpid()
-    try:
-        # With one memory allowed, no instruction of the client can address the control memory.
-        wasmtime.Module.validate(create_engine(multi_memory=False, parallel=parallel), content)
-        rewritten, info = rewrite_module(content, instrumented=instrumented)
-        machine_code = wasmtime.Module(create_engine(parallel=parallel), rewritten).serialize()
-    except wasmtime.WasmtimeError as error:
-        raise InputError(f"it is corrupt or unsupported: {describe_error(error)}") from None
+def _compile_build(build: Build, code_path: Path, instrumentation: Instrumentation) -> None:
+    rewritten, info, _ = rewrite_module(read_build(build), instrumentation)
+    with _refuse_invalid_module():
+        machine_code = wasmtime.Module(create_engine(parallel=_can_use_threads()), rewritten).serialize()
     # A rename leaves the old file intact for those that map it.
     write_atomically(code_path, bytes(machine_code))
     entry = _CacheEntry(info, _compute_checksum(info, code_path))
@@ -140,17 +155,48 @@ def describe_error(error: Exception) -> str:
     return re.sub(r"[^!-~]+", " ", str(error)).strip()
 
 
-def load_module(build: Build, *, instrumented: bool) -> CompiledModule:
-    """Return the compiled `build`. Of the processes that miss the cache together, one compiles."""
-    key = hashlib.sha256(f"{build.digest} {instrumented} {_compute_compiler_digest()}".encode()).hexdigest()
-    code_path = get_cache_directory("wasm") / f"{key}.cwasm"
-    if compiled := _load_cached(code_path):
-        return compiled
-    with code_path.with_suffix(".lock").open("wb") as lock_file:
+def _get_cache_path(build: Build, variant: str, suffix: str) -> Path:
+    key = hashlib.sha256(f"{build.digest} {variant} {_compute_compiler_digest()}".encode()).hexdigest()
+    return get_cache_directory("wasm") / f"{key}.{suffix}"
+
+
+def _load_or_create(path: Path, load: Callable[[Path], Value | None], create: Callable[[], None]) -> Value:
+    """Of the processes that miss the cache together, one calls `create`."""
+    if (value := load(path)) is not None:
+        return value
+    with path.with_suffix(".lock").open("wb") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
-        if compiled := _load_cached(code_path):
-            return compiled
-        _compile_build(build, code_path, instrumented=instrumented)
-        if compiled := _load_cached(code_path):
-            return compiled
-    raise OSError(f"cache file {code_path} differs from the content that was just written")
+        if (value := load(path)) is not None:
+            return value
+        create()
+        if (value := load(path)) is not None:
+            return value
+    raise OSError(f"cache file {path} differs from the content that was just written")
+
+
+def load_module(build: Build, variant: str, instrument: Callable[[], Instrumentation]) -> CompiledModule:
+    """Return the compiled `build`. `variant` is the cache key of what `instrument` returns."""
+    path = _get_cache_path(build, variant, "cwasm")
+    return _load_or_create(path, _load_cached, lambda: _compile_build(build, path, instrument()))
+
+
+def load_analysis(
+    build: Build, result_type: type[Value], analyze: Callable[[bytes], Value], variant: str = ""
+) -> Value:
+    """Return what `analyze` makes of the content of `build`. The key is `result_type` and `variant`."""
+
+    def load(path: Path) -> Value | None:
+        try:
+            content = path.read_bytes()
+        except FileNotFoundError:
+            return None
+        checksum, payload = content[:_CHECKSUM_SIZE], content[_CHECKSUM_SIZE:]
+        is_intact = checksum == hashlib.sha256(payload).digest()
+        return msgspec.msgpack.decode(payload, type=result_type) if is_intact else None
+
+    def create() -> None:
+        payload = msgspec.msgpack.encode(analyze(read_build(build)))
+        write_atomically(path, hashlib.sha256(payload).digest() + payload)
+
+    path = _get_cache_path(build, f"{result_type.__name__} {variant}", "analysis")
+    return _load_or_create(path, load, create)

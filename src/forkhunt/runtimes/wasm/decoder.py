@@ -73,3 +73,12 @@ def skip_instruction(section: bytes, offset: int) -> int:
     if opcode == code.SIMD_PREFIX:
         return _skip_simd_instruction(section, offset)
     return offset
+
+
+def list_instructions(section: bytes, start: int, end: int) -> list[int]:
+    """Return the offsets of the instructions from `start` to `end`."""
+    offsets = []
+    while start < end:
+        offsets.append(start)
+        start = skip_instruction(section, start)
+    return offsets

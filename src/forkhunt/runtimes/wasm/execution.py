@@ -18,7 +18,8 @@ _BOOT_WALL_NS: Final = EPOCH_MS * 1_000_000
 def call_export(context: int, function_field: int) -> bool:
     """Call an export with fresh fuel, and return whether it succeeded. CALL_VALUE is its input and output."""
     store = load_int64(context + layout.STORE_CONTEXT)
-    call_function(load_int64(context + layout.SET_FUEL_ADDRESS), store, layout.FUEL_LIMIT, 0, 0, 0)
+    fuel = load_int64(context + layout.STEP_FUEL)
+    call_function(load_int64(context + layout.SET_FUEL_ADDRESS), store, fuel, 0, 0, 0)
     call_address = load_int64(context + layout.CALL_ADDRESS)
     value = context + layout.CALL_VALUE
     error = call_function(call_address, store, context + function_field, value, 1, context + layout.TRAP)

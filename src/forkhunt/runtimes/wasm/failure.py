@@ -2,6 +2,7 @@
 
 import ctypes
 import re
+from collections.abc import Callable
 from typing import Final, NamedTuple
 
 import wasmtime
@@ -10,6 +11,7 @@ from wasmtime import _ffi as ffi
 from forkhunt.model.abi import INBOX_CAPACITY, OUTBOX_CAPACITY
 from forkhunt.runtimes.wasm import layout
 from forkhunt.runtimes.wasm.compiler import describe_error
+from forkhunt.runtimes.wasm.locations import SourceMap
 from forkhunt.runtimes.wasm.slot import Slot
 from forkhunt.runtimes.wasm.symbols import is_runtime_function
 
@@ -35,6 +37,8 @@ _LIMIT_TRAPS: Final[dict[wasmtime.TrapCode | None, int]] = {
 class _Frame(NamedTuple):
     name: str
     is_runtime: bool
+    # In the rewritten module.
+    offset: int
 
 
 def _make_printable(text: str) -> str:
@@ -59,9 +63,17 @@ def _list_frames(trap: wasmtime.Trap) -> list[_Frame]:
     if len(names) != len(symbols):  # A name contains a line break.
         names = symbols
     return [
-        _Frame(_make_printable(_RUST_HASH.sub("", name)), is_runtime_function(symbol))
-        for name, symbol in zip(names[:_FRAME_LIMIT], symbols, strict=False)
+        _Frame(_make_printable(_RUST_HASH.sub("", name)), is_runtime_function(symbol), frame.module_offset)
+        for name, symbol, frame in zip(names[:_FRAME_LIMIT], symbols, trap.frames, strict=False)
     ]
+
+
+def _format_frame(frame: _Frame, source_map: SourceMap | None) -> list[str]:
+    """Return a line for each function that is inlined at `frame`, innermost first."""
+    locations = source_map.list_frames(frame.offset) if source_map and frame.offset < source_map.end else ()
+    if not any(location.file for location in locations):
+        return [frame.name]
+    return [_make_printable(location.format_text()) for location in locations]
 
 
 def _describe_cause(slot: Slot, trap_code: wasmtime.TrapCode | None, frames: list[_Frame]) -> str:
@@ -79,7 +91,7 @@ def _describe_cause(slot: Slot, trap_code: wasmtime.TrapCode | None, frames: lis
     return next((f"{cause} in {frame.name}" for frame in frames if not frame.is_runtime), cause)
 
 
-def take_failure(slot: Slot) -> str:
+def take_failure(slot: Slot, load_source_map: Callable[[], SourceMap | None]) -> str:
     """Describe the slot's failure and free its trap, so a slot's failure can be taken only once."""
     trap = _take_trap(slot)
     frames = _list_frames(trap) if trap else []
@@ -89,4 +101,6 @@ def take_failure(slot: Slot) -> str:
         # Go prints its goroutines after the panic message.
         message = next(filter(_PANIC_LINE.match, log_lines), log_lines[-1])
         lines.append(f"log: {_make_printable(message)}")
-    return "\n".join(lines + [f"  at {frame.name}" for frame in frames])
+    source_map = load_source_map() if frames else None
+    backtrace = [line for frame in frames for line in _format_frame(frame, source_map)]
+    return "\n".join(lines + [f"  at {line}" for line in backtrace[:_FRAME_LIMIT]])

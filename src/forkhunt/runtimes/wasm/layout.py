@@ -8,7 +8,6 @@ Fields are int64 values, and the constants below are their byte offsets.
 from typing import Final
 
 from forkhunt.model.abi import INBOX_CAPACITY
-from forkhunt.runtimes.interface import EDGE_MAP_SIZE
 
 WASM_PAGE_SIZE: Final = 1 << 16
 MEMORY_LIMIT: Final = 1 << 28
@@ -41,8 +40,7 @@ IMAGE_BASE: Final = 144
 IMAGE_SIZE: Final = 152
 HOST_PAGE_SIZE: Final = 160
 STATE_END: Final = 168
-# The used part of the edge map, in whole lines; 0 without coverage.
-EDGES_LENGTH: Final = 176
+STEP_FUEL: Final = 176
 TRAP: Final = 184
 ERROR: Final = 192
 MAXIMUM_MEMORY_SIZE: Final = 200
@@ -67,7 +65,6 @@ RANDOM_WORD_COUNT: Final = 352
 GLOBALS: Final = 384
 
 LOG: Final = 1 << 15
-EDGES: Final = LOG + LOG_CAPACITY
 # The reference content of pages past the image. Host pages are 4 to 64 KiB.
 ZERO_PAGE: Final = 1 << 17
 # Takes the kernel's records when the client has no valid inbox.
@@ -77,7 +74,8 @@ _HOST_PAGE_LIMIT: Final = MEMORY_LIMIT // 4096
 IDLE_COUNTS: Final = SPARE_INBOX + INBOX_CAPACITY
 PAGEMAP_ENTRIES: Final = IDLE_COUNTS + 4 * _HOST_PAGE_LIMIT
 CONTROL_SIZE: Final = PAGEMAP_ENTRIES + 8 * _HOST_PAGE_LIMIT
-EDGES_END: Final = EDGES + EDGE_MAP_SIZE
+# The tables of a probed build follow, aligned for any host page size.
+PROBE_TABLES: Final = -(-CONTROL_SIZE // WASM_PAGE_SIZE) * WASM_PAGE_SIZE
 
 # Values of FAILURE; 0 while the client is healthy.
 TRAPPED: Final = 1

@@ -50,6 +50,21 @@ def protect_range(address: int, length: int) -> None:
     _check_result(LIBC.mprotect(address, length, _PROT_NONE))
 
 
+class SharedMemory:
+    """Zeroed bytes that can be mapped at several addresses. `size` is a positive multiple of a page."""
+
+    def __init__(self, size: int) -> None:
+        self._descriptor = os.memfd_create("forkhunt-shared")
+        weakref.finalize(self, os.close, self._descriptor)
+        os.ftruncate(self._descriptor, size)
+        self.content = np.frombuffer(mmap.mmap(self._descriptor, size), np.uint8)
+
+    def map_over(self, address: int) -> None:
+        """Make the range at `address` an alias of `content`."""
+        protection, flags = mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED | _MAP_FIXED
+        _check_result(LIBC.mmap(address, len(self.content), protection, flags, self._descriptor, 0))
+
+
 class Image:
     """A copy of a linear memory, whose pages the slots of a build share until they write to them."""
 

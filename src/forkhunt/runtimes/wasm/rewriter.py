@@ -6,7 +6,11 @@ Everything is appended, so the client's indexes and names stay valid.
 """
 
 import operator
+from collections.abc import Sequence
 from typing import Final, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
 
 from forkhunt.model.errors import InputError
 from forkhunt.runtimes.wasm import binary, layout, wasi
@@ -46,7 +50,26 @@ class ModuleInfo(NamedTuple):
     initial_memory_size: int
     maximum_memory_size: int
     mutable_global_count: int
-    edge_count: int
+
+
+class Instrumentation(NamedTuple):
+    """Additions to a module. `insertions` is sorted, by offset in the content of the code section."""
+
+    insertions: Sequence[tuple[int, bytes]] = ()
+    # They follow the module's own types.
+    types: Sequence[FunctionType] = ()
+    control_size: int = layout.CONTROL_SIZE
+
+
+NO_INSTRUMENTATION: Final = Instrumentation()
+
+
+class RewrittenModule(NamedTuple):
+    """Each row of `offset_map` has the offset of an instruction in `content`, and in the original's code."""
+
+    content: bytes
+    info: ModuleInfo
+    offset_map: NDArray[np.int64]
 
 
 class _Global(NamedTuple):
@@ -83,12 +106,12 @@ def _read_global(reader: Reader) -> _Global:
     return result
 
 
-def _read_segment_end(reader: Reader) -> int:
-    """Return the address after a data segment, or 0 if it is passive."""
+def read_data_segment(reader: Reader) -> tuple[int, bytes]:
+    """Return the address and content of a data segment. A passive one is empty."""
     mode = reader.read_unsigned()
     if mode == _PASSIVE_SEGMENT:
         reader.read_sized()
-        return 0
+        return 0, b""
     if mode == _SEGMENT_WITH_MEMORY_INDEX:
         reader.read_unsigned()
     stack = []
@@ -98,7 +121,7 @@ def _read_segment_end(reader: Reader) -> int:
         else:
             right = stack.pop()
             stack[-1] = _CONSTANT_OPERATORS[opcode](stack[-1], right) % (1 << 32)
-    return stack[0] % (1 << 32) + len(reader.read_sized())
+    return stack[0] % (1 << 32), reader.read_sized()
 
 
 def _read_memory_limits(section: bytes) -> tuple[int, int]:
@@ -153,7 +176,7 @@ def _encode_global_copies(globals_: list[_Global]) -> tuple[list[bytes], list[by
     return saves, loads
 
 
-class _Module:
+class Module:
     """The sections of a module, and what the rewriter needs from them."""
 
     def __init__(self, content: bytes) -> None:
@@ -165,6 +188,7 @@ class _Module:
         type_indexes = binary.read_vector(sections[Section.FUNCTION], Reader.read_unsigned)
         self.import_count = len(imports)
         self.function_types = imports + [self.types[index] for index in type_indexes]
+        self.function_names = binary.read_function_names(sections[Section.NAMES])
         self.globals = binary.read_vector(sections[Section.GLOBAL], _read_global)
         self.exports = dict(
             binary.read_vector(
@@ -195,7 +219,7 @@ class _Module:
         self.function_types.append(function_type)
 
 
-def _list_boot_functions(module: _Module) -> list[int]:
+def _list_boot_functions(module: Module) -> list[int]:
     start_section = module.sections[Section.START]
     indexes = [Reader(start_section).read_unsigned()] if start_section else []
     if ("_initialize", binary.FUNCTION_KIND) in module.exports:
@@ -203,50 +227,59 @@ def _list_boot_functions(module: _Module) -> list[int]:
     return [*indexes, module.find_function("forkhunt_inbox", _INBOX_TYPE)]
 
 
-def _rewrite_code(module: _Module, operands: dict[int, int], *, instrumented: bool) -> int:
-    """Return the number of edges that the code records."""
-    names = binary.read_function_names(module.sections[Section.NAMES])
+def _rewrite_code(
+    module: Module, operands: dict[int, int], instrumentation: Instrumentation, *, maps_offsets: bool
+) -> NDArray[np.int64]:
+    """Return the offset map, relative to the content of the code section."""
+    names = module.function_names
     indexes = range(module.import_count, len(module.function_types))
     try:
-        module.sections[Section.CODE], edge_count = rewrite_bodies(
+        module.sections[Section.CODE], offset_map = rewrite_bodies(
             module.sections[Section.CODE] or b"\0",
             [len(module.function_types[index].parameters) for index in indexes],
             [not is_runtime_function(names.get(index, "")) for index in indexes],
             operands,
-            instrumented=instrumented,
+            instrumentation.insertions,
+            maps_offsets=maps_offsets,
         )
     except TableWriteError as error:
         index = indexes[error.args[0]]
         raise InputError(
             f"function {names.get(index, index)!r} modifies a table, which is not supported"
         ) from None
-    return edge_count if instrumented else 0
+    return offset_map
 
 
-def rewrite_module(content: bytes, *, instrumented: bool) -> tuple[bytes, ModuleInfo]:
+def rewrite_module(
+    content: bytes, instrumentation: Instrumentation = NO_INSTRUMENTATION, *, maps_offsets: bool = False
+) -> RewrittenModule:
     """Rewrite the validated module `content`. Raise InputError if it does not follow the ABI."""
-    module = _Module(content)
+    module = Module(content)
     if ("memory", binary.MEMORY_KIND) not in module.exports:
         raise InputError("it does not export the memory 'memory'")
     step_function = module.find_function("forkhunt_step", _STEP_TYPE)
     boot_functions = _list_boot_functions(module)
     initial_size, maximum_size = _read_memory_limits(module.sections[Section.MEMORY])
     # wasmtime would check the segments against the fixed size only.
-    if max(binary.read_vector(module.sections[Section.DATA], _read_segment_end), default=0) > initial_size:
+    segments = binary.read_vector(module.sections[Section.DATA], read_data_segment)
+    if any(address + len(data) > initial_size for address, data in segments):
         raise InputError(f"a data segment is out of bounds of the initial {initial_size} bytes of memory")
     saves, loads = _encode_global_copies(module.globals)
     stack_global = len(module.globals)
     grow_table = _count_tables(module.sections[Section.TABLE])
+    for function_type in instrumentation.types:
+        module.add_type(function_type)
     operands = {
         code.STACK_GLOBAL: stack_global,
         code.GROW_TABLE: grow_table,
         code.GROW_TYPE: module.add_type(_GROW_TYPE),
     }
-    edge_count = _rewrite_code(module, operands, instrumented=instrumented)
+    offset_map = _rewrite_code(module, operands, instrumentation, maps_offsets=maps_offsets)
+    offset_map[:, 0] -= binary.measure_vector_header(module.sections[Section.CODE])
 
     for section in (Section.START, Section.MEMORY, Section.EXPORT):
         module.sections[section] = b""
-    for size in (maximum_size, layout.CONTROL_SIZE):
+    for size in (maximum_size, instrumentation.control_size):
         module.append(Section.MEMORY, _encode_fixed_limits(size // layout.WASM_PAGE_SIZE))
     module.append(Section.GLOBAL, bytes([binary.I32, 1, code.I32_CONST, 0, code.END]))
     module.append(Section.TABLE, bytes([binary.FUNCREF]) + _encode_fixed_limits(1))
@@ -271,5 +304,7 @@ def rewrite_module(content: bytes, *, instrumented: bool) -> tuple[bytes, Module
     module.export_function("boot", _INBOX_TYPE, list(map(encode_entry, boot_functions)))
     module.export_function("save_globals", _PROCEDURE, saves)
     module.export_function("load_globals", _PROCEDURE, loads)
-    info = ModuleInfo(initial_size, maximum_size, len(saves), edge_count)
-    return binary.encode_module(module.sections), info
+    rewritten = binary.encode_module(module.sections)
+    code_start = next(start for kind, start, _ in binary.iterate_sections(rewritten) if kind == Section.CODE)
+    offset_map[:, 0] += code_start + binary.measure_vector_header(module.sections[Section.CODE])
+    return RewrittenModule(rewritten, ModuleInfo(initial_size, maximum_size, len(saves)), offset_map)

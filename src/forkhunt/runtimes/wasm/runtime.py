@@ -1,5 +1,6 @@
 """Start, save and restore instances of one WebAssembly build, in a pool of slots."""
 
+from functools import cached_property
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -9,13 +10,15 @@ from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
 from forkhunt.runtimes.wasm import layout
 from forkhunt.runtimes.wasm.callbacks import get_callback_address
-from forkhunt.runtimes.wasm.compiler import load_module
+from forkhunt.runtimes.wasm.compiler import CompiledModule, load_module
 from forkhunt.runtimes.wasm.execution import boot_client, run_step
 from forkhunt.runtimes.wasm.failure import take_failure
+from forkhunt.runtimes.wasm.locations import SourceMap, load_rewritten_source_map
 from forkhunt.runtimes.wasm.mapping import NO_PAGEMAP, Image, get_pagemap_descriptor
 from forkhunt.runtimes.wasm.memory import RETAINED_GROWTH
+from forkhunt.runtimes.wasm.rewriter import NO_INSTRUMENTATION, Instrumentation
 from forkhunt.runtimes.wasm.slot import Slot
-from forkhunt.runtimes.wasm.state import KEEP_RANDOMNESS, apply_patch, capture_patch, merge_edges
+from forkhunt.runtimes.wasm.state import KEEP_RANDOMNESS, apply_patch, capture_patch
 
 # Go draws its map and math/rand seeds in `_initialize`, which is too slow to run at each start. So a seed
 # selects one of this many random streams for `_initialize`, and the resulting states are cached. A prime,
@@ -56,7 +59,7 @@ class WasmInstance:
 
     def get_failure(self) -> str:
         if not self._failure and self._slot.get_field(layout.FAILURE):
-            self._failure = take_failure(self._slot)
+            self._failure = take_failure(self._slot, lambda: self._runtime.backtrace_map)
         return self._failure
 
     def read_log(self) -> bytes:
@@ -64,9 +67,6 @@ class WasmInstance:
         log = slot.read_log(slot.get_field(layout.LOG_READ_COUNT))
         slot.set_field(layout.LOG_READ_COUNT, slot.get_field(layout.LOG_WRITE_COUNT))
         return log
-
-    def collect_edges(self, edge_map: NDArray[np.uint8]) -> None:
-        merge_edges(self._slot.context, edge_map)
 
     def save(self) -> Snapshot:
         return self._runtime.capture_snapshot(self._slot, self.get_failure(), get_pagemap_descriptor())
@@ -83,11 +83,14 @@ class WasmRuntime:
     supports_snapshots = True
     has_protocol_timers = True
     budget_divisor = 1
+    # The cache key of `_plan_instrumentation`.
+    _variant = ""
 
-    def __init__(self, build: Build, *, instrumented: bool) -> None:
+    def __init__(self, build: Build) -> None:
+        self.build = build
         try:
-            self._compiled = load_module(build, instrumented=instrumented)
-            booted_slot, initial_slot = Slot(self._compiled), Slot(self._compiled)
+            self._compiled = self._load_module()
+            booted_slot, initial_slot = self._create_slot(), Slot(self._compiled)
         except InputError as error:
             raise InputError(f"cannot load build {build.path}: {error}") from None
         self.step_address = get_callback_address(run_step)
@@ -106,6 +109,14 @@ class WasmRuntime:
             initial_slot.set_reference(self._image)
             self._initial_state = self.capture_snapshot(initial_slot, "", NO_PAGEMAP)
         self._free_slots = [booted_slot]
+
+    @cached_property
+    def backtrace_map(self) -> SourceMap | None:
+        """None if the file of the build is gone, and the cache does not hold its map."""
+        try:
+            return load_rewritten_source_map(self.build, self._variant, self._plan_instrumentation)
+        except InputError:
+            return None
 
     def start(self, seed: int) -> WasmInstance:
         variant = seed % self._variant_count
@@ -136,10 +147,19 @@ class WasmRuntime:
             self._load_snapshot(slot, self._first_boot, KEEP_RANDOMNESS)
         self._free_slots.append(slot)
 
+    def _load_module(self) -> CompiledModule:
+        return load_module(self.build, self._variant, self._plan_instrumentation)
+
+    def _plan_instrumentation(self) -> Instrumentation:
+        return NO_INSTRUMENTATION
+
+    def _create_slot(self) -> Slot:
+        return Slot(self._compiled)
+
     def _acquire_slot(self) -> Slot:
         if self._free_slots:
             return self._free_slots.pop()
-        slot = Slot(self._compiled)
+        slot = self._create_slot()
         slot.map_image(self._image)
         return slot
 
@@ -159,9 +179,7 @@ class WasmRuntime:
         """Initialize the client in `slot`, and return its failure or an empty string."""
         slot.set_field(layout.RANDOM_KEY, _FIRST_BOOT_KEY + variant)
         boot_client(slot.context)
-        # No scenario influences the edges of a boot.
-        slot.control[layout.EDGES : layout.EDGES_END] = bytes(layout.EDGES_END - layout.EDGES)
-        return take_failure(slot) if slot.get_field(layout.FAILURE) else ""
+        return take_failure(slot, lambda: self.backtrace_map) if slot.get_field(layout.FAILURE) else ""
 
     def _boot_variant(self, variant: int) -> Snapshot:
         slot = self._acquire_slot()

@@ -1,7 +1,6 @@
 """A wasmtime instance that hosts one client after another."""
 
 import ctypes
-import math
 import mmap
 from typing import Any
 
@@ -9,7 +8,6 @@ import wasmtime
 from wasmtime import _ffi as ffi
 
 from forkhunt.model.errors import InputError
-from forkhunt.runtimes.interface import EDGE_MAP_SIZE
 from forkhunt.runtimes.wasm import layout, wasi
 from forkhunt.runtimes.wasm.callbacks import get_address, get_callback_address
 from forkhunt.runtimes.wasm.compiler import CompiledModule, describe_error
@@ -37,14 +35,13 @@ class Slot:
         self.context = get_address(exports[layout.CONTROL_EXPORT].data_ptr(store))
         self.memory_base = get_address(exports[layout.MEMORY_EXPORT].data_ptr(store))
         self._environments[:] = [self.context + handler for handler in handlers]
-        self.control = memoryview((ctypes.c_char * layout.EDGES_END).from_address(self.context)).cast("B")
+        self.control = memoryview((ctypes.c_char * layout.ZERO_PAGE).from_address(self.context)).cast("B")
         self.fields = self.control.cast("q")
 
         for name, offset in layout.FUNCTION_EXPORTS.items():
             handle = bytes(exports[name]._func)
             self.control[offset : offset + len(handle)] = handle
         info = compiled.info
-        edge_line_count = math.ceil(info.edge_count / layout.LINE_SIZE)
         for offset, value in {
             layout.STORE_CONTEXT: get_address(store._context()),
             layout.MEMORY_BASE: self.memory_base,
@@ -56,7 +53,7 @@ class Slot:
             layout.PREAD_ADDRESS: get_address(LIBC.pread),
             layout.HOST_PAGE_SIZE: mmap.PAGESIZE,
             layout.STATE_END: layout.GLOBALS + info.mutable_global_count * layout.GLOBAL_SIZE,
-            layout.EDGES_LENGTH: min(edge_line_count * layout.LINE_SIZE, EDGE_MAP_SIZE),
+            layout.STEP_FUEL: layout.FUEL_LIMIT,
             layout.MAXIMUM_MEMORY_SIZE: info.maximum_memory_size,
             layout.MEMORY_SIZE: info.initial_memory_size,
         }.items():

@@ -6,11 +6,8 @@ offset in the linear memory, or the complement of an offset in the control memor
 
 from typing import Final
 
-import numpy as np
-from numpy.typing import NDArray
-
 from forkhunt.runtimes.compilation import compile_function
-from forkhunt.runtimes.pointers import clear_memory, copy_memory, load_int64, load_uint8, store_int64
+from forkhunt.runtimes.pointers import copy_memory, load_int64, store_int64
 from forkhunt.runtimes.wasm import layout
 from forkhunt.runtimes.wasm.execution import call_export
 from forkhunt.runtimes.wasm.layout import LINE_SIZE
@@ -59,9 +56,6 @@ def capture_patch(context: int, pagemap_descriptor: int, patch: int, capacity: i
         length = _append_entry(patch, capacity, length, ~offset, context + offset)
     for offset in range(layout.LOG, layout.LOG + _get_log_length(context), LINE_SIZE):
         length = _append_entry(patch, capacity, length, ~offset, context + offset)
-    for offset in range(layout.EDGES, layout.EDGES + load_int64(context + layout.EDGES_LENGTH), LINE_SIZE):
-        if not is_line_equal(context + offset, context + layout.ZERO_PAGE):
-            length = _append_entry(patch, capacity, length, ~offset, context + offset)
 
     size = load_int64(context + layout.MEMORY_SIZE)
     base = load_int64(context + layout.MEMORY_BASE)
@@ -94,7 +88,6 @@ def apply_patch(context: int, pagemap_descriptor: int, patch: int, length: int, 
     extent = _expose_image(context, size)
     if load_int64(context + layout.FAILURE) != 0:
         return False
-    clear_memory(context + layout.EDGES, load_int64(context + layout.EDGES_LENGTH))
     base = load_int64(context + layout.MEMORY_BASE)
     for entry in range(patch, patch + length, _ENTRY_SIZE):
         position = load_int64(entry)
@@ -106,10 +99,3 @@ def apply_patch(context: int, pagemap_descriptor: int, patch: int, length: int, 
     return call_export(context, layout.LOAD_GLOBALS_FUNCTION) and (
         load_int64(context + layout.FAILURE) != layout.HOST_OUT_OF_MEMORY
     )
-
-
-@compile_function
-def merge_edges(context: int, edge_map: NDArray[np.uint8]) -> None:
-    """OR the slot's edges into `edge_map`."""
-    for index in range(min(len(edge_map), load_int64(context + layout.EDGES_LENGTH))):
-        edge_map[index] |= load_uint8(context + layout.EDGES + index)

@@ -8,9 +8,10 @@ from typing import Final
 import numpy as np
 
 from forkhunt.runtimes.wasm import layout
-from forkhunt.runtimes.wasm.binary import I32, encode_integer
+from forkhunt.runtimes.wasm.binary import I32, I64, encode_integer
 
 UNREACHABLE: Final = 0x00
+NOP: Final = 0x01
 BLOCK: Final = 0x02
 LOOP: Final = 0x03
 IF: Final = 0x04
@@ -24,6 +25,7 @@ CALL_INDIRECT: Final = 0x11
 RETURN_CALL: Final = 0x12
 RETURN_CALL_INDIRECT: Final = 0x13
 DROP: Final = 0x1A
+SELECT: Final = 0x1B
 TYPED_SELECT: Final = 0x1C
 LOCAL_GET: Final = 0x20
 LOCAL_SET: Final = 0x21
@@ -32,6 +34,7 @@ GLOBAL_GET: Final = 0x23
 GLOBAL_SET: Final = 0x24
 TABLE_SET: Final = 0x26
 I32_LOAD: Final = 0x28
+I32_STORE: Final = 0x36
 I32_STORE8: Final = 0x3A
 MEMORY_SIZE: Final = 0x3F
 MEMORY_GROW: Final = 0x40
@@ -39,12 +42,21 @@ I32_CONST: Final = 0x41
 I64_CONST: Final = 0x42
 F32_CONST: Final = 0x43
 F64_CONST: Final = 0x44
+I32_EQZ: Final = 0x45
+I32_EQ: Final = 0x46
 I32_LT_S: Final = 0x48
 I32_GT_U: Final = 0x4B
+I64_EQZ: Final = 0x50
+I64_EQ: Final = 0x51
+I64_GE_U: Final = 0x5A
 I32_ADD: Final = 0x6A
 I32_SUB: Final = 0x6B
 I32_MUL: Final = 0x6C
 I32_SHR_U: Final = 0x76
+I64_ADD: Final = 0x7C
+I32_WRAP: Final = 0xA7
+I64_EXTEND_S: Final = 0xAC
+I64_EXTEND_U: Final = 0xAD
 REF_NULL: Final = 0xD0
 REF_FUNC: Final = 0xD2
 MISC_PREFIX: Final = 0xFC
@@ -58,9 +70,8 @@ STACK_GLOBAL: Final = 0
 GROW_TYPE: Final = 1
 GROW_TABLE: Final = 2
 FRAME_SIZE: Final = 3
-EDGE_OFFSET: Final = 4
 # The locals that are added to a function: the stack that remains, and a bulk instruction's operands.
-STACK_LOCAL: Final = 5
+STACK_LOCAL: Final = 4
 ADDED_LOCAL_COUNT: Final = 4
 OPERAND_COUNT: Final = STACK_LOCAL + ADDED_LOCAL_COUNT
 
@@ -106,11 +117,10 @@ CHECK_TARGET: Final = _define_template(
     *_check_range(_TARGET),
 )
 CHECK_SOURCE: Final = _define_template(*_check_range(_SOURCE))
-RECORD_EDGE: Final = _define_template(
-    I32_CONST, 0, I32_CONST, 1, I32_STORE8, *IN_CONTROL_MEMORY, HOLE + EDGE_OFFSET
-)
-# Compiles to nothing but costs the fuel of RECORD_EDGE, so both forms of a build run out at the same point.
-SKIP_EDGE: Final = _define_template(*(I32_CONST, 0, DROP) * 3)
+# Compiles to nothing, but costs fuel in each block of client code. Stored scenarios depend on that cost.
+CHARGE_BLOCK: Final = _define_template(*(I32_CONST, 0, DROP) * 3)
+# Three i32 and three i64 locals for inserted code, after the ADDED_LOCAL_COUNT others.
+DECLARE_SCRATCH_LOCALS: Final = _define_template(3, I32, 3, I64)
 
 PARTS: Final = np.array([part for parts in _parts for part in parts], np.int64)
 PART_STARTS: Final = np.cumsum([0, *map(len, _parts)])
