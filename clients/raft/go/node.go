@@ -36,6 +36,8 @@ type node struct {
 	role               raft.StateType
 	reportedState      [2]uint64
 	pendingChangeCount uint64
+	// By node index, the ticks until the last snapshot sent to it counts as lost, or 0.
+	snapshotTicks []uint64
 }
 
 // A quietLogger skips the formatting of routine messages. It still panics.
@@ -48,6 +50,7 @@ var logger = quietLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 
 func startNode(id uint64, config genesis, file []byte) *node {
 	n := &node{id: id, config: config, storage: recoverStorage(config, file)}
+	n.snapshotTicks = make([]uint64, config.nodeCount)
 	options := &raft.Config{
 		ID:                       id,
 		ElectionTick:             int(config.electionTicks),
@@ -93,7 +96,20 @@ func (n *node) handleTick() {
 	if n.role == raft.StateLeader {
 		n.proposeWorkload()
 	}
+	n.reportLostSnapshots()
 	n.raw.Tick()
+}
+
+// reportLostSnapshots reports each timeout. The library ignores that if the receiver has responded.
+func (n *node) reportLostSnapshots() {
+	for index, ticks := range n.snapshotTicks {
+		if ticks > 0 {
+			n.snapshotTicks[index]--
+		}
+		if ticks == 1 {
+			n.raw.ReportSnapshot(uint64(index)+1, raft.SnapshotFailure)
+		}
+	}
 }
 
 func (n *node) handleCommand(command []byte) {
@@ -146,7 +162,7 @@ func (n *node) routeMessage(message *pb.Message) {
 		height, round := n.getPosition()
 		emitRecord(kindSend, uint16(receiver-1), encodeEnvelope(message, height, round))
 		if message.GetType() == pb.MsgSnap {
-			n.raw.ReportSnapshot(receiver, raft.SnapshotFinish)
+			n.snapshotTicks[receiver-1] = n.config.electionTicks
 		}
 	}
 }

@@ -24,8 +24,8 @@ pub struct Node {
     /// Committed entries, which wait while `stall_ticks` is positive.
     pub apply_queue: Vec<Entry>,
     pub stall_ticks: u8,
-    /// Reported after the current `Ready`, because the library accepts no input before it has advanced.
-    snapshot_receivers: Vec<u64>,
+    /// By node index, the ticks until the last snapshot sent to it counts as lost, or 0.
+    snapshot_ticks: Vec<u64>,
     reported_state: [u64; 2],
 }
 
@@ -45,11 +45,11 @@ impl Node {
         };
         let raw = release::create_raw_node(&config, storage);
         let mut node = Self {
+            snapshot_ticks: vec![0; genesis.node_count as usize],
             genesis,
             raw,
             apply_queue: vec![],
             stall_ticks: 0,
-            snapshot_receivers: vec![],
             reported_state: [0; 2],
         };
         node.report_applied();
@@ -77,7 +77,18 @@ impl Node {
         if self.raw.raft.state == StateRole::Leader {
             self.propose_workload();
         }
+        self.report_lost_snapshots();
         self.raw.tick();
+    }
+
+    /// Reports each timeout. The library ignores that if the receiver has responded.
+    fn report_lost_snapshots(&mut self) {
+        for (ticks, id) in self.snapshot_ticks.iter_mut().zip(1..) {
+            if *ticks == 1 {
+                self.raw.report_snapshot(id, SnapshotStatus::Failure);
+            }
+            *ticks = ticks.saturating_sub(1);
+        }
     }
 
     pub fn handle_command(&mut self, command: &[u8]) {
@@ -116,9 +127,6 @@ impl Node {
             if !release::handle_ready(self) {
                 return self.report_state();
             }
-            for id in self.snapshot_receivers.drain(..) {
-                self.raw.report_snapshot(id, SnapshotStatus::Finish);
-            }
         }
     }
 
@@ -137,7 +145,7 @@ impl Node {
         for message in &messages {
             emit_record(SEND, (message.to - 1) as u16, &[], &encode_envelope(message, height, round));
             if message.get_msg_type() == MessageType::MsgSnapshot {
-                self.snapshot_receivers.push(message.to);
+                self.snapshot_ticks[message.to as usize - 1] = self.genesis.election_ticks;
             }
         }
     }

@@ -148,7 +148,7 @@ class Episode:
             at=self._choose_trigger(("finalize", "write", "sync")),
             nodes=self._choose_group() if random.random() < 0.8 else self._voter_sets[-1],
             down_ms=random.choice((1, TICK_MS * self._choose_ticks())),
-            disk=random.choice(("lose", "lose", "tear", "keep")),
+            disk=random.choice(("lose", "lose", "tear", "keep", "cache")),
         )
 
     def _generate_loss(self) -> Rule:
