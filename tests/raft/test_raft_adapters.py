@@ -2,6 +2,7 @@
 
 import struct
 import zlib
+from itertools import pairwise
 from random import Random
 
 import pytest
@@ -13,11 +14,11 @@ from forkhunt.files.plugins import load_protocol
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.model import abi
 from forkhunt.model.errors import InputError
-from forkhunt.model.scenario import Corrupt, Crash, Match, Partition, Pause, Scenario, Submit
+from forkhunt.model.scenario import Corrupt, Crash, Drop, Match, Partition, Pause, Scenario, Submit
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.model.work import ExploreRequest, SearchOptions
 from forkhunt.protocols.raft.commands import Campaign, Change, Joint, Propose, Stall, Transfer
-from forkhunt.protocols.raft.genesis import Genesis
+from forkhunt.protocols.raft.genesis import TICK_MS, Genesis
 from forkhunt.triage.minimize.node_merging import merge_nodes
 
 RAFT = load_protocol("raft")
@@ -40,12 +41,15 @@ class Trace:
 
     def __init__(self, node_count):
         self.messages = set()
+        self.snapshot_times_ms = []
         self.entries = [{} for _ in range(node_count)]
 
     def add_step(self, step):
         for kind, argument, payload in step.outputs:
             if kind == abi.SEND:
                 self.messages.add((RAFT.describe_message(payload), step.node, argument))
+                if RAFT.describe_message(payload) == "snapshot":
+                    self.snapshot_times_ms.append(step.time_ms)
             elif kind == abi.FINALIZE:
                 height, term = struct.unpack_from("<Q8xQ", payload)
                 self.entries[step.node].setdefault(height, (term, payload[25:], step.time_ms))
@@ -116,6 +120,14 @@ def test_lagging_learner_catches_up_from_a_snapshot(run_cluster):
     assert 2 not in trace.entries[2]
 
 
+def test_leader_repeats_a_lost_snapshot_after_an_election_timeout(run_cluster):
+    loss = Drop(at=Match(type="snapshot"), duration_ms=2000)
+    trace = run_cluster(Partition(nodes=(2,)), loss, voters=(0, 1), snapshot_interval=2)
+
+    # The timeout of two voters is 4 ticks, and the library then waits for a heartbeat response.
+    assert min(later - earlier for earlier, later in pairwise(trace.snapshot_times_ms)) >= 4 * TICK_MS
+
+
 @pytest.mark.parametrize(
     "command",
     [Change(1, "learner"), Change(1, "absent"), Joint(((1, "learner"), (2, "voter"), (3, "voter")))],
@@ -154,6 +166,14 @@ def test_power_loss_of_every_node_keeps_committed_entries(run_cluster, disk, out
     trace = run_cluster(crash, snapshot_interval=3)
 
     assert trace.entries[0][HEIGHTS][0] > trace.entries[0][4][0]
+
+
+def test_entry_that_survived_a_process_crash_is_synced_before_its_acknowledgement(run_cluster):
+    process_crash = Crash(at=Match(4, type="write"), nodes=(1,), down_ms=1, disk="cache")
+    power_loss = Crash(at=Match(4, type="append_response", skip=1), nodes=(1,), down_ms=1, disk="lose")
+
+    # A follower that had lost entry 4 would trap on the leader's commit index.
+    assert run_cluster(process_crash, power_loss, node_count=2).entries[1][HEIGHTS][0] == 2
 
 
 def test_either_library_recovers_from_the_disk_of_the_other(run_cluster):

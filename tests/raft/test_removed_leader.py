@@ -1,0 +1,23 @@
+"""A stall that only go.etcd.io/raft has is reported, and its cause is the missing commit index in votes."""
+
+import pytest
+from msgspec import structs
+
+from forkhunt.builder.recipes import CLIENTS_DIRECTORY
+from forkhunt.files.loading import load_scenario
+from forkhunt.model.scenario_codec import encode_scenario
+
+RELEASES = CLIENTS_DIRECTORY / "raft" / "releases"
+SCENARIO = load_scenario(RELEASES / "removed-leader.toml")
+
+
+@pytest.mark.parametrize("clients", [("go", "go"), ("go", "rust"), ("rust", "go")], ids="-".join)
+def test_stall_names_go_unless_its_votes_carry_the_commit_index(build_clients, load_engine, clients):
+    scenario = structs.replace(SCENARIO, clients=clients)
+    engine = load_engine(build_clients(protocol="raft"))
+    (report,) = engine.run_scenarios([encode_scenario(scenario)], ()).reports
+    assert (report.kind, report.client, report.is_blocking) == ("stall", "go", True)
+
+    patched = load_engine(build_clients(protocol="raft", patches=[RELEASES / "commit-in-votes.patch"]))
+    result = patched.simulator.run(scenario)
+    assert (result.ending, result.fired_rules) == ("finished", {0, 1, 2})
