@@ -25,12 +25,11 @@ from forkhunt.builder.build import build_clients
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
 from forkhunt.cli.campaign_spec import load_spec
 from forkhunt.cli.main import COMMANDS
-from forkhunt.cluster import api, tasks
-from forkhunt.cluster.admin.client import ConnectionPool
+from forkhunt.cluster import api, records, tasks
 from forkhunt.cluster.config import Cluster
-from forkhunt.cluster.coordinator import records
 from forkhunt.cluster.storage.log_store import DATABASE_NAME, LogStore
-from forkhunt.cluster.storage.messages import Entry
+from forkhunt.cluster.streams import Entry
+from forkhunt.cluster.transport.pool import ConnectionPool
 from forkhunt.files.bundle import read_bundle
 from forkhunt.model.finding import Cause, Report, Reproduction
 from forkhunt.model.work import ExploreResult, Statistics
@@ -295,7 +294,7 @@ def measure_endpoints(
 
     time_endpoint(admin, "POST", "/v1/decisions", create_decision)
     time_endpoint(worker, "POST", "/v1/work/payloads", lambda _: [(1, 0)] * 256)
-    feed = tasks.Snapshot(spec.build_set.get_id(), {1: len(findings)})
+    feed = tasks.FeedSnapshot(spec.build_set.get_id(), {1: len(findings)})
     time_endpoint(worker, "POST", "/v1/work/feeds", lambda _: tasks.FeedRequest(feed, {}))
     poll = tasks.PollRequest("machine/0", REQUEST_COUNT, REQUEST_COUNT, [])
     reply = worker.send_request("POST", "/v1/work/poll", msgspec.json.encode(poll), 150)

@@ -16,8 +16,8 @@ from fleet_store import STATISTICS
 from forkhunt.cluster import tasks
 from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.host import processes
-from forkhunt.cluster.host.blobs import BlobStore
 from forkhunt.cluster.transport import peers, serving
+from forkhunt.cluster.transport.blobs import BlobStore
 from forkhunt.cluster.worker.agent import Agent
 from forkhunt.cluster.worker.jobs import Job
 from forkhunt.cluster.worker.link import CoordinatorLink

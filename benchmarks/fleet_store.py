@@ -16,13 +16,13 @@ from pathlib import Path
 
 import msgspec
 
-from forkhunt.cluster import api, tasks
-from forkhunt.cluster.coordinator import checkpoint, records
+from forkhunt.cluster import api, records, tasks
+from forkhunt.cluster.coordinator import checkpoint
 from forkhunt.cluster.coordinator.reducer import apply_record
-from forkhunt.cluster.coordinator.state import State
+from forkhunt.cluster.coordinator.state import CoordinatorState
 from forkhunt.cluster.storage.log_store import LogStore
-from forkhunt.cluster.storage.messages import Entry
 from forkhunt.cluster.storage.server import CHECKPOINT_NAME
+from forkhunt.cluster.streams import Entry
 from forkhunt.model import work
 from forkhunt.model.finding import Cause
 
@@ -43,7 +43,7 @@ STORED_SPEC = create_spec([hashlib.sha256(content).hexdigest() for content in SM
 
 
 def generate_records(arguments: argparse.Namespace) -> Iterator[records.LogRecord]:
-    spec, empty = STORED_SPEC, tasks.Snapshot("")
+    spec, empty = STORED_SPEC, tasks.FeedSnapshot("")
     campaign, build_set = spec.get_id(), spec.build_set.get_id()
     yield records.CampaignStarted(campaign, build_set, spec, "admin", 0.0)
     for index in range(arguments.findings):
@@ -82,7 +82,7 @@ def generate_records(arguments: argparse.Namespace) -> Iterator[records.LogRecor
 
 
 def write_checkpoint(directory: Path, arguments: argparse.Namespace) -> None:
-    state = State()
+    state = CoordinatorState()
     corpus_length = (arguments.corpus_mib << 20) // CORPUS_ENTRY_SIZE
     record_count = 1 + arguments.findings + corpus_length + 2 * (arguments.audits + arguments.units)
     if (length := record_count - checkpoint.RECORDS_PER_CHECKPOINT) > 0:

@@ -15,13 +15,14 @@ import msgspec
 from fake_engine import Behavior
 
 from forkhunt.cluster import api, tasks
-from forkhunt.cluster.admin.client import ClusterClient, send_request
+from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.admin.launcher import initialize_cluster
 from forkhunt.cluster.config import Address, Cluster
 from forkhunt.cluster.coordinator import fleet
 from forkhunt.cluster.coordinator.server import serve_coordinator
 from forkhunt.cluster.storage.messages import PullReply, PullRequest
 from forkhunt.cluster.storage.server import serve_storage
+from forkhunt.cluster.transport.pool import ConnectionPool
 from forkhunt.cluster.worker.agent import serve_worker
 from forkhunt.cluster.worker.pool import ExecutorPool
 from forkhunt.model.build import Build
@@ -140,7 +141,9 @@ class ThreadCluster:
     ) -> bytes:
         server_name = node if node in STORAGE_NODES else "coordinator"
         tls = self.config.create_tls_context(identity)
-        return send_request(tls, self.addresses[node], server_name, method, path, body, TIMEOUT_S)
+        return ConnectionPool(tls, self.addresses[node], server_name).send_request(
+            method, path, body, TIMEOUT_S
+        )
 
     def inspect_storage(self, node: str) -> PullReply:
         body = msgspec.msgpack.encode(PullRequest((0, 0, 0), {}))

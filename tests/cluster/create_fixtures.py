@@ -13,13 +13,13 @@ import fake_engine
 import msgspec
 from cluster_harness import COORDINATORS, STORAGE_NODES, ScriptedWorker, ThreadCluster
 
-from forkhunt.cluster import api, tasks
+from forkhunt.cluster import api, records, tasks
 from forkhunt.cluster.admin.backup import create_backup, restore_backup
-from forkhunt.cluster.coordinator import checkpoint, records
+from forkhunt.cluster.coordinator import checkpoint
 from forkhunt.cluster.coordinator.reducer import apply_record
-from forkhunt.cluster.coordinator.state import State
+from forkhunt.cluster.coordinator.state import CoordinatorState
 from forkhunt.cluster.storage.log_store import LogStore
-from forkhunt.cluster.storage.messages import Entry, covers_lengths
+from forkhunt.cluster.streams import Entry, covers_lengths
 from forkhunt.model import work
 from forkhunt.model.finding import Report
 
@@ -31,9 +31,9 @@ def read_entries(directory: Path) -> list[Entry]:
             return store.read_page({})
 
 
-def replay_entries(entries: list[Entry]) -> State:
+def replay_entries(entries: list[Entry]) -> CoordinatorState:
     """Apply `entries` in the given order, as far as their dependencies allow."""
-    state, pending = State(), [(entry, records.decode_entry(entry)) for entry in entries]
+    state, pending = CoordinatorState(), [(entry, records.decode_entry(entry)) for entry in entries]
     while pending:
         entry, envelope = next(
             (entry, envelope)

@@ -7,11 +7,12 @@ import pytest
 from cluster_harness import TIMEOUT_S
 
 from forkhunt.cluster import api
-from forkhunt.cluster.admin.client import ClusterClient, send_request
+from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.admin.launcher import initialize_cluster
 from forkhunt.cluster.transport import serving
 from forkhunt.cluster.transport.certificates import issue_certificate
 from forkhunt.cluster.transport.errors import RequestError
+from forkhunt.cluster.transport.pool import ConnectionPool
 from forkhunt.model.errors import UnavailableError
 
 BUILD_PATH = f"/v1/builds/{'0' * 64}"
@@ -55,13 +56,17 @@ def test_peer_without_a_certificate_of_this_cluster_gets_nothing(cluster, tmp_pa
     for tls in (ssl.create_default_context(cafile=authority), foreign):
         for node, name in (("coordinator-0", "coordinator"), ("storage-0", "storage-0")):
             with pytest.raises(UnavailableError):
-                send_request(tls, cluster.addresses[node], name, "GET", "/unknown", None, TIMEOUT_S)
+                ConnectionPool(tls, cluster.addresses[node], name).send_request(
+                    "GET", "/unknown", None, TIMEOUT_S
+                )
 
 
 def test_one_storage_node_cannot_pass_for_another(cluster):
     tls = cluster.config.create_tls_context("admin")
     with pytest.raises(UnavailableError, match="mismatch"):
-        send_request(tls, cluster.addresses["storage-0"], "storage-1", "POST", "/v1/pull", b"", TIMEOUT_S)
+        ConnectionPool(tls, cluster.addresses["storage-0"], "storage-1").send_request(
+            "POST", "/v1/pull", b"", TIMEOUT_S
+        )
 
 
 def test_limited_reader_sees_only_its_client(cluster, worker):

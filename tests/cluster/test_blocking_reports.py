@@ -6,10 +6,9 @@ import pytest
 from cluster_harness import ThreadCluster, create_spec, get_codes
 from fake_engine import Behavior
 
-from forkhunt.cluster import api, tasks
+from forkhunt.cluster import api, records, tasks
 from forkhunt.cluster.admin import text as cluster_text
 from forkhunt.cluster.admin.export import open_exporter
-from forkhunt.cluster.coordinator import records
 from forkhunt.cluster.worker.executor import JobRunner
 from forkhunt.cluster.worker.jobs import FeedUpdate, Job
 from forkhunt.files.bundle import read_bundle

@@ -12,13 +12,13 @@ import pytest
 from cluster_harness import ScriptedWorker, create_spec, get_codes, wait_until
 from fake_engine import Behavior
 
-from forkhunt.cluster import api, tasks
-from forkhunt.cluster.coordinator import gate, records
+from forkhunt.cluster import api, records, tasks
+from forkhunt.cluster.coordinator import gate
 from forkhunt.cluster.coordinator.clock import FULL_RATE_SHARE, CampaignClock
 from forkhunt.cluster.coordinator.fleet import Fleet
 from forkhunt.cluster.coordinator.reducer import apply_record
-from forkhunt.cluster.coordinator.state import State
-from forkhunt.cluster.host.blobs import BlobStore
+from forkhunt.cluster.coordinator.state import CoordinatorState
+from forkhunt.cluster.transport.blobs import BlobStore
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.worker import agent
 from forkhunt.cluster.worker.executor import JobRunner
@@ -85,7 +85,7 @@ def test_retry_and_concurrent_failures_give_one_verdict_in_any_order(tmp_path):
     ]
     started = records.CampaignStarted("campaign", "builds", spec, "admin", 0.0)
     for order in itertools.permutations(concurrent):
-        state = State()
+        state = CoordinatorState()
         for record in (started, records.TaskAdded(task), *failures[:3], *order):
             apply_record(state, (1, 0), record)
         assert get_codes(gate.evaluate_gate(state, state.campaigns["campaign"])) == {
@@ -171,7 +171,7 @@ def test_two_names_for_one_digest_are_refused_and_never_clean(cluster):
     with pytest.raises(RequestError, match="alpha and beta have the same digest"):
         cluster.admin.start_campaign(spec, builds)
 
-    state = State()
+    state = CoordinatorState()
     apply_record(state, (1, 0), records.CampaignStarted("campaign", "builds", spec, "admin", 0.0))
     apply_record(state, (1, 1), records.CampaignClosed("campaign", "stopped", 1.0))
     state.campaigns["campaign"].statistics = fake_engine.create_statistics(10)
@@ -211,5 +211,5 @@ def test_engine_error_that_a_quota_caused_names_the_directory(tmp_path, monkeypa
 
     monkeypatch.setattr(fake_engine, "create_engine", exceed_quota)
     job = Job(tasks.AuditTask(id="", build_set="", sample=(0, 0)), "fake", {}, [])
-    expected = tasks.Failed("the disk of cache is full: quota", is_disk_full=True)
+    expected = tasks.Failed("the disk of cache is full: quota", full_directory="cache")
     assert JobRunner(fake_engine.FACTORY).run_job(job) == expected

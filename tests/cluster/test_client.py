@@ -4,21 +4,22 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cluster_harness import TIMEOUT_S, ThreadCluster, wait_until
+from urllib3.util import connection
 
-from forkhunt.cluster.admin.client import MAX_CONCURRENT_HANDSHAKES
+from forkhunt.cluster.transport.pool import MAX_CONNECTIONS
 
 
 def test_client_reuses_its_connection_until_the_coordinator_restarts(
     cluster: ThreadCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     addresses = []
-    create_connection = socket.create_connection
+    create_connection = connection.create_connection
 
-    def record_connection(address: tuple[str, int], timeout_s: float) -> socket.socket:
+    def record_connection(address: tuple[str, int], timeout_s: float, **options) -> socket.socket:
         addresses.append(address)
-        return create_connection(address, timeout_s)
+        return create_connection(address, timeout_s, **options)
 
-    monkeypatch.setattr(socket, "create_connection", record_connection)
+    monkeypatch.setattr(connection, "create_connection", record_connection)
     client = cluster.connect_client("coordinator-1")
     for _ in range(5):
         client.get_health()
@@ -35,19 +36,29 @@ def test_queued_requests_share_connections_instead_of_opening_one_each(
 ) -> None:
     attempts = []
     is_reachable = threading.Event()
-    create_connection = socket.create_connection
+    create_connection = connection.create_connection
 
-    def delay_connection(address: tuple[str, int], timeout_s: float) -> socket.socket:
+    def delay_connection(address: tuple[str, int], timeout_s: float, **options) -> socket.socket:
         attempts.append(address)
         if len(attempts) > 1:
             is_reachable.wait(TIMEOUT_S)
-        return create_connection(address, timeout_s)
+        return create_connection(address, timeout_s, **options)
 
-    monkeypatch.setattr(socket, "create_connection", delay_connection)
+    monkeypatch.setattr(connection, "create_connection", delay_connection)
     client = cluster.connect_client("coordinator-1")
-    with ThreadPoolExecutor(20) as pool:
-        replies = [pool.submit(client.get_health) for _ in range(20)]
-        wait_until(lambda: sum(reply.done() for reply in replies) >= 20 - MAX_CONCURRENT_HANDSHAKES)
+    with ThreadPoolExecutor(40) as pool:
+        replies = [pool.submit(client.get_health) for _ in range(40)]
+        wait_until(lambda: sum(reply.done() for reply in replies) > 40 - MAX_CONNECTIONS)
         is_reachable.set()
     assert all(reply.result() for reply in replies)
-    assert len(attempts) <= 1 + MAX_CONCURRENT_HANDSHAKES
+    assert len(attempts) <= MAX_CONNECTIONS
+
+
+def test_request_on_a_connection_that_died_unnoticed_is_repeated(cluster, monkeypatch):
+    client = cluster.connect_client("coordinator-1")
+    client.get_health()
+    cluster.stop_nodes("coordinator-1")
+    cluster.start_nodes("coordinator-1")
+    # After a power loss, no FIN tells the client that its idle connection is closed.
+    monkeypatch.setattr("urllib3.connectionpool.is_connection_dropped", lambda _: False)
+    assert client.get_health().worker_count == 0

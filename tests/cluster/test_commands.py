@@ -18,7 +18,7 @@ from forkhunt.cli.main import run_command
 from forkhunt.cli.run import format_result
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.admin.launcher import LocalCluster
-from forkhunt.cluster.admin.local_run import RunResult
+from forkhunt.cluster.admin.local_run import CampaignResult
 from forkhunt.cluster.api import ReportSummary
 from forkhunt.cluster.config import Cluster
 from forkhunt.files.bundle import read_bundle
@@ -171,7 +171,7 @@ def test_run_lists_blocking_reports_apart_from_the_stalls_of_the_protocol(cluste
         ReportSummary("report-2", "stall", "", "alpha", "alpha stopped", is_blocking=True),
     ]
     bundles = {report.id: Path(f"{report.id}.bundle") for report in reports}
-    _, blocking, other, _ = format_result(RunResult(status, [], reports, bundles, 1, 1)).split("\n\n")
+    _, blocking, other, _ = format_result(CampaignResult(status, [], reports, bundles, 1, 1)).split("\n\n")
     assert "forbid `clean`" in blocking
     assert blocking.splitlines()[1:] == [
         "report-2 (stall in alpha, blocking): alpha stopped",

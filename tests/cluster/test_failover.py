@@ -8,20 +8,11 @@ from cluster_harness import COORDINATORS, STORAGE_NODES, ScriptedWorker, wait_un
 from fake_engine import Behavior
 from msgspec.structs import replace
 
-from forkhunt.cluster import tasks
-from forkhunt.cluster.coordinator import (
-    checkpoint,
-    fleet,
-    log,
-    planner,
-    quorum,
-    records,
-    reducer,
-    scheduler,
-    server,
-)
+from forkhunt.cluster import records, tasks
+from forkhunt.cluster.coordinator import checkpoint, fleet, log, planner, quorum, reducer, scheduler, server
 from forkhunt.cluster.storage import log_store
-from forkhunt.cluster.storage.messages import Entry, ExchangeRequest
+from forkhunt.cluster.storage.messages import ExchangeRequest
+from forkhunt.cluster.streams import Entry
 from forkhunt.model.errors import UnavailableError
 
 

@@ -8,10 +8,10 @@ import pytest
 from cluster_harness import ScriptedWorker, ThreadCluster, create_spec, get_codes
 from fake_engine import Behavior
 
-from forkhunt.cluster import api, tasks
-from forkhunt.cluster.coordinator import gate, records
+from forkhunt.cluster import api, records, tasks
+from forkhunt.cluster.coordinator import gate
 from forkhunt.cluster.coordinator.reducer import apply_record
-from forkhunt.cluster.coordinator.state import State
+from forkhunt.cluster.coordinator.state import CoordinatorState
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.model.work import Analysis, Confirmation, Duplicate, ExploreResult, RecheckResult, Statistics
 
@@ -72,7 +72,7 @@ def test_one_failed_replay_rejects_the_finding_and_a_waiver_covers_no_later_hit(
 
 def test_clean_needs_a_read_that_began_after_the_close_was_known(tmp_path):
     spec = create_spec(fake_engine.write_builds(tmp_path, Behavior()))
-    state = State()
+    state = CoordinatorState()
     apply_record(state, (1, 0), records.CampaignStarted("campaign", "builds", spec, "admin", 0.0))
     state.campaigns["campaign"].statistics = fake_engine.create_statistics(10)
     task = tasks.ScenarioTask(id="task", build_set="builds", campaign="campaign", scenarios=(2, 0))

@@ -9,7 +9,8 @@ import pytest
 
 from forkhunt.cluster.storage import log_store
 from forkhunt.cluster.storage.log_store import CorruptDatabaseError, LogStore
-from forkhunt.cluster.storage.messages import PAGE_SIZE, Entry
+from forkhunt.cluster.storage.messages import PAGE_SIZE
+from forkhunt.cluster.streams import Entry
 from forkhunt.model.errors import InputError
 
 

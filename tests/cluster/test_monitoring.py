@@ -11,12 +11,12 @@ from cluster_harness import TIMEOUT_S, NodeThread, wait_until
 from prometheus_client.parser import text_string_to_metric_families
 
 from forkhunt.cluster import api
-from forkhunt.cluster.admin.client import send_request
 from forkhunt.cluster.config import Address
 from forkhunt.cluster.coordinator import finding_index
 from forkhunt.cluster.host.logs import LineFormatter
 from forkhunt.cluster.transport.certificates import issue_certificate
 from forkhunt.cluster.transport.errors import RequestError
+from forkhunt.cluster.transport.pool import ConnectionPool
 from forkhunt.cluster.worker.agent import serve_worker
 from forkhunt.cluster.worker.pool import ExecutorPool
 
@@ -56,7 +56,7 @@ def test_worker_exports_its_tasks(cluster):
     cluster.start_campaign(scenario_limit=4)
 
     def count_units():
-        content = send_request(tls, address, "worker", "GET", "/metrics", None, TIMEOUT_S)
+        content = ConnectionPool(tls, address, "worker").send_request("GET", "/metrics", None, TIMEOUT_S)
         return parse_samples(content).get(("worker_tasks_total", "explore", "completed"))
 
     wait_until(count_units)

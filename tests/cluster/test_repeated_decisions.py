@@ -7,9 +7,9 @@ from cluster_harness import ScriptedWorker, ThreadCluster
 
 from forkhunt.cluster.api import Decision, DecisionRequest
 from forkhunt.cluster.coordinator import decisions
-from forkhunt.cluster.coordinator.records import DecisionMade
 from forkhunt.cluster.coordinator.reducer import apply_record
-from forkhunt.cluster.coordinator.state import State
+from forkhunt.cluster.coordinator.state import CoordinatorState
+from forkhunt.cluster.records import DecisionMade
 
 
 def test_hedged_copies_of_a_decision_are_equal(
@@ -35,7 +35,7 @@ def test_coordinators_agree_on_a_repeated_decision_in_any_order() -> None:
         Decision("id", "waive", "subject", "builds", "reason", "admin", time) for time in (1, 2)
     )
     for order in permutations([refused, retried]):
-        state = State()
+        state = CoordinatorState()
         for stream, decision in enumerate(order):
             apply_record(state, (stream, 0), DecisionMade(decision))
         assert state.decisions["id"] == state.waivers["builds"]["subject"] == retried

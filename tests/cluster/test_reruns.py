@@ -8,12 +8,12 @@ import pytest
 from cluster_harness import ScriptedWorker, ThreadCluster, create_spec, get_codes
 from fake_engine import Behavior
 
-from forkhunt.cluster import api, tasks
+from forkhunt.cluster import api, records, tasks
 from forkhunt.cluster.admin import gate_reports
 from forkhunt.cluster.admin import text as cluster_text
-from forkhunt.cluster.coordinator import checkpoint, planner, records, reruns
+from forkhunt.cluster.coordinator import checkpoint, planner, reruns
 from forkhunt.cluster.coordinator.reducer import apply_record
-from forkhunt.cluster.coordinator.state import State
+from forkhunt.cluster.coordinator.state import CoordinatorState
 from forkhunt.cluster.worker import agent
 from forkhunt.cluster.worker.executor import derive_seed
 from forkhunt.model.work import Analysis, Duplicate, ExploreResult, RecheckResult, Statistics
@@ -49,15 +49,15 @@ def collect_reruns(cluster: ThreadCluster, worker: ScriptedWorker, campaign: str
     return scenarios
 
 
-def create_state(tmp_path, set_count: int) -> State:
-    state = State()
+def create_state(tmp_path, set_count: int) -> CoordinatorState:
+    state = CoordinatorState()
     for index in range(set_count):
         spec = create_spec(fake_engine.write_builds(tmp_path, Behavior(salt=index)))
         apply_record(state, (1, index), records.CampaignStarted(f"{index}", f"{index}", spec, "admin", index))
     return state
 
 
-def complete_rerun(state: State, task: tasks.RerunTask) -> None:
+def complete_rerun(state: CoordinatorState, task: tasks.RerunTask) -> None:
     end = task.start + len(task.batches)
     apply_record(state, (2, 0), records.TaskCompleted(task.build_set, task.id, "worker", 1.0, rerun_end=end))
 

@@ -9,10 +9,11 @@ import pytest
 from cluster_harness import COORDINATORS, STORAGE_NODES, ScriptedWorker, get_codes, wait_until
 from create_fixtures import read_entries, replay_entries
 
-from forkhunt.cluster import api, tasks
+from forkhunt.cluster import api, records, tasks
 from forkhunt.cluster.admin.backup import create_backup, restore_backup
-from forkhunt.cluster.coordinator import checkpoint, records
-from forkhunt.cluster.storage.messages import Entry, ExchangeRequest
+from forkhunt.cluster.coordinator import checkpoint
+from forkhunt.cluster.storage.messages import ExchangeRequest
+from forkhunt.cluster.streams import Entry
 from forkhunt.model.errors import UnavailableError
 from forkhunt.model.work import RecheckResult, Statistics
 
@@ -92,7 +93,7 @@ def test_finding_after_a_lost_record_is_kept_and_clean_needs_a_waiver(
     assert cluster.admin.get_verdict(campaign).verdict == "clean"
 
 
-def test_later_backup_holds_the_salvaged_finding(cluster, worker, tmp_path):
+def test_later_backup_holds_the_recovered_finding(cluster, worker, tmp_path):
     restore = restore_beside_survivor(cluster, worker, tmp_path)
     create_backup(cluster.config, "admin", tmp_path / "second")
     cluster.stop_nodes(*COORDINATORS, *STORAGE_NODES)

@@ -53,7 +53,7 @@ def test_unit_gets_exactly_its_snapshots_without_retracted_causes(tmp_path, monk
     runner = JobRunner(fake_engine.FACTORY)
 
     def run_unit(corpus_lengths, corpus_items, known_items):
-        corpus, known = tasks.Snapshot("corpus", corpus_lengths), tasks.Snapshot("known", {1: 4})
+        corpus, known = tasks.FeedSnapshot("corpus", corpus_lengths), tasks.FeedSnapshot("known", {1: 4})
         task = tasks.ExploreTask(
             id="",
             build_set="",

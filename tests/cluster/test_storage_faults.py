@@ -9,11 +9,12 @@ import msgspec
 import pytest
 from cluster_harness import COORDINATORS, STORAGE_NODES, ThreadCluster, get_codes, wait_until
 
-from forkhunt.cluster import api, tasks
+from forkhunt.cluster import api, records, tasks
 from forkhunt.cluster.admin.backup import create_backup, restore_backup
-from forkhunt.cluster.coordinator import log, quorum, records
+from forkhunt.cluster.coordinator import log, quorum
 from forkhunt.cluster.storage import log_store, node
-from forkhunt.cluster.storage.messages import Acknowledgement, Entry, ExchangeRequest
+from forkhunt.cluster.storage.messages import Acknowledgement, ExchangeRequest
+from forkhunt.cluster.streams import Entry
 from forkhunt.model.errors import InputError, UnavailableError
 from forkhunt.model.work import RecheckResult, Statistics
 

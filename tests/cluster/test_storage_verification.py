@@ -12,9 +12,9 @@ import pytest
 from cluster_harness import COORDINATORS, STORAGE_NODES, wait_until
 from test_storage_faults import damage_entries, restart_coordinators
 
-from forkhunt.cluster.admin.health import get_node_statuses
-from forkhunt.cluster.host import blobs
+from forkhunt.cluster.coordinator.health import get_node_statuses
 from forkhunt.cluster.storage import node
+from forkhunt.cluster.transport import blobs
 from forkhunt.cluster.transport.errors import RequestError
 
 DATABASE_PAGE_SIZE = 4096

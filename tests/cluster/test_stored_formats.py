@@ -12,13 +12,14 @@ import pytest
 from cluster_harness import COORDINATORS, STORAGE_NODES, get_codes
 from create_fixtures import read_entries, replay_entries
 
+from forkhunt.cluster import records
 from forkhunt.cluster.admin.backup import restore_backup
 from forkhunt.cluster.admin.export import open_exporter
 from forkhunt.cluster.config import Cluster
-from forkhunt.cluster.coordinator import checkpoint, records
-from forkhunt.cluster.coordinator.state import State
+from forkhunt.cluster.coordinator import checkpoint
+from forkhunt.cluster.coordinator.state import CoordinatorState
 from forkhunt.cluster.storage.log_store import LogStore
-from forkhunt.cluster.storage.messages import Entry
+from forkhunt.cluster.streams import Entry
 from forkhunt.files.bundle import read_bundle
 from forkhunt.model.errors import InputError
 
@@ -27,7 +28,7 @@ VERSION_1 = Path(__file__).parent / "fixtures" / "version-1"
 RERUNS = VERSION_1.with_name("version-1-reruns")
 
 
-def remove_kept_batches(state: State) -> set[tuple[str, str, int, int]]:
+def remove_kept_batches(state: CoordinatorState) -> set[tuple[str, str, int, int]]:
     """Return the distinct batches. A repeated record lists its batch in a second series."""
     batches = set()
     for builds in state.builds.values():

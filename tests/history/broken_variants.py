@@ -5,8 +5,8 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from forkhunt.cluster.coordinator import gate, log, quorum, reruns
-from forkhunt.cluster.host import blobs
 from forkhunt.cluster.storage import log_store, node
+from forkhunt.cluster.transport import blobs
 from forkhunt.cluster.transport.peers import call_hedged
 from forkhunt.model.errors import UnavailableError
 

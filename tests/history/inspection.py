@@ -12,7 +12,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from forkhunt.cluster.config import Cluster
-from forkhunt.cluster.storage.messages import intersect_lengths, unite_lengths
+from forkhunt.cluster.streams import intersect_lengths, unite_lengths
 from history.disks import BUILDS_NAME, DATABASE_NAME
 from history.events import STORAGE_NODES, Inspection, get_time
 from history.nodes import Node, inspect_storage, wait_until

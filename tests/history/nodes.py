@@ -12,11 +12,12 @@ from typing import TypeVar
 
 import msgspec
 
-from forkhunt.cluster.admin.client import send_request
-from forkhunt.cluster.admin.health import get_node_statuses
 from forkhunt.cluster.config import Cluster
+from forkhunt.cluster.coordinator.health import get_node_statuses
 from forkhunt.cluster.host.disk import get_lock_owner
-from forkhunt.cluster.storage.messages import PullReply, PullRequest, covers_lengths
+from forkhunt.cluster.storage.messages import PullReply, PullRequest
+from forkhunt.cluster.streams import covers_lengths
+from forkhunt.cluster.transport.pool import ConnectionPool
 from forkhunt.model.errors import UnavailableError
 from history import recording_engine
 from history.disks import Disk
@@ -44,7 +45,9 @@ def inspect_storage(cluster: Cluster, name: str, cursors: dict[int, int] | None 
     """Return the state of a storage node, and with `cursors` a page of its records."""
     address = cluster.storage[STORAGE_NODES.index(name)]
     body = msgspec.msgpack.encode(PullRequest((0, 0, 0), cursors))
-    reply = send_request(cluster.create_tls_context("admin"), address, name, "POST", "/v1/pull", body, 5)
+    reply = ConnectionPool(cluster.create_tls_context("admin"), address, name).send_request(
+        "POST", "/v1/pull", body, 5
+    )
     return msgspec.msgpack.decode(reply, type=PullReply)
 
 

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from forkhunt.cluster.storage.log_store import LogStore
-from forkhunt.cluster.storage.messages import Entry
+from forkhunt.cluster.streams import Entry
 from history.disks import DATABASE_NAME, PAGE_SIZE
 from history.inspection import count_missing_records
 

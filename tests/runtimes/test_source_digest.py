@@ -17,7 +17,9 @@ print(*(module.__file__ for name, module in sys.modules.items() if name.startswi
 """
 
 
-@pytest.mark.parametrize("module", ["simulator.kernel", "runtimes.wasm.compiler", "protocols.nerova.wire.hashing"])
+@pytest.mark.parametrize(
+    "module", ["simulator.kernel", "runtimes.wasm.compiler", "protocols.nerova.wire.hashing"]
+)
 def test_key_covers_every_module_that_python_imports(module, monkeypatch):
     command = [sys.executable, "-c", LIST_MODULES, f"forkhunt.{module}"]
     imported_paths = set(map(Path, subprocess.check_output(command, text=True).splitlines()))

@@ -8,9 +8,9 @@ import typer
 
 from forkhunt.cli import cluster_options as options
 from forkhunt.cli import output
-from forkhunt.cluster.admin.health import NodeStatus, get_node_statuses
 from forkhunt.cluster.admin.launcher import LocalCluster, initialize_cluster
 from forkhunt.cluster.config import CONFIG_NAME, STORAGE_COUNT, Cluster, parse_address
+from forkhunt.cluster.coordinator.health import NodeStatus, get_node_statuses
 from forkhunt.cluster.host import disk
 from forkhunt.cluster.host.processes import get_core_count
 from forkhunt.cluster.worker.jobs import DEFAULT_ENGINE

@@ -14,7 +14,7 @@ from forkhunt.cli.cluster_options import JobsOption
 from forkhunt.cli.output import JsonOption, print_json, print_progress, print_text
 from forkhunt.cli.replay import count_reproduced
 from forkhunt.cli.run import describe_result, format_result, run_with_progress
-from forkhunt.cluster.admin.local_run import RunResult
+from forkhunt.cluster.admin.local_run import CampaignResult
 from forkhunt.explain.outcome import format_result as format_replay
 from forkhunt.triage.opened_bundle import use_bundle
 
@@ -36,7 +36,7 @@ def run_demo(
     demo = load_recipe(resolve_protocol_name(None)).demo
     show = print_progress if as_json else print_text
 
-    def run_release(name: str, bugs: Sequence[str], scenario_count: int) -> RunResult:
+    def run_release(name: str, bugs: Sequence[str], scenario_count: int) -> CampaignResult:
         builds = build_clients(directory / name, bugs=bugs, report_progress=print_progress)
         # Both campaigns share a cluster directory, so the second rechecks the findings of the first.
         return run_with_progress(

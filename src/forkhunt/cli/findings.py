@@ -123,7 +123,7 @@ def split_findings(
 
 
 @app.command("waive")
-def waive_obstacle(
+def waive_reason(
     subject: Annotated[str, typer.Argument(metavar="SUBJECT", help="The id in brackets in a verdict.")],
     campaign: Annotated[str, typer.Option("--campaign", metavar="ID", help="The campaign of that verdict.")],
     reason: ReasonOption,
@@ -132,7 +132,7 @@ def waive_obstacle(
     coordinators: options.CoordinatorsOption = None,
     as_json: output.JsonOption = False,
 ) -> None:
-    """Accept an obstacle to `clean`, for these builds only. A finding that reproduces cannot be waived."""
+    """Waive a reason for `incomplete`, on these builds only. A finding that reproduces cannot be waived."""
     client = options.create_client(directory, identity, coordinators)
     _make_decision(client, "waive", subject, reason, campaign, as_json)
 

@@ -12,7 +12,7 @@ from msgspec import structs
 
 from forkhunt.cli import campaign_spec, output
 from forkhunt.cli.cluster_options import EngineOption, JobsOption
-from forkhunt.cluster.admin.local_run import RunResult, run_campaign
+from forkhunt.cluster.admin.local_run import CampaignResult, run_campaign
 from forkhunt.cluster.admin.text import format_finding, format_progress, format_report, format_verdict
 from forkhunt.cluster.api import EXIT_CODES, CampaignStatus, Finding
 from forkhunt.cluster.host.processes import get_core_count
@@ -67,7 +67,7 @@ def run_with_progress(
     seed: int | None = None,
     strategy: str | None = None,
     engine: str = DEFAULT_ENGINE,
-) -> RunResult:
+) -> CampaignResult:
     """Run the campaign file at `path` on a local cluster, with progress on stderr."""
     spec, builds = campaign_spec.load_spec(path, duration, scenario_count, seed, strategy)
     if spec.duration_s is None and spec.scenario_limit is None:
@@ -101,7 +101,7 @@ class ProgressPrinter:
                 output.print_progress(STARTUP_NOTE)
 
 
-def describe_result(result: RunResult) -> dict[str, Any]:
+def describe_result(result: CampaignResult) -> dict[str, Any]:
     """Return the JSON object of `forkhunt run`."""
     status = result.status
     return {
@@ -115,7 +115,7 @@ def describe_result(result: RunResult) -> dict[str, Any]:
     }
 
 
-def format_result(result: RunResult) -> str:
+def format_result(result: CampaignResult) -> str:
     """Return the readable report, which ends with the verdict."""
     statistics = result.status.statistics
     lines = [

@@ -90,7 +90,7 @@ class CampaignSpec(Record):
 
 
 class Reason(Struct):
-    """One obstacle to `clean`. An admin can waive it if it has a `subject`."""
+    """One reason why the verdict is not `clean`. An admin can waive it if it has a `subject`."""
 
     code: str
     message: str
@@ -100,7 +100,7 @@ class Reason(Struct):
 class Decision(Struct, frozen=True):
     """An audited merge, split or waiver.
 
-    `subject` is the merged finding, the revoked merge or the waived obstacle. `target` is the finding
+    `subject` is the merged finding, the revoked merge or the waived reason. `target` is the finding
     merged into, or the digest key to which a waiver applies.
     """
 
@@ -242,7 +242,7 @@ class SubmitRequest(Record):
 class DecisionRequest(Record):
     """The caller chooses a unique `id`, which makes a retry harmless.
 
-    `target` is the finding to merge into, or the campaign whose verdict has the obstacle to waive.
+    `target` is the finding to merge into, or the campaign whose verdict has the reason to waive.
     `created_at` defaults to the coordinator's time. With it, two coordinators record equal decisions.
     """
 

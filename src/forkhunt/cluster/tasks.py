@@ -8,7 +8,7 @@ import zstandard
 from msgspec import Meta, Struct, structs
 
 from forkhunt.cluster.api import BuildSet
-from forkhunt.cluster.storage.messages import Lengths, Position
+from forkhunt.cluster.streams import Lengths, Position
 from forkhunt.model.finding import Cause, KnownReport, Report, Reproduction
 from forkhunt.model.scenario import Record
 from forkhunt.model.work import (
@@ -29,7 +29,7 @@ BatchKind = Literal["hits", "reproduction", "submitted", "report", "minimized_re
 HIT_KINDS: Final[tuple[BatchKind, ...]] = ("hits", "reproduction")
 
 
-class Snapshot(Record):
+class FeedSnapshot(Record):
     """A version of a feed: a list that grows in one part per stream, and that workers cache."""
 
     feed: str
@@ -62,8 +62,8 @@ class ExploreTask(BaseTask, tag="explore", kw_only=True):
     event_budget: int
     scenario_limit: int | None
     options: SearchOptions
-    corpus: Snapshot
-    known: Snapshot
+    corpus: FeedSnapshot
+    known: FeedSnapshot
 
 
 class ScenarioTask(BaseTask, tag="submitted", kw_only=True):
@@ -165,7 +165,7 @@ class Assignment(Struct):
 
     task: Task
     build_set: BuildSet
-    known: Snapshot
+    known: FeedSnapshot
     origin: BuildSet | None = None
     drops_tied_hits: bool = False
 
@@ -180,7 +180,7 @@ class PollReply(Struct):
 class FeedRequest(Struct):
     """Asks for one page of the items from `start` up to `snapshot`."""
 
-    snapshot: Snapshot
+    snapshot: FeedSnapshot
     start: Lengths
 
 
@@ -225,12 +225,12 @@ class Minimized(Record, tag=True):
 class Failed(Record, tag=True):
     """The engine raised an exception or its process died. `is_build_error`: it cannot load the builds.
 
-    A failure with `is_disk_full` is not the task's, and is never submitted.
+    With `full_directory`, that directory's disk is full. Such a failure is never submitted.
     """
 
     message: str
     is_build_error: bool = False
-    is_disk_full: bool = False
+    full_directory: str | None = None
 
 
 Outcome = Explored | Analyzed | Confirmed | Rechecked | Audited | Minimized | Failed

@@ -12,22 +12,16 @@ from typing import Final, Literal
 
 import msgspec
 
+from forkhunt.cluster import records
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.config import Cluster
-from forkhunt.cluster.coordinator import records
 from forkhunt.cluster.coordinator.log import create_stream_id
 from forkhunt.cluster.host import disk
-from forkhunt.cluster.host.blobs import BlobStore
 from forkhunt.cluster.storage.builds import find_build_references
 from forkhunt.cluster.storage.log_store import DATABASE_NAME, CorruptDatabaseError, LogStore
-from forkhunt.cluster.storage.messages import (
-    PAGE_SIZE,
-    Entry,
-    Lengths,
-    PullReply,
-    PullRequest,
-    covers_lengths,
-)
+from forkhunt.cluster.storage.messages import PAGE_SIZE, PullReply, PullRequest
+from forkhunt.cluster.streams import Entry, Lengths, covers_lengths
+from forkhunt.cluster.transport.blobs import BlobStore
 from forkhunt.cluster.transport.peers import Peer, call_hedged, connect_storage, create_session
 from forkhunt.files.atomic_file import PRIVATE_MODE, commit_file, sync_path, write_atomically
 from forkhunt.model.errors import InputError, UnavailableError

@@ -1,23 +1,19 @@
 """A blocking client for readers and admins. It avoids asyncio and aiohttp, which are slow to import."""
 
-import http.client
 import queue
-import socket
 import threading
 import time
-import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import suppress
 from pathlib import Path
-from ssl import SSLContext
 from typing import Final, TypeVar
 from urllib.parse import quote, urlencode
 
 import msgspec
 
 from forkhunt.cluster import api
-from forkhunt.cluster.config import Address, Cluster
-from forkhunt.cluster.transport.errors import RequestError, create_error
+from forkhunt.cluster.config import Cluster
+from forkhunt.cluster.transport.errors import RequestError
+from forkhunt.cluster.transport.pool import ConnectionPool
 from forkhunt.model.build import Build
 from forkhunt.model.errors import UnavailableError
 
@@ -27,111 +23,6 @@ T = TypeVar("T")
 READ_TIMING: Final = (5.0, 0.15)
 WRITE_TIMING: Final = (15.0, 0.5)
 TRANSFER_TIMING: Final = (150.0, 5.0)
-MAX_IDLE_CONNECTIONS: Final = 256
-# Requests that queue during an outage share connections afterwards, instead of each paying for a handshake.
-MAX_CONCURRENT_HANDSHAKES: Final = 2
-
-
-class ConnectionPool:
-    """Keeps connections to one server open, because a TLS handshake costs more than ten requests."""
-
-    def __init__(self, tls: SSLContext, address: Address, server_name: str):
-        self._tls = tls
-        self._address = address
-        self._server_name = server_name
-        self._idle: list[http.client.HTTPConnection] = []
-        self._handshake_count = 0
-        self._has_changed = threading.Condition()
-        weakref.finalize(self, _close_connections, self._idle)
-
-    def send_request(self, method: str, path: str, body: bytes | None, timeout_s: float) -> bytes:
-        """Return the body of a successful reply. The request must be idempotent. Thread-safe."""
-        try:
-            if connection := self._take_connection(timeout_s):
-                try:
-                    return self._use_connection(connection, method, path, body, timeout_s)
-                except (OSError, http.client.HTTPException) as error:
-                    with self._has_changed:
-                        _close_connections(self._idle)
-                    # Any other error can mean that the server restarted while the connection was idle.
-                    if isinstance(error, TimeoutError):
-                        raise
-                with self._has_changed:
-                    self._handshake_count += 1
-            try:
-                connection = self._open_connection(timeout_s)
-            finally:
-                with self._has_changed:
-                    self._handshake_count -= 1
-                    self._has_changed.notify()
-            return self._use_connection(connection, method, path, body, timeout_s)
-        except (OSError, http.client.HTTPException) as error:
-            raise UnavailableError(f"{self._address}: {error}") from None
-
-    def _take_connection(self, timeout_s: float) -> http.client.HTTPConnection | None:
-        """Return an idle connection, or None after reserving a handshake."""
-        with self._has_changed:
-            if not self._has_changed.wait_for(
-                lambda: self._idle or self._handshake_count < MAX_CONCURRENT_HANDSHAKES, timeout_s
-            ):
-                raise TimeoutError("timed out")
-            if self._idle:
-                return self._idle.pop()
-            self._handshake_count += 1
-            return None
-
-    def _open_connection(self, timeout_s: float) -> http.client.HTTPConnection:
-        connection = http.client.HTTPConnection(*self._address)
-        with socket.create_connection(self._address, timeout_s) as plain_socket:
-            plain_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            connection.sock = self._tls.wrap_socket(plain_socket, server_hostname=self._server_name)
-        return connection
-
-    def _use_connection(
-        self,
-        connection: http.client.HTTPConnection,
-        method: str,
-        path: str,
-        body: bytes | None,
-        timeout_s: float,
-    ) -> bytes:
-        try:
-            connection.sock.settimeout(timeout_s)
-            connection.request(method, path, body)
-            response = connection.getresponse()
-            content = response.read()
-        except BaseException:
-            connection.close()
-            raise
-        # http.client would reopen a closed connection without TLS.
-        if connection.sock is not None and len(self._idle) < MAX_IDLE_CONNECTIONS:
-            with self._has_changed:
-                self._idle.append(connection)
-                self._has_changed.notify()
-        else:
-            connection.close()
-        if response.status != 200:
-            raise create_error(response.status, content, self._address)
-        return content
-
-
-def _close_connections(connections: list[http.client.HTTPConnection]) -> None:
-    with suppress(IndexError):
-        while True:
-            connections.pop().close()
-
-
-def send_request(
-    tls: SSLContext,
-    address: Address,
-    server_name: str,
-    method: str,
-    path: str,
-    body: bytes | None,
-    timeout_s: float,
-) -> bytes:
-    """Return the body of one successful reply from the server whose certificate names `server_name`."""
-    return ConnectionPool(tls, address, server_name).send_request(method, path, body, timeout_s)
 
 
 class ClusterClient:

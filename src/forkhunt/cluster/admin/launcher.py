@@ -15,7 +15,6 @@ from typing import Final, NamedTuple, TypeVar
 
 import msgspec
 
-from forkhunt.cluster.admin.health import NodeStatus, get_node_statuses
 from forkhunt.cluster.config import (
     CONFIG_NAME,
     STORAGE_COUNT,
@@ -24,6 +23,7 @@ from forkhunt.cluster.config import (
     ConfigFile,
     validate_addresses,
 )
+from forkhunt.cluster.coordinator.health import NodeStatus, get_node_statuses
 from forkhunt.cluster.host import disk, logs
 from forkhunt.cluster.worker.jobs import DEFAULT_ENGINE
 from forkhunt.files.atomic_file import PRIVATE_MODE, create_full_disk_error, write_atomically

@@ -25,7 +25,7 @@ STATUS_INTERVAL_S: Final = 0.3
 ProgressCallback = Callable[[api.CampaignStatus, list[api.Finding]], None]
 
 
-class RunResult(NamedTuple):
+class CampaignResult(NamedTuple):
     """`findings` includes those of earlier campaigns. `bundles` is keyed by finding or report id."""
 
     status: api.CampaignStatus
@@ -43,7 +43,7 @@ def run_campaign(
     job_count: int,
     report_progress: ProgressCallback,
     engine: str = DEFAULT_ENGINE,
-) -> RunResult:
+) -> CampaignResult:
     """Run or resume the campaign `spec` in `directory`. No process outlives this call."""
     started_at, initial_cpu_seconds = time.monotonic(), _get_cpu_seconds()
     with disk.lock_directory(directory):
@@ -64,7 +64,9 @@ def run_campaign(
         finally:
             local.stop_nodes()
     cpu_seconds = _get_cpu_seconds() - initial_cpu_seconds
-    return RunResult(status, findings, reports, watcher.bundles, cpu_seconds, time.monotonic() - started_at)
+    return CampaignResult(
+        status, findings, reports, watcher.bundles, cpu_seconds, time.monotonic() - started_at
+    )
 
 
 class _Watcher:

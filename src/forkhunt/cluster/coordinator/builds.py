@@ -12,8 +12,8 @@ from aiohttp import web
 from aiohttp.abc import AbstractStreamWriter
 
 from forkhunt.cluster.coordinator import quorum
-from forkhunt.cluster.host.blobs import BlobStore
 from forkhunt.cluster.storage.messages import Acknowledgement, PullReply, PullRequest
+from forkhunt.cluster.transport.blobs import BlobStore
 from forkhunt.cluster.transport.peers import TRANSFER_TIMEOUT_S, Peer, call_hedged, discard_outcome
 from forkhunt.model.errors import UnavailableError
 

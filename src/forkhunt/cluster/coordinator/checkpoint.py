@@ -11,15 +11,16 @@ from typing import Final
 import msgspec
 import zstandard
 
-from forkhunt.cluster.coordinator import quorum, records
-from forkhunt.cluster.coordinator.state import State
+from forkhunt.cluster import records
+from forkhunt.cluster.coordinator import quorum
+from forkhunt.cluster.coordinator.state import CoordinatorState
 from forkhunt.cluster.storage.messages import ExchangeReply, ExchangeRequest
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.peers import Peer, call_hedged, call_with_retries
 from forkhunt.model.errors import UnavailableError
 
-# Raise the version whenever `State` or the reducer changes. Other versions are ignored.
-HEADER: Final = b"forkhunt checkpoint 5\n"
+# Raise the version whenever `CoordinatorState` or the reducer changes. Other versions are ignored.
+HEADER: Final = b"forkhunt checkpoint 6\n"
 RECORDS_PER_CHECKPOINT: Final = 200_000
 CHECK_INTERVAL_S: Final = 10.0
 HEDGE_DELAY_S: Final = 0.3
@@ -34,23 +35,23 @@ def compress_checkpoint(encoded_state: bytes) -> bytes:
     return HEADER + zstandard.ZstdCompressor(level=1, write_checksum=True).compress(encoded_state)
 
 
-def decode_checkpoint(data: bytes) -> State | None:
+def decode_checkpoint(data: bytes) -> CoordinatorState | None:
     """Return the state in `data`, or None if it is corrupt or of another version."""
     if not data.startswith(HEADER):
         return None
     try:
         decompressor = zstandard.ZstdDecompressor().decompressobj()
         content = decompressor.decompress(data[len(HEADER) :])
-        return msgspec.msgpack.decode(content, type=State) if decompressor.eof else None
+        return msgspec.msgpack.decode(content, type=CoordinatorState) if decompressor.eof else None
     except (zstandard.ZstdError, msgspec.DecodeError):
         return None
 
 
-async def load_checkpoint(nodes: Sequence[Peer]) -> State:
+async def load_checkpoint(nodes: Sequence[Peer]) -> CoordinatorState:
     """Return the state in any node's checkpoint, or the empty state once two nodes have none."""
     lacking_nodes: set[Peer] = set()
 
-    async def download_checkpoint(node: Peer) -> State:
+    async def download_checkpoint(node: Peer) -> CoordinatorState:
         with suppress(RequestError):
             async with node.open_request("GET", "/v1/checkpoint") as response:
                 if state := decode_checkpoint(await response.read()):
@@ -58,16 +59,16 @@ async def load_checkpoint(nodes: Sequence[Peer]) -> State:
         lacking_nodes.add(node)
         if len(lacking_nodes) < 2:
             raise UnavailableError("the node has no usable checkpoint")
-        return State()  # The third node is not awaited: it may be paused.
+        return CoordinatorState()  # The third node is not awaited: it may be paused.
 
     state = await call_with_retries(
         partial(call_hedged, nodes, download_checkpoint, HEDGE_DELAY_S), RETRY_DELAY_S
     )
     # A disk that survived a restore can hold a checkpoint of records that did not.
-    return State() if state.applied and await _has_later_restore(nodes, state) else state
+    return CoordinatorState() if state.applied and await _has_later_restore(nodes, state) else state
 
 
-async def _has_later_restore(nodes: Sequence[Peer], state: State) -> bool:
+async def _has_later_restore(nodes: Sequence[Peer], state: CoordinatorState) -> bool:
     """A restore is the first entry of its stream, and a page has an entry of every stream."""
     request = ExchangeRequest([], state.applied)
     calls = [partial(node.post, "/v1/exchange", request, ExchangeReply) for node in nodes]
@@ -80,7 +81,7 @@ async def _has_later_restore(nodes: Sequence[Peer], state: State) -> bool:
     return False
 
 
-async def write_checkpoints(nodes: Sequence[Peer], state: State) -> None:
+async def write_checkpoints(nodes: Sequence[Peer], state: CoordinatorState) -> None:
     """Upload a checkpoint after every `RECORDS_PER_CHECKPOINT` records, until cancelled."""
     record_count = sum(state.applied.values())
     while True:

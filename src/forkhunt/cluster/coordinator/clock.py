@@ -11,7 +11,7 @@ FULL_RATE_SHARE: Final = 0.9
 class CampaignClock:
     """Advances by the completed work for each executor of the peak fleet, and never beyond real time.
 
-    `total_work_s` is `State.work_seconds`, so the work of other coordinators' workers counts too.
+    `total_work_s` is `CoordinatorState.work_seconds`, so the work of other coordinators' workers counts too.
     """
 
     def __init__(self, elapsed_s: float, total_work_s: float):

@@ -4,11 +4,11 @@ import time
 
 from forkhunt.cluster.api import Decision, DecisionRequest
 from forkhunt.cluster.coordinator import gate, views
-from forkhunt.cluster.coordinator.state import State
+from forkhunt.cluster.coordinator.state import CoordinatorState
 from forkhunt.cluster.transport.errors import RequestError
 
 
-def create_decision(state: State, request: DecisionRequest, actor: str) -> Decision:
+def create_decision(state: CoordinatorState, request: DecisionRequest, actor: str) -> Decision:
     """Return the decision that `request` asks for, or raise `RequestError` if it is not allowed."""
     target = None
     match request.action:
@@ -24,7 +24,7 @@ def create_decision(state: State, request: DecisionRequest, actor: str) -> Decis
     return Decision(request.id, request.action, request.subject, target, request.reason, actor, created_at)
 
 
-def _validate_merge(state: State, source: str, target: str) -> str:
+def _validate_merge(state: CoordinatorState, source: str, target: str) -> str:
     for finding in (source, target):
         views.get_finding(state, finding, None)
     if current := views.get_merge_target(state, source):
@@ -39,10 +39,10 @@ def _validate_merge(state: State, source: str, target: str) -> str:
     return target
 
 
-def _validate_waiver(state: State, subject: str, campaign_id: str) -> str:
+def _validate_waiver(state: CoordinatorState, subject: str, campaign_id: str) -> str:
     campaign = state.get_campaign(campaign_id)
     if any(subject in builds.saved for builds in state.get_equivalent_builds(campaign.build_set)):
         raise RequestError(409, f"{subject} reproduces on these builds, so it cannot be waived")
-    if all(reason.subject != subject for reason in gate.find_obstacles(state, campaign)):
+    if all(reason.subject != subject for reason in gate.find_blocking_reasons(state, campaign)):
         raise RequestError(404, f"{subject!r} is not the subject of a reason in the verdict of {campaign_id}")
     return state.builds[campaign.build_set].digest_key

@@ -10,7 +10,7 @@ from msgspec import Meta, Struct
 
 from forkhunt.cluster import api
 from forkhunt.cluster.coordinator import views
-from forkhunt.cluster.coordinator.state import BuildState, CampaignState, State
+from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState
 
 # A gate query takes several iterations of the event loop, and waits for one step in each.
 FINDINGS_PER_STEP: Final = 25
@@ -40,7 +40,7 @@ class _Index(NamedTuple):
 class FindingIndex:
     """A reused index has every saved finding, but the progress of rechecks in it can be seconds old."""
 
-    def __init__(self, state: State):
+    def __init__(self, state: CoordinatorState):
         self._state = state
         self._indexes: dict[str, _Index] = {}
         self._lock = asyncio.Lock()

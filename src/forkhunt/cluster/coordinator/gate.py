@@ -10,13 +10,13 @@ from forkhunt.cluster.api import Reason, Verdict, compute_id
 from forkhunt.cluster.coordinator import reruns
 from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.reports import find_reports
-from forkhunt.cluster.coordinator.state import BuildState, CampaignState, State
+from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState
 from forkhunt.cluster.tasks import RerunTask
 
 MAX_LISTED_ITEMS: Final = 100
 
 
-async def read_verdict(log: ReplicatedLog, state: State, campaign_id: str) -> Verdict:
+async def read_verdict(log: ReplicatedLog, state: CoordinatorState, campaign_id: str) -> Verdict:
     """Return the verdict from a majority read that began after this call."""
     while True:
         known = state.campaigns.get(state.resolve_campaign_id(campaign_id))
@@ -29,7 +29,7 @@ async def read_verdict(log: ReplicatedLog, state: State, campaign_id: str) -> Ve
             return verdict
 
 
-def evaluate_gate(state: State, campaign: CampaignState) -> Verdict:
+def evaluate_gate(state: CoordinatorState, campaign: CampaignState) -> Verdict:
     """Return the verdict that `state` supports."""
     all_builds = state.get_equivalent_builds(campaign.build_set)
     waivers = state.waivers.get(all_builds[0].digest_key, {})
@@ -51,13 +51,15 @@ def evaluate_gate(state: State, campaign: CampaignState) -> Verdict:
     if saved:
         verdict.reasons = [Reason("finding", f"saved findings that reproduce on these builds: {len(saved)}")]
     else:
-        reasons = (reason for reason in find_obstacles(state, campaign) if reason.subject not in waivers)
+        reasons = (
+            reason for reason in find_blocking_reasons(state, campaign) if reason.subject not in waivers
+        )
         verdict.reasons = list(islice(reasons, MAX_LISTED_ITEMS))
         verdict.verdict = "incomplete" if verdict.reasons else "clean"
     return verdict
 
 
-def find_obstacles(state: State, campaign: CampaignState) -> Iterator[Reason]:
+def find_blocking_reasons(state: CoordinatorState, campaign: CampaignState) -> Iterator[Reason]:
     """Yield everything that forbids `clean` besides saved findings, whether it is waived or not."""
     if campaign.close_reason is None:
         yield Reason("open", "the campaign has not finished; it advances only while it has workers")
@@ -123,7 +125,7 @@ def _find_unmet_minimums(campaign: CampaignState) -> Iterator[Reason]:
             yield Reason("minimum", f"{description}: {count}, below the minimum of {minimum}")
 
 
-def _find_unfinished_work(state: State, builds: BuildState) -> Iterator[Reason]:
+def _find_unfinished_work(state: CoordinatorState, builds: BuildState) -> Iterator[Reason]:
     for kind, count in reruns.count_tasks(state, builds).items():
         yield Reason("work", f"unfinished {kind} tasks: {count}")
     if builds.pending_occurrences:

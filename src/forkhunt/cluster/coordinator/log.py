@@ -18,7 +18,7 @@ from typing import Final, TypeVar
 import msgspec
 
 from forkhunt.cluster.coordinator import quorum
-from forkhunt.cluster.coordinator.records import (
+from forkhunt.cluster.records import (
     BackupRestored,
     Envelope,
     LogRecord,
@@ -26,11 +26,9 @@ from forkhunt.cluster.coordinator.records import (
     decode_entry,
     encode_entry,
 )
-from forkhunt.cluster.storage.messages import (
-    PAGE_SIZE,
+from forkhunt.cluster.storage.messages import PAGE_SIZE, ExchangeReply, ExchangeRequest
+from forkhunt.cluster.streams import (
     Entry,
-    ExchangeReply,
-    ExchangeRequest,
     Lengths,
     Position,
     covers_lengths,
@@ -64,7 +62,7 @@ def create_stream_id() -> int:
 class ReplicatedLog:
     """`applied` is the prefix that has been passed to `apply_record`.
 
-    After a restore, records that depend on lost ones (orphans) are never applied. `salvage_orphans` gets
+    After a restore, records that depend on lost ones (orphans) are never applied. `recover_orphans` gets
     the stored lengths first, and what it appends is saved before any read returns.
     """
 
@@ -73,14 +71,14 @@ class ReplicatedLog:
         nodes: Sequence[Peer],
         applied: Lengths,
         apply_record: Callable[[Position, LogRecord], None],
-        salvage_orphans: Callable[["ReplicatedLog", Lengths], Awaitable[None]],
+        recover_orphans: Callable[["ReplicatedLog", Lengths], Awaitable[None]],
     ):
         self.stream = create_stream_id()
         self.applied = applied
         self._nodes = nodes
         self._links = [_Link(node) for node in nodes]
         self._apply_record = apply_record
-        self._salvage_orphans = salvage_orphans
+        self._recover_orphans = recover_orphans
         # The stored lengths of the streams that end in orphans, and of those that lost their dependencies.
         self._abandoned: Lengths = {}
         self._declared: Lengths = {}
@@ -215,7 +213,7 @@ class ReplicatedLog:
         return unite_lengths([self.applied, self._abandoned])
 
     async def _abandon_orphans(self, entries: dict[Position, Entry], target: Lengths, seen: Lengths) -> bool:
-        """Salvage and abandon the unread rest of `target`, if a restore explains all of it."""
+        """Recover and abandon the unread rest of `target`, if a restore explains all of it."""
         cursors = self._get_cursors()
         unread = {stream: length for stream, length in target.items() if length > cursors.get(stream, 0)}
         unread.pop(self.stream, None)
@@ -235,7 +233,7 @@ class ReplicatedLog:
             abandoned = blocking | abandoned
         if not unread or not await self._precede_restore(list(unread)):
             return False
-        await self._salvage_orphans(self, target)
+        await self._recover_orphans(self, target)
         self._abandoned = unite_lengths([self._abandoned, abandoned])
         _logger.warning("records of streams %s depend on lost ones, and are not applied", sorted(unread))
         return True

@@ -8,14 +8,14 @@ from typing import Final, get_args
 from prometheus_client import Metric
 
 from forkhunt.cluster import api
-from forkhunt.cluster.admin.health import NodeStatus, get_node_statuses
 from forkhunt.cluster.config import READERS, Cluster
 from forkhunt.cluster.coordinator import gate, reruns
 from forkhunt.cluster.coordinator.finding_index import FindingIndex, GroupQuery
+from forkhunt.cluster.coordinator.health import NodeStatus, get_node_statuses
 from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.scheduler import Scheduler
-from forkhunt.cluster.coordinator.state import CampaignState, State
-from forkhunt.cluster.host.metrics import create_metric, create_metrics_route
+from forkhunt.cluster.coordinator.state import CampaignState, CoordinatorState
+from forkhunt.cluster.transport.metrics import create_metric, create_metrics_route
 from forkhunt.cluster.transport.serving import Call, Route
 from forkhunt.model.errors import UnavailableError
 
@@ -33,7 +33,7 @@ _CAMPAIGN_COUNTERS: Final = {
 class Monitor:
     """Computes everything when it is requested, so it costs other requests nothing."""
 
-    def __init__(self, cluster: Cluster, log: ReplicatedLog, state: State, scheduler: Scheduler):
+    def __init__(self, cluster: Cluster, log: ReplicatedLog, state: CoordinatorState, scheduler: Scheduler):
         self._cluster = cluster
         self._log = log
         self._state = state

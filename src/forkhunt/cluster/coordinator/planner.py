@@ -9,8 +9,8 @@ from typing import Final
 from forkhunt.cluster.api import compute_id
 from forkhunt.cluster.coordinator import reruns
 from forkhunt.cluster.coordinator.fleet import Fleet
-from forkhunt.cluster.coordinator.records import CloseReason
-from forkhunt.cluster.coordinator.state import BuildState, CampaignState, State
+from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState
+from forkhunt.cluster.records import CloseReason
 from forkhunt.cluster.tasks import (
     TRIAGE_TASK_TYPES,
     AnalyzeTask,
@@ -45,7 +45,7 @@ EXECUTORS_PER_OLD_RERUN: Final = 4
 MAX_KEPT_HITS: Final = 1_000_000
 
 
-def find_urgent_tasks(state: State, fleet: Fleet) -> Iterator[Task]:
+def find_urgent_tasks(state: CoordinatorState, fleet: Fleet) -> Iterator[Task]:
     """Yield the unleased tasks that precede new exploration, by priority."""
     for builds in state.builds.values():
         yield from _find_confirmations(builds, fleet)
@@ -60,7 +60,7 @@ def find_urgent_tasks(state: State, fleet: Fleet) -> Iterator[Task]:
     yield from _find_reruns(state, fleet, max(1, fleet.executor_count // EXECUTORS_PER_OLD_RERUN))
 
 
-def find_spare_tasks(state: State, fleet: Fleet) -> Iterator[Task]:
+def find_spare_tasks(state: CoordinatorState, fleet: Fleet) -> Iterator[Task]:
     """Yield the unleased tasks for executors that would otherwise be idle."""
     for builds in state.builds.values():
         yield from _find_analyses(builds, fleet, fleet.executor_count // 8)
@@ -69,7 +69,7 @@ def find_spare_tasks(state: State, fleet: Fleet) -> Iterator[Task]:
     yield from _find_reruns(state, fleet, fleet.executor_count)
 
 
-def can_run_task(state: State, fleet: Fleet, poll: PollRequest, task: Task) -> bool:
+def can_run_task(state: CoordinatorState, fleet: Fleet, poll: PollRequest, task: Task) -> bool:
     """Return whether the worker of `poll` should take `task`."""
     builds = state.builds[task.build_set]
     if not isinstance(task, TRIAGE_TASK_TYPES) and not _is_served(state, poll.campaign, builds):
@@ -95,7 +95,7 @@ def get_close_reason(campaign: CampaignState, elapsed_s: float) -> CloseReason |
 class UnitPlanner:
     """Creates the units of one campaign during one scheduling pass, before their records are applied."""
 
-    def __init__(self, state: State, fleet: Fleet, campaign: CampaignState, stream: int):
+    def __init__(self, state: CoordinatorState, fleet: Fleet, campaign: CampaignState, stream: int):
         self.campaign = campaign
         self.open_unit_count = campaign.open_unit_count
         self._state = state
@@ -146,7 +146,7 @@ class UnitPlanner:
         return task
 
 
-def _is_served(state: State, campaign_filter: str | None, builds: BuildState) -> bool:
+def _is_served(state: CoordinatorState, campaign_filter: str | None, builds: BuildState) -> bool:
     if campaign_filter is None:
         return True
     campaign = state.campaigns.get(campaign_filter)
@@ -158,7 +158,7 @@ def _has_backlog(builds: BuildState, fleet: Fleet) -> bool:
     return len(builds.get_tasks(AnalyzeTask)) >= max(MIN_CANDIDATE_BACKLOG, 2 * fleet.executor_count)
 
 
-def _find_reruns(state: State, fleet: Fleet, old_limit: int) -> Iterator[Task]:
+def _find_reruns(state: CoordinatorState, fleet: Fleet, old_limit: int) -> Iterator[Task]:
     """Yield unleased reruns. At most `old_limit` run at once on builds that are no longer current."""
     campaign_filters = {poll.campaign for poll in fleet.workers.values()}
     current_keys = reruns.find_current_keys(state)
@@ -198,9 +198,11 @@ def _find_analyses(builds: BuildState, fleet: Fleet, extra_count: int) -> Iterat
     """
     tasks = [task for task in builds.get_tasks(AnalyzeTask).values() if isinstance(task, AnalyzeTask)]
     running = Counter(task.split for task in tasks if task.id in fleet.leases)
-    max_streak = max(1, fleet.executor_count // 4)
+    max_duplicate_count = max(1, fleet.executor_count // 4)
     for task in tasks:
-        limit = 1 + min(builds.duplicate_streaks.get(task.split, 0), max_streak) + extra_count
+        limit = (
+            1 + min(builds.consecutive_duplicate_counts.get(task.split, 0), max_duplicate_count) + extra_count
+        )
         if task.id not in fleet.leases and running[task.split] < limit:
             running[task.split] += 1
             yield task

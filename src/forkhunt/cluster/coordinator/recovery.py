@@ -8,17 +8,17 @@ from typing import Final
 
 from msgspec import structs
 
-from forkhunt.cluster.coordinator import records
+from forkhunt.cluster import records
 from forkhunt.cluster.coordinator.log import ReplicatedLog
-from forkhunt.cluster.coordinator.state import State
-from forkhunt.cluster.storage.messages import Lengths
+from forkhunt.cluster.coordinator.state import CoordinatorState
+from forkhunt.cluster.streams import Lengths
 
 _BATCH_LENGTH: Final = 256
 
 _logger = logging.getLogger(__name__)
 
 
-async def salvage_findings(state: State, log: ReplicatedLog, stored: Lengths) -> None:
+async def recover_findings(state: CoordinatorState, log: ReplicatedLog, stored: Lengths) -> None:
     """Append each finding that is in `stored` but not applied, if its campaign and payloads survive."""
     campaigns: dict[str, records.CampaignStarted] = {}
     findings: list[records.OccurrenceSaved] = []

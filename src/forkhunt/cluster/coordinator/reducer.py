@@ -10,19 +10,20 @@ from typing import Final
 import msgspec
 from msgspec import structs
 
+from forkhunt.cluster import records
 from forkhunt.cluster.api import Decision
-from forkhunt.cluster.coordinator import records, reruns
+from forkhunt.cluster.coordinator import reruns
 from forkhunt.cluster.coordinator.state import (
     CONFIRMATION_COUNT,
     REPLAYS_PER_CONFIRMATION,
     BuildState,
     CampaignState,
+    CoordinatorState,
     Feed,
     PendingOccurrence,
     Recheck,
-    State,
 )
-from forkhunt.cluster.storage.messages import Position
+from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import (
     AnalyzeTask,
     ConfirmTask,
@@ -44,7 +45,7 @@ RECHECK_EVENT_BUDGET: Final = 6_000_000
 LATE_REPRODUCTION_EVENT_BUDGET: Final = 750_000
 
 
-def apply_record(state: State, position: Position, record: records.LogRecord) -> None:
+def apply_record(state: CoordinatorState, position: Position, record: records.LogRecord) -> None:
     """Update `state` with the record at `position`."""
     stream = position[0]
     match record:
@@ -108,7 +109,7 @@ def apply_record(state: State, position: Position, record: records.LogRecord) ->
             state.restores[record.id] = record
 
 
-def _start_campaign(state: State, record: records.CampaignStarted) -> None:
+def _start_campaign(state: CoordinatorState, record: records.CampaignStarted) -> None:
     campaign = CampaignState(record.id, record.spec, record.build_set, record.started_at)
     state.campaigns.setdefault(record.id, campaign)
     derived_id = record.spec.get_id()
@@ -132,7 +133,7 @@ def _update_close_reason(campaign: CampaignState) -> None:
     campaign.close_reason = min(reasons, default=None)
 
 
-def _resume_campaign(state: State, record: records.CampaignResumed) -> None:
+def _resume_campaign(state: CoordinatorState, record: records.CampaignResumed) -> None:
     campaign = state.campaigns[record.campaign]
     campaign.resume_count = max(campaign.resume_count, record.resume_count)
     _update_close_reason(campaign)
@@ -147,7 +148,7 @@ def _resume_campaign(state: State, record: records.CampaignResumed) -> None:
                     state.campaigns[task.campaign].quarantined_unit_count -= 1
 
 
-def _add_stored_task(state: State, stream: int, task: Task) -> None:
+def _add_stored_task(state: CoordinatorState, stream: int, task: Task) -> None:
     builds = state.builds[task.build_set]
     if isinstance(task, ScenarioTask):
         reruns.keep_batch(builds, "submitted", stream, task.scenarios)
@@ -160,7 +161,7 @@ def _add_stored_task(state: State, stream: int, task: Task) -> None:
             builds.unexplained_reruns[task.id] = task.rerun_of
 
 
-def _add_report(state: State, stream: int, record: records.ReportAdded) -> None:
+def _add_report(state: CoordinatorState, stream: int, record: records.ReportAdded) -> None:
     builds = state.builds[record.build_set]
     if record.is_kept:
         reruns.keep_batch(builds, "report", stream, record.report)
@@ -178,7 +179,7 @@ def _add_report(state: State, stream: int, record: records.ReportAdded) -> None:
             )
 
 
-def _issue_unit(state: State, record: records.UnitIssued) -> None:
+def _issue_unit(state: CoordinatorState, record: records.UnitIssued) -> None:
     task = record.task
     campaign = state.campaigns[task.campaign]
     if task.first_part < campaign.next_part:
@@ -202,7 +203,7 @@ def _remove_task(builds: BuildState, task_id: str) -> None:
     builds.failures.pop(task_id, None)
 
 
-def _complete_task(state: State, record: records.TaskCompleted) -> None:
+def _complete_task(state: CoordinatorState, record: records.TaskCompleted) -> None:
     builds = state.builds[record.build_set]
     task = reruns.find_task(state, builds, record.task)
     if isinstance(task, RerunTask) and not reruns.complete_rerun(state, builds, task, record.rerun_end):
@@ -229,8 +230,8 @@ def _complete_task(state: State, record: records.TaskCompleted) -> None:
         case AnalyzeTask():
             if record.hits:
                 builds.unexplained_reruns.pop(task.id, None)
-            streak = builds.duplicate_streaks.get(task.split, 0)
-            builds.duplicate_streaks[task.split] = 0 if is_new_cause else streak + 1
+            duplicate_count = builds.consecutive_duplicate_counts.get(task.split, 0)
+            builds.consecutive_duplicate_counts[task.split] = 0 if is_new_cause else duplicate_count + 1
             for finding in record.hits:
                 earliest = builds.first_hit_cpu_seconds.get(finding, task.cpu_seconds_before)
                 builds.first_hit_cpu_seconds[finding] = min(earliest, task.cpu_seconds_before)
@@ -241,11 +242,12 @@ def _complete_task(state: State, record: records.TaskCompleted) -> None:
     _remove_task(builds, task.id)
 
 
-def _complete_recheck(state: State, builds: BuildState, record: records.TaskCompleted) -> bool:
+def _complete_recheck(state: CoordinatorState, builds: BuildState, record: records.TaskCompleted) -> bool:
     """Return whether `record` covers a reproduction that no earlier completion did."""
-    finding = record.task.removeprefix("recheck-").removesuffix(f"-{builds.id}")
-    if (recheck := builds.rechecks.get(finding)) is None or record.inconclusive_reasons is None:
+    finding = builds.recheck_findings.get(record.task)
+    if finding is None or record.inconclusive_reasons is None:
         return False
+    recheck = builds.rechecks[finding]
     recheck.inconclusive_reasons.update(record.inconclusive_reasons)
     is_new = not recheck.covered.issuperset(record.rechecked)
     recheck.covered.update(record.rechecked)
@@ -275,7 +277,7 @@ def _count_unit(
         campaign.quarantined_unit_count -= was_quarantined
 
 
-def _fail_task(state: State, record: records.TaskFailed) -> None:
+def _fail_task(state: CoordinatorState, record: records.TaskFailed) -> None:
     builds = state.builds[record.build_set]
     task = reruns.find_task(state, builds, record.task)
     if task is None or record.attempt in builds.retried_attempts:
@@ -289,7 +291,7 @@ def _fail_task(state: State, record: records.TaskFailed) -> None:
             state.campaigns[task.campaign].quarantined_unit_count += 1
 
 
-def _extend_feed(state: State, name: str, stream: int, item: object) -> Feed:
+def _extend_feed(state: CoordinatorState, name: str, stream: int, item: object) -> Feed:
     feed = state.feeds.setdefault(name, Feed())
     data = msgspec.msgpack.encode(item)
     feed.items.setdefault(stream, []).append(data)
@@ -301,7 +303,7 @@ def _get_confirmation_ids(occurrence_id: str) -> list[str]:
     return [f"confirm-{index}-{occurrence_id}" for index in range(CONFIRMATION_COUNT)]
 
 
-def _add_occurrence(state: State, occurrence: records.Occurrence) -> None:
+def _add_occurrence(state: CoordinatorState, occurrence: records.Occurrence) -> None:
     builds = state.builds[occurrence.build_set]
     if occurrence.id in state.added_ids or occurrence.finding in builds.saved:
         return
@@ -326,7 +328,7 @@ def _remove_occurrence(builds: BuildState, occurrence_id: str) -> None:
         _remove_task(builds, task_id)
 
 
-def _save_occurrence(state: State, record: records.OccurrenceSaved) -> None:
+def _save_occurrence(state: CoordinatorState, record: records.OccurrenceSaved) -> None:
     occurrence, finding = record.occurrence, record.occurrence.finding
     builds = state.builds[occurrence.build_set]
     builds.saved.add(finding)
@@ -344,7 +346,9 @@ def _save_occurrence(state: State, record: records.OccurrenceSaved) -> None:
     _keep_reproductions(state, finding, builds.id, [occurrence.minimized, occurrence.original])
 
 
-def _keep_reproductions(state: State, finding: str, origin: str, positions: list[Position]) -> None:
+def _keep_reproductions(
+    state: CoordinatorState, finding: str, origin: str, positions: list[Position]
+) -> None:
     by_origin = state.reproductions.setdefault(finding, {})
     by_origin[origin] = sorted({*by_origin.get(origin, []), *positions})
     if finding in state.findings:
@@ -352,7 +356,7 @@ def _keep_reproductions(state: State, finding: str, origin: str, positions: list
             _update_recheck(state, builds, finding)
 
 
-def _update_recheck(state: State, builds: BuildState, finding: str) -> None:
+def _update_recheck(state: CoordinatorState, builds: BuildState, finding: str) -> None:
     """Make `builds` owe a recheck of all reproductions of `finding`, unless it reproduces there."""
     occurrence = state.findings[finding].occurrence
     if builds.build_set.protocol != state.builds[occurrence.build_set].build_set.protocol:
@@ -361,8 +365,10 @@ def _update_recheck(state: State, builds: BuildState, finding: str) -> None:
     task_id = f"recheck-{finding}-{builds.id}"
     if finding in builds.saved:
         if builds.rechecks.pop(finding, None):
+            del builds.recheck_findings[task_id]
             _remove_task(builds, task_id)
         return
+    builds.recheck_findings[task_id] = finding
     covered = builds.rechecks.setdefault(finding, Recheck(task_id)).covered
     by_origin = state.reproductions[finding]
     origins = [origin for origin, positions in by_origin.items() if not covered.issuperset(positions)]
@@ -384,7 +390,7 @@ def _update_recheck(state: State, builds: BuildState, finding: str) -> None:
     (builds.quarantined if task_id in builds.quarantined else builds.get_tasks(RecheckTask))[task_id] = task
 
 
-def _make_decision(state: State, decision: Decision) -> None:
+def _make_decision(state: CoordinatorState, decision: Decision) -> None:
     state.decisions[decision.id] = decision
     match decision:
         case Decision(action="merge", target=str(target)):
@@ -395,7 +401,7 @@ def _make_decision(state: State, decision: Decision) -> None:
             state.waivers.setdefault(digest_key, {}).setdefault(decision.subject, decision)
 
 
-def _repeat_decision(state: State, decision: Decision) -> None:
+def _repeat_decision(state: CoordinatorState, decision: Decision) -> None:
     """Keep the later of two copies in any order: the earlier can be a refused attempt that was saved late."""
     kept = state.decisions[decision.id]
     if decision.created_at > kept.created_at and decision == structs.replace(

@@ -2,8 +2,8 @@
 
 from typing import NamedTuple
 
-from forkhunt.cluster.coordinator.records import ReportAdded
-from forkhunt.cluster.coordinator.state import CampaignState, State
+from forkhunt.cluster.coordinator.state import CampaignState, CoordinatorState
+from forkhunt.cluster.records import ReportAdded
 
 
 class ApplicableReport(NamedTuple):
@@ -15,7 +15,7 @@ class ApplicableReport(NamedTuple):
     ids: list[str]
 
 
-def find_reports(state: State, campaign: CampaignState) -> list[ApplicableReport]:
+def find_reports(state: CoordinatorState, campaign: CampaignState) -> list[ApplicableReport]:
     """Return the reports on the builds of `campaign`, and the blocking ones of other sets that share one."""
     own = state.builds[campaign.build_set]
     names = {build.digest: name for name, build in own.build_set.builds.items()}

@@ -8,8 +8,8 @@ from collections.abc import Collection, Iterator
 from typing import Final
 
 from forkhunt.cluster.api import compute_id
-from forkhunt.cluster.coordinator.state import BuildState, RerunCursor, Series, State
-from forkhunt.cluster.storage.messages import Position
+from forkhunt.cluster.coordinator.state import BuildState, CoordinatorState, RerunCursor, Series
+from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import BatchKind, RerunTask, Task
 
 # The scenarios in a batch of hits, and in a chunk. A chunk takes about as long as a unit.
@@ -37,7 +37,7 @@ def keep_batch(origin: BuildState, kind: BatchKind, stream: int, payload: Positi
     origin.kept_batch_count += 1
 
 
-def find_origins(state: State, builds: BuildState) -> Iterator[BuildState]:
+def find_origins(state: CoordinatorState, builds: BuildState) -> Iterator[BuildState]:
     """Yield the other build sets of the protocol of `builds`."""
     protocol = builds.build_set.protocol
     return (
@@ -45,7 +45,7 @@ def find_origins(state: State, builds: BuildState) -> Iterator[BuildState]:
     )
 
 
-def find_reruns(state: State, builds: BuildState) -> Iterator[RerunTask]:
+def find_reruns(state: CoordinatorState, builds: BuildState) -> Iterator[RerunTask]:
     """Yield the reruns that `builds` owes, except those in quarantine."""
     origins = list(find_origins(state, builds))
     # The scheduler asks in every pass, and most build sets owe nothing.
@@ -58,7 +58,7 @@ def find_reruns(state: State, builds: BuildState) -> Iterator[RerunTask]:
                 yield from (task for task in tasks if task.id not in builds.quarantined)
 
 
-def count_tasks(state: State, builds: BuildState) -> dict[str, int]:
+def count_tasks(state: CoordinatorState, builds: BuildState) -> dict[str, int]:
     """Return the numbers of unfinished tasks of `builds` by kind, without those in quarantine."""
     rerun_count = sum(count_open_chunks(builds, origin) for origin in find_origins(state, builds))
     rerun_count -= sum(isinstance(task, RerunTask) for task in builds.quarantined.values())
@@ -76,7 +76,7 @@ def count_open_chunks(builds: BuildState, origin: BuildState, kinds: Collection[
     )
 
 
-def find_task(state: State, builds: BuildState, task_id: str) -> Task | None:
+def find_task(state: CoordinatorState, builds: BuildState, task_id: str) -> Task | None:
     """Return the unfinished task `task_id` of any kind, even if it is quarantined."""
     if not (task_id.startswith("rerun-") and task_id.endswith(builds.id)):
         return builds.find_task(task_id)
@@ -88,7 +88,7 @@ def find_task(state: State, builds: BuildState, task_id: str) -> Task | None:
     return None
 
 
-def complete_rerun(state: State, builds: BuildState, task: RerunTask, end: int) -> bool:
+def complete_rerun(state: CoordinatorState, builds: BuildState, task: RerunTask, end: int) -> bool:
     """Record that the chunk of the open `task` has run up to `end`. Return whether that is progress."""
     chunks = state.builds[task.origin].series[task.series].chunks
     cursor = builds.rerun_cursors.setdefault(task.series, RerunCursor())
@@ -106,7 +106,7 @@ def complete_rerun(state: State, builds: BuildState, task: RerunTask, end: int) 
     return end > task.start
 
 
-def find_current_keys(state: State) -> set[str]:
+def find_current_keys(state: CoordinatorState) -> set[str]:
     """Return the digest keys of the open campaigns, and of the latest campaign of each protocol."""
     campaigns = sorted(state.campaigns.values(), key=lambda item: (item.started_at, item.id))
     latest = {item.spec.build_set.protocol: item for item in campaigns}
@@ -114,7 +114,7 @@ def find_current_keys(state: State) -> set[str]:
     return {state.builds[item.build_set].digest_key for item in current}
 
 
-def is_superseded(state: State, builds: BuildState, current_keys: Collection[str]) -> bool:
+def is_superseded(state: CoordinatorState, builds: BuildState, current_keys: Collection[str]) -> bool:
     """Return whether `builds` is blocked and no longer current, so that no rerun on it matters."""
     return builds.digest_key not in current_keys and any(
         other.saved for other in state.get_equivalent_builds(builds.id)

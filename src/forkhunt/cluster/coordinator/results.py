@@ -6,11 +6,12 @@ from typing import Any, Final
 
 from msgspec import structs
 
+from forkhunt.cluster import records
 from forkhunt.cluster.api import compute_id
-from forkhunt.cluster.coordinator import records, reruns
+from forkhunt.cluster.coordinator import reruns
 from forkhunt.cluster.coordinator.log import ReplicatedLog
-from forkhunt.cluster.coordinator.state import State
-from forkhunt.cluster.storage.messages import Position
+from forkhunt.cluster.coordinator.state import CoordinatorState
+from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import (
     Analyzed,
     AnalyzeTask,
@@ -57,7 +58,7 @@ _logger = logging.getLogger(__name__)
 class ResultRecorder:
     """Every method is harmless to repeat, here or on another coordinator."""
 
-    def __init__(self, log: ReplicatedLog, state: State):
+    def __init__(self, log: ReplicatedLog, state: CoordinatorState):
         self._log = log
         self._state = state
         self._audit_bucket = TokenBucket(AUDITS_PER_SECOND, AUDIT_BURST)
@@ -79,7 +80,7 @@ class ResultRecorder:
             await self._log.save_records()
 
 
-def save_confirmed_occurrences(log: ReplicatedLog, state: State) -> bool:
+def save_confirmed_occurrences(log: ReplicatedLog, state: CoordinatorState) -> bool:
     """Append a finding for each occurrence that has passed all replays. Return whether there was one."""
     confirmed = [
         pending for builds in state.builds.values() for pending in builds.find_confirmed_occurrences()
@@ -100,7 +101,9 @@ def _compute_report_id(build_set: str, report: Report) -> str:
 class _SubmissionWriter:
     """Appends the completion last. A stream is saved in order, so it implies all that the task found."""
 
-    def __init__(self, log: ReplicatedLog, state: State, submission: Submission, audit_bucket: TokenBucket):
+    def __init__(
+        self, log: ReplicatedLog, state: CoordinatorState, submission: Submission, audit_bucket: TokenBucket
+    ):
         self._log = log
         self._state = state
         self._submission = submission

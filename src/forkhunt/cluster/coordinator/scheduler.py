@@ -9,12 +9,13 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Final
 
-from forkhunt.cluster.coordinator import planner, records, reruns
+from forkhunt.cluster import records
+from forkhunt.cluster.coordinator import planner, reruns
 from forkhunt.cluster.coordinator.clock import CampaignClock
 from forkhunt.cluster.coordinator.fleet import Fleet
 from forkhunt.cluster.coordinator.log import READ_TIMEOUT_S, ReplicatedLog
 from forkhunt.cluster.coordinator.results import save_confirmed_occurrences
-from forkhunt.cluster.coordinator.state import State
+from forkhunt.cluster.coordinator.state import CoordinatorState
 from forkhunt.cluster.tasks import (
     Assignment,
     ExploreTask,
@@ -46,12 +47,12 @@ class _Waiter:
 class Scheduler:
     """One pass reads from a majority, assigns tasks, saves the new units, and only then replies."""
 
-    def __init__(self, log: ReplicatedLog, state: State):
+    def __init__(self, log: ReplicatedLog, state: CoordinatorState):
         self.fleet = Fleet()
         self._log = log
         self._state = state
         self._waiters: dict[str, _Waiter] = {}
-        self._has_news = asyncio.Event()
+        self._pass_requested = asyncio.Event()
         self._lost_leases: Counter[str] = Counter()
         self._clocks: dict[str, CampaignClock] = {}
         self._idle_count = 0
@@ -74,7 +75,7 @@ class Scheduler:
         wait_s = min(interval_s, poll.interval_s) if poll.free_count else 0.0
         reply = asyncio.get_running_loop().create_future()
         waiter = self._waiters[poll.worker] = _Waiter(poll, time.monotonic() + wait_s, reply, poll.free_count)
-        self._has_news.set()
+        self._pass_requested.set()
         try:
             async with asyncio.timeout(wait_s + READ_TIMEOUT_S + 1):
                 assignments = await reply
@@ -87,7 +88,7 @@ class Scheduler:
 
     def request_pass(self) -> None:
         """Let waiting workers have the tasks that have just been added."""
-        self._has_news.set()
+        self._pass_requested.set()
 
     def get_elapsed_s(self, campaign_id: str) -> float:
         """Return how much of its duration a campaign has used since it completed its first unit."""
@@ -101,8 +102,8 @@ class Scheduler:
             with suppress(TimeoutError):
                 timeout_s = min(deadlines) - time.monotonic() if deadlines else None
                 async with asyncio.timeout(timeout_s):
-                    await self._has_news.wait()
-            self._has_news.clear()
+                    await self._pass_requested.wait()
+            self._pass_requested.clear()
             if not self._get_waiters():
                 continue
             try:

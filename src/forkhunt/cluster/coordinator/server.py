@@ -13,20 +13,21 @@ import msgspec
 import zstandard
 from aiohttp import web
 
-from forkhunt.cluster import api
+from forkhunt.cluster import api, records
 from forkhunt.cluster.config import READERS, Cluster, Role
-from forkhunt.cluster.coordinator import checkpoint, decisions, gate, records, views
+from forkhunt.cluster.coordinator import checkpoint, decisions, gate, views
 from forkhunt.cluster.coordinator.builds import BuildCache
 from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.monitoring import Monitor
-from forkhunt.cluster.coordinator.recovery import salvage_findings
+from forkhunt.cluster.coordinator.recovery import recover_findings
 from forkhunt.cluster.coordinator.reducer import apply_record
 from forkhunt.cluster.coordinator.results import ResultRecorder
 from forkhunt.cluster.coordinator.scheduler import Scheduler
-from forkhunt.cluster.coordinator.state import CampaignState, State
-from forkhunt.cluster.host.blobs import DIGEST_ROUTE
-from forkhunt.cluster.storage.messages import PAGE_SIZE, Position, covers_lengths
+from forkhunt.cluster.coordinator.state import CampaignState, CoordinatorState
+from forkhunt.cluster.storage.messages import PAGE_SIZE
+from forkhunt.cluster.streams import Position, covers_lengths
 from forkhunt.cluster.tasks import FeedRequest, PollRequest, ScenarioTask, Submission
+from forkhunt.cluster.transport.blobs import DIGEST_ROUTE
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.peers import Peer, connect_storage, create_session
 from forkhunt.cluster.transport.serving import Call, Route, serve_routes
@@ -72,10 +73,10 @@ async def serve_coordinator(
 class Coordinator:
     """No handler answers from `state` before a majority read that began after its request."""
 
-    def __init__(self, nodes: Sequence[Peer], state: State, directory: Path):
+    def __init__(self, nodes: Sequence[Peer], state: CoordinatorState, directory: Path):
         self.state = state
         self.log = ReplicatedLog(
-            nodes, state.applied, partial(apply_record, state), partial(salvage_findings, state)
+            nodes, state.applied, partial(apply_record, state), partial(recover_findings, state)
         )
         self.scheduler = Scheduler(self.log, state)
         self._recorder = ResultRecorder(self.log, state)

@@ -1,11 +1,11 @@
-"""What the log amounts to. `reducer.py` builds it, and a checkpoint is a copy of it."""
+"""The result of applying the log's records with `reducer.py`. A checkpoint is a copy of it."""
 
 from typing import Final
 
 from msgspec import Struct, field
 
 from forkhunt.cluster.api import BuildSet, CampaignSpec, Decision, compute_id
-from forkhunt.cluster.coordinator.records import (
+from forkhunt.cluster.records import (
     BackupRestored,
     CloseReason,
     DuplicateKept,
@@ -14,8 +14,8 @@ from forkhunt.cluster.coordinator.records import (
     ReportAdded,
     TaskFailed,
 )
-from forkhunt.cluster.storage.messages import Lengths, Position
-from forkhunt.cluster.tasks import BatchKind, Snapshot, Task, get_kind
+from forkhunt.cluster.streams import Lengths, Position
+from forkhunt.cluster.tasks import BatchKind, FeedSnapshot, Task, get_kind
 from forkhunt.cluster.timeline import Timeline
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.model.finding import Cause
@@ -107,11 +107,13 @@ class BuildState(Struct):
     hits: dict[str, int] = {}
     first_hit_cpu_seconds: dict[str, float] = {}
     rechecks: dict[str, Recheck] = {}
+    # The keys of `rechecks`, by task id.
+    recheck_findings: dict[str, str] = {}
     # Messages by the id of the analysis.
     unreproduced: dict[str, str] = {}
     reports: dict[str, ReportAdded] = {}
     # By split: how many analyses in a row have found no new cause.
-    duplicate_streaks: dict[str, int] = {}
+    consecutive_duplicate_counts: dict[str, int] = {}
     cpu_seconds: dict[str, float] = {}
     # By report id: the payload that replaces the first.
     minimized_reports: dict[str, Position] = {}
@@ -155,7 +157,7 @@ class Feed(Struct):
     features: set[int] = set()
 
 
-class State(Struct):
+class CoordinatorState(Struct):
     """`findings` holds the first saved occurrence of each finding, and `finding_ids` its sorted keys."""
 
     applied: Lengths = field(default_factory=dict)
@@ -204,7 +206,7 @@ class State(Struct):
         feed = self.feeds.get(campaign.get_corpus_feed())
         return len(feed.features) if feed else 0
 
-    def get_snapshot(self, feed: str) -> Snapshot:
+    def get_snapshot(self, feed: str) -> FeedSnapshot:
         """Return the current version of `feed`. That of known causes is named after its build set."""
         items = self.feeds[feed].items if feed in self.feeds else {}
-        return Snapshot(feed, {stream: len(part) for stream, part in items.items()})
+        return FeedSnapshot(feed, {stream: len(part) for stream, part in items.items()})

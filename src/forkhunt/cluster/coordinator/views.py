@@ -16,14 +16,14 @@ from forkhunt.cluster.api import (
     Verdict,
 )
 from forkhunt.cluster.coordinator import reruns
-from forkhunt.cluster.coordinator.records import OccurrenceSaved, ReportAdded
 from forkhunt.cluster.coordinator.reports import find_reports
-from forkhunt.cluster.coordinator.state import BuildState, CampaignState, State
+from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState
+from forkhunt.cluster.records import OccurrenceSaved, ReportAdded
 from forkhunt.cluster.tasks import HIT_KINDS, TRIAGE_TASK_TYPES
 from forkhunt.cluster.transport.errors import RequestError
 
 
-def restrict_verdict(state: State, verdict: Verdict, client: str | None) -> Verdict:
+def restrict_verdict(state: CoordinatorState, verdict: Verdict, client: str | None) -> Verdict:
     """Return `verdict` without the details that could describe another client's bug."""
     if client is None:
         return verdict
@@ -39,7 +39,7 @@ def restrict_verdict(state: State, verdict: Verdict, client: str | None) -> Verd
 
 
 def describe_campaign(
-    state: State, campaign: CampaignState, verdict: Verdict, client: str | None
+    state: CoordinatorState, campaign: CampaignState, verdict: Verdict, client: str | None
 ) -> CampaignStatus:
     """Return the status of `campaign`, whose gate gives `verdict`."""
     builds = state.builds[campaign.build_set]
@@ -71,7 +71,7 @@ def describe_campaign(
 
 
 def list_findings(
-    state: State, after: str, limit: int, campaign: CampaignState | None, client: str | None
+    state: CoordinatorState, after: str, limit: int, campaign: CampaignState | None, client: str | None
 ) -> FindingPage:
     """Return up to `limit` findings whose ids are greater than `after`."""
     ids = state.finding_ids
@@ -81,14 +81,16 @@ def list_findings(
     return FindingPage(findings, findings[-1].id if len(page) > limit else None)
 
 
-def get_finding(state: State, finding: str, client: str | None) -> OccurrenceSaved:
+def get_finding(state: CoordinatorState, finding: str, client: str | None) -> OccurrenceSaved:
     """Return a finding. A hidden one gives the same error as one that does not exist."""
     if finding not in state.findings or not _is_visible(state.findings[finding], client):
         raise RequestError(404, f"finding {finding!r} does not exist")
     return state.findings[finding]
 
 
-def describe_finding(state: State, saved: OccurrenceSaved, campaign: CampaignState | None) -> Finding:
+def describe_finding(
+    state: CoordinatorState, saved: OccurrenceSaved, campaign: CampaignState | None
+) -> Finding:
     """Return the list entry of a finding."""
     occurrence, finding = saved.occurrence, saved.occurrence.finding
     builds = state.builds[campaign.build_set if campaign else occurrence.build_set]
@@ -107,20 +109,20 @@ def describe_finding(state: State, saved: OccurrenceSaved, campaign: CampaignSta
     )
 
 
-def get_merge_target(state: State, finding: str) -> str | None:
+def get_merge_target(state: CoordinatorState, finding: str) -> str | None:
     """Return the finding that `finding` is merged into. Of concurrent merges, the lowest id counts."""
     merges = state.merges.get(finding)
     return merges[min(merges)] if merges else None
 
 
-def list_decisions(state: State, finding: str) -> list[Decision]:
+def list_decisions(state: CoordinatorState, finding: str) -> list[Decision]:
     """Return the merges from or into `finding`, and the splits that revoke them."""
     merges = {item.id for item in state.decisions.values() if finding in (item.subject, item.target)}
     decisions = (item for item in state.decisions.values() if item.id in merges or item.subject in merges)
     return sorted(decisions, key=lambda item: item.created_at)
 
 
-def list_reports(state: State, campaign: CampaignState, client: str | None) -> list[ReportSummary]:
+def list_reports(state: CoordinatorState, campaign: CampaignState, client: str | None) -> list[ReportSummary]:
     """Return the reports on the builds of `campaign`."""
     return [
         ReportSummary(report.id, report.kind, report.key, name, report.message, is_blocking)
@@ -129,7 +131,7 @@ def list_reports(state: State, campaign: CampaignState, client: str | None) -> l
     ]
 
 
-def get_report(state: State, report_id: str, client: str | None) -> ReportAdded:
+def get_report(state: CoordinatorState, report_id: str, client: str | None) -> ReportAdded:
     """Return a report. A hidden one gives the same error as one that does not exist."""
     for builds in state.builds.values():
         if (report := builds.reports.get(report_id)) and client in (None, report.client):
@@ -141,7 +143,7 @@ def _is_visible(saved: OccurrenceSaved, client: str | None) -> bool:
     return client is None or client in saved.occurrence.cause.clients
 
 
-def get_finding_status(state: State, builds: BuildState, finding: str) -> FindingStatus | None:
+def get_finding_status(state: CoordinatorState, builds: BuildState, finding: str) -> FindingStatus | None:
     """Return what is known about `finding` on `builds`."""
     all_builds = state.get_equivalent_builds(builds.id)
     if any(finding in other.saved for other in all_builds):

@@ -7,9 +7,9 @@ from functools import partial
 from pathlib import Path
 from typing import Final
 
-from forkhunt.cluster.coordinator import records
-from forkhunt.cluster.host.blobs import BlobStore
-from forkhunt.cluster.storage.messages import Entry
+from forkhunt.cluster import records
+from forkhunt.cluster.streams import Entry
+from forkhunt.cluster.transport.blobs import BlobStore
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.peers import TRANSFER_TIMEOUT_S, Peer, call_hedged
 from forkhunt.model.errors import UnavailableError

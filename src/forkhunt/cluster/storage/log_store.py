@@ -10,7 +10,8 @@ from pathlib import Path
 from typing import Final
 
 from forkhunt.cluster.host import disk
-from forkhunt.cluster.storage.messages import PAGE_SIZE, CrashVector, Entry, Lengths, Position
+from forkhunt.cluster.storage.messages import PAGE_SIZE, CrashVector
+from forkhunt.cluster.streams import Entry, Lengths, Position
 from forkhunt.files.atomic_file import create_full_disk_error, sync_path
 from forkhunt.model.errors import InputError
 

@@ -15,16 +15,12 @@ from forkhunt.cluster.storage.messages import (
     PAGE_SIZE,
     Acknowledgement,
     CrashVector,
-    Entry,
     ExchangeReply,
     ExchangeRequest,
-    Lengths,
-    Position,
     PullReply,
     PullRequest,
-    covers_lengths,
-    intersect_lengths,
 )
+from forkhunt.cluster.streams import Entry, Lengths, Position, covers_lengths, intersect_lengths
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.peers import DEFAULT_TIMEOUT_S, Peer, call_hedged
 from forkhunt.files.atomic_file import is_disk_full, sync_path

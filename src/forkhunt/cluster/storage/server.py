@@ -12,11 +12,12 @@ from prometheus_client import Metric
 
 from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.host import disk
-from forkhunt.cluster.host.blobs import DIGEST_ROUTE
-from forkhunt.cluster.host.metrics import create_metric, create_metrics_route
-from forkhunt.cluster.storage.messages import ExchangeRequest, Position, PullRequest
+from forkhunt.cluster.storage.messages import ExchangeRequest, PullRequest
 from forkhunt.cluster.storage.node import StorageNode
+from forkhunt.cluster.streams import Position
+from forkhunt.cluster.transport.blobs import DIGEST_ROUTE
 from forkhunt.cluster.transport.errors import RequestError
+from forkhunt.cluster.transport.metrics import create_metric, create_metrics_route
 from forkhunt.cluster.transport.peers import connect_storage, create_session
 from forkhunt.cluster.transport.serving import Call, Route, serve_routes
 from forkhunt.files.atomic_file import commit_file, create_temporary_file

@@ -11,7 +11,7 @@ import aiohttp
 import msgspec
 
 from forkhunt.cluster.config import Address, Cluster
-from forkhunt.cluster.host.blobs import BlobStore
+from forkhunt.cluster.transport.blobs import BlobStore
 from forkhunt.cluster.transport.errors import RequestError, create_error
 from forkhunt.model.errors import UnavailableError
 

@@ -18,10 +18,10 @@ from prometheus_client import Metric
 from forkhunt.cluster import tasks
 from forkhunt.cluster.api import MAX_BODY_SIZE, BuildSet
 from forkhunt.cluster.config import Cluster
-from forkhunt.cluster.host.metrics import create_metric, create_metrics_route
-from forkhunt.cluster.storage.messages import Position
+from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import Assignment, Explored, ExploreTask, Failed, Outcome
 from forkhunt.cluster.transport.errors import RequestError
+from forkhunt.cluster.transport.metrics import create_metric, create_metrics_route
 from forkhunt.cluster.transport.peers import call_with_retries, connect_coordinators, create_session
 from forkhunt.cluster.transport.serving import serve_routes
 from forkhunt.cluster.worker.jobs import BuildFiles, Job, find_full_disk
@@ -142,7 +142,7 @@ class Agent:
                 await self._submit(task, structs.replace(outcome, is_final=False))
                 outcome = failure
         # Without a submission, the next poll releases the lease, and the task is assigned again.
-        if not (isinstance(outcome, Failed) and outcome.is_disk_full):
+        if not (isinstance(outcome, Failed) and outcome.full_directory):
             work_seconds = sum(result.work_seconds for result in results)
             outcome = await self._submit(task, outcome, cpu_seconds, work_seconds)
         del self._demands[task.id]
@@ -150,7 +150,7 @@ class Agent:
         self._cpu_seconds += cpu_seconds
         if isinstance(outcome, Failed):
             _logger.error("task failed", extra={"task": task.id, "error": outcome.message})
-            self._link.distrust_builds()
+            self._link.clear_verified_builds()
             await self._back_off()
         else:
             self._consecutive_failure_count = 0

@@ -1,6 +1,5 @@
 """What an agent and its executors exchange over pipes: MessagePack values after a length prefix."""
 
-import errno
 import struct
 from collections.abc import Callable
 from pathlib import Path
@@ -8,7 +7,8 @@ from typing import Final
 
 import msgspec
 
-from forkhunt.cluster.tasks import Failed, Snapshot, Task
+from forkhunt.cluster.tasks import Failed, FeedSnapshot, Task
+from forkhunt.files.atomic_file import is_disk_full
 from forkhunt.model.build import RuntimeName
 
 DEFAULT_ENGINE: Final = "forkhunt.engine.local:create_engine"
@@ -21,7 +21,7 @@ BuildFiles = dict[str, tuple[str, RuntimeName, str]]
 class FeedUpdate(msgspec.Struct):
     """The items, by stream, that an executor still needs for `snapshot`. Another feed replaces its last."""
 
-    snapshot: Snapshot
+    snapshot: FeedSnapshot
     items: dict[int, list[bytes]]
 
 
@@ -42,9 +42,9 @@ class Job(msgspec.Struct):
 def find_full_disk(error: BaseException | None, get_directory: Callable[[], Path]) -> Failed | None:
     """Return the failure if a full disk caused `error`. `get_directory` is for one without a path."""
     while error is not None:
-        if isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT):
+        if is_disk_full(error):
             path = Path(error.filename).parent if isinstance(error.filename, str | Path) else get_directory()
-            return Failed(f"the disk of {path} is full: {error.strerror}", is_disk_full=True)
+            return Failed(f"the disk of {path} is full: {error.strerror}", full_directory=str(path))
         error = error.__cause__ or error.__context__
     return None
 

@@ -13,9 +13,9 @@ import msgspec
 import zstandard
 
 from forkhunt.cluster.api import BuildSet
-from forkhunt.cluster.host.blobs import BlobStore
-from forkhunt.cluster.storage.messages import Position, covers_lengths
-from forkhunt.cluster.tasks import FeedRequest, PollReply, PollRequest, Snapshot, Submission
+from forkhunt.cluster.streams import Position, covers_lengths
+from forkhunt.cluster.tasks import FeedRequest, FeedSnapshot, PollReply, PollRequest, Submission
+from forkhunt.cluster.transport.blobs import BlobStore
 from forkhunt.cluster.transport.peers import (
     TRANSFER_TIMEOUT_S,
     Peer,
@@ -121,7 +121,7 @@ class CoordinatorLink:
             for position in positions
         ]
 
-    async def fetch_feed(self, snapshot: Snapshot) -> FeedVersion:
+    async def fetch_feed(self, snapshot: FeedSnapshot) -> FeedVersion:
         """Return the items of `snapshot`. Only those that are not cached are transferred."""
         feed = self._get_feed(snapshot.feed)
         async with feed.lock:
@@ -145,7 +145,7 @@ class CoordinatorLink:
                 paths[build.digest] = path
         return {name: paths[build.digest] for name, build in build_set.builds.items()}
 
-    def distrust_builds(self) -> None:
+    def clear_verified_builds(self) -> None:
         """Verify each cached build again at its next use."""
         self._build_paths = {}
 

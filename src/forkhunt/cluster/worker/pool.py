@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import re
 import signal
 import sys
 from collections.abc import AsyncIterator
@@ -12,23 +11,21 @@ from typing import Final, NamedTuple
 import msgspec
 
 from forkhunt.cluster.host import disk, processes
-from forkhunt.cluster.storage.messages import Lengths, unite_lengths
-from forkhunt.cluster.tasks import ConfirmTask, Failed, Outcome, Snapshot
+from forkhunt.cluster.streams import Lengths, unite_lengths
+from forkhunt.cluster.tasks import ConfirmTask, Failed, FeedSnapshot, Outcome
 from forkhunt.cluster.worker.jobs import FRAME_HEADER, FeedUpdate, Job, encode_frame
 
 JOB_TIMEOUT_S: Final = 3600.0
 
 # numpy's BLAS would start one thread per core in every executor.
 _ENVIRONMENT: Final = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
-# The message of a failure with `is_disk_full`.
-_FULL_DISK_MESSAGE: Final = re.compile(r"the disk of (.*) is full")
 _decoder: Final = msgspec.msgpack.Decoder(Outcome)
 
 
 class FeedVersion(NamedTuple):
     """A snapshot, and items by stream that cover it."""
 
-    snapshot: Snapshot
+    snapshot: FeedSnapshot
     items: dict[int, list[bytes]]
 
 
@@ -121,9 +118,8 @@ class ExecutorPool:
             job.corpus = executor.create_update("corpus", corpus)
             job.known = executor.create_update("known", known)
             outcome, cpu_seconds = await executor.run_job(job)
-            if isinstance(outcome, Failed) and outcome.is_disk_full:
-                match = _FULL_DISK_MESSAGE.match(outcome.message)
-                disk.log_full_disk(match[1] if match else "the cache")
+            if isinstance(outcome, Failed) and outcome.full_directory:
+                disk.log_full_disk(outcome.full_directory)
             # An exception can leave the engine in any state.
             if needs_fresh_process or isinstance(outcome, Failed):
                 await executor.stop_process()

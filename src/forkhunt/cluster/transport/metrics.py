@@ -12,7 +12,7 @@ from forkhunt.cluster.host import logs
 from forkhunt.cluster.transport.serving import Call, Route
 
 
-class _Snapshot(NamedTuple):
+class _Collector(NamedTuple):
     """Implements the collector interface of prometheus-client."""
 
     metrics: list[Metric]
@@ -42,7 +42,7 @@ def create_metrics_route(collect_metrics: Callable[[], Awaitable[Iterable[Metric
             create_metric("log_messages_total", "Messages logged.", message_counts, ("level",)),
             *PROCESS_COLLECTOR.collect(),
         ]
-        body = generate_latest(_Snapshot(metrics))
+        body = generate_latest(_Collector(metrics))
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_PLAIN_0_0_4})
 
     return Route("GET", "/metrics", READERS, get_metrics)

@@ -5,10 +5,10 @@ from typing import Final, Literal
 
 import msgspec
 
-from forkhunt.cluster.admin.client import send_request
 from forkhunt.cluster.api import Health
 from forkhunt.cluster.config import Address, Cluster
 from forkhunt.cluster.storage.messages import PullReply, PullRequest
+from forkhunt.cluster.transport.pool import ConnectionPool
 from forkhunt.model.errors import UnavailableError
 
 TIMEOUT_S: Final = 3.0
@@ -39,7 +39,7 @@ def get_node_statuses(cluster: Cluster, identity: str) -> list[NodeStatus]:
         try:
             if name.startswith("storage"):
                 body = msgspec.msgpack.encode(PullRequest((0, 0, 0), None))
-                content = send_request(tls, address, name, "POST", "/v1/pull", body, TIMEOUT_S)
+                content = ConnectionPool(tls, address, name).send_request("POST", "/v1/pull", body, TIMEOUT_S)
                 reply = msgspec.msgpack.decode(content, type=PullReply)
                 status.state = (
                     ("degraded" if reply.problems else "ready") if reply.is_ready else "catching_up"
@@ -47,7 +47,9 @@ def get_node_statuses(cluster: Cluster, identity: str) -> list[NodeStatus]:
                 status.error = "; ".join(reply.problems) or None
                 status.record_count, status.build_count = sum(reply.lengths.values()), len(reply.builds)
             else:
-                content = send_request(tls, address, "coordinator", "GET", "/v1/health", None, TIMEOUT_S)
+                content = ConnectionPool(tls, address, "coordinator").send_request(
+                    "GET", "/v1/health", None, TIMEOUT_S
+                )
                 health = msgspec.json.decode(content, type=Health)
                 status.state, status.record_count = "ready", sum(health.lengths.values())
                 status.worker_count, status.executor_count = health.worker_count, health.executor_count

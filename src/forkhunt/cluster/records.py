@@ -5,7 +5,7 @@ from typing import Final, Literal
 import msgspec
 
 from forkhunt.cluster.api import CampaignSpec, Decision
-from forkhunt.cluster.storage.messages import Entry, Lengths, Position
+from forkhunt.cluster.streams import Entry, Lengths, Position
 from forkhunt.cluster.tasks import AnalyzeTask, AuditTask, ExploreTask, Failed, ScenarioTask
 from forkhunt.model.errors import UnavailableError
 from forkhunt.model.finding import Cause, ReportKind
