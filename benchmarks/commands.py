@@ -23,9 +23,9 @@ from measurement import Measurement, format_range, measure_command
 
 from forkhunt.builder.build import build_clients
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
-from forkhunt.cli.campaign_spec import load_spec
 from forkhunt.cli.main import COMMANDS
 from forkhunt.cluster import api, records, tasks
+from forkhunt.cluster.admin.campaigns import load_spec
 from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.storage.log_store import DATABASE_NAME, LogStore
 from forkhunt.cluster.streams import Entry

@@ -21,7 +21,7 @@ from history.nodes import wait_until_healthy
 from history.recording_client import RecordingClient
 from history.releases import Release, Releases
 
-from forkhunt.cli.campaign_spec import load_spec
+from forkhunt.cluster.admin.campaigns import load_spec
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.host.processes import raise_open_file_limit

@@ -6,9 +6,9 @@ import sys
 import msgspec
 import pytest
 
-from forkhunt.cli.campaign import _split_batches
 from forkhunt.cli.main import COMMANDS, run_command
 from forkhunt.cluster import api
+from forkhunt.cluster.admin.campaigns import _split_batches
 from forkhunt.model.campaign import MAX_BUILD_SIZE
 
 

@@ -18,7 +18,7 @@ from forkhunt.cluster import api, tasks
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.admin.launcher import initialize_cluster
 from forkhunt.cluster.config import Address, Cluster
-from forkhunt.cluster.coordinator import fleet
+from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.server import serve_coordinator
 from forkhunt.cluster.storage.messages import PullReply, PullRequest
 from forkhunt.cluster.storage.server import serve_storage
@@ -183,7 +183,7 @@ class ScriptedWorker:
 
     def poll_tasks(self, free_count: int = 1) -> list[tasks.Task]:
         request = tasks.PollRequest(
-            self._name, max(1, free_count), free_count, self._held, interval_s=fleet.MIN_POLL_INTERVAL_S
+            self._name, max(1, free_count), free_count, self._held, interval_s=tuning.MIN_POLL_INTERVAL_S
         )
         reply = msgspec.json.decode(self._post("poll", request), type=tasks.PollReply)
         self._held += [assignment.task.id for assignment in reply.assignments]

@@ -13,8 +13,8 @@ from cluster_harness import ScriptedWorker, create_spec, get_codes, wait_until
 from fake_engine import Behavior
 
 from forkhunt.cluster import api, records, tasks
-from forkhunt.cluster.coordinator import gate
-from forkhunt.cluster.coordinator.clock import FULL_RATE_SHARE, CampaignClock
+from forkhunt.cluster.coordinator import gate, tuning
+from forkhunt.cluster.coordinator.clock import CampaignClock
 from forkhunt.cluster.coordinator.fleet import Fleet
 from forkhunt.cluster.coordinator.reducer import apply_record
 from forkhunt.cluster.coordinator.state import CoordinatorState
@@ -98,7 +98,13 @@ def test_retry_and_concurrent_failures_give_one_verdict_in_any_order(tmp_path):
 
 @pytest.mark.parametrize(
     ("busy_count", "idle_count", "task_s", "expected_s"),
-    [(10, 0, 1, 600), (10, 0, 60, 600), (1, 9, 60, 600), (1, 0, 1, 60 / FULL_RATE_SHARE), (0, 9, 1, 0)],
+    [
+        (10, 0, 1, 600),
+        (10, 0, 60, 600),
+        (1, 9, 60, 600),
+        (1, 0, 1, 60 / tuning.FULL_RATE_SHARE),
+        (0, 9, 1, 0),
+    ],
     ids=["healthy", "long_units", "triage", "mostly_dead", "frozen_task"],
 )
 def test_time_counts_in_proportion_to_the_completed_work(busy_count, idle_count, task_s, expected_s):
@@ -114,7 +120,7 @@ def test_completion_after_a_freeze_counts_neither_the_freeze_nor_the_idle_execut
     clock.peak_fleet = (0, 10)
     clock.advance_time(600.0, 9, 0.0)
     clock.advance_time(1.0, 0, 3.0)
-    assert clock.elapsed_s == pytest.approx(3 / FULL_RATE_SHARE)
+    assert clock.elapsed_s == pytest.approx(3 / tuning.FULL_RATE_SHARE)
 
 
 def test_restarted_worker_does_not_raise_the_peak():
@@ -128,7 +134,7 @@ def test_restarted_worker_does_not_raise_the_peak():
 def test_peak_fleet_survives_a_failover_until_the_campaign_is_started_again(cluster, worker):
     def measure_progress() -> float:
         before_s = client.get_campaign(campaign).elapsed_s
-        survivor.submit_outcome(units.pop(), outcome, work_seconds=1e-4 * FULL_RATE_SHARE)
+        survivor.submit_outcome(units.pop(), outcome, work_seconds=1e-4 * tuning.FULL_RATE_SHARE)
         survivor.poll_tasks(0)
         return client.get_campaign(campaign).elapsed_s - before_s
 
@@ -143,7 +149,7 @@ def test_peak_fleet_survives_a_failover_until_the_campaign_is_started_again(clus
     assert measure_progress() == pytest.approx(1e-5)
     # The work that another coordinator records counts too.
     before_s = client.get_campaign(campaign).elapsed_s
-    worker.submit_outcome(units.pop(), outcome, work_seconds=1e-4 * FULL_RATE_SHARE)
+    worker.submit_outcome(units.pop(), outcome, work_seconds=1e-4 * tuning.FULL_RATE_SHARE)
     survivor.poll_tasks(0)
     assert client.get_campaign(campaign).elapsed_s - before_s == pytest.approx(1e-5)
 

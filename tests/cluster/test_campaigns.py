@@ -5,7 +5,7 @@ from cluster_harness import ThreadCluster, get_codes
 from fake_engine import Behavior, FakeEngine
 
 from forkhunt.cluster import api
-from forkhunt.cluster.coordinator import planner
+from forkhunt.cluster.coordinator import tuning
 from forkhunt.model.campaign import GateOptions
 
 
@@ -21,7 +21,7 @@ def get_statuses(cluster: ThreadCluster, campaign: str) -> dict[str, str | None]
 
 @pytest.mark.parametrize("executors_per_budget", [90, 1], ids=["one_part", "several_parts"])
 def test_each_cause_is_saved_once_and_every_hit_is_counted(cluster, monkeypatch, executors_per_budget):
-    monkeypatch.setattr(planner, "EXECUTORS_PER_BASE_BUDGET", executors_per_budget)
+    monkeypatch.setattr(tuning, "EXECUTORS_PER_BASE_BUDGET", executors_per_budget)
     status = run_campaign(cluster, Behavior(bugs={"rare": 40, "hot": 1}), scenario_limit=701)
 
     findings = {finding.signature: finding for finding in cluster.admin.list_findings()}

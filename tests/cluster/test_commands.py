@@ -13,9 +13,9 @@ import pytest
 from cluster_harness import TIMEOUT_S, wait_until
 from fake_engine import Behavior
 
-from forkhunt.cli.campaign_spec import load_spec
 from forkhunt.cli.main import run_command
 from forkhunt.cli.run import format_result
+from forkhunt.cluster.admin.campaigns import load_spec
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.admin.launcher import LocalCluster
 from forkhunt.cluster.admin.local_run import CampaignResult
@@ -182,6 +182,7 @@ def test_run_lists_blocking_reports_apart_from_the_stalls_of_the_protocol(cluste
 
 
 def test_gate_imports_no_slow_library():
-    code = "import sys, forkhunt.cli.main, forkhunt.cli.gate, forkhunt.files.loading; print(*sys.modules)"
+    names = "forkhunt.cli.main, forkhunt.cli.gate, forkhunt.cluster.admin.campaigns"
+    code = f"import sys, {names}; print(*sys.modules)"
     modules = subprocess.run([sys.executable, "-c", code], capture_output=True, text=True, check=True).stdout
     assert {"aiohttp", "asyncio", "cryptography", "numba", "numpy", "rich"}.isdisjoint(modules.split())

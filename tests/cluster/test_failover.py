@@ -9,7 +9,15 @@ from fake_engine import Behavior
 from msgspec.structs import replace
 
 from forkhunt.cluster import records, tasks
-from forkhunt.cluster.coordinator import checkpoint, fleet, log, planner, quorum, reducer, scheduler, server
+from forkhunt.cluster.coordinator import (
+    checkpoint,
+    planner,
+    quorum,
+    reducer,
+    scheduler,
+    server,
+    tuning,
+)
 from forkhunt.cluster.storage import log_store
 from forkhunt.cluster.storage.messages import ExchangeRequest
 from forkhunt.cluster.streams import Entry
@@ -29,7 +37,7 @@ def test_any_single_node_can_pause_or_die(cluster, worker):
 
 def test_coordinator_that_answered_clean_does_not_repeat_it(cluster, worker, monkeypatch):
     # Without the background refresh, only the query's own read can bring the coordinator up to date.
-    monkeypatch.setattr(log, "REFRESH_INTERVAL_S", 1000)
+    monkeypatch.setattr(tuning, "REFRESH_INTERVAL_S", 1000)
     campaign = worker.run_clean_campaign()
     clients = [cluster.connect_client(name) for name in COORDINATORS[1:]]
     assert [client.get_verdict(campaign).verdict for client in clients] == ["clean", "clean"]
@@ -42,7 +50,7 @@ def test_coordinator_that_answered_clean_does_not_repeat_it(cluster, worker, mon
 
 
 def test_campaign_finishes_after_its_coordinator_and_a_worker_die(cluster, monkeypatch):
-    monkeypatch.setattr(fleet, "MIN_POLL_INTERVAL_S", 0.2)
+    monkeypatch.setattr(tuning, "MIN_POLL_INTERVAL_S", 0.2)
     campaign = cluster.start_campaign(Behavior(bugs={"bug": 50}, scenario_seconds=0.002), scenario_limit=900)
     cluster.start_worker("worker-0")
     cluster.start_worker("worker-1")
@@ -56,14 +64,14 @@ def test_campaign_finishes_after_its_coordinator_and_a_worker_die(cluster, monke
 
 
 def test_tasks_of_a_silent_worker_move_to_another(cluster, worker, monkeypatch):
-    monkeypatch.setattr(fleet, "MIN_POLL_INTERVAL_S", 0.05)
+    monkeypatch.setattr(tuning, "MIN_POLL_INTERVAL_S", 0.05)
     cluster.start_campaign(scenario_limit=4)
     unit = worker.take_task(tasks.ExploreTask)
     assert ScriptedWorker(cluster, "other/1").take_task(tasks.ExploreTask) == unit
 
 
 def test_minimization_survives_the_loss_of_its_worker(cluster, worker, monkeypatch):
-    monkeypatch.setattr(fleet, "MIN_POLL_INTERVAL_S", 0.05)
+    monkeypatch.setattr(tuning, "MIN_POLL_INTERVAL_S", 0.05)
     campaign = cluster.start_campaign(scenario_limit=4)
     worker.complete_unit(worker.take_task(tasks.ExploreTask), "bug")
     analysis = worker.take_task(tasks.AnalyzeTask)
@@ -82,7 +90,7 @@ def test_minimization_survives_the_loss_of_its_worker(cluster, worker, monkeypat
 def test_worker_that_expires_during_a_scheduling_pass_gets_no_unit(cluster, worker, monkeypatch):
     cluster.start_campaign(scenario_limit=4)
     with monkeypatch.context() as patch:
-        patch.setattr(fleet, "MISSED_POLL_LIMIT", 0)
+        patch.setattr(tuning, "MISSED_POLL_LIMIT", 0)
         patch.setattr(scheduler, "READ_TIMEOUT_S", 0)
         with pytest.raises(UnavailableError, match="no majority"):
             worker.poll_tasks()
@@ -130,7 +138,7 @@ def test_new_coordinator_starts_from_the_checkpoint(stopped_cluster, monkeypatch
     assert replayed == []
 
 
-@pytest.mark.parametrize(("max_pending_size", "max_read_count"), [(log.MAX_PENDING_SIZE, 1), (5000, 100)])
+@pytest.mark.parametrize(("max_pending_size", "max_read_count"), [(tuning.MAX_PENDING_SIZE, 1), (5000, 100)])
 def test_starting_coordinator_keeps_entries_that_wait_for_another_stream(
     cluster, monkeypatch, max_pending_size, max_read_count
 ):
@@ -155,7 +163,7 @@ def test_starting_coordinator_keeps_entries_that_wait_for_another_stream(
 
     monkeypatch.setattr(quorum, "collect_majority", count_reads)
     monkeypatch.setattr(log_store, "PAGE_SIZE", 16_000)
-    monkeypatch.setattr(log, "MAX_PENDING_SIZE", max_pending_size)
+    monkeypatch.setattr(tuning, "MAX_PENDING_SIZE", max_pending_size)
     cluster.start_nodes("coordinator-0")
     assert wait_until(cluster.connect_client("coordinator-0").get_health).lengths == lengths
     assert max(read_counts.values()) <= max_read_count

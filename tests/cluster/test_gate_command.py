@@ -8,9 +8,10 @@ from fake_engine import Behavior
 from msgspec import structs
 from test_commands import write_campaign
 
-from forkhunt.cli import gate
-from forkhunt.cli.campaign_spec import load_spec
+from forkhunt.cli import output
 from forkhunt.cli.main import run_command
+from forkhunt.cluster.admin import gate
+from forkhunt.cluster.admin.campaigns import load_spec
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.model.campaign import GateOptions
 from forkhunt.model.work import SearchOptions
@@ -40,7 +41,7 @@ def test_wait_outlasts_an_outage_and_ends_with_clean(cluster, run_gate, monkeypa
         cluster.start_nodes(*STORAGE_NODES[:2])
         cluster.start_worker("worker-0")
 
-    monkeypatch.setattr(gate.output, "print_progress", end_outage)
+    monkeypatch.setattr(output, "print_progress", end_outage)
     monkeypatch.setattr(gate, "PROGRESS_INTERVAL_S", 1e9)
     exit_code, counts, _, markdown = run_gate(campaign, "--wait")
     assert (exit_code, counts) == (0, [1, 0, 0])

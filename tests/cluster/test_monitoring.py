@@ -12,7 +12,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from forkhunt.cluster import api
 from forkhunt.cluster.config import Address
-from forkhunt.cluster.coordinator import finding_index
+from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.host.logs import LineFormatter
 from forkhunt.cluster.transport.certificates import issue_certificate
 from forkhunt.cluster.transport.errors import RequestError
@@ -74,7 +74,7 @@ def test_log_message_is_one_printable_line(log_format):
 
 
 def test_grouped_findings_hide_other_clients_and_include_every_saved_finding(cluster, worker, monkeypatch):
-    monkeypatch.setattr(finding_index, "REUSE_FACTOR", 1e12)
+    monkeypatch.setattr(tuning, "INDEX_REUSE_FACTOR", 1e12)
 
     def query_findings(identity, query=""):
         content = cluster.send_request("coordinator-1", identity, "GET", f"{path}?{query}")

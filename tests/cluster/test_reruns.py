@@ -11,7 +11,7 @@ from fake_engine import Behavior
 from forkhunt.cluster import api, records, tasks
 from forkhunt.cluster.admin import gate_reports
 from forkhunt.cluster.admin import text as cluster_text
-from forkhunt.cluster.coordinator import checkpoint, planner, reruns
+from forkhunt.cluster.coordinator import checkpoint, reruns, tuning
 from forkhunt.cluster.coordinator.reducer import apply_record
 from forkhunt.cluster.coordinator.state import CoordinatorState
 from forkhunt.cluster.worker import agent
@@ -70,7 +70,7 @@ def complete_rerun(state: CoordinatorState, task: tasks.RerunTask) -> None:
 def test_hits_that_were_counted_under_a_fixed_finding_block_later_builds(
     cluster, monkeypatch, executors_per_budget, merged_size
 ):
-    monkeypatch.setattr(planner, "EXECUTORS_PER_BASE_BUDGET", executors_per_budget)
+    monkeypatch.setattr(tuning, "EXECUTORS_PER_BASE_BUDGET", executors_per_budget)
     monkeypatch.setattr(agent, "MAX_MERGED_HIT_SIZE", merged_size)
     assert run_campaign(cluster, Behavior(bugs={"hot": 1}), 700).verdict.verdict == "blocked"
     # The third scenario of a search runs only once `hot` is known, so it is always a tied duplicate.
@@ -106,7 +106,7 @@ def test_candidates_and_hits_of_partial_and_repeated_results_are_kept_at_once(cl
     cluster.start_campaign(Behavior(salt=1), scenario_limit=4)
     unit = worker.take_task(tasks.ExploreTask)
     sample = fake_engine.create_reproduction(b"candidate", "a")
-    many = tuple(b"%d" % index for index in range(3 * reruns.MAX_BATCH_LENGTH))
+    many = tuple(b"%d" % index for index in range(3 * tuning.MAX_BATCH_LENGTH))
     for hits, is_final in ((many, False), ((b"final",), True), ((b"repeated",), True)):
         duplicate = Duplicate("a", len(hits), sample, hits[1:], hits[:1])
         result = ExploreResult(fake_engine.create_statistics(4), (), (sample,), (duplicate,))
@@ -214,7 +214,7 @@ def test_waiver_of_a_quarantined_rerun_covers_no_later_scenario_and_a_restart_re
 
 
 def test_only_tied_hits_are_dropped_beyond_the_limit_and_every_format_counts_them(cluster, monkeypatch):
-    monkeypatch.setattr(planner, "MAX_KEPT_HITS", 100)
+    monkeypatch.setattr(tuning, "MAX_KEPT_HITS", 100)
     dropped_count = run_campaign(cluster, Behavior(bugs={"hot": 1}), 700).verdict.dropped_hit_count
     cluster.stop_nodes("worker-0")
     worker = ScriptedWorker(cluster)
@@ -253,8 +253,8 @@ def test_every_batch_is_owed_until_it_has_run_in_any_order_of_completions(tmp_pa
 
 def test_state_does_not_grow_with_the_product_of_hits_and_build_sets(tmp_path):
     state = create_state(tmp_path, 20)
-    for index in range(1_000_000 // reruns.MAX_BATCH_LENGTH):
-        apply_record(state, (3, index), records.HitsKept("0", (3, 2 * index), reruns.MAX_BATCH_LENGTH))
+    for index in range(1_000_000 // tuning.MAX_BATCH_LENGTH):
+        apply_record(state, (3, index), records.HitsKept("0", (3, 2 * index), tuning.MAX_BATCH_LENGTH))
     for task in reruns.find_reruns(state, state.builds["1"]):
         complete_rerun(state, task)
     data = msgspec.msgpack.encode(state)
@@ -266,7 +266,7 @@ def test_state_does_not_grow_with_the_product_of_hits_and_build_sets(tmp_path):
 def test_reruns_on_old_builds_get_only_a_share_of_a_busy_fleet_and_use_up_no_duration(cluster, worker):
     worker.run_clean_campaign()
     campaign = cluster.start_campaign(Behavior(salt=1), duration_s=3600)
-    hits = tuple(b"%d" % index for index in range(10 * reruns.MAX_BATCH_LENGTH))
+    hits = tuple(b"%d" % index for index in range(10 * tuning.MAX_BATCH_LENGTH))
     duplicate = Duplicate("a", len(hits), fake_engine.create_reproduction(b"0", "a"), hits)
     outcome = tasks.Explored(ExploreResult(Statistics(), duplicates=(duplicate,)))
     worker.submit_outcome(worker.take_task(tasks.ExploreTask), outcome, work_seconds=0.0)

@@ -7,7 +7,7 @@ import msgspec
 from cluster_harness import ScriptedWorker
 
 from forkhunt.cluster import tasks
-from forkhunt.cluster.coordinator import fleet
+from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.worker.executor import JobRunner
 from forkhunt.cluster.worker.jobs import FeedUpdate, Job
 from forkhunt.model.work import CorpusEntry, ExploreResult, RecheckResult, SearchOptions, Statistics
@@ -20,8 +20,8 @@ def test_one_analysis_of_a_split_runs_first_and_a_backlog_stops_exploration(clus
 
 
 def test_confirmation_avoids_the_machine_that_found_the_divergence(cluster, worker, monkeypatch):
-    monkeypatch.setattr(fleet, "MIN_POLL_INTERVAL_S", 0.1)
-    monkeypatch.setattr(fleet, "MISSED_POLL_LIMIT", 10_000)
+    monkeypatch.setattr(tuning, "MIN_POLL_INTERVAL_S", 0.1)
+    monkeypatch.setattr(tuning, "MISSED_POLL_LIMIT", 10_000)
     cluster.start_campaign(scenario_limit=4)
     worker.complete_unit(worker.take_task(tasks.ExploreTask), "bug")
     worker.complete_analysis(worker.take_task(tasks.AnalyzeTask), "bug")

@@ -11,7 +11,7 @@ from cluster_harness import COORDINATORS, STORAGE_NODES, ThreadCluster, get_code
 
 from forkhunt.cluster import api, records, tasks
 from forkhunt.cluster.admin.backup import create_backup, restore_backup
-from forkhunt.cluster.coordinator import log, quorum
+from forkhunt.cluster.coordinator import quorum, tuning
 from forkhunt.cluster.storage import log_store, node
 from forkhunt.cluster.storage.messages import Acknowledgement, ExchangeRequest
 from forkhunt.cluster.streams import Entry
@@ -189,7 +189,7 @@ def test_full_disks_acknowledge_nothing(cluster, worker, monkeypatch):
     unit = worker.take_task(tasks.ExploreTask)
     full_count = 2
     with monkeypatch.context() as patch, pytest.raises(UnavailableError, match="no majority"):
-        patch.setattr(log, "WRITE_TIMEOUT_S", 0.5)
+        patch.setattr(tuning, "WRITE_TIMEOUT_S", 0.5)
         worker.complete_unit(unit)
 
     assert sum("is full" in "".join(cluster.inspect_storage(name).problems) for name in STORAGE_NODES) >= 2

@@ -130,7 +130,7 @@ def write_fake_releases(directory: Path, count: int) -> None:
 def write_real_releases(directory: Path, count: int) -> None:
     # These imports load the simulator, which takes seconds.
     from forkhunt.builder.build import build_clients
-    from forkhunt.cli.campaign_spec import load_spec
+    from forkhunt.cluster.admin.campaigns import load_spec
     from forkhunt.files.loading import load_scenario
     from forkhunt.model.scenario_codec import encode_scenario
 

@@ -7,8 +7,8 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from forkhunt.cli.campaign_spec import load_spec
 from forkhunt.cluster import api
+from forkhunt.cluster.admin.campaigns import load_spec
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.engine.local import LocalEngine
 from forkhunt.files.loading import load_scenario

@@ -1,19 +1,15 @@
 """`forkhunt clients`: build the bundled clients, or pack or check a build."""
 
-import tempfile
 from pathlib import Path
 from typing import Annotated, Final
 
 import typer
 
 from forkhunt.builder.build import build_clients
-from forkhunt.builder.recipes import list_protocols
 from forkhunt.cli.output import JsonOption, print_progress, print_result
 from forkhunt.files.atomic_file import write_atomically
-from forkhunt.files.loading import load_build, load_campaign, validate_build_size
-from forkhunt.files.plugins import load_protocol
+from forkhunt.files.loading import load_build, validate_build_size
 from forkhunt.model.build import RuntimeName
-from forkhunt.model.errors import InputError
 from forkhunt.model.scenario_codec import format_scenario
 
 EXIT_CHECK_FAILED: Final = 1
@@ -89,23 +85,10 @@ def run_check(
     as_json: JsonOption = False,
 ) -> None:
     """Check that a build is ready for a campaign. Exits with 1, and says what to fix, if it is not."""
-    from forkhunt.builder.conformance import check_build
+    from forkhunt.builder.references import check_against_references
 
     build = load_build(build_path)
-    if campaign_path is None and protocol is not None and protocol.lower() not in list_protocols():
-        load_protocol(protocol.lower())  # Reports a misspelled name as unknown.
-        raise InputError(f"protocol {protocol!r} has no bundled clients; use --builds CAMPAIGN instead")
-    with tempfile.TemporaryDirectory() as directory:
-        campaign_path = (
-            campaign_path
-            or build_clients(
-                Path(directory), runtime=build.runtime, protocol=protocol, report_progress=print_progress
-            ).campaign_path
-        )
-        campaign, references = load_campaign(campaign_path)
-        if protocol is not None and protocol.lower() != campaign.protocol:
-            raise InputError(f"--protocol is {protocol!r}, but {campaign_path} has {campaign.protocol!r}")
-        results = list(check_build(load_protocol(campaign.protocol), build, references))
+    results = check_against_references(build, protocol, campaign_path, print_progress)
     checks, lines = [], []
     for result in results:
         scenario = format_scenario(result.scenario) if result.scenario else None

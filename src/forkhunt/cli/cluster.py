@@ -1,6 +1,5 @@
 """`forkhunt cluster`."""
 
-import time
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -15,7 +14,7 @@ from forkhunt.cluster.host import disk
 from forkhunt.cluster.host.processes import get_core_count
 from forkhunt.cluster.worker.jobs import DEFAULT_ENGINE
 from forkhunt.model.campaign import CLIENT_NAME
-from forkhunt.model.errors import InputError, UnavailableError
+from forkhunt.model.errors import InputError
 
 app = typer.Typer()
 
@@ -152,17 +151,7 @@ def replace_storage_node(
     """Restart a local storage node on an empty directory, and wait until it has caught up."""
     local = LocalCluster(directory)
     with disk.lock_directory(directory):
-        node = local.get_nodes()[index]
-        for status in get_node_statuses(local.cluster, "admin")[:STORAGE_COUNT]:
-            if status.name != node.name and status.state not in ("ready", "degraded"):
-                raise UnavailableError(f"{status.name} is {status.state}, so {node.name} could not catch up")
-        local.stop_nodes([node])
-        if (directory / node.name).exists():
-            old_directory = (directory / node.name).rename(
-                directory / f"{node.name}.replaced-{time.time_ns()}"
-            )
-            output.print_progress(f"the old data is in {old_directory}")
-        local.start_nodes([node])
+        local.replace_storage_node(index, output.print_progress)
         _print_statuses(local, local.wait_until_ready(STORAGE_COUNT), as_json)
 
 

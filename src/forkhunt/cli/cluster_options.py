@@ -1,12 +1,19 @@
 """The options of commands that talk to a cluster."""
 
+import inspect
+from collections.abc import Callable
+from functools import wraps
 from pathlib import Path
-from typing import Annotated, Final
+from typing import Annotated, Any, Final, get_args
 
 import typer
 
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.config import Cluster
+from forkhunt.model.campaign import MAX_SEED
+from forkhunt.model.work import Strategy
+
+Command = Callable[..., None]
 
 DEFAULT_DIRECTORY: Final = Path("forkhunt-data")
 
@@ -40,6 +47,19 @@ EngineOption = Annotated[
     str,
     typer.Option("--engine", metavar="MODULE:FUNCTION", help="The factory of the engine that runs tasks."),
 ]
+CampaignFileArgument = Annotated[Path, typer.Argument(metavar="CAMPAIGN.toml", help="The campaign file.")]
+DurationOption = Annotated[
+    str | None, typer.Option("--duration", help="How long to search, as in 90s or 72h.")
+]
+ScenariosOption = Annotated[
+    int | None, typer.Option("--scenarios", min=1, max=MAX_SEED, help="How many scenarios to generate.")
+]
+SeedOption = Annotated[
+    int | None, typer.Option("--seed", min=0, max=MAX_SEED, help="The seed of the search.")
+]
+StrategyOption = Annotated[
+    str | None, typer.Option("--strategy", metavar="NAME", help=f"One of {', '.join(get_args(Strategy))}.")
+]
 
 
 def choose_identity(cluster: Cluster, identity: str | None) -> str:
@@ -47,7 +67,36 @@ def choose_identity(cluster: Cluster, identity: str | None) -> str:
     return identity or ("admin" if cluster.get_identity_path("admin").exists() else "reader")
 
 
-def create_client(directory: Path, identity: str | None, coordinators: list[str] | None) -> ClusterClient:
+def create_client(
+    directory: ClusterOption = DEFAULT_DIRECTORY,
+    identity: IdentityOption = None,
+    coordinators: CoordinatorsOption = None,
+) -> ClusterClient:
     """Return a client for the cluster in `directory`."""
     cluster = Cluster(directory, coordinators=coordinators or ())
     return ClusterClient(cluster, choose_identity(cluster, identity))
+
+
+def expand_parameter(name: str, factory: Callable[..., object]) -> Callable[[Command], Command]:
+    """Give a command the options of `factory`, whose result it receives as `name`. typer has no groups."""
+    shared = inspect.signature(factory).parameters
+
+    def decorate_command(command: Command) -> Command:
+        @wraps(command)
+        def run_command(**arguments: Any) -> None:
+            value = factory(**{key: arguments.pop(key) for key in shared})
+            command(**arguments, **{name: value})
+
+        parameters = [
+            item.replace(kind=item.KEYWORD_ONLY)
+            for own in inspect.signature(command).parameters.values()
+            for item in (shared.values() if own.name == name else [own])
+        ]
+        run_command.__signature__ = inspect.Signature(parameters)  # type: ignore[attr-defined]
+        run_command.__annotations__ = {item.name: item.annotation for item in parameters}
+        return run_command
+
+    return decorate_command
+
+
+pass_client: Final = expand_parameter("client", create_client)

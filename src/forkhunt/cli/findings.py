@@ -25,38 +25,28 @@ ReasonOption = Annotated[str, typer.Option("--reason", help="Why. It is kept wit
 
 
 @app.command("list")
+@options.pass_client
 def list_findings(
-    campaign: CampaignOption = None,
-    directory: options.ClusterOption = options.DEFAULT_DIRECTORY,
-    identity: options.IdentityOption = None,
-    coordinators: options.CoordinatorsOption = None,
-    as_json: output.JsonOption = False,
+    client: ClusterClient, campaign: CampaignOption = None, as_json: output.JsonOption = False
 ) -> None:
     """List every finding that was ever saved. With --campaign, list its reports too."""
-    client = options.create_client(directory, identity, coordinators)
     findings = list(client.list_findings(campaign))
     reports = [] if campaign is None else client.list_reports(campaign)
-    if as_json:
-        output.print_json({"findings": findings, "reports": reports})
-        return
-    lines = [
-        *map(format_finding, findings),
-        *map(format_report, reports),
-    ]
-    output.print_text("\n".join(lines) or "no findings")
+    lines = [*map(format_finding, findings), *map(format_report, reports)]
+    output.print_result(
+        {"findings": findings, "reports": reports}, "\n".join(lines) or "no findings", as_json
+    )
 
 
 @app.command("show")
+@options.pass_client
 def show_finding(
     item: ItemArgument,
+    client: ClusterClient,
     campaign: CampaignOption = None,
-    directory: options.ClusterOption = options.DEFAULT_DIRECTORY,
-    identity: options.IdentityOption = None,
-    coordinators: options.CoordinatorsOption = None,
     as_json: output.JsonOption = False,
 ) -> None:
     """Print a finding's cause, split, builds and history, or a report's message and builds."""
-    client = options.create_client(directory, identity, coordinators)
     if item.startswith("report-"):
         _show_report(client, item, as_json)
         return
@@ -76,64 +66,57 @@ def show_finding(
 
 
 @app.command("export")
+@options.pass_client
 def export_bundle(
     item: ItemArgument,
+    client: ClusterClient,
     path: Annotated[
         Path | None, typer.Option("--output", metavar="BUNDLE", help="[default: ID.bundle]")
     ] = None,
-    directory: options.ClusterOption = options.DEFAULT_DIRECTORY,
-    identity: options.IdentityOption = None,
-    coordinators: options.CoordinatorsOption = None,
     as_json: output.JsonOption = False,
 ) -> None:
     """Write a bundle, which replays with no cluster."""
     path = path or Path(f"{item}{BUNDLE_SUFFIX}")
-    with open_exporter(options.create_client(directory, identity, coordinators)) as exporter:
+    with open_exporter(client) as exporter:
         exporter.export_bundle(item, path)
     output.print_result({"id": item, "bundle": path}, str(path), as_json)
 
 
 @app.command("merge")
+@options.pass_client
 def merge_findings(
     finding: FindingArgument,
     target: Annotated[str, typer.Argument(metavar="INTO", help="The finding with the same cause.")],
     reason: ReasonOption,
-    directory: options.ClusterOption = options.DEFAULT_DIRECTORY,
-    identity: options.IdentityOption = None,
-    coordinators: options.CoordinatorsOption = None,
+    client: ClusterClient,
     as_json: output.JsonOption = False,
 ) -> None:
     """Record that two findings have one cause. Both stay listed, and no verdict changes."""
-    client = options.create_client(directory, identity, coordinators)
     _make_decision(client, "merge", finding, reason, target, as_json)
 
 
 @app.command("split")
+@options.pass_client
 def split_findings(
     merge: Annotated[str, typer.Argument(metavar="MERGE", help="The id of a merge, from `findings show`.")],
     reason: ReasonOption,
-    directory: options.ClusterOption = options.DEFAULT_DIRECTORY,
-    identity: options.IdentityOption = None,
-    coordinators: options.CoordinatorsOption = None,
+    client: ClusterClient,
     as_json: output.JsonOption = False,
 ) -> None:
     """Revoke a merge."""
-    client = options.create_client(directory, identity, coordinators)
     _make_decision(client, "split", merge, reason, None, as_json)
 
 
 @app.command("waive")
+@options.pass_client
 def waive_reason(
     subject: Annotated[str, typer.Argument(metavar="SUBJECT", help="The id in brackets in a verdict.")],
     campaign: Annotated[str, typer.Option("--campaign", metavar="ID", help="The campaign of that verdict.")],
     reason: ReasonOption,
-    directory: options.ClusterOption = options.DEFAULT_DIRECTORY,
-    identity: options.IdentityOption = None,
-    coordinators: options.CoordinatorsOption = None,
+    client: ClusterClient,
     as_json: output.JsonOption = False,
 ) -> None:
     """Waive a reason for `incomplete`, on these builds only. A finding that reproduces cannot be waived."""
-    client = options.create_client(directory, identity, coordinators)
     _make_decision(client, "waive", subject, reason, campaign, as_json)
 
 

@@ -1,39 +1,19 @@
 """`forkhunt gate`. Release scripts call it often, so it imports little."""
 
 import math
-import time
-from collections.abc import Callable
-from contextlib import suppress
-from functools import partial
 from pathlib import Path
-from typing import Annotated, Final
+from typing import Annotated
 
 import typer
-from msgspec import structs
 
 from forkhunt.cli import cluster_options as options
 from forkhunt.cli import output
-from forkhunt.cluster.admin.client import ClusterClient
-from forkhunt.cluster.admin.text import format_progress, format_verdict
+from forkhunt.cluster.admin.gate import query_verdict
+from forkhunt.cluster.admin.text import format_verdict
 from forkhunt.cluster.api import (
     EXIT_CODES,
-    BuildReference,
-    BuildSet,
-    CampaignSpec,
-    CampaignStatus,
-    Reason,
-    Verdict,
 )
 from forkhunt.model.campaign import parse_duration
-from forkhunt.model.errors import InputError, UnavailableError
-
-POLL_INTERVAL_S: Final = 1.0
-PROGRESS_INTERVAL_S: Final = 60.0
-MAX_LISTED_REPORTS: Final = 100
-MAX_LISTED_CAMPAIGNS: Final = 10
-
-# A verdict alone, if there is no campaign to describe or nothing needs its status.
-Reply = Verdict | CampaignStatus
 
 
 def query_gate(
@@ -57,142 +37,12 @@ def query_gate(
     as_json: output.JsonOption = False,
 ) -> None:
     """Print the verdict, and exit with 0 (clean), 1 (blocked), 3 (incomplete) or 4 (unavailable)."""
-    report_paths = [path for path in (junit_path, markdown_path) if path]
-    for path in report_paths:
+    for path in filter(None, (junit_path, markdown_path)):
         # A bad path fails before the wait, and an error cannot leave an earlier `clean` report behind.
         path.parent.mkdir(parents=True, exist_ok=True)
         path.write_bytes(b"")
     timeout_s = parse_duration(timeout) if timeout is not None else math.inf if waits else 0.0
     client = options.create_client(directory, identity, coordinators)
-    query: Callable[[], Reply]
-    if campaign.startswith("campaign-") and not Path(campaign).is_file():
-        query = partial(client.get_campaign if timeout_s or report_paths else client.get_verdict, campaign)
-    elif Path(campaign).exists():
-        query = _create_file_query(client, Path(campaign))
-    else:
-        raise InputError(
-            f"{campaign!r} is neither a campaign id nor an existing file; see `forkhunt campaign list`"
-        )
-    reply = _wait_for_reply(query, timeout_s) if timeout_s else _send_query(query)
-    if report_paths:
-        _write_reports(client, reply, junit_path, markdown_path)
-    verdict = _get_verdict(reply)
+    verdict = query_verdict(client, campaign, timeout_s, junit_path, markdown_path, output.print_progress)
     output.print_result(verdict, format_verdict(verdict), as_json)
     raise typer.Exit(EXIT_CODES[verdict.verdict])
-
-
-def _get_verdict(reply: Reply) -> Verdict:
-    return reply if isinstance(reply, Verdict) else reply.verdict
-
-
-def _send_query(query: Callable[[], Reply]) -> Reply:
-    try:
-        return query()
-    except UnavailableError as error:
-        return Verdict("unavailable", reasons=[Reason("unavailable", str(error))])
-
-
-def _wait_for_reply(query: Callable[[], Reply], timeout_s: float) -> Reply:
-    """Return the first reply that no remaining work can change, or the latest one after `timeout_s`."""
-    next_progress_at = time.monotonic()
-    deadline = next_progress_at + timeout_s
-    while True:
-        reply = _send_query(query)
-        if _is_final(reply):
-            return reply
-        now = time.monotonic()
-        if now >= deadline:
-            output.print_progress(f"timed out after {timeout_s:g} s")
-            return _withhold_clean(reply)
-        if now >= next_progress_at:
-            next_progress_at = now + PROGRESS_INTERVAL_S
-            output.print_progress(
-                format_verdict(reply) if isinstance(reply, Verdict) else format_progress(reply)
-            )
-        time.sleep(min(POLL_INTERVAL_S, deadline - now))
-
-
-def _is_final(reply: Reply) -> bool:
-    if isinstance(reply, Verdict):
-        # A file whose campaign has not been started has no work to wait for.
-        return reply.verdict != "unavailable"
-    return reply.is_settled or reply.verdict.verdict == "blocked"
-
-
-def _withhold_clean(reply: Reply) -> Reply:
-    """Return the unsettled `reply`, with `incomplete` instead of `clean`."""
-    if isinstance(reply, Verdict) or reply.verdict.verdict != "clean":
-        return reply
-    reason = Reason("work", "unfinished triage on other builds can still change the verdict")
-    verdict = structs.replace(reply.verdict, verdict="incomplete", reasons=[reason])
-    return structs.replace(reply, verdict=verdict)
-
-
-def _write_reports(
-    client: ClusterClient, reply: Reply, junit_path: Path | None, markdown_path: Path | None
-) -> None:
-    from forkhunt.cluster.admin.gate_reports import GateReport, format_junit, format_markdown
-
-    report = GateReport(_get_verdict(reply))
-    if isinstance(reply, CampaignStatus):
-        report = report._replace(status=reply)
-        # An outage after the verdict costs only the details.
-        with suppress(UnavailableError):
-            if reply.verdict.verdict == "blocked":
-                report = report._replace(findings=client.list_reproducing_findings(reply.id))
-            report = report._replace(reports=client.list_reports(reply.id)[:MAX_LISTED_REPORTS])
-    for path, format_report in ((junit_path, format_junit), (markdown_path, format_markdown)):
-        if path:
-            path.write_text(format_report(report), encoding="utf-8")
-
-
-def _create_file_query(client: ClusterClient, path: Path) -> Callable[[], Reply]:
-    """Return the query for the campaign that `campaign start` makes of the file at `path` with no option."""
-    from forkhunt.files.loading import load_campaign
-
-    # A verdict is for the digests of the builds, under any version of the plug-in, which is slow to load.
-    campaign, builds = load_campaign(path, validates_protocol=False, needs_distinct_builds=True)
-    references = {name: BuildReference(build.digest, build.runtime) for name, build in builds.items()}
-    build_set = BuildSet(campaign.protocol, 0, references)
-    expected = CampaignSpec(
-        build_set, campaign.duration_s, campaign.scenarios, campaign.seed, campaign.search, campaign.gate
-    )
-
-    def find_campaign() -> Reply:
-        related = [
-            status
-            for status in client.list_campaigns()
-            if status.spec.build_set.get_digest_key() == build_set.get_digest_key()
-        ]
-        if matches := [status for status in related if not _list_differences(status.spec, expected)]:
-            return max(matches, key=_get_priority)
-        # A saved finding blocks these digests, whichever campaign found it.
-        if blocked := [status for status in related if status.verdict.verdict == "blocked"]:
-            return blocked[-1]
-        load_campaign(path)  # Reports a misspelled protocol.
-        reasons = [Reason("open", f"the campaign of {path} has not been started")]
-        for status in related[-MAX_LISTED_CAMPAIGNS:]:
-            differences = ", ".join(_list_differences(status.spec, expected))
-            reasons.append(Reason("open", f"{status.id} has these builds, but differs in: {differences}"))
-        digests = {name: build.digest for name, build in builds.items()}
-        return Verdict("incomplete", builds=digests, reasons=reasons)
-
-    return find_campaign
-
-
-def _list_differences(actual: CampaignSpec, expected: CampaignSpec) -> list[str]:
-    """Return the keys of a campaign file in which two campaigns on equal digests differ."""
-    pairs = {
-        "client names": (actual.build_set.builds, expected.build_set.builds),
-        "duration": (actual.duration_s, expected.duration_s),
-        "scenarios": (actual.scenario_limit, expected.scenario_limit),
-        "seed": (actual.seed, expected.seed),
-        "search": (actual.search, expected.search),
-        "gate": (actual.gate, expected.gate),
-    }
-    return [key for key, (first, second) in pairs.items() if first != second]
-
-
-def _get_priority(status: CampaignStatus) -> tuple[int, bool, bool]:
-    """Rank the campaigns of one file: the newest plug-in first, then the one that is furthest from done."""
-    return status.spec.build_set.protocol_version, status.verdict.verdict != "clean", not status.is_settled

@@ -10,8 +10,9 @@ from typing import Annotated, Any, Final
 import typer
 from msgspec import structs
 
-from forkhunt.cli import campaign_spec, output
-from forkhunt.cli.cluster_options import EngineOption, JobsOption
+from forkhunt.cli import cluster_options as options
+from forkhunt.cli import output
+from forkhunt.cluster.admin.campaigns import load_spec
 from forkhunt.cluster.admin.local_run import CampaignResult, run_campaign
 from forkhunt.cluster.admin.text import format_finding, format_progress, format_report, format_verdict
 from forkhunt.cluster.api import EXIT_CODES, CampaignStatus, Finding
@@ -33,16 +34,16 @@ _REPORT_HEADINGS: Final = {
 
 
 def run_campaign_file(
-    path: campaign_spec.CampaignFileArgument,
+    path: options.CampaignFileArgument,
     directory: Annotated[
         Path, typer.Option("--data-dir", metavar="DIR", help="Holds the cluster's data and the bundles.")
     ],
-    job_count: JobsOption = None,
-    duration: campaign_spec.DurationOption = None,
-    scenario_count: campaign_spec.ScenariosOption = None,
-    seed: campaign_spec.SeedOption = None,
-    strategy: campaign_spec.StrategyOption = None,
-    engine: EngineOption = DEFAULT_ENGINE,
+    job_count: options.JobsOption = None,
+    duration: options.DurationOption = None,
+    scenario_count: options.ScenariosOption = None,
+    seed: options.SeedOption = None,
+    strategy: options.StrategyOption = None,
+    engine: options.EngineOption = DEFAULT_ENGINE,
     as_json: output.JsonOption = False,
 ) -> None:
     """Start a local cluster, run the campaign, finish its triage, and exit with the verdict.
@@ -69,7 +70,7 @@ def run_with_progress(
     engine: str = DEFAULT_ENGINE,
 ) -> CampaignResult:
     """Run the campaign file at `path` on a local cluster, with progress on stderr."""
-    spec, builds = campaign_spec.load_spec(path, duration, scenario_count, seed, strategy)
+    spec, builds = load_spec(path, duration, scenario_count, seed, strategy)
     if spec.duration_s is None and spec.scenario_limit is None:
         raise InputError(f"{path} sets neither duration nor scenarios; give --duration or --scenarios")
     job_count = job_count or get_core_count()

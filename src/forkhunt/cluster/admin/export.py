@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from typing import Any
 
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.api import BuildSet
@@ -23,33 +24,23 @@ class Exporter:
         """Write the finding or report `item_id` to `path`."""
         if item_id.startswith("report-"):
             detail = self._client.get_report(item_id)
-            bundle = Bundle(
-                protocol=detail.build_set.protocol,
-                protocol_version=detail.build_set.protocol_version,
-                builds=self._fetch_builds(detail.build_set),
-                report=detail.report,
-            )
+            bundle = self._create_bundle(detail.build_set, report=detail.report)
         else:
             finding = self._client.get_finding(item_id)
-            bundle = Bundle(
-                protocol=finding.build_set.protocol,
-                protocol_version=finding.build_set.protocol_version,
-                builds=self._fetch_builds(finding.build_set),
-                original=finding.original,
-                minimized=finding.minimized,
-                cause=finding.cause,
-                finding_id=item_id,
-            )
+            forms = {"original": finding.original, "minimized": finding.minimized}
+            bundle = self._create_bundle(finding.build_set, cause=finding.cause, finding_id=item_id, **forms)
         write_bundle(path, bundle)
 
-    def _fetch_builds(self, build_set: BuildSet) -> dict[str, Build]:
+    def _create_bundle(self, build_set: BuildSet, **content: Any) -> Bundle:
         builds = {}
         for name, build in build_set.builds.items():
             if build.digest not in self._paths:
                 self._client.download_build(build.digest, self._directory / build.digest)
                 self._paths[build.digest] = self._directory / build.digest
             builds[name] = Build(build.digest, build.runtime, self._paths[build.digest])
-        return builds
+        return Bundle(
+            protocol=build_set.protocol, protocol_version=build_set.protocol_version, builds=builds, **content
+        )
 
 
 @contextmanager

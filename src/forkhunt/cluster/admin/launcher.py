@@ -64,9 +64,7 @@ def initialize_cluster(
     directory: Path, storage: Sequence[Address] = (), coordinators: Sequence[Address] = ()
 ) -> Cluster:
     """Create the configuration and certificates. Without addresses, all nodes get local ports."""
-    from forkhunt.cluster.transport.certificates import (
-        create_certificates,
-    )  # Only this function needs cryptography.
+    from forkhunt.cluster.transport.certificates import create_certificates  # Slow to import.
 
     if (directory / CONFIG_NAME).exists():
         raise InputError(f"{directory / CONFIG_NAME} already exists")
@@ -137,6 +135,19 @@ class LocalCluster:
                     listeners[node.address] = stack.enter_context(create_listener(node.address))
             for node in stopped:
                 self._start_node(node, listeners[node.address] if node.address else None)
+
+    def replace_storage_node(self, index: int, report_progress: Callable[[str], None]) -> None:
+        """Restart storage node `index` on an empty directory. Its old directory is renamed."""
+        node = self.get_nodes()[index]
+        for status in get_node_statuses(self.cluster, "admin")[:STORAGE_COUNT]:
+            if status.name != node.name and status.state not in ("ready", "degraded"):
+                raise UnavailableError(f"{status.name} is {status.state}, so {node.name} could not catch up")
+        self.stop_nodes([node])
+        if (directory := self.cluster.directory / node.name).exists():
+            report_progress(
+                f"the old data is in {directory.rename(f'{directory}.replaced-{time.time_ns()}')}"
+            )
+        self.start_nodes([node])
 
     def restart_exited_nodes(self) -> None:
         """Restart the children that have exited.

@@ -6,25 +6,15 @@ import time
 from collections.abc import AsyncIterable, Callable, Sequence
 from functools import cache, partial
 from pathlib import Path
-from typing import Final
 
 from aiohttp import web
 from aiohttp.abc import AbstractStreamWriter
 
-from forkhunt.cluster.coordinator import quorum
+from forkhunt.cluster.coordinator import quorum, tuning
 from forkhunt.cluster.storage.messages import Acknowledgement, PullReply, PullRequest
 from forkhunt.cluster.transport.blobs import BlobStore
 from forkhunt.cluster.transport.peers import TRANSFER_TIMEOUT_S, Peer, call_hedged, discard_outcome
 from forkhunt.model.errors import UnavailableError
-
-SAVE_TIMEOUT_S: Final = 120.0
-DOWNLOAD_HEDGE_DELAY_S: Final = 2.0
-# More transfers at once finish no sooner in total, but each delays the queries and makes its worker hedge.
-MAX_WORKER_TRANSFERS: Final = 4
-# A worker waits for a slot this long at most. A slow or paused worker holds one for no longer.
-TRANSFER_SLOT_TIMEOUT_S: Final = 10.0
-# A worker verifies what it receives, so the cached file is not hashed again for each one.
-VERIFICATION_INTERVAL_S: Final = 10.0
 
 _logger = logging.getLogger(__name__)
 
@@ -51,26 +41,26 @@ class BuildCache:
     def __init__(self, directory: Path, nodes: Sequence[Peer]):
         self._store = BlobStore(directory)
         self._nodes = nodes
-        self._transfer_slots = asyncio.Semaphore(MAX_WORKER_TRANSFERS)
+        self._transfer_slots = asyncio.Semaphore(tuning.MAX_WORKER_TRANSFERS)
         self._verified_paths: dict[str, tuple[Path, float]] = {}
         self._storage_checks: dict[str, asyncio.Task[None]] = {}
 
     async def start_transfer(self, digest: str) -> web.FileResponse:
         """Return the response that sends a build to a worker, once a slot is free."""
         try:
-            async with asyncio.timeout(TRANSFER_SLOT_TIMEOUT_S):
+            async with asyncio.timeout(tuning.TRANSFER_SLOT_TIMEOUT_S):
                 await self._transfer_slots.acquire()
         except TimeoutError:
             raise UnavailableError(
-                f"all {MAX_WORKER_TRANSFERS} slots for build transfers are in use"
+                f"all {tuning.MAX_WORKER_TRANSFERS} slots for build transfers are in use"
             ) from None
         release_slot = cache(self._transfer_slots.release)  # Only the first call has an effect.
-        asyncio.get_running_loop().call_later(TRANSFER_SLOT_TIMEOUT_S, release_slot)
+        asyncio.get_running_loop().call_later(tuning.TRANSFER_SLOT_TIMEOUT_S, release_slot)
         try:
             path, expires_at = self._verified_paths.get(digest, (None, 0.0))
             if path is None or time.monotonic() > expires_at:
                 path = await self.fetch_build(digest)
-                self._verified_paths[digest] = path, time.monotonic() + VERIFICATION_INTERVAL_S
+                self._verified_paths[digest] = path, time.monotonic() + tuning.VERIFICATION_INTERVAL_S
             return _TransferResponse(path, release_slot)
         except BaseException:
             release_slot()
@@ -101,7 +91,7 @@ class BuildCache:
             call_hedged,
             self._nodes,
             lambda node: node.download_blob(digest, self._store),
-            DOWNLOAD_HEDGE_DELAY_S,
+            tuning.BUILD_HEDGE_DELAY_S,
         )
         return await self._store.fetch_blob(digest, download)
 
@@ -115,7 +105,7 @@ class BuildCache:
         path = await self._fetch_copy(digest)
         calls = [partial(_store_build, node, digest, path) for node in self._nodes]
         try:
-            async with asyncio.timeout(SAVE_TIMEOUT_S):
+            async with asyncio.timeout(tuning.BUILD_SAVE_TIMEOUT_S):
                 await quorum.collect_majority(calls)
         except TimeoutError:
             raise UnavailableError(f"no majority of storage nodes stored build {digest}") from None

@@ -1,11 +1,7 @@
 """How much of its duration a campaign has used (journal/gate-evidence.md)."""
 
-from typing import Final
-
+from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.state import CampaignState
-
-# A fleet that delivers this share of its peak counts as whole. The rest is the time between tasks.
-FULL_RATE_SHARE: Final = 0.9
 
 
 class CampaignClock:
@@ -33,8 +29,10 @@ class CampaignClock:
         if (work_s := total_work_s - self._total_work_s) <= 0:
             return
         # Triage can keep healthy executors idle. They count for as long as any other really worked.
-        capacity = max(1, self.peak_fleet[1]) * FULL_RATE_SHARE
-        counted_s = min(self._uncounted_s, work_s / FULL_RATE_SHARE, (work_s + self._idle_s) / capacity)
+        capacity = max(1, self.peak_fleet[1]) * tuning.FULL_RATE_SHARE
+        counted_s = min(
+            self._uncounted_s, work_s / tuning.FULL_RATE_SHARE, (work_s + self._idle_s) / capacity
+        )
         self.elapsed_s += counted_s
         self._uncounted_s -= counted_s
         self._total_work_s, self._idle_s = total_work_s, 0.0

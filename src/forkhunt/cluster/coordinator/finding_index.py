@@ -9,14 +9,9 @@ from typing import Annotated, Final, NamedTuple, get_args
 from msgspec import Meta, Struct
 
 from forkhunt.cluster import api
-from forkhunt.cluster.coordinator import views
+from forkhunt.cluster.coordinator import tuning, views
 from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState
 
-# A gate query takes several iterations of the event loop, and waits for one step in each.
-FINDINGS_PER_STEP: Final = 25
-# An index is reused for this multiple of the time that its scan took, unless a finding is saved.
-REUSE_FACTOR: Final = 20
-MAX_CACHED_INDEXES: Final = 8
 STATUSES: Final[tuple[api.FindingStatus, ...]] = get_args(api.FindingStatus)
 
 
@@ -78,7 +73,7 @@ class FindingIndex:
             if index is None or index.saved_counts != saved_counts or index.expires_at < time.monotonic():
                 index = await self._scan_findings(builds, saved_counts)
             self._indexes[builds.id] = index
-            if len(self._indexes) > MAX_CACHED_INDEXES:
+            if len(self._indexes) > tuning.MAX_CACHED_INDEXES:
                 del self._indexes[next(iter(self._indexes))]
             return index
 
@@ -86,12 +81,12 @@ class FindingIndex:
         groups: dict[str | None, dict[api.FindingStatus, list[str]]] = defaultdict(lambda: defaultdict(list))
         ids = list(self._state.finding_ids)
         cpu_seconds = 0.0
-        for start in range(0, len(ids), FINDINGS_PER_STEP):
+        for start in range(0, len(ids), tuning.FINDINGS_PER_STEP):
             started_at = time.thread_time()
-            for finding in ids[start : start + FINDINGS_PER_STEP]:
+            for finding in ids[start : start + tuning.FINDINGS_PER_STEP]:
                 if status := views.get_finding_status(self._state, builds, finding):
                     for client in (None, *self._state.findings[finding].occurrence.cause.clients):
                         groups[client][status].append(finding)
             cpu_seconds += time.thread_time() - started_at
             await asyncio.sleep(0)
-        return _Index(saved_counts, time.monotonic() + REUSE_FACTOR * cpu_seconds, groups)
+        return _Index(saved_counts, time.monotonic() + tuning.INDEX_REUSE_FACTOR * cpu_seconds, groups)

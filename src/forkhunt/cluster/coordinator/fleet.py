@@ -3,13 +3,9 @@
 import time
 from collections import Counter, OrderedDict
 from collections.abc import Collection, Iterable
-from typing import Final
 
+from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.tasks import PollRequest, get_host
-
-POLLS_PER_SECOND: Final = 500
-MIN_POLL_INTERVAL_S: Final = 1.0
-MISSED_POLL_LIMIT: Final = 5
 
 
 class Fleet:
@@ -29,7 +25,7 @@ class Fleet:
     @property
     def poll_interval_s(self) -> float:
         """The heartbeat period. It grows with the fleet, so that the total rate stays bounded."""
-        return max(MIN_POLL_INTERVAL_S, len(self.workers) / POLLS_PER_SECOND)
+        return max(tuning.MIN_POLL_INTERVAL_S, len(self.workers) / tuning.POLLS_PER_SECOND)
 
     def register_poll(self, poll: PollRequest) -> None:
         """Renew a worker. A lease that it does not list, as after a lost reply, is released."""
@@ -41,7 +37,7 @@ class Fleet:
         self._poll_spans[poll.worker] = first_poll, self._poll_count
         self.workers[poll.worker] = poll
         interval_s = max(self.poll_interval_s, poll.interval_s)
-        self._deadlines[poll.worker] = time.monotonic() + MISSED_POLL_LIMIT * interval_s
+        self._deadlines[poll.worker] = time.monotonic() + tuning.MISSED_POLL_LIMIT * interval_s
         self._host_sizes[get_host(poll.worker)] += 1
         self.executor_count += poll.executor_count
         self.unreported_cpu_seconds += poll.unreported_cpu_seconds

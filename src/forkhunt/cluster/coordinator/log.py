@@ -13,11 +13,11 @@ from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import chain
-from typing import Final, TypeVar
+from typing import TypeVar
 
 import msgspec
 
-from forkhunt.cluster.coordinator import quorum
+from forkhunt.cluster.coordinator import quorum, tuning
 from forkhunt.cluster.records import (
     BackupRestored,
     Envelope,
@@ -41,15 +41,6 @@ from forkhunt.model.errors import UnavailableError
 
 T = TypeVar("T")
 
-READ_TIMEOUT_S: Final = 2.0
-WRITE_TIMEOUT_S: Final = 10.0
-# An idle coordinator reads this often, so that a query after a failover has little to apply.
-REFRESH_INTERVAL_S: Final = 1.0
-HEDGE_DELAY_S: Final = 0.2
-MAX_UNSAVED_SIZE: Final = 256 << 20
-MAX_PENDING_SIZE: Final = 128 << 20
-# Copying a page from one node to another takes two exchanges, of which the first changes nothing.
-MAX_EXCHANGES_WITHOUT_PROGRESS: Final = 4
 
 _logger = logging.getLogger(__name__)
 
@@ -90,8 +81,8 @@ class ReplicatedLog:
 
     def append_record(self, record: LogRecord) -> Position:
         """Queue `record`. It is saved, never before an earlier one, by the next `synchronize`."""
-        if self._unsaved_size > MAX_UNSAVED_SIZE:
-            raise UnavailableError(f"more than {MAX_UNSAVED_SIZE} bytes wait for the storage nodes")
+        if self._unsaved_size > tuning.MAX_UNSAVED_SIZE:
+            raise UnavailableError(f"more than {tuning.MAX_UNSAVED_SIZE} bytes wait for the storage nodes")
         dependencies = {
             stream: length
             for stream, length in self.applied.items()
@@ -108,7 +99,7 @@ class ReplicatedLog:
         """Queue bulky data that stays on the storage nodes, out of the coordinators' memory."""
         return self.append_record(Payload(msgspec.msgpack.encode(value)))
 
-    async def synchronize(self, timeout_s: float = READ_TIMEOUT_S) -> None:
+    async def synchronize(self, timeout_s: float = tuning.READ_TIMEOUT_S) -> None:
         """Save the queued records, and apply every record that was saved before this call.
 
         After an `UnavailableError`, queued records can still be saved later.
@@ -126,14 +117,14 @@ class ReplicatedLog:
 
     async def save_records(self) -> None:
         """Like `synchronize`, with the longer timeout that a slow disk needs."""
-        await self.synchronize(WRITE_TIMEOUT_S)
+        await self.synchronize(tuning.WRITE_TIMEOUT_S)
 
     async def read_envelopes(self, positions: Sequence[Position]) -> list[Envelope]:
         """Return the entries at `positions`, applied or not."""
         entries = await call_hedged(
             self._nodes,
             lambda node: node.post("/v1/entries", positions, list[Entry], TRANSFER_TIMEOUT_S),
-            HEDGE_DELAY_S,
+            tuning.STORAGE_HEDGE_DELAY_S,
         )
         return [decode_entry(entry) for entry in entries]
 
@@ -166,7 +157,7 @@ class ReplicatedLog:
                 else:
                     waiter.set_exception(UnavailableError(message))
             with suppress(TimeoutError):
-                async with asyncio.timeout(REFRESH_INTERVAL_S):
+                async with asyncio.timeout(tuning.REFRESH_INTERVAL_S):
                     await self._has_waiters.wait()
 
     async def _run_round(self) -> None:
@@ -204,7 +195,7 @@ class ReplicatedLog:
             pending = _keep_pending_entries(known, cursors, saved)
             progress = (saved, dict(self.applied), dict(cursors))
             stall_count = stall_count + 1 if progress == previous_progress else 0
-            if stall_count >= MAX_EXCHANGES_WITHOUT_PROGRESS:
+            if stall_count >= tuning.MAX_EXCHANGES_WITHOUT_PROGRESS:
                 raise UnavailableError("the storage nodes lack records that other records depend on")
             previous_progress = progress
             request = self._create_write_back(entries, cursors, saved, {**seen, self.stream: self._length})
@@ -295,7 +286,7 @@ def _keep_pending_entries(
     for stream, length in saved.items():
         while (index := cursors.get(stream, 0)) < length and (entry := entries.get((stream, index))):
             size += len(entry.data)
-            if size > MAX_PENDING_SIZE:
+            if size > tuning.MAX_PENDING_SIZE:
                 return pending
             pending[stream, index] = entry
             cursors[stream] = index + 1
@@ -328,7 +319,7 @@ class _Link:
         if self._task is not None and not self._task.done():
             await asyncio.wait([self._task], timeout=max(0.0, self._deadline - time.monotonic()))
             self._task.cancel()
-        self._deadline = time.monotonic() + HEDGE_DELAY_S
+        self._deadline = time.monotonic() + tuning.STORAGE_HEDGE_DELAY_S
         self._task = task = asyncio.create_task(self._node.post("/v1/exchange", request, ExchangeReply))
         task.add_done_callback(discard_outcome)
         await asyncio.wait([task])

@@ -9,7 +9,7 @@ from prometheus_client import Metric
 
 from forkhunt.cluster import api
 from forkhunt.cluster.config import READERS, Cluster
-from forkhunt.cluster.coordinator import gate, reruns
+from forkhunt.cluster.coordinator import gate, reruns, tuning
 from forkhunt.cluster.coordinator.finding_index import FindingIndex, GroupQuery
 from forkhunt.cluster.coordinator.health import NodeStatus, get_node_statuses
 from forkhunt.cluster.coordinator.log import ReplicatedLog
@@ -19,8 +19,6 @@ from forkhunt.cluster.transport.metrics import create_metric, create_metrics_rou
 from forkhunt.cluster.transport.serving import Call, Route
 from forkhunt.model.errors import UnavailableError
 
-# Probing opens a connection to every server, so all readers share one probe.
-PROBE_INTERVAL_S: Final = 2.0
 _CAMPAIGN_COUNTERS: Final = {
     "scenarios": "scenario_count",
     "deliveries": "delivery_count",
@@ -72,7 +70,7 @@ class Monitor:
         async with self._probe_lock:
             if time.monotonic() >= self._probe_expires_at:
                 self._nodes = await asyncio.to_thread(get_node_statuses, self._cluster, "coordinator")
-                self._probe_expires_at = time.monotonic() + PROBE_INTERVAL_S
+                self._probe_expires_at = time.monotonic() + tuning.PROBE_INTERVAL_S
         return {"nodes": self._nodes}
 
     async def _collect_metrics(self) -> list[Metric]:

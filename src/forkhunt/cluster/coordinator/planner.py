@@ -4,10 +4,9 @@ import math
 from collections import Counter
 from collections.abc import Iterator
 from itertools import chain, islice
-from typing import Final
 
 from forkhunt.cluster.api import compute_id
-from forkhunt.cluster.coordinator import reruns
+from forkhunt.cluster.coordinator import reruns, tuning
 from forkhunt.cluster.coordinator.fleet import Fleet
 from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState
 from forkhunt.cluster.records import CloseReason
@@ -24,26 +23,6 @@ from forkhunt.cluster.tasks import (
     Task,
 )
 
-# About three core-seconds.
-BASE_EVENT_BUDGET: Final = 3_000_000
-# A unit grows by one base budget for each this many executors, which keeps the fleet near 30 units a second.
-EXECUTORS_PER_BASE_BUDGET: Final = 90
-# A unit pins its corpus and reports at its end, so new coverage needs up to two durations to reach a worker.
-MAX_BUDGET_FACTOR: Final = 4
-# Beyond 1,000 workers that limit rises, which keeps the scheduler below 100 units a second.
-WORKERS_PER_BUDGET_FACTOR: Final = 250
-# Early units are short, because each round of the slow start lasts as long as a unit.
-COMPLETED_UNITS_PER_BUDGET_STEP: Final = 500
-MIN_SCENARIO_LIMIT: Final = 4
-# Slow start: until the first causes are known, every unit on a hot bug ends with candidates.
-INITIAL_UNIT_WINDOW: Final = 64
-MIN_CANDIDATE_BACKLOG: Final = 4
-MIN_QUARANTINED_UNITS_TO_CLOSE: Final = 4
-# Each hit of a search is a rerun on every earlier release, so those get a share of a busy fleet only.
-EXECUTORS_PER_OLD_RERUN: Final = 4
-# Beyond this many hits in a campaign, those that an experiment tied to a known cause are only counted.
-MAX_KEPT_HITS: Final = 1_000_000
-
 
 def find_urgent_tasks(state: CoordinatorState, fleet: Fleet) -> Iterator[Task]:
     """Yield the unleased tasks that precede new exploration, by priority."""
@@ -57,7 +36,7 @@ def find_urgent_tasks(state: CoordinatorState, fleet: Fleet) -> Iterator[Task]:
             # Another recheck cannot change the verdict of blocked builds.
             if task_type is not RecheckTask or builds.id in active or not builds.saved:
                 yield from _find_unleased(builds, task_type, fleet)
-    yield from _find_reruns(state, fleet, max(1, fleet.executor_count // EXECUTORS_PER_OLD_RERUN))
+    yield from _find_reruns(state, fleet, max(1, fleet.executor_count // tuning.EXECUTORS_PER_OLD_RERUN))
 
 
 def find_spare_tasks(state: CoordinatorState, fleet: Fleet) -> Iterator[Task]:
@@ -81,7 +60,10 @@ def can_run_task(state: CoordinatorState, fleet: Fleet, poll: PollRequest, task:
 def get_close_reason(campaign: CampaignState, elapsed_s: float) -> CloseReason | None:
     """Return why the open `campaign` should close, if it should."""
     spec = campaign.spec
-    if campaign.quarantined_unit_count >= MIN_QUARANTINED_UNITS_TO_CLOSE + campaign.completed_unit_count:
+    if (
+        campaign.quarantined_unit_count
+        >= tuning.MIN_QUARANTINED_UNITS_TO_CLOSE + campaign.completed_unit_count
+    ):
         return "failures"
     if spec.duration_s is not None and elapsed_s >= spec.duration_s and campaign.next_part:
         return "duration"
@@ -101,8 +83,8 @@ class UnitPlanner:
         self._state = state
         self._executor_count = fleet.executor_count
         self._max_factor = min(
-            max(MAX_BUDGET_FACTOR, len(fleet.workers) // WORKERS_PER_BUDGET_FACTOR),
-            1 + campaign.completed_unit_count // COMPLETED_UNITS_PER_BUDGET_STEP,
+            max(tuning.MAX_BUDGET_FACTOR, len(fleet.workers) // tuning.WORKERS_PER_BUDGET_FACTOR),
+            1 + campaign.completed_unit_count // tuning.COMPLETED_UNITS_PER_BUDGET_STEP,
         )
         self._stream = stream
         self._next_part = campaign.next_part
@@ -116,16 +98,16 @@ class UnitPlanner:
     def create_unit(self, poll: PollRequest) -> ExploreTask | None:
         """Return the next unit for the worker of `poll`, or None if there should be none now."""
         campaign = self.campaign
-        window = INITIAL_UNIT_WINDOW + campaign.completed_unit_count
+        window = tuning.INITIAL_UNIT_WINDOW + campaign.completed_unit_count
         if self._is_held_back or self.open_unit_count >= window or poll.campaign not in (None, campaign.id):
             return None
-        size = math.ceil(self._executor_count / EXECUTORS_PER_BASE_BUDGET)
+        size = math.ceil(self._executor_count / tuning.EXECUTORS_PER_BASE_BUDGET)
         part_count = min(size, poll.executor_count)
         scenario_limit = None
         if (remaining := self._unreserved_count) is not None:
             if remaining <= 0:
                 return None
-            scenario_limit = min(remaining, max(MIN_SCENARIO_LIMIT, remaining // self._executor_count))
+            scenario_limit = min(remaining, max(tuning.MIN_SCENARIO_LIMIT, remaining // self._executor_count))
             part_count = min(part_count, remaining // scenario_limit)
             self._unreserved_count = remaining - scenario_limit * part_count
         task = ExploreTask(
@@ -135,7 +117,7 @@ class UnitPlanner:
             seed=campaign.spec.seed,
             first_part=self._next_part,
             part_count=part_count,
-            event_budget=BASE_EVENT_BUDGET * min(self._max_factor, math.ceil(size / part_count)),
+            event_budget=tuning.BASE_EVENT_BUDGET * min(self._max_factor, math.ceil(size / part_count)),
             scenario_limit=scenario_limit,
             options=campaign.spec.search,
             corpus=self._state.get_snapshot(campaign.get_corpus_feed()),
@@ -155,7 +137,7 @@ def _is_served(state: CoordinatorState, campaign_filter: str | None, builds: Bui
 
 def _has_backlog(builds: BuildState, fleet: Fleet) -> bool:
     # Each running analysis occupies an executor, so beyond twice their number, most are waiting.
-    return len(builds.get_tasks(AnalyzeTask)) >= max(MIN_CANDIDATE_BACKLOG, 2 * fleet.executor_count)
+    return len(builds.get_tasks(AnalyzeTask)) >= max(tuning.MIN_CANDIDATE_BACKLOG, 2 * fleet.executor_count)
 
 
 def _find_reruns(state: CoordinatorState, fleet: Fleet, old_limit: int) -> Iterator[Task]:
@@ -169,7 +151,7 @@ def _find_reruns(state: CoordinatorState, fleet: Fleet, old_limit: int) -> Itera
         is_held_back = builds.get_tasks(RecheckTask) or _has_backlog(builds, fleet)
         is_served = any(_is_served(state, campaign_id, builds) for campaign_id in campaign_filters)
         if is_served and not is_held_back and not reruns.is_superseded(state, builds, current_keys):
-            window = INITIAL_UNIT_WINDOW + builds.completed_rerun_count
+            window = tuning.INITIAL_UNIT_WINDOW + builds.completed_rerun_count
             tasks = islice(reruns.find_reruns(state, builds), window)
             (current if builds.digest_key in current_keys else old).append(tasks)
     return (task for task in chain(*current, islice(chain(*old), old_limit)) if task.id not in fleet.leases)

@@ -3,14 +3,13 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Collection, Sequence
 from itertools import combinations
-from typing import Final, TypeVar
+from typing import TypeVar
 
+from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.storage.messages import Acknowledgement
 from forkhunt.cluster.transport.peers import call_with_retries, cancel_futures
 
 Reply = TypeVar("Reply", bound=Acknowledgement)
-
-MAX_RETRY_DELAY_S: Final = 0.1
 
 
 def is_superseded(reply: Acknowledgement, replies: Collection[Acknowledgement]) -> bool:
@@ -34,7 +33,9 @@ async def collect_majority(calls: Sequence[Callable[[], Awaitable[Reply]]]) -> S
         while True:
             for index, call in enumerate(calls):
                 if index not in replies and index not in running.values():
-                    running[asyncio.create_task(call_with_retries(call, MAX_RETRY_DELAY_S))] = index
+                    running[
+                        asyncio.create_task(call_with_retries(call, tuning.MAX_STORAGE_RETRY_DELAY_S))
+                    ] = index
             done, _ = await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
             for task in done:
                 replies[running.pop(task)] = task.result()

@@ -4,24 +4,17 @@ A record arrives once, after all that its writer had seen. Concurrent records ar
 every order must give the same verdicts and the same findings.
 """
 
-import bisect
-from typing import Final
-
 import msgspec
 from msgspec import structs
 
 from forkhunt.cluster import records
 from forkhunt.cluster.api import Decision
-from forkhunt.cluster.coordinator import reruns
+from forkhunt.cluster.coordinator import findings, reruns, tuning
 from forkhunt.cluster.coordinator.state import (
-    CONFIRMATION_COUNT,
-    REPLAYS_PER_CONFIRMATION,
     BuildState,
     CampaignState,
     CoordinatorState,
     Feed,
-    PendingOccurrence,
-    Recheck,
 )
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import (
@@ -38,11 +31,6 @@ from forkhunt.cluster.tasks import (
     get_kind,
 )
 from forkhunt.model.finding import KnownReport
-
-MAX_ATTEMPTS: Final = 3
-RECHECK_EVENT_BUDGET: Final = 6_000_000
-# For each reproduction that is kept after a finding's first recheck.
-LATE_REPRODUCTION_EVENT_BUDGET: Final = 750_000
 
 
 def apply_record(state: CoordinatorState, position: Position, record: records.LogRecord) -> None:
@@ -67,7 +55,9 @@ def apply_record(state: CoordinatorState, position: Position, record: records.Lo
                 reruns.keep_batch(
                     state.builds[record.build_set], "reproduction", stream, duplicate.reproduction
                 )
-                _keep_reproductions(state, duplicate.finding, record.build_set, [duplicate.reproduction])
+                findings.keep_reproductions(
+                    state, duplicate.finding, record.build_set, [duplicate.reproduction]
+                )
             _complete_task(state, record)
         case records.TaskFailed():
             _fail_task(state, record)
@@ -75,16 +65,16 @@ def apply_record(state: CoordinatorState, position: Position, record: records.Lo
             _extend_feed(state, record.feed, stream, record.entry).features.update(record.entry.features)
         case records.OccurrenceAdded(occurrence=occurrence):
             _extend_feed(state, occurrence.build_set, stream, KnownCause(occurrence.id, occurrence.cause))
-            _add_occurrence(state, occurrence)
+            findings.add_occurrence(state, occurrence)
         case records.OccurrenceRejected():
             _extend_feed(state, record.build_set, stream, KnownCause(record.occurrence))
-            _remove_occurrence(state.builds[record.build_set], record.occurrence)
+            findings.remove_occurrence(state.builds[record.build_set], record.occurrence)
         case records.OccurrenceSaved():
-            _save_occurrence(state, record)
+            findings.save_occurrence(state, record)
         case records.TriggerLearned(cause=cause):
             _extend_feed(state, record.build_set, stream, KnownCause(cause.signature, cause))
         case records.DuplicateKept(build_set=str(build_set)):
-            _keep_reproductions(state, record.finding, build_set, [record.reproduction])
+            findings.keep_reproductions(state, record.finding, build_set, [record.reproduction])
         case records.DuplicateKept():
             state.unassigned_duplicates.setdefault(stream, []).append(record)
         case records.HitsKept():
@@ -121,7 +111,7 @@ def _start_campaign(state: CoordinatorState, record: records.CampaignStarted) ->
         builds = BuildState(record.build_set, build_set, build_set.get_digest_key())
         state.builds[builds.id] = builds
         for finding in state.findings:
-            _update_recheck(state, builds, finding)
+            findings.update_recheck(state, builds, finding)
 
 
 def _update_close_reason(campaign: CampaignState) -> None:
@@ -141,9 +131,9 @@ def _resume_campaign(state: CoordinatorState, record: records.CampaignResumed) -
         builds.retried_attempts.update(record.attempts)
         for task_id, failures in list(builds.failures.items()):
             failures[:] = [item for item in failures if item.attempt not in builds.retried_attempts]
-            if len(failures) < MAX_ATTEMPTS and (task := builds.quarantined.pop(task_id, None)):
+            if len(failures) < tuning.MAX_ATTEMPTS and (task := builds.quarantined.pop(task_id, None)):
                 if not isinstance(task, RerunTask):
-                    _add_task(builds, task)
+                    builds.add_task(task)
                 if isinstance(task, ExploreTask):
                     state.campaigns[task.campaign].quarantined_unit_count -= 1
 
@@ -156,7 +146,7 @@ def _add_stored_task(state: CoordinatorState, stream: int, task: Task) -> None:
         reruns.keep_batch(builds, "reproduction", stream, task.candidate)
     if task.id not in state.added_ids:
         state.added_ids.add(task.id)
-        _add_task(builds, task)
+        builds.add_task(task)
         if isinstance(task, AnalyzeTask) and task.rerun_of:
             builds.unexplained_reruns[task.id] = task.rerun_of
 
@@ -173,9 +163,8 @@ def _add_report(state: CoordinatorState, stream: int, record: records.ReportAdde
         builds.reports[record.id] = record
         if record.blocks_by_default:
             task_id = f"minimize-{record.id}"
-            _add_task(
-                builds,
-                MinimizeTask(id=task_id, build_set=builds.id, report_id=record.id, report=record.report),
+            builds.add_task(
+                MinimizeTask(id=task_id, build_set=builds.id, report_id=record.id, report=record.report)
             )
 
 
@@ -190,17 +179,7 @@ def _issue_unit(state: CoordinatorState, record: records.UnitIssued) -> None:
     campaign.open_unit_count += 1
     campaign.timeline.add_unit(task.id, record.elapsed_s, record.feature_count)
     campaign.reserved_count += (task.scenario_limit or 0) * task.part_count
-    _add_task(state.builds[task.build_set], task)
-
-
-def _add_task(builds: BuildState, task: Task) -> None:
-    builds.get_tasks(type(task))[task.id] = task
-
-
-def _remove_task(builds: BuildState, task_id: str) -> None:
-    for tasks in (*builds.tasks.values(), builds.quarantined):
-        tasks.pop(task_id, None)
-    builds.failures.pop(task_id, None)
+    state.builds[task.build_set].add_task(task)
 
 
 def _complete_task(state: CoordinatorState, record: records.TaskCompleted) -> None:
@@ -213,7 +192,7 @@ def _complete_task(state: CoordinatorState, record: records.TaskCompleted) -> No
         # A repeated completion counts nothing, but a divergence that only it saw still forbids `clean`.
         for table in (builds.hits, state.hit_counts):
             table[finding] = table.get(finding, 0) + (count if task else 0)
-    if record.rechecked and not _complete_recheck(state, builds, record):
+    if record.rechecked and not findings.complete_recheck(state, builds, record):
         return
     if task is None:
         return
@@ -239,21 +218,7 @@ def _complete_task(state: CoordinatorState, record: records.TaskCompleted) -> No
             builds.pending_occurrences[task.occurrence].confirmed_by[task.id] = record.worker
         case RecheckTask():
             return  # The task remains if reproductions were kept while it ran.
-    _remove_task(builds, task.id)
-
-
-def _complete_recheck(state: CoordinatorState, builds: BuildState, record: records.TaskCompleted) -> bool:
-    """Return whether `record` covers a reproduction that no earlier completion did."""
-    finding = builds.recheck_findings.get(record.task)
-    if finding is None or record.inconclusive_reasons is None:
-        return False
-    recheck = builds.rechecks[finding]
-    recheck.inconclusive_reasons.update(record.inconclusive_reasons)
-    is_new = not recheck.covered.issuperset(record.rechecked)
-    recheck.covered.update(record.rechecked)
-    recheck.has_candidates |= bool(record.candidates)
-    _update_recheck(state, builds, finding)
-    return is_new
+    builds.remove_task(task.id)
 
 
 def _count_unit(
@@ -285,7 +250,7 @@ def _fail_task(state: CoordinatorState, record: records.TaskFailed) -> None:
     failures = builds.failures.setdefault(task.id, [])
     if all(failure.attempt != record.attempt for failure in failures):
         failures.append(record)
-    if len(failures) >= MAX_ATTEMPTS and task.id not in builds.quarantined:
+    if len(failures) >= tuning.MAX_ATTEMPTS and task.id not in builds.quarantined:
         builds.quarantined[task.id] = builds.get_tasks(type(task)).pop(task.id, task)
         if isinstance(task, ExploreTask):
             state.campaigns[task.campaign].quarantined_unit_count += 1
@@ -297,97 +262,6 @@ def _extend_feed(state: CoordinatorState, name: str, stream: int, item: object) 
     feed.items.setdefault(stream, []).append(data)
     feed.size += len(data)
     return feed
-
-
-def _get_confirmation_ids(occurrence_id: str) -> list[str]:
-    return [f"confirm-{index}-{occurrence_id}" for index in range(CONFIRMATION_COUNT)]
-
-
-def _add_occurrence(state: CoordinatorState, occurrence: records.Occurrence) -> None:
-    builds = state.builds[occurrence.build_set]
-    if occurrence.id in state.added_ids or occurrence.finding in builds.saved:
-        return
-    state.added_ids.add(occurrence.id)
-    builds.pending_occurrences[occurrence.id] = PendingOccurrence(occurrence)
-    for task_id in _get_confirmation_ids(occurrence.id):
-        task = ConfirmTask(
-            id=task_id,
-            build_set=builds.id,
-            avoided_workers=(occurrence.finder,),
-            occurrence=occurrence.id,
-            finding=occurrence.finding,
-            forms=tuple(dict.fromkeys([occurrence.original, occurrence.minimized])),
-            replay_count=REPLAYS_PER_CONFIRMATION,
-        )
-        _add_task(builds, task)
-
-
-def _remove_occurrence(builds: BuildState, occurrence_id: str) -> None:
-    builds.pending_occurrences.pop(occurrence_id, None)
-    for task_id in _get_confirmation_ids(occurrence_id):
-        _remove_task(builds, task_id)
-
-
-def _save_occurrence(state: CoordinatorState, record: records.OccurrenceSaved) -> None:
-    occurrence, finding = record.occurrence, record.occurrence.finding
-    builds = state.builds[occurrence.build_set]
-    builds.saved.add(finding)
-    builds.causes.setdefault(finding, occurrence.cause)
-    for other in list(builds.pending_occurrences.values()):
-        if other.occurrence.finding == finding:
-            _remove_occurrence(builds, other.occurrence.id)
-    if finding not in state.findings:
-        bisect.insort(state.finding_ids, finding)
-    state.findings[finding] = min(
-        record,
-        state.findings.get(finding, record),
-        key=lambda saved: (saved.generation, saved.occurrence.id, saved.occurrence.original),
-    )
-    _keep_reproductions(state, finding, builds.id, [occurrence.minimized, occurrence.original])
-
-
-def _keep_reproductions(
-    state: CoordinatorState, finding: str, origin: str, positions: list[Position]
-) -> None:
-    by_origin = state.reproductions.setdefault(finding, {})
-    by_origin[origin] = sorted({*by_origin.get(origin, []), *positions})
-    if finding in state.findings:
-        for builds in state.builds.values():
-            _update_recheck(state, builds, finding)
-
-
-def _update_recheck(state: CoordinatorState, builds: BuildState, finding: str) -> None:
-    """Make `builds` owe a recheck of all reproductions of `finding`, unless it reproduces there."""
-    occurrence = state.findings[finding].occurrence
-    if builds.build_set.protocol != state.builds[occurrence.build_set].build_set.protocol:
-        return
-    # The id is constant, so the lease of a running recheck also holds back the next one.
-    task_id = f"recheck-{finding}-{builds.id}"
-    if finding in builds.saved:
-        if builds.rechecks.pop(finding, None):
-            del builds.recheck_findings[task_id]
-            _remove_task(builds, task_id)
-        return
-    builds.recheck_findings[task_id] = finding
-    covered = builds.rechecks.setdefault(finding, Recheck(task_id)).covered
-    by_origin = state.reproductions[finding]
-    origins = [origin for origin, positions in by_origin.items() if not covered.issuperset(positions)]
-    if not origins:
-        _remove_task(builds, task_id)
-        return
-    # One task compares with one set of old builds. That of the finding's first forms gets the full budget.
-    origin = min(origins, key=lambda item: (item != occurrence.build_set, item))
-    uncovered = tuple(position for position in by_origin[origin] if position not in covered)
-    task = RecheckTask(
-        id=task_id,
-        build_set=builds.id,
-        finding=finding,
-        origin=origin,
-        cause=state.builds[origin].causes.get(finding, occurrence.cause),
-        reproductions=uncovered,
-        event_budget=LATE_REPRODUCTION_EVENT_BUDGET * len(uncovered) if covered else RECHECK_EVENT_BUDGET,
-    )
-    (builds.quarantined if task_id in builds.quarantined else builds.get_tasks(RecheckTask))[task_id] = task
 
 
 def _make_decision(state: CoordinatorState, decision: Decision) -> None:

@@ -8,17 +8,18 @@ from collections.abc import Collection, Iterator
 from typing import Final
 
 from forkhunt.cluster.api import compute_id
+from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.state import BuildState, CoordinatorState, RerunCursor, Series
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import BatchKind, RerunTask, Task
 
-# The scenarios in a batch of hits, and in a chunk. A chunk takes about as long as a unit.
-MAX_BATCH_LENGTH: Final = 32
-REPORT_EVENT_BUDGET: Final = 1_500_000
 REPORT_KINDS: Final[tuple[BatchKind, ...]] = ("report", "minimized_report")
 
 # How many plain runs a scenario counts as. Each report gets a search, and so a task, of its own.
-_WEIGHTS: Final[dict[BatchKind, int]] = {"submitted": 4, **dict.fromkeys(REPORT_KINDS, MAX_BATCH_LENGTH)}
+_WEIGHTS: Final[dict[BatchKind, int]] = {
+    "submitted": 4,
+    **dict.fromkeys(REPORT_KINDS, tuning.MAX_BATCH_LENGTH),
+}
 
 
 def keep_batch(origin: BuildState, kind: BatchKind, stream: int, payload: Position, length: int = 1) -> None:
@@ -29,7 +30,7 @@ def keep_batch(origin: BuildState, kind: BatchKind, stream: int, payload: Positi
     series_id = compute_id("series", origin.id, kind, stream, payload[0])
     series = origin.series.setdefault(series_id, Series(kind, payload[0]))
     weight = length * _WEIGHTS.get(kind, 1)
-    if not series.chunks or series.last_chunk_weight + weight > MAX_BATCH_LENGTH:
+    if not series.chunks or series.last_chunk_weight + weight > tuning.MAX_BATCH_LENGTH:
         series.chunks.append([])
         series.last_chunk_weight = 0
     series.chunks[-1].append(payload[1])
@@ -140,5 +141,5 @@ def _create_task(builds: BuildState, origin: BuildState, series_id: str, index: 
         chunk=index,
         start=start,
         batches=tuple((series.payload_stream, item) for item in series.chunks[index][start:]),
-        event_budget=REPORT_EVENT_BUDGET if series.kind in REPORT_KINDS else 0,
+        event_budget=tuning.REPORT_EVENT_BUDGET if series.kind in REPORT_KINDS else 0,
     )

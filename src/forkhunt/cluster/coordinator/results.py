@@ -8,7 +8,7 @@ from msgspec import structs
 
 from forkhunt.cluster import records
 from forkhunt.cluster.api import compute_id
-from forkhunt.cluster.coordinator import reruns
+from forkhunt.cluster.coordinator import reruns, tuning
 from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.state import CoordinatorState
 from forkhunt.cluster.streams import Position
@@ -45,12 +45,7 @@ from forkhunt.model.work import (
     Statistics,
 )
 
-MAX_KEPT_REPRODUCTIONS: Final = 8
-MAX_CORPUS_SIZE: Final = 256 << 20
 MAX_MESSAGE_LENGTH: Final = 2000
-# Audits are stored, so their rate must not grow with the fleet.
-AUDITS_PER_SECOND: Final = 1.0
-AUDIT_BURST: Final = 100
 
 _logger = logging.getLogger(__name__)
 
@@ -61,7 +56,7 @@ class ResultRecorder:
     def __init__(self, log: ReplicatedLog, state: CoordinatorState):
         self._log = log
         self._state = state
-        self._audit_bucket = TokenBucket(AUDITS_PER_SECOND, AUDIT_BURST)
+        self._audit_bucket = TokenBucket(tuning.AUDITS_PER_SECOND, tuning.AUDIT_BURST)
 
     async def record_submission(self, submission: Submission, unreported_cpu_seconds: float) -> None:
         """Return once everything in `submission` is saved."""
@@ -189,8 +184,8 @@ class _SubmissionWriter:
 
     def _keep_hits(self, scenarios: Iterable[bytes]) -> None:
         distinct = list(dict.fromkeys(scenarios))
-        for start in range(0, len(distinct), reruns.MAX_BATCH_LENGTH):
-            batch = distinct[start : start + reruns.MAX_BATCH_LENGTH]
+        for start in range(0, len(distinct), tuning.MAX_BATCH_LENGTH):
+            batch = distinct[start : start + tuning.MAX_BATCH_LENGTH]
             position = self._log.append_payload(compress_scenarios(batch))
             self._log.append_record(records.HitsKept(self._builds.id, position, len(batch)))
 
@@ -274,7 +269,7 @@ class _SubmissionWriter:
     def _can_keep_duplicate(self, finding: str) -> bool:
         """Return whether rechecks search around another hit. All hits are rerun in any case."""
         kept_count = sum(map(len, self._state.reproductions.get(finding, {}).values()))
-        return not self._is_repeated and self._rerun_of is None and kept_count < MAX_KEPT_REPRODUCTIONS
+        return not self._is_repeated and self._rerun_of is None and kept_count < tuning.MAX_KEPT_REPRODUCTIONS
 
     def _add_reports(self, reports: Iterable[Report]) -> None:
         by_id = {_compute_report_id(self._builds.id, item): item for item in reports}
@@ -313,7 +308,7 @@ class _SubmissionWriter:
 
     def _extend_corpus(self, name: str, entries: Iterable[CorpusEntry]) -> None:
         feed = self._state.feeds.get(name)
-        if feed and feed.size >= MAX_CORPUS_SIZE:
+        if feed and feed.size >= tuning.MAX_CORPUS_SIZE:
             return
         covered, added = feed.features if feed else set(), set[int]()
         for entry in entries:

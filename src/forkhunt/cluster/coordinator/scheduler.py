@@ -7,13 +7,12 @@ from collections import Counter
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
-from typing import Final
 
 from forkhunt.cluster import records
-from forkhunt.cluster.coordinator import planner, reruns
+from forkhunt.cluster.coordinator import planner, reruns, tuning
 from forkhunt.cluster.coordinator.clock import CampaignClock
 from forkhunt.cluster.coordinator.fleet import Fleet
-from forkhunt.cluster.coordinator.log import READ_TIMEOUT_S, ReplicatedLog
+from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.results import save_confirmed_occurrences
 from forkhunt.cluster.coordinator.state import CoordinatorState
 from forkhunt.cluster.tasks import (
@@ -27,12 +26,6 @@ from forkhunt.cluster.tasks import (
     Task,
 )
 from forkhunt.model.errors import UnavailableError
-
-# A worker can vanish for reasons of its own, so it takes this many losses to count as one failure.
-LOST_LEASES_PER_FAILURE: Final = 4
-# In a large fleet, polls are collected for up to this long and served together.
-MAX_PASS_INTERVAL_S: Final = 0.05
-PASS_INTERVAL_PER_WORKER_S: Final = 0.0001
 
 
 @dataclass
@@ -77,7 +70,7 @@ class Scheduler:
         waiter = self._waiters[poll.worker] = _Waiter(poll, time.monotonic() + wait_s, reply, poll.free_count)
         self._pass_requested.set()
         try:
-            async with asyncio.timeout(wait_s + READ_TIMEOUT_S + 1):
+            async with asyncio.timeout(wait_s + tuning.READ_TIMEOUT_S + 1):
                 assignments = await reply
         except TimeoutError:
             raise UnavailableError("no majority of storage nodes answered") from None
@@ -112,7 +105,7 @@ class Scheduler:
                 for waiter in self._get_waiters():
                     waiter.reply.set_exception(UnavailableError(str(error)))
             await asyncio.sleep(
-                min(MAX_PASS_INTERVAL_S, len(self.fleet.workers) * PASS_INTERVAL_PER_WORKER_S)
+                min(tuning.MAX_PASS_INTERVAL_S, len(self.fleet.workers) * tuning.PASS_INTERVAL_PER_WORKER_S)
             )
 
     def count_workers(self) -> tuple[int, int]:
@@ -164,9 +157,9 @@ class Scheduler:
         for builds in self._state.builds.values():
             if reruns.find_task(self._state, builds, task_id):
                 self._lost_leases[task_id] += 1
-                if self._lost_leases[task_id] % LOST_LEASES_PER_FAILURE == 0:
+                if self._lost_leases[task_id] % tuning.LOST_LEASES_PER_FAILURE == 0:
                     failure = Failed(
-                        f"{LOST_LEASES_PER_FAILURE} workers stopped responding while they ran it"
+                        f"{tuning.LOST_LEASES_PER_FAILURE} workers stopped responding while they ran it"
                     )
                     attempt = secrets.token_hex(8)
                     self._log.append_record(records.TaskFailed(builds.id, task_id, worker, attempt, failure))
@@ -215,7 +208,7 @@ class Scheduler:
             assignment.origin = self._state.builds[task.origin].build_set
         elif isinstance(task, ExploreTask):
             assignment.drops_tied_hits = (
-                self._state.campaigns[task.campaign].hit_count >= planner.MAX_KEPT_HITS
+                self._state.campaigns[task.campaign].hit_count >= tuning.MAX_KEPT_HITS
             )
         waiter.assignments.append(assignment)
         waiter.free_count -= task.part_count if isinstance(task, ExploreTask) else 1

@@ -15,7 +15,7 @@ from aiohttp import web
 
 from forkhunt.cluster import api, records
 from forkhunt.cluster.config import READERS, Cluster, Role
-from forkhunt.cluster.coordinator import checkpoint, decisions, gate, views
+from forkhunt.cluster.coordinator import checkpoint, decisions, gate, tuning, views
 from forkhunt.cluster.coordinator.builds import BuildCache
 from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.monitoring import Monitor
@@ -37,9 +37,6 @@ from forkhunt.model.finding import Report, Reproduction
 WORKERS: Final[tuple[Role, ...]] = ("worker",)
 ADMINS: Final[tuple[Role, ...]] = ("admin",)
 MAX_POSITIONS: Final = 256
-# Every new worker reads the whole corpus, so pages are compressed, a few at a time (journal/fleet.md).
-MAX_CONCURRENT_FEED_PAGES: Final = 2
-MIN_THREADED_PAGE_SIZE: Final = 64 << 10
 
 _logger = logging.getLogger(__name__)
 
@@ -81,7 +78,7 @@ class Coordinator:
         self.scheduler = Scheduler(self.log, state)
         self._recorder = ResultRecorder(self.log, state)
         self._builds = BuildCache(directory / "builds", nodes)
-        self._feed_slots = asyncio.Semaphore(MAX_CONCURRENT_FEED_PAGES)
+        self._feed_slots = asyncio.Semaphore(tuning.MAX_CONCURRENT_FEED_PAGES)
 
     def get_routes(self) -> list[Route]:
         """Return the API."""
@@ -277,7 +274,7 @@ class Coordinator:
                 raise RequestError(404, f"feed {name!r} has no such version")
         async with self._feed_slots:
             page = msgspec.msgpack.encode(self._get_feed_page(request))
-            if len(page) < MIN_THREADED_PAGE_SIZE:
+            if len(page) < tuning.MIN_THREADED_PAGE_SIZE:
                 return zstandard.compress(page)
             return await asyncio.to_thread(zstandard.compress, page)
 

@@ -1,10 +1,9 @@
 """The result of applying the log's records with `reducer.py`. A checkpoint is a copy of it."""
 
-from typing import Final
-
 from msgspec import Struct, field
 
 from forkhunt.cluster.api import BuildSet, CampaignSpec, Decision, compute_id
+from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.records import (
     BackupRestored,
     CloseReason,
@@ -20,10 +19,6 @@ from forkhunt.cluster.timeline import Timeline
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.model.finding import Cause
 from forkhunt.model.work import Statistics
-
-# A finding is saved after this many processes have each replayed each of its forms this often.
-CONFIRMATION_COUNT: Final = 2
-REPLAYS_PER_CONFIRMATION: Final = 50
 
 
 class CampaignState(Struct):
@@ -133,6 +128,16 @@ class BuildState(Struct):
         """Return the runnable tasks of one type, oldest first."""
         return self.tasks.setdefault(get_kind(task_type), {})
 
+    def add_task(self, task: Task) -> None:
+        """Make `task` runnable."""
+        self.get_tasks(type(task))[task.id] = task
+
+    def remove_task(self, task_id: str) -> None:
+        """Forget the task `task_id` and its failures, even if it is quarantined."""
+        for tasks in (*self.tasks.values(), self.quarantined):
+            tasks.pop(task_id, None)
+        self.failures.pop(task_id, None)
+
     def find_task(self, task_id: str) -> Task | None:
         """Return the unfinished task `task_id`, even if it is quarantined. See also `reruns.find_task`."""
         for tasks in (*self.tasks.values(), self.quarantined):
@@ -145,7 +150,7 @@ class BuildState(Struct):
         return [
             pending
             for pending in self.pending_occurrences.values()
-            if len(pending.confirmed_by) >= CONFIRMATION_COUNT
+            if len(pending.confirmed_by) >= tuning.CONFIRMATION_COUNT
         ]
 
 

@@ -27,7 +27,7 @@ export function renderProgress({ spec, statistics, ...campaign }) {
     createElement(
       "div.statistics",
       createStatistic("Campaign", phase, isOpen ? progress : `${progress}; closed: ${campaign.close_reason}`),
-      createStatistic("Time with workers", formatDuration(campaign.elapsed_s), `${formatDuration(sumValues(Object.values(campaign.cpu_seconds)))} of CPU time`),
+      createStatistic("Duration used", formatDuration(campaign.elapsed_s), `${formatDuration(sumValues(Object.values(campaign.cpu_seconds)))} of CPU time`),
       createStatistic("Scenarios", formatCount(statistics.scenario_count), `${formatCount(statistics.unique_scenario_count)} unique`),
       createStatistic("Deliveries", formatCompact(statistics.delivery_count), `${formatCount(statistics.height_count)} heights`),
       createStatistic("Unfinished tasks", formatCount(sumValues(Object.values(campaign.task_counts))), tasks.join(", ")),

@@ -1,0 +1,33 @@
+"""Chooses the builds with which a conformance check compares a build."""
+
+import tempfile
+from collections.abc import Callable
+from pathlib import Path
+
+from forkhunt.builder.build import build_clients
+from forkhunt.builder.conformance import CheckResult, check_build
+from forkhunt.builder.recipes import list_protocols
+from forkhunt.files.loading import load_campaign
+from forkhunt.files.plugins import load_protocol
+from forkhunt.model.build import Build
+from forkhunt.model.errors import InputError
+
+
+def check_against_references(
+    build: Build, protocol: str | None, campaign_path: Path | None, report_progress: Callable[[str], None]
+) -> list[CheckResult]:
+    """Check `build` against the builds of `campaign_path`, or else the bundled clients of `protocol`."""
+    if campaign_path is None and protocol is not None and protocol.lower() not in list_protocols():
+        load_protocol(protocol.lower())  # Reports a misspelled name as unknown.
+        raise InputError(f"protocol {protocol!r} has no bundled clients; use --builds CAMPAIGN instead")
+    with tempfile.TemporaryDirectory() as directory:
+        campaign_path = (
+            campaign_path
+            or build_clients(
+                Path(directory), runtime=build.runtime, protocol=protocol, report_progress=report_progress
+            ).campaign_path
+        )
+        campaign, references = load_campaign(campaign_path)
+        if protocol is not None and protocol.lower() != campaign.protocol:
+            raise InputError(f"--protocol is {protocol!r}, but {campaign_path} has {campaign.protocol!r}")
+        return list(check_build(load_protocol(campaign.protocol), build, references))

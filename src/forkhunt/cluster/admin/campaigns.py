@@ -1,0 +1,82 @@
+"""Turns campaign files and scenario files into requests."""
+
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import get_args
+
+import msgspec
+
+from forkhunt.cluster.admin.client import ClusterClient
+from forkhunt.cluster.api import (
+    MAX_BODY_SIZE,
+    MAX_PAGE_LENGTH,
+    BuildReference,
+    BuildSet,
+    CampaignSpec,
+    CampaignStatus,
+)
+from forkhunt.files.loading import load_campaign, load_scenario
+from forkhunt.files.plugins import load_protocol
+from forkhunt.model.build import Build
+from forkhunt.model.campaign import parse_duration
+from forkhunt.model.errors import InputError
+from forkhunt.model.scenario_codec import encode_scenario
+from forkhunt.model.work import Strategy
+
+
+def load_spec(
+    path: Path,
+    duration: str | None = None,
+    scenario_count: int | None = None,
+    seed: int | None = None,
+    strategy: str | None = None,
+) -> tuple[CampaignSpec, dict[str, Build]]:
+    """Return the campaign at `path` and its builds. Either limit replaces both limits of the file."""
+    if duration is not None and scenario_count is not None:
+        raise InputError("give either --duration or --scenarios, not both")
+    campaign, builds = load_campaign(path, needs_distinct_builds=True)
+    search = campaign.search
+    if strategy is not None:
+        if strategy.lower() not in get_args(Strategy):
+            raise InputError(
+                f"unknown strategy {strategy!r}: expected one of {', '.join(get_args(Strategy))}"
+            )
+        search = msgspec.structs.replace(search, strategy=strategy.lower())
+    duration_s = None if duration is None else parse_duration(duration)
+    if duration_s is None and scenario_count is None:
+        duration_s, scenario_count = campaign.duration_s, campaign.scenarios
+    build_set = create_build_set(campaign.protocol, load_protocol(campaign.protocol).version, builds)
+    seed = campaign.seed if seed is None else seed
+    return CampaignSpec(build_set, duration_s, scenario_count, seed, search, campaign.gate), builds
+
+
+def create_build_set(protocol: str, protocol_version: int, builds: Mapping[str, Build]) -> BuildSet:
+    """Return the references to `builds`."""
+    references = {name: BuildReference(build.digest, build.runtime) for name, build in builds.items()}
+    return BuildSet(protocol, protocol_version, references)
+
+
+def submit_files(client: ClusterClient, campaign: str, paths: Sequence[Path]) -> CampaignStatus:
+    """Add the scenarios at `paths` to `campaign`. If one is invalid, none is added."""
+    status = client.get_campaign(campaign)
+    build_set = status.spec.build_set
+    scenarios = [load_scenario(path, build_set.builds) for path in paths]
+    for path, scenario in zip(paths, scenarios, strict=True):
+        if scenario.protocol != build_set.protocol:
+            raise InputError(f"{path}: expected protocol {build_set.protocol!r}, got {scenario.protocol!r}")
+    for batch in _split_batches(map(encode_scenario, scenarios)):
+        status = client.submit_scenarios(campaign, batch)
+    return status
+
+
+def _split_batches(scenarios: Iterable[bytes]) -> Iterator[list[bytes]]:
+    """Yield `scenarios` in batches that each fit one request, in which they are base64."""
+    batch: list[bytes] = []
+    size = 0
+    for scenario in scenarios:
+        if batch and (len(batch) == MAX_PAGE_LENGTH or size + len(scenario) > MAX_BODY_SIZE // 2):
+            yield batch
+            batch, size = [], 0
+        batch.append(scenario)
+        size += len(scenario)
+    yield batch

@@ -1,0 +1,126 @@
+"""The part of the reducer that takes an occurrence to a saved finding, and that to its rechecks."""
+
+import bisect
+
+from forkhunt.cluster import records
+from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.state import (
+    BuildState,
+    CoordinatorState,
+    PendingOccurrence,
+    Recheck,
+)
+from forkhunt.cluster.streams import Position
+from forkhunt.cluster.tasks import (
+    ConfirmTask,
+    RecheckTask,
+)
+
+
+def _get_confirmation_ids(occurrence_id: str) -> list[str]:
+    return [f"confirm-{index}-{occurrence_id}" for index in range(tuning.CONFIRMATION_COUNT)]
+
+
+def add_occurrence(state: CoordinatorState, occurrence: records.Occurrence) -> None:
+    """Add `occurrence` with its confirmation tasks, unless its finding is saved on its builds."""
+    builds = state.builds[occurrence.build_set]
+    if occurrence.id in state.added_ids or occurrence.finding in builds.saved:
+        return
+    state.added_ids.add(occurrence.id)
+    builds.pending_occurrences[occurrence.id] = PendingOccurrence(occurrence)
+    for task_id in _get_confirmation_ids(occurrence.id):
+        task = ConfirmTask(
+            id=task_id,
+            build_set=builds.id,
+            avoided_workers=(occurrence.finder,),
+            occurrence=occurrence.id,
+            finding=occurrence.finding,
+            forms=tuple(dict.fromkeys([occurrence.original, occurrence.minimized])),
+            replay_count=tuning.REPLAYS_PER_CONFIRMATION,
+        )
+        builds.add_task(task)
+
+
+def remove_occurrence(builds: BuildState, occurrence_id: str) -> None:
+    """Remove a pending occurrence and its confirmation tasks."""
+    builds.pending_occurrences.pop(occurrence_id, None)
+    for task_id in _get_confirmation_ids(occurrence_id):
+        builds.remove_task(task_id)
+
+
+def save_occurrence(state: CoordinatorState, record: records.OccurrenceSaved) -> None:
+    """List the finding of `record`, and keep both forms for rechecks."""
+    occurrence, finding = record.occurrence, record.occurrence.finding
+    builds = state.builds[occurrence.build_set]
+    builds.saved.add(finding)
+    builds.causes.setdefault(finding, occurrence.cause)
+    for other in list(builds.pending_occurrences.values()):
+        if other.occurrence.finding == finding:
+            remove_occurrence(builds, other.occurrence.id)
+    if finding not in state.findings:
+        bisect.insort(state.finding_ids, finding)
+    state.findings[finding] = min(
+        record,
+        state.findings.get(finding, record),
+        key=lambda saved: (saved.generation, saved.occurrence.id, saved.occurrence.original),
+    )
+    keep_reproductions(state, finding, builds.id, [occurrence.minimized, occurrence.original])
+
+
+def keep_reproductions(state: CoordinatorState, finding: str, origin: str, positions: list[Position]) -> None:
+    """Add the payloads at `positions`, from the build set `origin`, to the rechecks of `finding`."""
+    by_origin = state.reproductions.setdefault(finding, {})
+    by_origin[origin] = sorted({*by_origin.get(origin, []), *positions})
+    if finding in state.findings:
+        for builds in state.builds.values():
+            update_recheck(state, builds, finding)
+
+
+def update_recheck(state: CoordinatorState, builds: BuildState, finding: str) -> None:
+    """Make `builds` owe a recheck of all reproductions of `finding`, unless it reproduces there."""
+    occurrence = state.findings[finding].occurrence
+    if builds.build_set.protocol != state.builds[occurrence.build_set].build_set.protocol:
+        return
+    # The id is constant, so the lease of a running recheck also holds back the next one.
+    task_id = f"recheck-{finding}-{builds.id}"
+    if finding in builds.saved:
+        if builds.rechecks.pop(finding, None):
+            del builds.recheck_findings[task_id]
+            builds.remove_task(task_id)
+        return
+    builds.recheck_findings[task_id] = finding
+    covered = builds.rechecks.setdefault(finding, Recheck(task_id)).covered
+    by_origin = state.reproductions[finding]
+    origins = [origin for origin, positions in by_origin.items() if not covered.issuperset(positions)]
+    if not origins:
+        builds.remove_task(task_id)
+        return
+    # One task compares with one set of old builds. That of the finding's first forms gets the full budget.
+    origin = min(origins, key=lambda item: (item != occurrence.build_set, item))
+    uncovered = tuple(position for position in by_origin[origin] if position not in covered)
+    task = RecheckTask(
+        id=task_id,
+        build_set=builds.id,
+        finding=finding,
+        origin=origin,
+        cause=state.builds[origin].causes.get(finding, occurrence.cause),
+        reproductions=uncovered,
+        event_budget=tuning.LATE_REPRODUCTION_EVENT_BUDGET * len(uncovered)
+        if covered
+        else tuning.RECHECK_EVENT_BUDGET,
+    )
+    (builds.quarantined if task_id in builds.quarantined else builds.get_tasks(RecheckTask))[task_id] = task
+
+
+def complete_recheck(state: CoordinatorState, builds: BuildState, record: records.TaskCompleted) -> bool:
+    """Return whether `record` covers a reproduction that no earlier completion did."""
+    finding = builds.recheck_findings.get(record.task)
+    if finding is None or record.inconclusive_reasons is None:
+        return False
+    recheck = builds.rechecks[finding]
+    recheck.inconclusive_reasons.update(record.inconclusive_reasons)
+    is_new = not recheck.covered.issuperset(record.rechecked)
+    recheck.covered.update(record.rechecked)
+    recheck.has_candidates |= bool(record.candidates)
+    update_recheck(state, builds, finding)
+    return is_new

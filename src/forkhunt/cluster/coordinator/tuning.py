@@ -1,0 +1,99 @@
+"""The coordinator's tuning constants. The reducer reads some: see `checkpoint.HEADER` before a change."""
+
+from typing import Final
+
+# A query is refused after this long without a majority, before a client's 5 s timeout.
+READ_TIMEOUT_S: Final = 2.0
+# Allows for a slow fsync, and ends before a client's 15 s timeout.
+WRITE_TIMEOUT_S: Final = 10.0
+# An idle coordinator reads this often, so that a query after a failover has little to apply.
+REFRESH_INTERVAL_S: Final = 1.0
+# A request to a storage node is hedged or replaced after this long, so that a paused node costs little.
+STORAGE_HEDGE_DELAY_S: Final = 0.2
+# These bound the memory for records that await a majority, and for those that await their dependencies.
+MAX_UNSAVED_SIZE: Final = 256 << 20
+MAX_PENDING_SIZE: Final = 128 << 20
+# Copying a page from one node to another takes two exchanges, of which the first changes nothing.
+MAX_EXCHANGES_WITHOUT_PROGRESS: Final = 4
+# Short, so that a storage node that returns completes a majority at once.
+MAX_STORAGE_RETRY_DELAY_S: Final = 0.1
+
+# Ends before a client's 150 s timeout.
+BUILD_SAVE_TIMEOUT_S: Final = 120.0
+# Longer than a usual download, which a second one would slow down.
+BUILD_HEDGE_DELAY_S: Final = 2.0
+# More transfers at once finish no sooner in total, but each delays the queries and makes its worker hedge.
+MAX_WORKER_TRANSFERS: Final = 4
+# A worker waits for a slot this long at most. A slow or paused worker holds one for no longer.
+TRANSFER_SLOT_TIMEOUT_S: Final = 10.0
+# A worker verifies what it receives, so the cached file is not hashed again for each one.
+VERIFICATION_INTERVAL_S: Final = 10.0
+
+# The poll interval grows with the fleet, to keep a coordinator below this rate.
+POLLS_PER_SECOND: Final = 500
+MIN_POLL_INTERVAL_S: Final = 1.0
+# A worker loses its leases after this many intervals, so that a few slow polls repeat no work.
+MISSED_POLL_LIMIT: Final = 5
+# A worker can vanish for reasons of its own, so it takes this many losses to count as one failure.
+LOST_LEASES_PER_FAILURE: Final = 4
+# In a large fleet, polls are collected for up to this long and served together.
+MAX_PASS_INTERVAL_S: Final = 0.05
+PASS_INTERVAL_PER_WORKER_S: Final = 0.0001
+# A task is quarantined after this many failures, so that it cannot occupy the fleet.
+MAX_ATTEMPTS: Final = 3
+# A fleet that delivers this share of its peak counts as whole. The rest is the time between tasks.
+FULL_RATE_SHARE: Final = 0.9
+
+# The events of one unit: about three core-seconds.
+BASE_EVENT_BUDGET: Final = 3_000_000
+# A unit grows by one base budget for each this many executors, which keeps the fleet near 30 units a second.
+EXECUTORS_PER_BASE_BUDGET: Final = 90
+# A unit pins its corpus and reports at its end, so new coverage needs up to two durations to reach a worker.
+MAX_BUDGET_FACTOR: Final = 4
+# Beyond 1,000 workers that limit rises, which keeps the scheduler below 100 units a second.
+WORKERS_PER_BUDGET_FACTOR: Final = 250
+# Early units are short, because each round of the slow start lasts as long as a unit.
+COMPLETED_UNITS_PER_BUDGET_STEP: Final = 500
+# A smaller unit would cost more to schedule than to run.
+MIN_SCENARIO_LIMIT: Final = 4
+# Slow start: until the first causes are known, every unit on a hot bug ends with candidates.
+INITIAL_UNIT_WINDOW: Final = 64
+# A small fleet keeps searching while a few candidates await analysis.
+MIN_CANDIDATE_BACKLOG: Final = 4
+# Fewer can be due to single seeds, and not to the builds.
+MIN_QUARANTINED_UNITS_TO_CLOSE: Final = 4
+# Every coordinator and executor holds the corpus in memory.
+MAX_CORPUS_SIZE: Final = 256 << 20
+# Audits are stored, so their rate must not grow with the fleet.
+AUDITS_PER_SECOND: Final = 1.0
+AUDIT_BURST: Final = 100
+
+# A finding is saved after this many processes have each replayed each of its forms this often.
+CONFIRMATION_COUNT: Final = 2
+REPLAYS_PER_CONFIRMATION: Final = 50
+# Bounds the forms of a finding that share a recheck's budget. The other hits are only rerun.
+MAX_KEPT_REPRODUCTIONS: Final = 8
+# Two base budgets, for the search around a finding on other builds.
+RECHECK_EVENT_BUDGET: Final = 6_000_000
+# For each reproduction that is kept after a finding's first recheck.
+LATE_REPRODUCTION_EVENT_BUDGET: Final = 750_000
+# Half a base budget, for the search around a blocking report.
+REPORT_EVENT_BUDGET: Final = 1_500_000
+# The scenarios in a batch of hits, and in a chunk. A chunk takes about as long as a unit.
+MAX_BATCH_LENGTH: Final = 32
+# Each hit of a search is a rerun on every earlier release, so those get a share of a busy fleet only.
+EXECUTORS_PER_OLD_RERUN: Final = 4
+# Beyond this many hits in a campaign, those that an experiment tied to a known cause are only counted.
+MAX_KEPT_HITS: Final = 1_000_000
+
+# A gate query takes several iterations of the event loop, and waits for one step in each.
+FINDINGS_PER_STEP: Final = 25
+# An index is reused for this multiple of the time that its scan took, unless a finding is saved.
+INDEX_REUSE_FACTOR: Final = 20
+# Bounds the memory for indexes, each of which covers all findings.
+MAX_CACHED_INDEXES: Final = 8
+# Probing opens a connection to every server, so all readers share one probe.
+PROBE_INTERVAL_S: Final = 2.0
+# Every new worker reads the whole corpus, so pages are compressed, a few at a time.
+MAX_CONCURRENT_FEED_PAGES: Final = 2
+MIN_THREADED_PAGE_SIZE: Final = 64 << 10
