@@ -63,6 +63,8 @@ def _read_lines(content: bytes, module: Module, bodies: list[binary.Body]) -> It
 
             return list(read_dwarf_lines(sections))
         return list(read_go_lines(module, bodies))
+    except (MemoryError, ImportError):
+        raise
     except Exception:
         # Validation skips debug information, and its readers raise any type of error on a malformed one.
         return ()

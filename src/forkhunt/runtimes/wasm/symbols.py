@@ -1,6 +1,7 @@
 """Shorten the names of functions, and tell a language's own functions from the client's."""
 
 import re
+from contextlib import suppress
 from typing import Final, NamedTuple
 
 
@@ -100,6 +101,7 @@ def shorten_symbol(symbol: str) -> str:
         # Imported here because only a cache miss needs it.
         from pycxxfilt import demangle
 
-        return _shorten_path(demangle(symbol.partition(".llvm.")[0]) or symbol)
+        with suppress(ValueError):
+            return _shorten_path(demangle(symbol.partition(".llvm.")[0]) or symbol)
     # In the name section, Go's linker writes "/", "(", "*" and ")" as "_".
     return shorten_go_name(re.sub(r"\.__?(\w+)_\.", r".\1.", symbol))
