@@ -40,7 +40,7 @@ class BuildCache:
         self.directory = directory
         self._baseline_paths = product.write_builds(directory / BASELINE_NAME, [])
         contents = b"".join(path.read_bytes() for path in self._baseline_paths.values())
-        self.baseline_digest = hashlib.sha256(contents).hexdigest()
+        self._baseline_digest = hashlib.sha256(contents).hexdigest()
 
     def build_mutant(self, mutant: Mutant) -> str | None:
         """Return the code digest of `mutant`'s build, or None if it does not compile."""
@@ -48,7 +48,7 @@ class BuildCache:
         record_path = directory / "build.json"
         if record_path.exists():
             record = msgspec.json.decode(record_path.read_bytes(), type=BuildRecord)
-            if record.baseline_digest == self.baseline_digest:
+            if record.baseline_digest == self._baseline_digest:
                 return record.code_digest
         directory.mkdir(exist_ok=True)
         (directory / PATCH_NAME).write_text(mutant.format_patch())
@@ -66,7 +66,7 @@ class BuildCache:
                 if client != mutant.client:
                     path.unlink()
                     path.hardlink_to(self._baseline_paths[client])
-        write_json(record_path, BuildRecord(self.baseline_digest, code_digest))
+        write_json(record_path, BuildRecord(self._baseline_digest, code_digest))
         return code_digest
 
     def select_mutants(self, candidates: Sequence[Mutant], count: int, job_count: int) -> Selection:

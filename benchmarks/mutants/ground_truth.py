@@ -1,5 +1,6 @@
 """What a mutant does in plain simulator runs, independently of the search, the triage and the gate."""
 
+import hashlib
 from collections import Counter
 from itertools import islice
 from pathlib import Path
@@ -59,9 +60,17 @@ def measure_ground_truth(directory: Path, baseline_directory: Path, scenario_cou
     return GroundTruth(**{f"{name}_count": count for name, count in counts.items()})
 
 
-def load_ground_truth(directory: Path, baseline_digest: str, scenario_count: int) -> GroundTruth:
+def compute_truth_key(baseline_directory: Path, scenario_count: int) -> str:
+    """Return a cache key that changes whenever the unpatched builds run other traces than before."""
+    baseline = product.load_simulator(baseline_directory)
+    scenarios = islice(product.generate_scenarios(baseline, _SCENARIO_SEED), scenario_count)
+    digests = "".join(product.compute_trace_digest(baseline, scenario) for scenario in scenarios)
+    return hashlib.sha256(digests.encode()).hexdigest()[:16]
+
+
+def load_ground_truth(directory: Path, truth_key: str, scenario_count: int) -> GroundTruth:
     """Return the ground truth of the mutant in the cache's `directory`, and measure it if it is absent."""
-    path = directory / f"truth-{baseline_digest[:8]}-{product.SIMULATOR_VERSION}-{scenario_count}.json"
+    path = directory / f"truth-{truth_key}.json"
     if not path.exists():
         write_json(path, measure_ground_truth(directory, directory.with_name(BASELINE_NAME), scenario_count))
     return msgspec.json.decode(path.read_bytes(), type=GroundTruth)

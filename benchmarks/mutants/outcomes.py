@@ -54,12 +54,16 @@ def convert_campaign_result(result: dict[str, Any]) -> Outcome:
         for finding in result["findings"]
         if not finding["merged_into"]
     ]
-    reports = {report["id"]: report for report in result["reports"]}
-    for reason in result["reasons"]:
-        if report := reports.get(reason["subject"]):
-            blockers.append(_create_blocker(report["kind"], report["client"], report["message"]))
-        elif reason["code"] != "finding":
-            blockers.append(_create_blocker(reason["code"], None, reason["message"]))
+    blockers += [
+        _create_blocker(report["kind"], report["client"], report["message"])
+        for report in result["reports"]
+        if report["is_blocking"]
+    ]
+    blockers += [
+        _create_blocker(reason["code"], None, reason["message"])
+        for reason in result["reasons"]
+        if reason["code"] not in ("finding", "report")
+    ]
     return Outcome(result["verdict"], blockers, result["scenario_count"], result["cpu_seconds"])
 
 

@@ -15,9 +15,9 @@ from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.work import ExploreRequest, SearchOptions
 from forkhunt.runtimes.wasm.binary import encode_module, read_sections
-from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator, create_simulator
+from forkhunt.simulator.simulator import Simulator, create_simulator
 
-__all__ = ["SIMULATOR_VERSION", "ExploreRequest", "InputError"]
+__all__ = ["ExploreRequest", "InputError"]
 
 CAMPAIGN_NAME: Final = "campaign.toml"
 
@@ -50,6 +50,11 @@ def generate_scenarios(simulator: Simulator, seed: int) -> Iterator[Scenario]:
     generator = Generator(Random(seed), simulator.protocol, simulator.client_names, SearchOptions())
     while True:
         yield generator.generate_scenario(generator.choose_node_count())
+
+
+def compute_trace_digest(simulator: Simulator, scenario: Scenario) -> str:
+    """Run `scenario`, and return the digest of all that happened in it."""
+    return simulator.run(scenario).trace_digest
 
 
 def list_symptoms(simulator: Simulator, scenario: Scenario) -> set[str]:

@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from benchmarks.mutants.building import BASELINE_NAME, PATCH_NAME, BuildCache
 from benchmarks.mutants.drawing import Mutant
-from benchmarks.mutants.ground_truth import GroundTruth, load_ground_truth
+from benchmarks.mutants.ground_truth import GroundTruth, compute_truth_key, load_ground_truth
 from benchmarks.mutants.outcomes import Outcome, run_campaign, run_engine
 
 # "truth" takes only the ground truth.
@@ -43,9 +43,9 @@ def _measure_outcome(directory: Path, settings: Settings) -> Outcome | None:
     return run(directory, settings.budget_s, settings.seed)
 
 
-def _evaluate_mutant(mutant: Mutant, cache: BuildCache, settings: Settings) -> Evaluation:
+def _evaluate_mutant(mutant: Mutant, cache: BuildCache, truth_key: str, settings: Settings) -> Evaluation:
     directory = cache.directory / mutant.name
-    truth = load_ground_truth(directory, cache.baseline_digest, settings.scenario_count)
+    truth = load_ground_truth(directory, truth_key, settings.scenario_count)
     outcome = _measure_outcome(directory, settings)
     return Evaluation(mutant, str(directory / PATCH_NAME), truth.get_class(), truth, outcome)
 
@@ -59,12 +59,13 @@ def evaluate_mutants(
     mutants: Sequence[Mutant], cache: BuildCache, settings: Settings, job_count: int
 ) -> Iterator[Evaluation]:
     """Yield the evaluations in order. Each has its own process, whose exit frees the runtimes' pools."""
+    truth_key = compute_truth_key(cache.directory / BASELINE_NAME, settings.scenario_count)
     context = multiprocessing.get_context("forkserver")
     context.set_forkserver_preload([__name__])
 
     def evaluate_in_process(mutant: Mutant) -> Evaluation:
         with ProcessPoolExecutor(1, context) as process_executor:
-            return process_executor.submit(_evaluate_mutant, mutant, cache, settings).result()
+            return process_executor.submit(_evaluate_mutant, mutant, cache, truth_key, settings).result()
 
     with ThreadPoolExecutor(job_count) as executor:
         yield from executor.map(evaluate_in_process, mutants)

@@ -107,10 +107,10 @@ def test_an_outcome_has_only_what_blocks_with_clients_and_locations():
         "verdict": "blocked",
         "findings": [{"clients": ["c"], "summary": "fork", "merged_into": None, "locations": locations}],
         "reports": [
-            {"id": "report-1", "kind": "stall", "client": "go", "message": "attributed"},
-            {"id": "report-2", "kind": "lag", "client": "rust", "message": "not attributed"},
+            {"is_blocking": True, "kind": "stall", "client": "go", "message": "attributed"},
+            {"is_blocking": False, "kind": "lag", "client": "rust", "message": "not attributed"},
         ],
-        "reasons": [{"code": "finding", "subject": None}, {"code": "report", "subject": "report-1"}],
+        "reasons": [{"code": "finding"}, {"code": "report"}],
         "scenario_count": 1,
         "cpu_seconds": 1.0,
     }
