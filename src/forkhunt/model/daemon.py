@@ -1,6 +1,8 @@
 """What the native runtime needs to know about a protocol's daemons (docs/native.md)."""
 
 from abc import ABC, abstractmethod
+from collections.abc import Mapping
+from types import MappingProxyType
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
@@ -14,12 +16,16 @@ class Address(Struct, frozen=True, gc=False):
 
 
 class Launch(NamedTuple):
-    """How to start one node. `files` are read-only, by absolute path; `addresses` are by node index."""
+    """How to start one node. `files` are by absolute path, and `addresses` by node index.
+
+    `environment` adds to the process's default variables, and overrides them.
+    """
 
     arguments: list[str]
     files: dict[str, bytes]
     directories: list[str]
     addresses: list[Address]
+    environment: Mapping[str, str] = MappingProxyType({})
 
 
 class Daemon(ABC):
