@@ -113,10 +113,9 @@ def test_rerun_of_a_report_gets_shadows_a_budget_and_what_its_builds_already_kno
     item = msgspec.msgpack.encode(tasks.KnownCause("report-1", report=known))
     update = FeedUpdate(unit.known, {stream: [item] for stream in unit.known.lengths})
     builds = fake_engine.write_builds(tmp_path, Behavior())
-    files = {name: (build.digest, build.runtime, str(build.path)) for name, build in builds.items()}
     for task in (unit, rerun):
         job = Job(
-            task, "fake", files, [msgspec.msgpack.encode(FAILURE)], known=update, old_digests={"a": "1"}
+            task, "fake", builds, [msgspec.msgpack.encode(FAILURE)], known=update, old_digests={"a": "1"}
         )
         JobRunner(fake_engine.FACTORY).run_job(job)
     assert [(request.known, request.known_reports) for request in requests] == [((), (known,))] * 2

@@ -71,8 +71,7 @@ def test_unit_gets_exactly_its_snapshots_without_retracted_causes(tmp_path, monk
             FeedUpdate(snapshot, {key: [*map(msgspec.msgpack.encode, part)] for key, part in items.items()})
             for snapshot, items in ((corpus, corpus_items), (known, known_items))
         ]
-        files = {name: (build.digest, build.runtime, str(build.path)) for name, build in builds.items()}
-        runner.run_job(Job(task, "fake", files, [], 0, *updates))
+        runner.run_job(Job(task, "fake", builds, [], 0, *updates))
         return requests[-1]
 
     a, b, c = (CorpusEntry(name, ()) for name in (b"a", b"b", b"c"))

@@ -17,6 +17,7 @@ from forkhunt.cluster.admin.backup import restore_backup
 from forkhunt.cluster.admin.export import open_exporter
 from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.coordinator import checkpoint
+from forkhunt.cluster.coordinator.gate import evaluate_gate
 from forkhunt.cluster.coordinator.state import CoordinatorState
 from forkhunt.cluster.storage.log_store import LogStore
 from forkhunt.cluster.streams import Entry
@@ -37,6 +38,15 @@ def remove_kept_batches(state: CoordinatorState) -> set[tuple[str, str, int, int
             batches.update((builds.id, series.kind, series.payload_stream, index) for index in indexes)
         builds.series, builds.kept_batch_count = {}, 0
     return batches
+
+
+def remove_rerun_reason(verdict):
+    """Return the number of unfinished reruns, and make `verdict` what it would be without them."""
+    reasons = [item for item in verdict.reasons if item.message.startswith("unfinished rerun tasks: ")]
+    verdict.reasons = [item for item in verdict.reasons if item not in reasons]
+    if reasons and not verdict.reasons:
+        verdict.verdict = "clean"
+    return sum(int(item.message.split()[-1]) for item in reasons)
 
 
 def test_fixtures_have_every_record_type():
@@ -112,6 +122,12 @@ def test_repeated_records_change_no_verdict_or_count(directory, seed):
     mixed = sorted([*entries, *copies], key=lambda _: generator.random())
 
     actual = replay_entries(mixed)
+    # `remove_kept_batches` hides state that the gate reads. A repeated batch can only add a rerun.
+    for key, campaign in expected.campaigns.items():
+        verdicts = [evaluate_gate(expected, campaign), evaluate_gate(actual, actual.campaigns[key])]
+        expected_count, actual_count = map(remove_rerun_reason, verdicts)
+        assert actual_count >= expected_count
+        assert verdicts[1] == verdicts[0]
     assert remove_kept_batches(actual) == remove_kept_batches(expected) != set()
     assert actual.work_seconds == expected.work_seconds
     assert (actual.findings, actual.hit_counts) == (expected.findings, expected.hit_counts)

@@ -10,9 +10,7 @@ from forkhunt.cli import cluster_options as options
 from forkhunt.cli import output
 from forkhunt.cluster.admin.gate import query_verdict
 from forkhunt.cluster.admin.text import format_verdict
-from forkhunt.cluster.api import (
-    EXIT_CODES,
-)
+from forkhunt.cluster.api import EXIT_CODES
 from forkhunt.model.campaign import parse_duration
 
 

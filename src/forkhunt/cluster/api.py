@@ -1,13 +1,15 @@
 """The requests and replies of readers and admins (docs/http-api.md)."""
 
 import hashlib
+from collections.abc import Mapping
+from pathlib import Path
 from typing import Annotated, Final, Literal
 
 import msgspec
 from msgspec import Meta, Struct, structs
 
 from forkhunt.cluster.timeline import Bucket
-from forkhunt.model.build import RuntimeName
+from forkhunt.model.build import Build, RuntimeName
 from forkhunt.model.campaign import MAX_DURATION_S, MAX_SEED, GateOptions
 from forkhunt.model.finding import Cause, Report, ReportKind, Reproduction
 from forkhunt.model.scenario import Record
@@ -28,6 +30,11 @@ EXIT_CODES: Final[dict[VerdictName, int]] = {"clean": 0, "blocked": 1, "incomple
 def compute_id(prefix: str, *parts: object) -> str:
     """Return an identifier that depends only on `parts`."""
     return f"{prefix}-{hashlib.sha256(msgspec.json.encode(parts, order='sorted')).hexdigest()[:16]}"
+
+
+def format_report_title(kind: str, client: str | None) -> str:
+    """Return the kind of a report, and the client that it names."""
+    return f"{kind} in {client}" if client else kind
 
 
 def _list_changed_options(options: Record) -> dict[str, object]:
@@ -57,6 +64,10 @@ class BuildSet(Record):
     def get_digest_key(self) -> str:
         """Return the key that verdicts use. Renaming a client does not change it."""
         return compute_id("digests", self.protocol, sorted({build.digest for build in self.builds.values()}))
+
+    def locate_builds(self, paths: Mapping[str, Path]) -> dict[str, Build]:
+        """Return the builds by client name, given their `paths` by digest."""
+        return {name: Build(ref.digest, ref.runtime, paths[ref.digest]) for name, ref in self.builds.items()}
 
     def describe_repeated_build(self) -> str | None:
         """Return a message if two client names have one digest."""

@@ -98,7 +98,7 @@ def _validate_value(value: object, path: KeyPath) -> None:
 
 
 def _find_line_number(positions: Iterable[tuple[KeyPath, int]], path: KeyPath) -> int | None:
-    """Return the line of the first of `positions` closest to `path`. The parsers keep no positions."""
+    """Return the line of the first of `positions` closest to `path`. No parser returns positions."""
     target = tuple(item.casefold() if isinstance(item, str) else item for item in path)
     best_length, best_line_number = 0, None
     for current, line_number in positions:

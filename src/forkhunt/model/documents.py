@@ -13,6 +13,7 @@ KeyPath = tuple[str | int, ...]
 
 _get_type_info: Final = cache(inspect.type_info)
 
+# msgspec's errors have no attributes: the key path is only in their text.
 _LOCATION: Final = re.compile(r" - at (?:`key` in )?`\$(.*)`$")
 _PATH_ELEMENT: Final = re.compile(r"\.([^.\[]+)|\[(\d+)\]")
 _UNKNOWN_FIELD: Final = re.compile(r"Object contains unknown field `(.*)`", re.DOTALL)

@@ -19,7 +19,7 @@ from forkhunt.cluster.coordinator.log import create_stream_id
 from forkhunt.cluster.host import disk
 from forkhunt.cluster.storage.builds import find_build_references
 from forkhunt.cluster.storage.log_store import DATABASE_NAME, CorruptDatabaseError, LogStore
-from forkhunt.cluster.storage.messages import PAGE_SIZE, PullReply, PullRequest
+from forkhunt.cluster.storage.messages import PullReply, PullRequest
 from forkhunt.cluster.streams import Entry, Lengths, covers_lengths
 from forkhunt.cluster.transport.blobs import BlobStore
 from forkhunt.cluster.transport.peers import Peer, call_hedged, connect_storage, create_session
@@ -77,7 +77,8 @@ def restore_backup(backup: Path, directory: Path) -> str:
         store = BlobStore(staging / "builds")
         with closing(LogStore(staging)) as log:
             is_intact = all(asyncio.run(store.verify_blob(digest)) for digest in manifest.builds)
-            if not is_intact or not _verify_entries(log, manifest.lengths):
+            lengths = {stream: log.count_intact_entries(stream, 0) for stream in manifest.lengths}
+            if not is_intact or not covers_lengths(lengths, manifest.lengths):
                 raise CorruptDatabaseError("a checksum differs, or data is missing")
             log.append_entries([Entry(create_stream_id(), 0, records.encode_entry(record, manifest.lengths))])
         commit_file(staging, directory)
@@ -92,7 +93,7 @@ async def _copy_entries(nodes: Sequence[Peer], log: LogStore, lengths: Lengths) 
     """Copy the prefix `lengths`, and return the digests of the builds that it names."""
 
     async def read_page(node: Peer) -> list[Entry]:
-        reply = await node.post("/v1/pull", PullRequest((0, 0, 0), log.lengths), PullReply)
+        reply = await node.post("/v1/pull", PullRequest(cursors=log.lengths), PullReply)
         if entries := [entry for entry in reply.entries if entry.index < lengths.get(entry.stream, 0)]:
             return entries
         raise UnavailableError(f"storage node {reply.node} lacks saved entries")
@@ -103,16 +104,6 @@ async def _copy_entries(nodes: Sequence[Peer], log: LogStore, lengths: Lengths) 
         log.append_entries(entries)
         digests |= find_build_references(entries)
     return digests
-
-
-def _verify_entries(log: LogStore, lengths: Lengths) -> bool:
-    for stream, length in lengths.items():
-        index = 0
-        while index < length:
-            if not (entries := log.read_stream(stream, index, PAGE_SIZE)):
-                return False
-            index += len(entries)
-    return True
 
 
 def _require_empty_directory(directory: Path) -> None:

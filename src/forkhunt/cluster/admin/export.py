@@ -9,7 +9,6 @@ from typing import Any
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.api import BuildSet
 from forkhunt.files.bundle import Bundle, write_bundle
-from forkhunt.model.build import Build
 
 
 class Exporter:
@@ -32,12 +31,11 @@ class Exporter:
         write_bundle(path, bundle)
 
     def _create_bundle(self, build_set: BuildSet, **content: Any) -> Bundle:
-        builds = {}
-        for name, build in build_set.builds.items():
+        for build in build_set.builds.values():
             if build.digest not in self._paths:
                 self._client.download_build(build.digest, self._directory / build.digest)
                 self._paths[build.digest] = self._directory / build.digest
-            builds[name] = Build(build.digest, build.runtime, self._paths[build.digest])
+        builds = build_set.locate_builds(self._paths)
         return Bundle(
             protocol=build_set.protocol, protocol_version=build_set.protocol_version, builds=builds, **content
         )

@@ -11,12 +11,7 @@ from msgspec import structs
 
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.admin.text import format_progress, format_verdict
-from forkhunt.cluster.api import (
-    CampaignSpec,
-    CampaignStatus,
-    Reason,
-    Verdict,
-)
+from forkhunt.cluster.api import CampaignSpec, CampaignStatus, Reason, Verdict
 from forkhunt.model.errors import InputError, UnavailableError
 
 POLL_INTERVAL_S: Final = 1.0

@@ -9,11 +9,10 @@ from forkhunt.cluster.admin.text import (
     format_finding,
     format_progress,
     format_reason,
-    format_report_title,
     format_verdict,
     list_notices,
 )
-from forkhunt.cluster.api import CampaignStatus, Finding, ReportSummary, Verdict
+from forkhunt.cluster.api import CampaignStatus, Finding, ReportSummary, Verdict, format_report_title
 from forkhunt.model.text import escape_text
 
 _BACKTICKS: Final = re.compile("`+")

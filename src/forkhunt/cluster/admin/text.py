@@ -1,6 +1,6 @@
 """Verdicts, campaigns and findings as text."""
 
-from forkhunt.cluster.api import CampaignStatus, Finding, Reason, ReportSummary, Verdict
+from forkhunt.cluster.api import CampaignStatus, Finding, Reason, ReportSummary, Verdict, format_report_title
 
 
 def format_reason(reason: Reason) -> str:
@@ -15,11 +15,6 @@ def list_notices(verdict: Verdict) -> list[tuple[str, int]]:
         "hits of known causes that were not kept for reruns": verdict.dropped_hit_count,
     }
     return [(description, count) for description, count in counts.items() if count]
-
-
-def format_report_title(kind: str, client: str | None) -> str:
-    """Return the kind of a report, and the client that it names."""
-    return f"{kind} in {client}" if client else kind
 
 
 def format_report(report: ReportSummary) -> str:

@@ -77,8 +77,7 @@ class BuildCache:
         return path
 
     async def _restore_lost_build(self, digest: str) -> None:
-        request = PullRequest((0, 0, 0), None)
-        calls = (node.post("/v1/pull", request, PullReply) for node in self._nodes)
+        calls = (node.post("/v1/pull", PullRequest(), PullReply) for node in self._nodes)
         results = await asyncio.gather(*calls, return_exceptions=True)
         replies = [result for result in results if isinstance(result, PullReply)]
         # A saved build is on one node of any two. From there, repair copies it to the others.

@@ -4,17 +4,9 @@ import bisect
 
 from forkhunt.cluster import records
 from forkhunt.cluster.coordinator import tuning
-from forkhunt.cluster.coordinator.state import (
-    BuildState,
-    CoordinatorState,
-    PendingOccurrence,
-    Recheck,
-)
+from forkhunt.cluster.coordinator.state import BuildState, CoordinatorState, PendingOccurrence, Recheck
 from forkhunt.cluster.streams import Position
-from forkhunt.cluster.tasks import (
-    ConfirmTask,
-    RecheckTask,
-)
+from forkhunt.cluster.tasks import ConfirmTask, RecheckTask
 
 
 def _get_confirmation_ids(occurrence_id: str) -> list[str]:
@@ -77,7 +69,7 @@ def keep_reproductions(state: CoordinatorState, finding: str, origin: str, posit
 
 
 def update_recheck(state: CoordinatorState, builds: BuildState, finding: str) -> None:
-    """Make `builds` owe a recheck of all reproductions of `finding`, unless it reproduces there."""
+    """Add a task to `builds` for the uncovered reproductions of `finding`, unless it is saved there."""
     occurrence = state.findings[finding].occurrence
     if builds.build_set.protocol != state.builds[occurrence.build_set].build_set.protocol:
         return
@@ -95,7 +87,7 @@ def update_recheck(state: CoordinatorState, builds: BuildState, finding: str) ->
     if not origins:
         builds.remove_task(task_id)
         return
-    # One task compares with one set of old builds. That of the finding's first forms gets the full budget.
+    # A task has one `origin`. `occurrence.build_set` is first, and so gets `RECHECK_EVENT_BUDGET`.
     origin = min(origins, key=lambda item: (item != occurrence.build_set, item))
     uncovered = tuple(position for position in by_origin[origin] if position not in covered)
     task = RecheckTask(

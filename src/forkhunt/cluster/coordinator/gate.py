@@ -1,4 +1,4 @@
-"""The release gate. Merges never reach it, and `clean` is what remains when nothing else applies."""
+"""The release gate. It ignores merges, and gives `clean` only with no finding and no blocking reason."""
 
 import heapq
 from collections import Counter
@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from itertools import islice
 from typing import Final
 
-from forkhunt.cluster.api import Reason, Verdict, compute_id
+from forkhunt.cluster.api import Reason, Verdict, compute_id, format_report_title
 from forkhunt.cluster.coordinator import reruns
 from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.reports import find_reports
@@ -79,9 +79,8 @@ def find_blocking_reasons(state: CoordinatorState, campaign: CampaignState) -> I
         if is_blocking:
             # A waiver still holds when the report then recurs on these builds, under another id.
             subject = next((report_id for report_id in ids if report_id in waivers), report.id)
-            title = f"{report.kind} in {client}" if client else report.kind
             summary = report.message.partition("\n")[0]  # A backtrace can follow.
-            yield Reason("report", f"{title}: {summary}", subject)
+            yield Reason("report", f"{format_report_title(report.kind, client)}: {summary}", subject)
 
 
 def _find_early_close(campaign: CampaignState) -> Iterator[Reason]:
@@ -135,7 +134,7 @@ def _find_unfinished_work(state: CoordinatorState, builds: BuildState) -> Iterat
     for task_id in builds.quarantined:
         failures = builds.failures[task_id]
         message = f"task {task_id} failed {len(failures)} times: {failures[-1].failure.message}"
-        # The chunk of a rerun can grow, and a waiver must not cover what it gains.
+        # The chunk of a rerun can grow, and a waiver must not cover batches appended later.
         task = reruns.find_task(state, builds, task_id)
         subject = f"{task_id}-{task.start + len(task.batches)}" if isinstance(task, RerunTask) else task_id
         yield Reason("quarantined", message, subject)

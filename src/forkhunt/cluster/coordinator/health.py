@@ -38,7 +38,7 @@ def get_node_statuses(cluster: Cluster, identity: str) -> list[NodeStatus]:
         status = NodeStatus(name, str(address))
         try:
             if name.startswith("storage"):
-                body = msgspec.msgpack.encode(PullRequest((0, 0, 0), None))
+                body = msgspec.msgpack.encode(PullRequest())
                 content = ConnectionPool(tls, address, name).send_request("POST", "/v1/pull", body, TIMEOUT_S)
                 reply = msgspec.msgpack.decode(content, type=PullReply)
                 status.state = (

@@ -18,14 +18,7 @@ from typing import TypeVar
 import msgspec
 
 from forkhunt.cluster.coordinator import quorum, tuning
-from forkhunt.cluster.records import (
-    BackupRestored,
-    Envelope,
-    LogRecord,
-    Payload,
-    decode_entry,
-    encode_entry,
-)
+from forkhunt.cluster.records import BackupRestored, Envelope, LogRecord, Payload, decode_entry, encode_entry
 from forkhunt.cluster.storage.messages import PAGE_SIZE, ExchangeReply, ExchangeRequest
 from forkhunt.cluster.streams import (
     Entry,

@@ -68,7 +68,7 @@ def get_close_reason(campaign: CampaignState, elapsed_s: float) -> CloseReason |
     if spec.duration_s is not None and elapsed_s >= spec.duration_s and campaign.next_part:
         return "duration"
     is_exhausted = campaign.explored_count + campaign.reserved_count >= (spec.scenario_limit or math.inf)
-    # A running unit can end early, and hand back the rest of its reservation.
+    # An open unit can end below its `scenario_limit`, which frees the rest of `reserved_count`.
     if is_exhausted and campaign.open_unit_count == campaign.quarantined_unit_count:
         return "scenarios"
     return None
@@ -136,7 +136,7 @@ def _is_served(state: CoordinatorState, campaign_filter: str | None, builds: Bui
 
 
 def _has_backlog(builds: BuildState, fleet: Fleet) -> bool:
-    # Each running analysis occupies an executor, so beyond twice their number, most are waiting.
+    # Each running analysis occupies an executor, so beyond twice `executor_count`, most are queued.
     return len(builds.get_tasks(AnalyzeTask)) >= max(tuning.MIN_CANDIDATE_BACKLOG, 2 * fleet.executor_count)
 
 
@@ -147,7 +147,7 @@ def _find_reruns(state: CoordinatorState, fleet: Fleet, old_limit: int) -> Itera
     current: list[Iterator[Task]] = []
     old: list[Iterator[Task]] = []
     for builds in reversed(state.builds.values()):
-        # Every hit of a cause that is not known yet is a candidate, so reruns wait, and start slowly.
+        # Each hit of an unknown cause is a candidate to analyze, so reruns pause on a backlog and ramp up.
         is_held_back = builds.get_tasks(RecheckTask) or _has_backlog(builds, fleet)
         is_served = any(_is_served(state, campaign_id, builds) for campaign_id in campaign_filters)
         if is_served and not is_held_back and not reruns.is_superseded(state, builds, current_keys):

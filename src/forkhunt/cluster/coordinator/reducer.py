@@ -10,12 +10,7 @@ from msgspec import structs
 from forkhunt.cluster import records
 from forkhunt.cluster.api import Decision
 from forkhunt.cluster.coordinator import findings, reruns, tuning
-from forkhunt.cluster.coordinator.state import (
-    BuildState,
-    CampaignState,
-    CoordinatorState,
-    Feed,
-)
+from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState, Feed
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import (
     AnalyzeTask,

@@ -132,7 +132,7 @@ def _create_task(builds: BuildState, origin: BuildState, series_id: str, index: 
     series = origin.series[series_id]
     start = (builds.rerun_cursors.get(series_id) or RerunCursor()).offsets.get(index, 0)
     return RerunTask(
-        # The id is constant, so the lease of a running rerun also covers what its chunk gains.
+        # The id is constant, so the lease of a running rerun also covers batches appended later.
         id=f"rerun-{index}-{series_id}-{builds.id}",
         build_set=builds.id,
         origin=origin.id,

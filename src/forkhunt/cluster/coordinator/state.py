@@ -107,7 +107,7 @@ class BuildState(Struct):
     # Messages by the id of the analysis.
     unreproduced: dict[str, str] = {}
     reports: dict[str, ReportAdded] = {}
-    # By split: how many analyses in a row have found no new cause.
+    # By `AnalyzeTask.split`: the number of consecutive analyses that found no new cause.
     consecutive_duplicate_counts: dict[str, int] = {}
     cpu_seconds: dict[str, float] = {}
     # By report id: the payload that replaces the first.

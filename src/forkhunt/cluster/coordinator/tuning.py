@@ -34,14 +34,14 @@ POLLS_PER_SECOND: Final = 500
 MIN_POLL_INTERVAL_S: Final = 1.0
 # A worker loses its leases after this many intervals, so that a few slow polls repeat no work.
 MISSED_POLL_LIMIT: Final = 5
-# A worker can vanish for reasons of its own, so it takes this many losses to count as one failure.
+# A lease can expire for reasons unrelated to its task, so this many expiries count as one failure.
 LOST_LEASES_PER_FAILURE: Final = 4
 # In a large fleet, polls are collected for up to this long and served together.
 MAX_PASS_INTERVAL_S: Final = 0.05
 PASS_INTERVAL_PER_WORKER_S: Final = 0.0001
 # A task is quarantined after this many failures, so that it cannot occupy the fleet.
 MAX_ATTEMPTS: Final = 3
-# A fleet that delivers this share of its peak counts as whole. The rest is the time between tasks.
+# A duration advances in real time from this fraction of the peak fleet on. The rest is time between tasks.
 FULL_RATE_SHARE: Final = 0.9
 
 # The events of one unit: about three core-seconds.
@@ -56,7 +56,7 @@ WORKERS_PER_BUDGET_FACTOR: Final = 250
 COMPLETED_UNITS_PER_BUDGET_STEP: Final = 500
 # A smaller unit would cost more to schedule than to run.
 MIN_SCENARIO_LIMIT: Final = 4
-# Slow start: until the first causes are known, every unit on a hot bug ends with candidates.
+# Slow start: until the first causes are known, every unit on a frequent bug ends with candidates.
 INITIAL_UNIT_WINDOW: Final = 64
 # A small fleet keeps searching while a few candidates await analysis.
 MIN_CANDIDATE_BACKLOG: Final = 4

@@ -36,8 +36,8 @@ class ExchangeReply(Acknowledgement):
 class PullRequest(Struct):
     """Announces `crash_vector`, then reads one page from `cursors` on; without cursors, none."""
 
-    crash_vector: CrashVector
-    cursors: Lengths | None
+    crash_vector: CrashVector = (0, 0, 0)
+    cursors: Lengths | None = None
 
 
 class PullReply(ExchangeReply):

@@ -83,7 +83,7 @@ def _create_routes(node: StorageNode) -> list[Route]:
         return None
 
     async def collect_metrics() -> list[Metric]:
-        status = node.serve_pull(PullRequest((0, 0, 0), None))
+        status = node.serve_pull(PullRequest())
         is_ready = status.is_ready and not status.problems
         disk_usage = shutil.disk_usage(node.directory)
         return [

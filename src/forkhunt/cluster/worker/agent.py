@@ -16,7 +16,7 @@ from msgspec import structs
 from prometheus_client import Metric
 
 from forkhunt.cluster import tasks
-from forkhunt.cluster.api import MAX_BODY_SIZE, BuildSet
+from forkhunt.cluster.api import MAX_BODY_SIZE
 from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import Assignment, Explored, ExploreTask, Failed, Outcome
@@ -24,7 +24,7 @@ from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.metrics import create_metric, create_metrics_route
 from forkhunt.cluster.transport.peers import call_with_retries, connect_coordinators, create_session
 from forkhunt.cluster.transport.serving import serve_routes
-from forkhunt.cluster.worker.jobs import BuildFiles, Job, find_full_disk
+from forkhunt.cluster.worker.jobs import Job, find_full_disk
 from forkhunt.cluster.worker.link import CoordinatorLink
 from forkhunt.cluster.worker.pool import ExecutorPool
 from forkhunt.model.work import Duplicate, ExploreResult
@@ -175,22 +175,17 @@ class Agent:
 
     async def _run_job(self, assignment: Assignment, part: int) -> tuple[Outcome, float]:
         task, build_set = assignment.task, assignment.build_set
-        builds = await self._fetch_builds(build_set)
+        builds = await self._link.fetch_builds(build_set)
         job = Job(task, build_set.protocol, builds, await self._link.fetch_payloads(_get_inputs(task)), part)
         if origin := assignment.origin:
             job.old_digests = {name: build.digest for name, build in origin.builds.items()}
-            job.old_builds = await self._fetch_builds(origin) if isinstance(task, tasks.RecheckTask) else {}
+            job.old_builds = (
+                await self._link.fetch_builds(origin) if isinstance(task, tasks.RecheckTask) else {}
+            )
         corpus = await self._link.fetch_feed(task.corpus) if isinstance(task, ExploreTask) else None
         needs_known = isinstance(task, ExploreTask | tasks.ScenarioTask | tasks.AnalyzeTask | tasks.RerunTask)
         known = await self._link.fetch_feed(assignment.known) if needs_known else None
         return await self._pool.run_job(job, corpus, known)
-
-    async def _fetch_builds(self, build_set: BuildSet) -> BuildFiles:
-        paths = await self._link.fetch_builds(build_set)
-        return {
-            name: (build.digest, build.runtime, str(paths[name].resolve()))
-            for name, build in build_set.builds.items()
-        }
 
     async def _submit_discoveries(self, task: tasks.Task, outcome: Explored) -> Outcome:
         """Save a part's candidates, coverage and bulky hits without waiting for its unit. Return the rest."""

@@ -19,14 +19,7 @@ import msgspec
 
 from forkhunt.cluster import tasks
 from forkhunt.cluster.host.processes import exit_with_parent
-from forkhunt.cluster.worker.jobs import (
-    FRAME_HEADER,
-    BuildFiles,
-    FeedUpdate,
-    Job,
-    encode_frame,
-    find_full_disk,
-)
+from forkhunt.cluster.worker.jobs import FRAME_HEADER, FeedUpdate, Job, encode_frame, find_full_disk
 from forkhunt.files.cache import get_cache_directory
 from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
@@ -71,7 +64,7 @@ class JobRunner:
         """Return the outcome of `job`. An exception in the engine is an outcome too."""
         corpus = self._corpus.apply_update(job.corpus)
         known = self._known.apply_update(job.known)
-        builds = tuple(_create_builds(job.builds).items())
+        builds = tuple(sorted(job.builds.items()))
         engine = None
         try:
             engine = self._get_engine(job.protocol, builds)
@@ -92,12 +85,6 @@ class JobRunner:
 def derive_seed(*parts: object) -> int:
     """Return a 63-bit seed that depends only on `parts`."""
     return int.from_bytes(hashlib.sha256(msgspec.json.encode(parts)).digest()[:8]) >> 1
-
-
-def _create_builds(files: BuildFiles) -> dict[str, Build]:
-    return {
-        name: Build(digest, runtime, Path(path)) for name, (digest, runtime, path) in sorted(files.items())
-    }
 
 
 def _get_causes(items: tuple[tasks.KnownCause, ...]) -> tuple[Cause, ...]:
@@ -139,7 +126,7 @@ def _call_engine(
             # The smallest come first, so that a reproduction is likely to be small.
             forms = sorted(decode_payloads(Reproduction), key=lambda form: form.atom_count)
             recheck = RecheckRequest(task.cause, tuple(forms), derive_seed(task.id), task.event_budget)
-            return tasks.Rechecked(engine.recheck(recheck, _create_builds(job.old_builds)))
+            return tasks.Rechecked(engine.recheck(recheck, dict(sorted(job.old_builds.items()))))
         case tasks.RerunTask():
             scenarios = (item for data in job.payloads for item in tasks.decode_batch(task.batch_kind, data))
             rerun = RerunRequest(
@@ -168,8 +155,9 @@ def serve_jobs(factory_path: str) -> None:
         resolve_name(factory_path)
     gc.freeze()  # Full collections then skip the imported libraries.
     runner = JobRunner(factory_path)
+    decoder = msgspec.msgpack.Decoder(Job, dec_hook=lambda _, path: Path(path))
     while header := sys.stdin.buffer.read(FRAME_HEADER.size):
-        job = msgspec.msgpack.decode(sys.stdin.buffer.read(*FRAME_HEADER.unpack(header)), type=Job)
+        job = decoder.decode(sys.stdin.buffer.read(*FRAME_HEADER.unpack(header)))
         outcome = runner.run_job(job)
         try:
             frame = encode_frame(outcome)

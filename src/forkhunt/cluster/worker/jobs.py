@@ -1,5 +1,6 @@
 """What an agent and its executors exchange over pipes: MessagePack values after a length prefix."""
 
+import os
 import struct
 from collections.abc import Callable
 from pathlib import Path
@@ -9,13 +10,10 @@ import msgspec
 
 from forkhunt.cluster.tasks import Failed, FeedSnapshot, Task
 from forkhunt.files.atomic_file import is_disk_full
-from forkhunt.model.build import RuntimeName
+from forkhunt.model.build import Build
 
 DEFAULT_ENGINE: Final = "forkhunt.engine.local:create_engine"
 FRAME_HEADER: Final = struct.Struct("<I")
-
-# (digest, runtime, path) by client name.
-BuildFiles = dict[str, tuple[str, RuntimeName, str]]
 
 
 class FeedUpdate(msgspec.Struct):
@@ -30,12 +28,12 @@ class Job(msgspec.Struct):
 
     task: Task
     protocol: str
-    builds: BuildFiles
+    builds: dict[str, Build]
     payloads: list[bytes]
     part: int = 0
     corpus: FeedUpdate | None = None
     known: FeedUpdate | None = None
-    old_builds: BuildFiles = {}
+    old_builds: dict[str, Build] = {}
     old_digests: dict[str, str] = {}
 
 
@@ -51,5 +49,5 @@ def find_full_disk(error: BaseException | None, get_directory: Callable[[], Path
 
 def encode_frame(value: object) -> bytes:
     """Return `value` with its length prefix."""
-    data = msgspec.msgpack.encode(value)
+    data = msgspec.msgpack.encode(value, enc_hook=os.fspath)
     return FRAME_HEADER.pack(len(data)) + data

@@ -25,6 +25,7 @@ from forkhunt.cluster.transport.peers import (
     discard_outcome,
 )
 from forkhunt.cluster.worker.pool import FeedVersion
+from forkhunt.model.build import Build
 from forkhunt.model.errors import UnavailableError
 
 T = TypeVar("T")
@@ -135,15 +136,15 @@ class CoordinatorLink:
                     feed.items.setdefault(stream, []).extend(items)
         return FeedVersion(snapshot, feed.items)
 
-    async def fetch_builds(self, build_set: BuildSet) -> dict[str, Path]:
-        """Return the path of each build by client name. A cached file is verified at its first use."""
+    async def fetch_builds(self, build_set: BuildSet) -> dict[str, Build]:
+        """Return the local builds by client name. A cached file is verified at its first use."""
         paths = self._build_paths
         for build in build_set.builds.values():
             if build.digest not in paths:
                 path = await self._store.fetch_blob(build.digest, partial(self._download_build, build.digest))
                 path.chmod(0o700)  # A native build is executed.
-                paths[build.digest] = path
-        return {name: paths[build.digest] for name, build in build_set.builds.items()}
+                paths[build.digest] = path.resolve()
+        return build_set.locate_builds(paths)
 
     def clear_verified_builds(self) -> None:
         """Verify each cached build again at its next use."""
