@@ -14,7 +14,6 @@ from forkhunt.cluster.coordinator import (
     planner,
     quorum,
     reducer,
-    scheduler,
     server,
     tuning,
 )
@@ -91,7 +90,7 @@ def test_worker_that_expires_during_a_scheduling_pass_gets_no_unit(cluster, work
     cluster.start_campaign(scenario_limit=4)
     with monkeypatch.context() as patch:
         patch.setattr(tuning, "MISSED_POLL_LIMIT", 0)
-        patch.setattr(scheduler, "READ_TIMEOUT_S", 0)
+        patch.setattr(tuning, "READ_TIMEOUT_S", 0)
         with pytest.raises(UnavailableError, match="no majority"):
             worker.poll_tasks()
     worker.take_task(tasks.ExploreTask)
