@@ -31,7 +31,9 @@ from forkhunt.cluster.storage.log_store import DATABASE_NAME, LogStore
 from forkhunt.cluster.streams import Entry
 from forkhunt.cluster.transport.pool import ConnectionPool
 from forkhunt.files.bundle import read_bundle
+from forkhunt.model.behavior import Behavior
 from forkhunt.model.finding import Cause, Report, Reproduction
+from forkhunt.model.triggers import Trigger
 from forkhunt.model.work import ExploreResult, Statistics
 from forkhunt.runtimes.wasm.binary import encode_sized
 
@@ -215,7 +217,13 @@ def generate_history(
     yield records.Payload(msgspec.msgpack.encode(report))
     yield records.CampaignStarted(spec.get_id(), build_set, spec, "admin", 0.0)
     for index in range(finding_count):
-        cause = Cause(f"signature-{index}", "a summary of about this length " * 3, ("go",), "vote", ("drop",))
+        cause = Cause(
+            f"signature-{index}",
+            "a summary of about this length " * 3,
+            ("go",),
+            Behavior("different_value", "vote"),
+            Trigger(rules=(("drop",),)),
+        )
         finding = api.compute_id("finding", index)
         occurrence = records.Occurrence(finding, finding, build_set, cause, (1, 0), (1, 0), 1, 9, 2, "worker")
         yield records.OccurrenceAdded(occurrence)

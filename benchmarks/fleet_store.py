@@ -24,7 +24,9 @@ from forkhunt.cluster.storage.log_store import LogStore
 from forkhunt.cluster.storage.server import CHECKPOINT_NAME
 from forkhunt.cluster.streams import Entry
 from forkhunt.model import work
+from forkhunt.model.behavior import Behavior
 from forkhunt.model.finding import Cause
+from forkhunt.model.triggers import Trigger
 
 STREAM = 1
 CORPUS_ENTRY_SIZE = 2048
@@ -48,7 +50,11 @@ def generate_records(arguments: argparse.Namespace) -> Iterator[records.LogRecor
     yield records.CampaignStarted(campaign, build_set, spec, "admin", 0.0)
     for index in range(arguments.findings):
         cause = Cause(
-            f"signature-{index}", "a summary of about this length " * 3, ("a",), "deviation", ("drop",)
+            f"signature-{index}",
+            "a summary of about this length " * 3,
+            ("a",),
+            Behavior("different_value", "deviation"),
+            Trigger(rules=(("drop",),)),
         )
         finding = api.compute_id("finding", index)
         yield records.OccurrenceSaved(

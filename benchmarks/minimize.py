@@ -28,11 +28,13 @@ from forkhunt.model.finding import Reproduction
 from forkhunt.model.groups import get_honest_nodes, shuffle_nodes, sort_nodes
 from forkhunt.model.scenario import MAX_NODES, Crash, Rule, Scenario, Submit, count_atoms
 from forkhunt.model.scenario_codec import decode_scenario
+from forkhunt.observers.leaders import observe_leaders
 from forkhunt.protocols.nerova.inputs.genesis import get_genesis
 from forkhunt.protocols.nerova.inputs.transaction_types import Step, Transaction, create_submit
+from forkhunt.simulator.result import Hit
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.analysis import analyze_hit
-from forkhunt.triage.minimize.goals import DivergenceGoal, Hit
+from forkhunt.triage.minimize.goals import DivergenceGoal
 from forkhunt.triage.minimize.minimizer import Minimizer
 from forkhunt.triage.reproduction import create_reproduction
 
@@ -189,7 +191,7 @@ def is_diverging(simulator: Simulator, scenario: Scenario, atoms: Sequence[Rule]
 def measure_shrinking(workload: Workload) -> float:
     simulator = load_simulator(workload.bug)
     scenario = decode_scenario(workload.candidate.scenario, simulator.protocol)
-    result = simulator.run(scenario)
+    result = simulator.run(scenario, observers=[observe_leaders])
     start = time.process_time()
     Minimizer(DivergenceGoal(simulator, Hit(scenario, result, result.divergences[0]))).minimize()
     return time.process_time() - start
@@ -205,7 +207,7 @@ def measure_analysis(workload: Workload) -> Measurement:
     minimal = decode_scenario(analysis.minimized.scenario, simulator.protocol)
     atoms = list(list_atoms(minimal))
     result = simulator.run(workload.witness)
-    expected = analyze_hit(simulator, Hit(workload.witness, result, result.divergences[0]), ()).cause
+    expected = analyze_hit(simulator, Hit(workload.witness, result, result.divergences[0]), ())[0].cause
     checks = {
         "height": is_diverging(simulator, minimal, atoms) and analysis.minimized.height == HEIGHT,
         # Only one bug is planted, so the cause is the same if clean builds agree.

@@ -32,8 +32,8 @@ VARIANTS = {
     "none": (0, 0, False),
     "states": (0.3, 0, False),
     "edges": (0.3, 0, True),
-    "deviations": (0, search._SHADOW_SHARE, False),
-    "default": (search._MUTATION_SHARE, search._SHADOW_SHARE, False),
+    "deviations": (0, search._SHADOW_PROBABILITY, False),
+    "default": (search._MUTATION_PROBABILITY, search._SHADOW_PROBABILITY, False),
 }
 
 
@@ -47,14 +47,13 @@ class EdgeSimulator(Simulator):
             edges = np.flatnonzero(runtime.tables.block_counts) + zlib.crc32(name.encode())
             runtime.clear_counters()
             edges %= FEATURE_CAPACITY
-            features += edges[self._memory.seen_features[edges] == 0].tolist()
-        self._memory.seen_features[features] = 1
-        return result._replace(new_features=tuple(features) if collects_features else ())
+            features += edges.tolist()
+        return result._replace(features=tuple(features) if collects_features else ())
 
 
 def measure_variant(trial):
     name, variant, budget, seed = trial
-    search._MUTATION_SHARE, search._SHADOW_SHARE, has_edges = VARIANTS[variant]
+    search._MUTATION_PROBABILITY, search._SHADOW_PROBABILITY, has_edges = VARIANTS[variant]
     builds = load_campaign(get_campaign_path(name))[1]
     runtimes = {
         client: ProbedRuntime(build, Probes.BLOCKS) if has_edges else load_runtime(build)

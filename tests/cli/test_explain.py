@@ -10,8 +10,10 @@ from forkhunt.builder.recipes import CLIENTS_DIRECTORY
 from forkhunt.cli.main import run_command
 from forkhunt.explain.analysis import explain_bundle
 from forkhunt.explain.diagram import MAX_LANE_COUNT, create_lanes, create_rows
-from forkhunt.explain.fix_check import check_fix
+from forkhunt.explain.replay import format_fix_reasons
+from forkhunt.model.work import RECHECK_EVENT_BUDGET
 from forkhunt.simulator.simulator import create_simulator
+from forkhunt.triage.fix_verification import FixVerifier
 from forkhunt.triage.opened_bundle import open_bundle
 
 STORED_BUNDLES = Path(__file__).parents[1] / "formats" / "bundles" / "simulator-1"
@@ -225,10 +227,9 @@ def test_stall_of_correct_builds_points_to_the_protocol(run_text, simulate, clea
 def test_fix_check_is_inconclusive_while_the_run_still_stalls(run_text, simulate, clean_builds):
     bundle_path = simulate(STALL_AT_A_VALIDATOR_CHANGE, clean_builds / "campaign.toml")
     opened = open_bundle(bundle_path, prefers_minimized=False)
-    result = create_simulator(opened.protocol, opened.bundle.builds).run(opened.scenario)
-    check, lines = check_fix(opened, opened.bundle.builds, result)
-    assert not check.reached_state
-    assert lines == ["Inconclusive: the run does not finish on these builds either (stall)."]
+    verifier = FixVerifier(create_simulator(opened.protocol, opened.bundle.builds), opened.bundle.builds)
+    check = verifier.verify_report_fix(opened.bundle.report, RECHECK_EVENT_BUDGET)
+    assert format_fix_reasons(check) == ["the run does not finish on these builds either (stall)"]
 
 
 def test_lag_after_a_fork_beyond_the_fault_budget_is_named(run_text, simulate, clean_builds):

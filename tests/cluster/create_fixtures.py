@@ -73,7 +73,7 @@ def write_every_record_type(cluster: ThreadCluster) -> None:
         fake_engine.create_statistics(4),
         corpus=(work.CorpusEntry(b"scenario", (1, 2)),),
         candidates=tuple(fake_engine.create_reproduction(b"scenario", bug) for bug in "cd"),
-        duplicates=(work.Duplicate("c", 2, sample, (b"tied",), (b"duplicate",)),),
+        duplicates=(work.DuplicateHits("c", 2, sample, (b"tied",), (b"duplicate",)),),
         reports=(report,),
         audit_samples=(work.AuditSample(b"scenario", "digest", b"steps"),),
     )

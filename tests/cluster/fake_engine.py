@@ -14,10 +14,12 @@ from typing import Literal
 
 import msgspec
 
+from forkhunt.model import behavior as behaviors
 from forkhunt.model import work
 from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
 from forkhunt.model.finding import Cause, Report, ReportKind, Reproduction
+from forkhunt.model.triggers import Trigger
 
 FACTORY = "fake_engine:create_engine"
 # If set, a search hangs once the corpus has this many entries, so that its campaign cannot finish.
@@ -64,7 +66,13 @@ def write_builds(directory: Path, behavior: Behavior) -> dict[str, Build]:
 
 
 def create_cause(bug: str) -> Cause:
-    return Cause(bug, f"alpha has the bug {bug}", ("alpha",), "another value", ("a trigger",))
+    return Cause(
+        bug,
+        f"alpha has the bug {bug}",
+        ("alpha",),
+        behaviors.Behavior("different_value", "another value"),
+        Trigger(rules=(("a trigger",),)),
+    )
 
 
 def create_reproduction(scenario: bytes, bug: str, atom_count: int = 9) -> Reproduction:
@@ -189,10 +197,10 @@ def create_engine(protocol_name: str, builds: Mapping[str, Build]) -> work.Engin
     return FakeEngine(behavior)
 
 
-def _create_duplicate(bug: str, hits: Sequence[Reproduction]) -> work.Duplicate:
+def _create_duplicate(bug: str, hits: Sequence[Reproduction]) -> work.DuplicateHits:
     """The first hit is ambiguous, and the others are tied."""
     scenarios = tuple(hit.scenario for hit in hits)
-    return work.Duplicate(bug, len(hits), hits[0], scenarios[1:], scenarios[:1])
+    return work.DuplicateHits(bug, len(hits), hits[0], scenarios[1:], scenarios[:1])
 
 
 def _create_report(kind: ReportKind, scenario: bytes) -> Report:

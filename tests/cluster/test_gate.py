@@ -13,7 +13,14 @@ from forkhunt.cluster.coordinator import gate
 from forkhunt.cluster.coordinator.reducer import apply_record
 from forkhunt.cluster.coordinator.state import CoordinatorState
 from forkhunt.cluster.transport.errors import RequestError
-from forkhunt.model.work import Analysis, Confirmation, Duplicate, ExploreResult, RecheckResult, Statistics
+from forkhunt.model.work import (
+    Analysis,
+    Confirmation,
+    DuplicateHits,
+    ExploreResult,
+    RecheckResult,
+    Statistics,
+)
 
 
 def decide(cluster: ThreadCluster, action: str, subject: str, target: str | None = None) -> api.Decision:
@@ -64,7 +71,7 @@ def test_one_failed_replay_rejects_the_finding_and_a_waiver_covers_no_later_hit(
     assert (verdict.verdict, verdict.waivers, waiver.actor) == ("clean", [waiver], "admin")
 
     cluster.admin.submit_scenarios(campaign, [b"scenario"])
-    duplicate = Duplicate("bug", 1, fake_engine.create_reproduction(b"scenario", "bug"))
+    duplicate = DuplicateHits("bug", 1, fake_engine.create_reproduction(b"scenario", "bug"))
     outcome = tasks.Explored(ExploreResult(Statistics(), duplicates=(duplicate,)))
     worker.submit_outcome(worker.take_task(tasks.ScenarioTask), outcome)
     assert get_codes(cluster.admin.get_verdict(campaign)) == {"unconfirmed"}

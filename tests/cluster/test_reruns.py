@@ -16,7 +16,7 @@ from forkhunt.cluster.coordinator.reducer import apply_record
 from forkhunt.cluster.coordinator.state import CoordinatorState
 from forkhunt.cluster.worker import agent
 from forkhunt.cluster.worker.executor import derive_seed
-from forkhunt.model.work import Analysis, Duplicate, ExploreResult, RecheckResult, Statistics
+from forkhunt.model.work import Analysis, DuplicateHits, ExploreResult, RecheckResult, Statistics
 
 FIXED = tasks.Rechecked(RecheckResult(Statistics()))
 PASSED = tasks.Explored(ExploreResult(Statistics()))
@@ -108,7 +108,7 @@ def test_candidates_and_hits_of_partial_and_repeated_results_are_kept_at_once(cl
     sample = fake_engine.create_reproduction(b"candidate", "a")
     many = tuple(b"%d" % index for index in range(3 * tuning.MAX_BATCH_LENGTH))
     for hits, is_final in ((many, False), ((b"final",), True), ((b"repeated",), True)):
-        duplicate = Duplicate("a", len(hits), sample, hits[1:], hits[:1])
+        duplicate = DuplicateHits("a", len(hits), sample, hits[1:], hits[:1])
         result = ExploreResult(fake_engine.create_statistics(4), (), (sample,), (duplicate,))
         worker.submit_outcome(unit, tasks.Explored(result, is_final))
         assert get_codes(cluster.admin.get_verdict(clean)) == {"work"}
@@ -267,7 +267,7 @@ def test_reruns_on_old_builds_get_only_a_share_of_a_busy_fleet_and_use_up_no_dur
     worker.run_clean_campaign()
     campaign = cluster.start_campaign(Behavior(salt=1), duration_s=3600)
     hits = tuple(b"%d" % index for index in range(10 * tuning.MAX_BATCH_LENGTH))
-    duplicate = Duplicate("a", len(hits), fake_engine.create_reproduction(b"0", "a"), hits)
+    duplicate = DuplicateHits("a", len(hits), fake_engine.create_reproduction(b"0", "a"), hits)
     outcome = tasks.Explored(ExploreResult(Statistics(), duplicates=(duplicate,)))
     worker.submit_outcome(worker.take_task(tasks.ExploreTask), outcome, work_seconds=0.0)
     assigned = worker.poll_tasks(8)

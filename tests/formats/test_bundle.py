@@ -11,8 +11,10 @@ import pytest
 from forkhunt.files import bundle as bundle_module
 from forkhunt.files.bundle import Bundle, read_bundle, write_bundle
 from forkhunt.files.loading import load_build
+from forkhunt.model.behavior import Behavior
 from forkhunt.model.errors import InputError
 from forkhunt.model.finding import Cause, Report, Reproduction
+from forkhunt.model.triggers import Trigger
 
 REPRODUCTION = Reproduction(b"{}", 3, ("00", "01"), (("go",), ("c",)), "digest", 2, 100, 1)
 
@@ -30,7 +32,13 @@ def bundle(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Bundle:
         builds=builds,
         original=REPRODUCTION,
         minimized=REPRODUCTION,
-        cause=Cause("signature", "summary", ("go",), "deviation", ("crash",)),
+        cause=Cause(
+            "signature",
+            "summary",
+            ("go",),
+            Behavior("different_value", "deviation"),
+            Trigger(rules=(("crash",),)),
+        ),
         finding_id="f1",
     )
 

@@ -11,7 +11,7 @@ import pytest
 from msgspec import structs
 
 from forkhunt.cli.main import run_command
-from forkhunt.engine.local import create_engine
+from forkhunt.engine.local import LocalEngine, create_engine
 from forkhunt.files.bundle import read_bundle, write_bundle
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.model import abi
@@ -20,13 +20,13 @@ from forkhunt.model.protocol import HeaderLayout
 from forkhunt.model.scenario import Corrupt, Forge, Match, Record, Scenario
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.model.work import SearchOptions
+from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.protocols.nerova.inputs.forgery import ForgedVotes
 from forkhunt.protocols.nerova.plugin import Nerova
 from forkhunt.triage.inputs import encoding as input_format
 from forkhunt.triage.inputs.encoding import decode_inputs, encode_inputs
 from forkhunt.triage.inputs.recording import record_inputs
-from forkhunt.triage.inputs.replay import use_recorded_inputs
-from forkhunt.triage.reproduction import confirm_reproduction
+from forkhunt.triage.inputs.replay import apply_recorded_inputs
 
 DIRECTORY = Path(__file__).parent / "bundles" / "simulator-1"
 EXECUTION_BUNDLE, FORK_BUNDLE = (DIRECTORY / f"{name}-format-2.bundle" for name in ("execution", "fork"))
@@ -128,9 +128,9 @@ def test_confirmation_uses_the_recorded_inputs(monkeypatch):
     bundle = read_bundle(FORK_BUNDLE)
     simulator = create_engine("nerova", bundle.builds).simulator
     monkeypatch.setattr(Nerova, "create_adversary", create_silent_adversary)
-    assert confirm_reproduction(simulator, bundle.minimized, 3).reproduced_count == 3
+    assert LocalEngine(simulator).confirm(bundle.minimized, 3).reproduced_count == 3
     without_inputs = structs.replace(bundle.minimized, inputs=b"")
-    assert confirm_reproduction(simulator, without_inputs, 3).reproduced_count == 0
+    assert LocalEngine(simulator).confirm(without_inputs, 3).reproduced_count == 0
 
 
 def test_other_builds_get_the_recorded_transactions(run_json, monkeypatch, tmp_path, clean_builds):
@@ -163,8 +163,8 @@ def test_unchanged_plugin_gives_equal_runs_after_the_run_leaves_the_recording(cl
             rules = scenario.rules[:index] + scenario.rules[index + 1 :]
             variants.append(structs.replace(scenario, rules=rules))
         expected = [simulator.run(variant).trace_digest for variant in variants]
-        with use_recorded_inputs(simulator, encode_scenario(scenario), inputs):
-            assert [simulator.run(variant).trace_digest for variant in variants] == expected
+        replayer, _ = apply_recorded_inputs(simulator, encode_scenario(scenario), inputs)
+        assert [replayer.run(variant).trace_digest for variant in variants] == expected
     assert call_count > 100
 
 
@@ -178,9 +178,9 @@ def test_live_adversary_continues_with_the_state_of_the_replayed_calls(clean_sim
 
         return forge_messages
 
-    def list_forged_messages(scenario):
+    def list_forged_messages(simulator, scenario):
         steps = []
-        clean_simulator.run(scenario, on_step=steps.append)
+        simulator.run(scenario, on_step=steps.append)
         inputs = (record for step in steps for record in step.inputs)
         return {payload for kind, _, payload in inputs if kind == abi.MESSAGE and payload[0] == 0xFF}
 
@@ -188,9 +188,9 @@ def test_live_adversary_continues_with_the_state_of_the_replayed_calls(clean_sim
     rules = tuple(Forge(at=Match(height, 0, "proposal"), forgery=ForgedVotes()) for height in (1, 2))
     recorded = structs.replace(HEADER, rules=rules[:1])
     inputs = record_inputs(clean_simulator, recorded)
-    expected = list_forged_messages(structs.replace(HEADER, rules=rules))
-    with use_recorded_inputs(clean_simulator, encode_scenario(recorded), inputs):
-        assert list_forged_messages(structs.replace(HEADER, rules=rules)) == expected
+    expected = list_forged_messages(clean_simulator, structs.replace(HEADER, rules=rules))
+    replayer, _ = apply_recorded_inputs(clean_simulator, encode_scenario(recorded), inputs)
+    assert list_forged_messages(replayer, structs.replace(HEADER, rules=rules)) == expected
     assert len(expected) == 2
     assert len(set(max(expected, key=len)[1:])) == 2
 
@@ -202,8 +202,8 @@ def test_decision_on_a_corrupt_message_is_recorded(clean_simulator, monkeypatch,
     inputs, expected = record_inputs(clean_simulator, scenario), clean_simulator.run(scenario).trace_digest
     monkeypatch.setattr(Nerova, "has_forged_signature", lambda *_: not is_forged)
     assert clean_simulator.run(scenario).trace_digest != expected
-    with use_recorded_inputs(clean_simulator, encode_scenario(scenario), inputs):
-        assert clean_simulator.run(scenario).trace_digest == expected
+    replayer, _ = apply_recorded_inputs(clean_simulator, encode_scenario(scenario), inputs)
+    assert replayer.run(scenario).trace_digest == expected
 
 
 def test_descriptions_of_deviations_are_recorded(monkeypatch):
@@ -211,11 +211,11 @@ def test_descriptions_of_deviations_are_recorded(monkeypatch):
     simulator = create_engine("nerova", bundle.builds).simulator
     scenario = decode_scenario(bundle.minimized.scenario, simulator.protocol)
     inputs = record_inputs(simulator, scenario, has_shadows=True)
-    expected = simulator.run(scenario, has_shadows=True).deviations
+    expected = run_with_shadows(simulator, scenario).deviations
     monkeypatch.setattr(Nerova, "describe_message", lambda *_: "another description")
-    assert simulator.run(scenario, has_shadows=True).deviations != expected
-    with use_recorded_inputs(simulator, bundle.minimized.scenario, inputs):
-        assert simulator.run(scenario, has_shadows=True).deviations == expected
+    assert run_with_shadows(simulator, scenario).deviations != expected
+    replayer, _ = apply_recorded_inputs(simulator, bundle.minimized.scenario, inputs)
+    assert run_with_shadows(replayer, scenario).deviations == expected
 
 
 def replace_fields(**changes):

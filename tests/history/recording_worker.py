@@ -11,7 +11,7 @@ from forkhunt.cluster.tasks import Failed, Submission
 from forkhunt.cluster.worker.link import CoordinatorLink
 from forkhunt.cluster.worker.pool import ExecutorPool
 from forkhunt.model.finding import Report, Reproduction
-from forkhunt.model.work import Analysis, Duplicate
+from forkhunt.model.work import Analysis, DuplicateHits
 from history.events import KnownScenarios, Recorder, get_time
 from history.recording_engine import PATH_VARIABLE
 
@@ -21,7 +21,7 @@ def find_scenarios(value: object) -> Iterator[tuple[str, bytes]]:
     match value:
         case Reproduction():
             yield "hit", value.scenario
-        case Duplicate():
+        case DuplicateHits():
             scenarios = (value.sample.scenario, *value.tied_scenarios, *value.ambiguous_scenarios)
             yield from (("hit", scenario) for scenario in scenarios)
         case Report() if value.is_blocking:

@@ -29,13 +29,13 @@ def test_search_finds_the_missing_sync_that_0_6_0_fixes(load_release):
     analysis = engine.analyze(candidate, ())
 
     assert "go" not in analysis.cause.clients
-    assert "crash" in analysis.cause.trigger
+    assert ("crash",) in analysis.cause.trigger.rules
     # The fork disappears when the adapter ignores the library's must_sync flag.
     synced = load_release("raft-0.4.2", "always-sync").simulator
     assert synced.run(decode_scenario(analysis.minimized.scenario, synced.protocol)).divergences == ()
     recheck = RecheckRequest(analysis.cause, (analysis.minimized,), seed=1, event_budget=300_000)
-    assert engine.recheck(recheck, engine.builds).reproduction is not None
-    fixed = load_release("raft-0.6.0").recheck(recheck, engine.builds)
+    assert engine.recheck(recheck, engine.simulator.builds).reproduction is not None
+    fixed = load_release("raft-0.6.0").recheck(recheck, engine.simulator.builds)
     assert (fixed.reproduction, fixed.candidates, fixed.inconclusive_reasons) == (None, (), ())
 
 

@@ -15,6 +15,7 @@ from forkhunt.fuzzer.baselines import BASELINES
 from forkhunt.fuzzer.escalation import BurstTarget, generate_burst
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.mutators import Mutator
+from forkhunt.model.behavior import Behavior
 from forkhunt.model.groups import get_honest_nodes
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
@@ -46,7 +47,9 @@ def generate_scenarios(protocol_name: str, options: SearchOptions) -> Iterator[S
         yield (scenario := generator.generate_scenario(node_count))
         if index % 10 == 0:
             height = generator.random.randint(1, options.heights)
-            yield from generate_burst(generator, mutator, BurstTarget(scenario, height, NAMES[0], ""))
+            yield from generate_burst(
+                generator, mutator, BurstTarget(scenario, height, NAMES[0], Behavior("fork"))
+            )
         for _ in range(3):
             yield (scenario := mutator.mutate(scenario))
 

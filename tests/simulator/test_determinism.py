@@ -13,13 +13,14 @@ import pytest
 from msgspec import structs
 from scripted_runtime import STEP_FUNCTION
 
+from forkhunt.engine.local import LocalEngine
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import encode_scenario, format_scenario
 from forkhunt.model.work import AuditSample, SearchOptions
+from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.runtimes.pointers import call_function
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.triage.reproduction import audit_run
 
 
 def generate_scenarios(simulator, count, node_count, heights=10):
@@ -83,11 +84,11 @@ def test_audit_names_the_nondeterministic_build(clean_simulator):
     scenario = create_plain_scenario(clean_simulator, 16)
     result = clean_simulator.run(scenario)
     sample = AuditSample(encode_scenario(scenario), result.trace_digest, result.step_digests)
-    assert audit_run(clean_simulator, sample) is None
+    assert LocalEngine(clean_simulator).audit(sample) is None
     runtimes = clean_simulator.runtimes | {
         "rust": LeakyRuntime(clean_simulator.runtimes["rust"], "randomness")
     }
-    report = audit_run(Simulator(clean_simulator.protocol, runtimes), sample)
+    report = LocalEngine(Simulator(clean_simulator.protocol, runtimes)).audit(sample)
     assert (report.kind, report.client) == ("nondeterminism", "rust")
     assert "first differ at event" in report.message
 
@@ -138,5 +139,5 @@ def test_run_resumed_from_a_checkpoint_equals_a_whole_run(clean_simulator):
 
 def test_clean_clients_produce_equal_outputs_for_equal_inputs(clean_simulator):
     for scenario in generate_scenarios(clean_simulator, 150, 7):
-        result = clean_simulator.run(scenario, has_shadows=True)
+        result = run_with_shadows(clean_simulator, scenario)
         assert (result.deviations, result.divergences, result.failures) == ((), (), ())

@@ -10,6 +10,7 @@ from forkhunt.explain.outcome import convert_result, format_result
 from forkhunt.files.loading import load_scenario
 from forkhunt.model import abi
 from forkhunt.model.scenario import Crash, Drop, Match, Partition, Scenario
+from forkhunt.observers.deviations import run_with_shadows
 
 INPUTS = Path(__file__).parent / "inputs"
 HEIGHT_MS = 100
@@ -156,6 +157,6 @@ def test_byzantine_label_does_not_hide_an_execution_bug(magic_simulator, clean_s
 
 def test_shadows_see_the_execution_of_a_byzantine_node(magic_simulator):
     scenario = load_scenario(INPUTS / "byzantine-c.toml", magic_simulator.runtimes)
-    result = magic_simulator.run(scenario, has_shadows=True, shadowed_nodes={2})
+    result = run_with_shadows(magic_simulator, scenario, {2})
     assert [(found.node, found.clients, found.height) for found in result.deviations] == [(2, ("c",), 1)]
     assert result.faulty_finalized_heights[2] >= 1

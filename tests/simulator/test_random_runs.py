@@ -1,6 +1,7 @@
 """Arbitrary outputs under arbitrary rules. Run it with NUMBA_BOUNDSCHECK=1 after a change to the kernel."""
 
 import struct
+from functools import partial
 from random import Random
 
 import pytest
@@ -10,6 +11,7 @@ from forkhunt.files.plugins import load_protocol
 from forkhunt.model import abi
 from forkhunt.model import scenario as model
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
+from forkhunt.observers.deviations import ALL_NODES, run_with_shadows
 from forkhunt.protocols.nerova.inputs.forgery import ForgedBlocks, ForgedProposal, ForgedVotes, VoteList
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.simulator.state import HEIGHT_CAPACITY
@@ -101,6 +103,7 @@ def test_result_equals_that_of_a_new_simulator(seed):
     random, reused = Random(seed), create_simulator()
     for _ in range(12):
         scenario = generate_scenario(random)
-        options = {"collects_features": True, "has_shadows": random.random() < 0.3}
-        reused.reset_features()
-        assert reused.run(scenario, **options) == create_simulator().run(scenario, **options)
+        run = partial(
+            run_with_shadows, nodes=ALL_NODES if random.random() < 0.3 else (), collects_features=True
+        )
+        assert run(reused, scenario) == run(create_simulator(), scenario)

@@ -8,8 +8,10 @@ from msgspec import structs
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
 from forkhunt.files.loading import load_scenario
 from forkhunt.fuzzer.search import Search
+from forkhunt.model.behavior import Behavior
 from forkhunt.model.scenario import Crash, Match, Scenario, Submit
 from forkhunt.model.scenario_codec import encode_scenario
+from forkhunt.model.triggers import Trigger
 from forkhunt.model.work import ExploreRequest, RecheckRequest, SearchOptions
 from forkhunt.protocols.nerova.inputs.genesis import Account, Genesis
 from forkhunt.protocols.nerova.inputs.transaction_types import Step, Transaction
@@ -25,6 +27,7 @@ BUGS = [
     "catch-up-tip-unchecked",
     "transaction-trailing-bytes",
 ]
+MALFORMED = Behavior("different_value", "result MALFORMED", "result OK")
 SMALL = SearchOptions(node_counts=(7,), node_count_weights=(1,), heights=5)
 
 
@@ -58,18 +61,18 @@ def create_submissions(*transactions, node_count=16, seed=0):
 
 
 @pytest.mark.parametrize(
-    ("name", "client", "deviation"),
+    ("name", "client", "behavior"),
     [
-        ("expiry-signed", "c", "result EXPIRED instead of result OK"),
-        ("memo-size-cap", "rust", "result MALFORMED instead of result OK"),
-        ("lock-round-zero", "go", "sends an unjustified prevote for a block while locked"),
-        ("catch-up-tip-unchecked", "go", "finalizes without evidence on blocks"),
+        ("expiry-signed", "c", Behavior("different_value", "result EXPIRED", "result OK")),
+        ("memo-size-cap", "rust", MALFORMED),
+        ("lock-round-zero", "go", Behavior("unjustified_message", "prevote for a block while locked")),
+        ("catch-up-tip-unchecked", "go", Behavior("unjustified_value", "blocks")),
     ],
 )
-def test_cause_names_the_client_and_its_deviation(engine, name, client, deviation):
+def test_cause_names_the_client_and_its_deviation(engine, name, client, behavior):
     candidate = find_candidates(engine, load_witness(name))[0]
     analysis = engine.analyze(candidate, ())
-    assert (analysis.cause.clients, analysis.cause.deviation) == ((client,), deviation)
+    assert (analysis.cause.clients, analysis.cause.behavior) == ((client,), behavior)
     assert analysis.minimized.height == candidate.height
     assert engine.confirm(analysis.minimized, 3).reproduced_count == 3
 
@@ -108,9 +111,9 @@ def test_known_cause_absorbs_its_hits_only(engine):
 def test_same_client_and_symptom_is_not_a_duplicate_without_evidence(engine):
     expiry = analyze_witness(engine, "expiry-signed").cause
     # It claims the symptom of the memo bug, and its trigger is present, but that is not what diverges.
-    impostor = structs.replace(expiry, clients=("rust",), deviation="result MALFORMED instead of result OK")
+    mismatched_cause = structs.replace(expiry, clients=("rust",), behavior=MALFORMED)
     scenario = create_submissions(Transaction(memo_size=256), Transaction(expiry="max"))
-    result = engine.run_scenarios([encode_scenario(scenario)], [impostor])
+    result = engine.run_scenarios([encode_scenario(scenario)], [mismatched_cause])
     assert result.duplicates == ()
     assert ("rust",) in result.candidates[0].clients
 
@@ -135,7 +138,7 @@ def test_minimization_does_not_turn_a_rare_bug_into_a_frequent_one(build_clients
 
     rare = engine.analyze(find_candidates(engine, scenario, [frequent])[0], [frequent]).cause
 
-    assert (rare.clients, rare.deviation) == (frequent.clients, frequent.deviation)
+    assert (rare.clients, rare.behavior) == (frequent.clients, frequent.behavior)
     assert rare.signature != frequent.signature
 
 
@@ -161,49 +164,50 @@ def test_scenario_runs_again_without_the_known_trigger_that_fired(engine, monkey
 
     monkeypatch.setattr(Search, "choose_scenario", lambda _: scenario)
     monkeypatch.setattr(Search, "run_scenario", record_scenario)
-    monkeypatch.setattr("forkhunt.fuzzer.steering._RETRY_SHARE", 1.0)
+    monkeypatch.setattr("forkhunt.fuzzer.steering._RETRY_PROBABILITY", 1.0)
     result = engine.explore(ExploreRequest(1, 10**9, scenario_limit=3, options=SMALL, known=known))
 
     assert [chosen.rules for chosen in executed] == [scenario.rules, scenario.rules[1:], scenario.rules[1:2]]
     assert [duplicate.hit_count for duplicate in result.duplicates] == [2]
 
 
-def test_fork_with_only_known_deviations_is_a_doubtful_duplicate(engine, monkeypatch):
+def test_fork_with_only_known_deviations_is_an_ambiguous_duplicate(engine, monkeypatch):
     cause, scenario = analyze_witness(engine, "lock-round-zero").cause, load_witness("lock-round-zero")
     divergence = engine.simulator.run(scenario).divergences[0]
 
     def explain_fork(known, seen_signatures=()):
-        found = duplicates.explain_divergence(engine.simulator, scenario, divergence, known, seen_signatures)
-        return found.cause, found.is_doubtful
+        found = duplicates.match_known_cause(engine.simulator, scenario, divergence, known, seen_signatures)
+        return found.cause, found.is_ambiguous
 
     assert explain_fork([cause]) == (cause, False)
     assert explain_fork([cause], {cause.signature}) == (cause, True)
     # Substitution fails if the substitute has a bug of its own.
     monkeypatch.setattr(duplicates, "is_causal", lambda *_: False)
     assert explain_fork([cause]) == (cause, True)
-    assert explain_fork([structs.replace(cause, deviation="sends a different precommit")])[0] is None
+    assert (
+        explain_fork([structs.replace(cause, behavior=Behavior("different_message", "precommit"))])[0] is None
+    )
 
 
 def test_promoted_hit_is_no_longer_a_duplicate(engine):
     cause = structs.replace(analyze_witness(engine, "expiry-signed").cause, hit_rate=0.5)
-    tally = UnitResultBuilder(engine.simulator, [cause])
+    builder = UnitResultBuilder(engine.simulator, [cause])
     for seed in range(2):
         scenario = create_submissions(Transaction(expiry="max"), seed=seed)
-        tally.add_run(scenario, engine.simulator.run(scenario), is_unique=True)
+        builder.add_run(scenario, engine.simulator.run(scenario), is_unique=True)
 
     for expected_counts in ([1], []):
-        tally.promote_doubtful_hit(Random(1), is_fork=False)
-        result = tally.create_result()
-        assert [duplicate.hit_count for duplicate in result.duplicates] == expected_counts
-        assert not any(duplicate.sample in result.candidates for duplicate in result.duplicates)
-    assert len(result.candidates) == 2
+        builder.promote_ambiguous_hit(Random(1), is_fork=False)
+        assert [duplicate.hit_count for duplicate in builder.list_duplicates()] == expected_counts
+        assert not any(duplicate.sample in builder.candidates for duplicate in builder.list_duplicates())
+    assert len(builder.candidates) == 2
 
 
 def test_trigger_with_a_crash_is_never_sufficient(engine):
     cause = analyze_witness(engine, "expiry-signed").cause
     scenario = create_submissions(Transaction(expiry="max"), node_count=4)
     scenario = structs.replace(scenario, rules=(*scenario.rules, Crash(at=Match(5), nodes=(0,))))
-    with_crash = structs.replace(cause, trigger=("crash", *cause.trigger))
+    with_crash = structs.replace(cause, trigger=Trigger(rules=(("crash",), *cause.trigger.rules)))
 
     assert _add_hit_rate(engine.simulator, scenario, cause).is_sufficient
     assert not _add_hit_rate(engine.simulator, scenario, with_crash).is_sufficient
@@ -212,8 +216,8 @@ def test_trigger_with_a_crash_is_never_sufficient(engine):
 def test_recheck_tells_a_fix_from_a_bug_that_remains(engine, load_engine, clean_builds):
     analysis = analyze_witness(engine, "memo-size-cap")
     request = RecheckRequest(analysis.cause, (analysis.minimized,), 1, 200_000)
-    assert engine.recheck(request, engine.builds).reproduction.height == analysis.minimized.height
-    fixed = load_engine(clean_builds).recheck(request, engine.builds)
+    assert engine.recheck(request, engine.simulator.builds).reproduction.height == analysis.minimized.height
+    fixed = load_engine(clean_builds).recheck(request, engine.simulator.builds)
     assert (fixed.reproduction, fixed.candidates, fixed.inconclusive_reasons) == (None, (), ())
     assert fixed.statistics.scenario_count > 10
 

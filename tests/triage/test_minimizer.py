@@ -12,12 +12,15 @@ from forkhunt.engine.local import LocalEngine
 from forkhunt.files.plugins import load_protocol
 from forkhunt.fuzzer.faults import FaultGenerator
 from forkhunt.model.scenario import Crash, Drop, Forge, Match, Pause, Rule, Scenario, Submit
+from forkhunt.observers.deviations import run_with_shadows
+from forkhunt.observers.leaders import observe_leaders
 from forkhunt.protocols.nerova.inputs.forgery import BlockChoice, ForgedVotes
 from forkhunt.protocols.nerova.inputs.genesis import Genesis, ProposerChoice
 from forkhunt.protocols.nerova.inputs.transaction_types import Step, Transaction, create_submit
+from forkhunt.simulator.result import Hit
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.triage.minimize import minimizer
-from forkhunt.triage.minimize.goals import DivergenceGoal, Goal, Hit
+from forkhunt.triage import tuning
+from forkhunt.triage.minimize.goals import DivergenceGoal, Goal
 from forkhunt.triage.minimize.minimizer import Minimizer
 from forkhunt.triage.minimize.node_merging import classify_nodes, merge_nodes, rank_nodes
 from forkhunt.triage.minimize.simplification import shift_heights, simplify_header
@@ -55,7 +58,7 @@ def add_noise(scenario: Scenario, heights: int, count: int) -> Scenario:
 
 def minimize_divergence(simulator: Simulator, scenario: Scenario, height: int) -> tuple[Scenario, int]:
     """Return the minimal scenario and the number of candidates."""
-    result = simulator.run(scenario)
+    result = simulator.run(scenario, observers=[observe_leaders])
     assert result.divergences[0].height == height
     goal = DivergenceGoal(simulator, Hit(scenario, result, result.divergences[0]))
     search = Minimizer(goal)
@@ -166,16 +169,12 @@ def test_restarted_minimization_gives_the_same_result(
     assert LocalEngine(simulator).analyze(candidate, ()) == expected
 
 
-def test_leaders_of_the_last_run_need_no_second_run(clean_simulator: Simulator) -> None:
+def test_leaders_are_observed_with_and_without_shadows(clean_simulator: Simulator) -> None:
     scenario = create_scenario(4, heights=3, genesis=Genesis(proposers=(ProposerChoice(3, 0, (2,)),)))
-    clean_simulator.run(scenario, stop_event_count=10)
-    assert clean_simulator.list_leaders(scenario, 3) == {0: 2}
-
-    clean_simulator.run(scenario, has_shadows=True)
-    event_count = clean_simulator.executed_event_count
-
-    assert clean_simulator.list_leaders(scenario, 3) == {0: 2}
-    assert clean_simulator.executed_event_count == event_count
+    for nodes in ((), range(4)):
+        assert run_with_shadows(clean_simulator, scenario, nodes, observers=[observe_leaders]).leaders[3] == {
+            0: 2
+        }
 
 
 def test_crash_of_many_nodes_shrinks_to_one_atom(load_simulator: LoadSimulator) -> None:
@@ -202,11 +201,11 @@ class PredicateGoal(Goal):
         return is_met
 
 
-@pytest.mark.parametrize("max_run_count", [0, minimizer.MAX_RUN_COUNT])
+@pytest.mark.parametrize("max_run_count", [0, tuning.MAX_RUN_COUNT])
 def test_no_atom_is_removable_even_without_a_budget(
     clean_simulator: Simulator, monkeypatch: pytest.MonkeyPatch, max_run_count: int
 ) -> None:
-    monkeypatch.setattr(minimizer, "MAX_RUN_COUNT", max_run_count)
+    monkeypatch.setattr(tuning, "MAX_RUN_COUNT", max_run_count)
     pauses = tuple(Pause(nodes=(0,), duration_ms=duration_ms) for duration_ms in range(1, 9))
 
     def is_met(scenario: Scenario) -> bool:
@@ -226,7 +225,7 @@ def test_no_atom_is_removable_even_without_a_budget(
     assert goal.scenario.rules == (pauses[-1], Crash(nodes=(2,)))
 
 
-@pytest.mark.parametrize("max_run_count", [0, minimizer.MAX_RUN_COUNT])
+@pytest.mark.parametrize("max_run_count", [0, tuning.MAX_RUN_COUNT])
 @pytest.mark.parametrize(
     ("low_durations", "expected_durations"), [({1, 2}, {2}), ({1}, {1, 2})], ids=["fewer", "more"]
 )
@@ -237,7 +236,7 @@ def test_atoms_that_the_real_height_needs_decide_the_result(
     low_durations: set[int],
     expected_durations: set[int],
 ) -> None:
-    monkeypatch.setattr(minimizer, "MAX_RUN_COUNT", max_run_count)
+    monkeypatch.setattr(tuning, "MAX_RUN_COUNT", max_run_count)
 
     def get_durations(scenario: Scenario) -> set[int]:
         return {rule.duration_ms for rule in scenario.rules if isinstance(rule, Pause)}

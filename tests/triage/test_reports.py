@@ -9,6 +9,7 @@ from forkhunt.model.finding import KnownReport
 from forkhunt.model.scenario import Crash, Drop, Match, Scenario, Submit
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.model.work import RerunRequest
+from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.protocols.nerova.attack.forgeries import replace_proposal
 from forkhunt.protocols.nerova.inputs.forgery import BlockChoice
 from forkhunt.protocols.nerova.inputs.genesis import Genesis
@@ -84,7 +85,7 @@ def test_known_stall_hides_only_that_of_its_own_build(load_patched, known_client
     simulator = load_patched("halt-on-transaction").simulator
     collector = ReportCollector(simulator, [KnownReport("stall", "earlier", known_client)])
     collector.add_run(WITH_TRANSACTION, simulator.run(WITH_TRANSACTION))
-    assert [report.client for report in collector.reports] == expected
+    assert [report.client for report, _ in collector.reports] == expected
 
 
 def test_build_that_only_writes_its_disk_differently_is_not_reported(load_patched):
@@ -103,7 +104,7 @@ def test_build_that_only_writes_its_disk_differently_is_not_reported(load_patche
         for disk in ("lose", "keep")
         for down_ms in (1, 500)
     ]
-    results = [engine.simulator.run(scenario, has_shadows=True) for scenario in scenarios]
+    results = [run_with_shadows(engine.simulator, scenario) for scenario in scenarios]
     assert any(result.deviations for result in results)
     assert not any(map(list, map(list_confirmed_deviations, scenarios, results)))
     assert submit_scenarios(engine, *scenarios) == ()

@@ -6,13 +6,16 @@ from typing import Final, NamedTuple
 
 from msgspec import structs
 
+from forkhunt.explain.wording import format_labels
 from forkhunt.model import abi
 from forkhunt.model.build import Build
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import SCENARIO_VERSION, Crash, Match, Rule, Scenario
+from forkhunt.observers.headers import decode_header
+from forkhunt.observers.symptoms import compare_values
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator, create_simulator
-from forkhunt.simulator.trace import Step
+from forkhunt.simulator.trace import TraceStep
 
 CANDIDATE: Final = "candidate"
 
@@ -109,9 +112,7 @@ def _find_problem(result: RunResult, scenario: Scenario, protocol: Protocol) -> 
         return f"node {report.node} ({report.client}) finalized two values at height {report.height}"
     if result.divergences:
         height, (left, right, *_) = result.divergences[0]
-        difference = protocol.describe_value_difference(
-            (left.value, left.detail), (right.value, right.detail)
-        )
+        difference = format_labels(compare_values(protocol, left, right))
         sides = " and ".join("/".join(side.clients) for side in (left, right))
         return f"{sides} differ at height {height}: {difference}"
     if result.ending != "finished":
@@ -126,10 +127,9 @@ def _find_header_problem(protocol: Protocol, messages: Sequence[bytes]) -> str |
     for message in messages:
         if len(message) < layout.size:
             return f"a message has {len(message)} bytes, but the header needs {layout.size}"
-        if (code := message[layout.type_offset]) not in protocol.message_types.values():
+        code, height, round_number = decode_header(layout, message)
+        if code not in protocol.message_types.values():
             return f"a message has the type {code} at offset {layout.type_offset}, which message_types lacks"
-        height = int.from_bytes(message[layout.height_offset :][:8], "little")
-        round_number = int.from_bytes(message[layout.round_offset :][:4], "little")
         if max(height, round_number) > _MAX_HEADER_VALUE:
             return (
                 f"a message has the height {height} at offset {layout.height_offset} and the round "
@@ -144,7 +144,7 @@ def _find_header_problem(protocol: Protocol, messages: Sequence[bytes]) -> str |
 def _check_headers(simulator: Simulator, scenario: Scenario) -> CheckResult:
     """Rules select messages by their headers, so with wrong ones a campaign injects few of its faults."""
     name = "sends valid headers"
-    steps: list[Step] = []
+    steps: list[TraceStep] = []
     simulator.run(scenario, on_step=steps.append)
     messages = [payload for step in steps for kind, _, payload in step.outputs if kind == abi.SEND]
     if problem := _find_header_problem(simulator.protocol, messages):

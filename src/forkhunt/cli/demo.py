@@ -3,7 +3,7 @@
 import tempfile
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Annotated, Any, Final
+from typing import Annotated, Final
 
 import typer
 
@@ -12,10 +12,8 @@ from forkhunt.builder.recipes import load_recipe, resolve_protocol_name
 from forkhunt.cli.bundles import EXIT_NOT_REPRODUCED
 from forkhunt.cli.cluster_options import JobsOption
 from forkhunt.cli.output import JsonOption, print_json, print_progress, print_text
-from forkhunt.cli.replay import count_reproduced
 from forkhunt.cli.run import describe_result, format_result, run_with_progress
 from forkhunt.cluster.admin.local_run import CampaignResult
-from forkhunt.explain.outcome import format_result as format_replay
 from forkhunt.triage.opened_bundle import use_bundle
 
 REPLAY_COUNT: Final = 100
@@ -32,6 +30,9 @@ def run_demo(
     as_json: JsonOption = False,
 ) -> None:
     """Find seeded bugs, replay one, and verify the fixes. Exits with 3 if a step has another outcome."""
+    from forkhunt.explain.replay import describe_replay
+    from forkhunt.triage.replay import replay_bundle
+
     directory = directory or Path(tempfile.mkdtemp(prefix="forkhunt-demo-"))
     demo = load_recipe(resolve_protocol_name(None)).demo
     show = print_progress if as_json else print_text
@@ -51,8 +52,10 @@ def run_demo(
     if seeded.findings:
         bundle_path = seeded.bundles[seeded.findings[0].id]
         show(f"\n== 2. forkhunt replay {bundle_path} --minimized --repeat {REPLAY_COUNT}\n")
-        replay, text = _replay_bundle(bundle_path)
-        show(text)
+        with use_bundle(bundle_path, prefers_minimized=True) as opened:
+            output, lines = describe_replay(opened, replay_bundle(opened, opened.bundle.builds, REPLAY_COUNT))
+        replay = {"bundle": bundle_path} | {key: output[key] for key in ("replay_count", "reproduced_count")}
+        show("\n".join(lines))
 
     show("\n== 3. A campaign on the fixed clients\n")
     fixed = run_release("fixed", (), demo.fixed_scenarios)
@@ -80,17 +83,3 @@ def run_demo(
             f"error: expected blocked, {REPLAY_COUNT} equal replays, and clean; got {verdicts} and {replay}"
         )
         raise typer.Exit(EXIT_NOT_REPRODUCED)
-
-
-def _replay_bundle(path: Path) -> tuple[dict[str, Any], str]:
-    from forkhunt.simulator.simulator import create_simulator
-
-    with use_bundle(path, prefers_minimized=True) as opened:
-        simulator = create_simulator(opened.protocol, opened.bundle.builds)
-        results = [simulator.run(opened.scenario) for _ in range(REPLAY_COUNT)]
-        reproduced_count = count_reproduced(simulator, opened, results, is_own_builds=True)
-    lines = format_replay(results[0], opened.scenario, opened.protocol)
-    lines.append(f"Reproduced in {reproduced_count} of {REPLAY_COUNT} replays.")
-    return {"bundle": path, "replay_count": REPLAY_COUNT, "reproduced_count": reproduced_count}, "\n".join(
-        lines
-    )

@@ -4,6 +4,7 @@ import secrets
 from pathlib import Path
 from typing import Annotated, Literal
 
+import msgspec
 import typer
 
 from forkhunt.cli import cluster_options as options
@@ -12,6 +13,7 @@ from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.admin.export import open_exporter
 from forkhunt.cluster.admin.text import format_finding, format_report
 from forkhunt.cluster.api import BuildSet, Decision, DecisionRequest
+from forkhunt.explain.wording import convert_cause
 from forkhunt.files.bundle import BUNDLE_SUFFIX
 
 app = typer.Typer()
@@ -51,18 +53,19 @@ def show_finding(
         _show_report(client, item, as_json)
         return
     detail = client.get_finding(item, campaign)
+    cause = convert_cause(detail.cause)
     split = zip(detail.minimized.values, detail.minimized.clients, strict=False)
     lines = [
         format_finding(detail.finding),
         f"signature: {detail.cause.signature}",
-        f"deviation: {detail.cause.deviation}",
-        f"trigger: {', '.join(detail.cause.trigger) or 'none'}",
+        f"deviation: {cause['deviation']}",
+        f"trigger: {', '.join(cause['trigger']) or 'none'}",
         *(f"finalized by {', '.join(clients)}: {value}" for value, clients in split),
         *_format_builds(detail.build_set),
         f"replayed by: {', '.join(detail.confirmed_by)}",
         *map(_format_decision, detail.decisions),
     ]
-    output.print_result(detail, "\n".join(lines), as_json)
+    output.print_result(msgspec.to_builtins(detail) | {"cause": cause}, "\n".join(lines), as_json)
 
 
 @app.command("export")

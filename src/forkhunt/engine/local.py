@@ -1,136 +1,130 @@
 """The engine: runs each kind of work unit on one set of builds."""
 
-import math
 from collections.abc import Mapping, Sequence
-from typing import Final
 
 from msgspec import structs
 
+from forkhunt.explain.replay import format_fix_reasons
+from forkhunt.explain.wording import add_report_message, format_nondeterminism, format_summary
 from forkhunt.files.plugins import load_protocol
-from forkhunt.fuzzer.search import Search
-from forkhunt.fuzzer.steering import Steering
+from forkhunt.fuzzer.loop import ClusterStage, run_stages
+from forkhunt.model import work
 from forkhunt.model.build import Build
 from forkhunt.model.finding import Cause, Report, Reproduction
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
-from forkhunt.model.work import (
-    Analysis,
-    AuditSample,
-    Confirmation,
-    ExploreRequest,
-    ExploreResult,
-    RecheckRequest,
-    RecheckResult,
-    RerunRequest,
-)
-from forkhunt.simulator.simulator import Simulator, create_simulator
+from forkhunt.observers.leaders import observe_leaders
+from forkhunt.simulator.result import Hit
+from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator, create_simulator
 from forkhunt.triage import reproduction as replays
+from forkhunt.triage import tuning
 from forkhunt.triage.analysis import analyze_hit
 from forkhunt.triage.fix_verification import FixVerifier
-from forkhunt.triage.inputs.replay import use_recorded_inputs
-from forkhunt.triage.minimize.goals import Hit
+from forkhunt.triage.inputs.replay import apply_recorded_inputs
 from forkhunt.triage.minimize.reports import minimize_report
 from forkhunt.triage.rerun import rerun_scenarios
 from forkhunt.triage.unit_result import UnitResultBuilder
-
-# (is_fork, share of the full units that send such a doubtful duplicate to analysis). A fork's analysis
-# costs about a fifth of a unit, and that of a difference in execution a twentieth.
-_PROMOTION_SHARES: Final = ((True, 0.6), (False, 1.0), (False, 0.5))
 
 
 class LocalEngine:
     """The `Engine` of model/work.py, on a simulator in this process."""
 
-    def __init__(self, simulator: Simulator, builds: Mapping[str, Build] | None = None) -> None:
-        """Only rechecks and reruns need the `builds` of `simulator`."""
-        self.simulator, self.builds = simulator, builds or {}
+    def __init__(self, simulator: Simulator) -> None:
+        self.simulator = simulator
 
-    def explore(self, request: ExploreRequest) -> ExploreResult:
+    def explore(self, request: work.ExploreRequest) -> work.ExploreResult:
         """Generate and run scenarios."""
-        search = Search(self.simulator, request.seed, request.options, request.corpus, request.known)
-        steering = Steering(search.random, self.simulator.protocol, request.known)
-        tally = UnitResultBuilder(self.simulator, request.known, request.known_reports)
-        divisor = max(runtime.budget_divisor for runtime in self.simulator.runtimes.values())
-        event_budget = math.ceil(request.event_budget / divisor)
-        cost_limit = tally.compute_cost() + event_budget
-        samples: list[AuditSample] = []
-        retry: Scenario | None = None
-        while (
-            tally.compute_cost() < cost_limit
-            and tally.counts["scenario_count"] != request.scenario_limit
-            and len(tally.candidates) < request.candidate_limit
-        ):
-            scenario = retry or steering.choose_scenario(search.choose_scenario)
-            result = search.run_scenario(scenario)
-            causes = tally.add_run(scenario, result, is_unique=True)
-            for cause in causes:
-                search.record_divergence(cause)
-                if cause is not None:
-                    steering.record_hit(cause)
-            retry = (
-                steering.choose_retry(scenario, causes[0], result.divergences[0].height) if causes else None
-            )
-            if not samples:
-                samples.append(
-                    AuditSample(encode_scenario(scenario), result.trace_digest, result.step_digests)
-                )
-        spent_share = 1 - (cost_limit - tally.compute_cost()) / max(1, event_budget)
-        for is_fork, share in _PROMOTION_SHARES:
-            if search.random.random() < share * spent_share:
-                tally.promote_doubtful_hit(search.random, is_fork=is_fork)
-        return structs.replace(
-            tally.create_result(), corpus=tuple(search.new_entries), audit_samples=tuple(samples)
-        )
+        builder = UnitResultBuilder(self.simulator, request.known, request.known_reports)
+        stage = ClusterStage(request, builder)
+        spent_share = run_stages({stage: 1.0}, request, builder)
+        for is_fork, probability in tuning.PROMOTION_PROBABILITIES:
+            if stage.search.random.random() < probability * spent_share:
+                builder.promote_ambiguous_hit(stage.search.random, is_fork=is_fork)
+        corpus = tuple(stage.search.new_entries)
+        return structs.replace(_create_result(builder), corpus=corpus, audit_samples=stage.audit_samples)
 
-    def run_scenarios(self, scenarios: Sequence[bytes], known: Sequence[Cause]) -> ExploreResult:
+    def run_scenarios(self, scenarios: Sequence[bytes], known: Sequence[Cause]) -> work.ExploreResult:
         """Run scenarios that a user submitted."""
-        tally = UnitResultBuilder(self.simulator, known)
+        builder = UnitResultBuilder(self.simulator, known)
         for encoded in scenarios:
             scenario = decode_scenario(encoded, self.simulator.protocol)
-            tally.run_scenario(scenario, has_shadows=True)
-        tally.promote_doubtful_hits()
-        return tally.create_result()
+            builder.add_rerun(scenario, self.simulator.run(scenario), has_shadows=True)
+        builder.promote_ambiguous_hits()
+        return _create_result(builder)
 
-    def analyze(self, candidate: Reproduction, known: Sequence[Cause]) -> Analysis:
+    def analyze(self, candidate: Reproduction, known: Sequence[Cause]) -> work.Analysis:
         """Attribute `candidate` to a known cause, or minimize it and derive its signature."""
-        simulator = self.simulator
-        with use_recorded_inputs(simulator, candidate.scenario, candidate.inputs) as scenario:
-            result = simulator.run(scenario)
-            divergence = replays.find_divergence(result, candidate)
-            if divergence is None or not replays.is_reproduced(result, candidate):
-                return Analysis(report=replays.report_nondeterminism(simulator, candidate.scenario))
-            return analyze_hit(simulator, Hit(scenario, result, divergence), known)
+        simulator, scenario = apply_recorded_inputs(self.simulator, candidate.scenario, candidate.inputs)
+        result = simulator.run(scenario, observers=[observe_leaders])
+        divergence = replays.find_divergence(result, candidate)
+        if divergence is None or not replays.is_reproduced(result, candidate):
+            return work.Analysis(report=_report_nondeterminism(simulator, scenario))
+        analysis, primary_cause = analyze_hit(simulator, Hit(scenario, result, divergence), known)
+        summary = primary_cause.summary or format_summary(primary_cause)
+        return structs.replace(
+            analysis, cause=analysis.cause and structs.replace(analysis.cause, summary=summary)
+        )
 
-    def confirm(self, reproduction: Reproduction, replay_count: int) -> Confirmation:
-        """Replay `reproduction`. The caller provides the fresh process."""
-        return replays.confirm_reproduction(self.simulator, reproduction, replay_count)
+    def confirm(self, reproduction: Reproduction, replay_count: int) -> work.Confirmation:
+        """Replay `reproduction`, from its recorded inputs. The caller provides the fresh process."""
+        simulator, scenario = apply_recorded_inputs(
+            self.simulator, reproduction.scenario, reproduction.inputs
+        )
+        results = (simulator.run(scenario) for _ in range(replay_count))
+        reproduced_count = sum(replays.is_reproduced(result, reproduction) for result in results)
+        report = None
+        if reproduced_count < replay_count:
+            report = structs.replace(_report_nondeterminism(simulator, scenario), inputs=reproduction.inputs)
+        return work.Confirmation(replay_count, reproduced_count, report)
 
-    def audit(self, sample: AuditSample) -> Report | None:
+    def audit(self, sample: work.AuditSample) -> Report | None:
         """Repeat a run, and return a nondeterminism report if its trace differs."""
-        return replays.audit_run(self.simulator, sample)
+        scenario = decode_scenario(sample.scenario, self.simulator.protocol)
+        if self.simulator.run(scenario).trace_digest == sample.trace_digest:
+            return None
+        report = _report_nondeterminism(self.simulator, scenario, sample.step_digests)
+        return replays.attach_report_inputs(self.simulator, report)
 
     def minimize_report(self, report: Report) -> Report:
         """Return the blocking `report` with a `minimized_scenario`, which is its own if none is smaller."""
         return replays.attach_report_inputs(self.simulator, minimize_report(self.simulator, report))
 
-    def recheck(self, request: RecheckRequest, old_builds: Mapping[str, Build]) -> RecheckResult:
+    def recheck(self, request: work.RecheckRequest, old_builds: Mapping[str, Build]) -> work.RecheckResult:
         """Test whether a finding that was saved on `old_builds` is fixed on these builds."""
-        verifier = FixVerifier(self.simulator, self.builds, old_builds)
+        verifier = FixVerifier(self.simulator, old_builds)
         check = verifier.verify_fix(request.cause, request.forms, request.event_budget, request.seed)
-        result = check.tally.create_result()
+        result = _create_result(check.builder)
         reproduction = (
             replays.attach_inputs(self.simulator, result.duplicates[0].sample) if result.duplicates else None
         )
-        reasons = () if reproduction else tuple(check.reasons)
-        found = RecheckResult(result.statistics, reproduction, result.candidates, result.reports)
-        return structs.replace(found, cause=check.cause, inconclusive_reasons=reasons)
+        reasons = () if reproduction else tuple(format_fix_reasons(check))
+        return work.RecheckResult(
+            result.statistics, reproduction, result.candidates, result.reports, check.cause, reasons
+        )
 
-    def rerun(self, request: RerunRequest) -> ExploreResult:
+    def rerun(self, request: work.RerunRequest) -> work.ExploreResult:
         """Run earlier hits, submitted scenarios or reports, with each build in each role it may have."""
-        digests = {name: build.digest for name, build in self.builds.items()}
-        return rerun_scenarios(self.simulator, digests, request).create_result()
+        return _create_result(rerun_scenarios(self.simulator, request))
+
+
+def _create_result(builder: UnitResultBuilder) -> work.ExploreResult:
+    return work.ExploreResult(
+        builder.create_statistics(),
+        candidates=tuple(builder.candidates),
+        duplicates=builder.list_duplicates(),
+        reports=tuple(map(add_report_message, builder.collector.reports)),
+    )
+
+
+def _report_nondeterminism(
+    simulator: Simulator, scenario: Scenario, step_digests: bytes | None = None
+) -> Report:
+    step = replays.find_nondeterministic_step(simulator, scenario, step_digests)
+    client, message = step.client if step else None, format_nondeterminism(scenario.clients, step)
+    key = client or "unattributed"
+    return Report("nondeterminism", key, client, message, encode_scenario(scenario), SIMULATOR_VERSION)
 
 
 def create_engine(protocol_name: str, builds: Mapping[str, Build]) -> LocalEngine:
     """Load `builds`, by client name. A corrupt one raises InputError."""
-    return LocalEngine(create_simulator(load_protocol(protocol_name), builds), builds)
+    return LocalEngine(create_simulator(load_protocol(protocol_name), builds))

@@ -3,23 +3,31 @@
 import shlex
 from collections.abc import Sequence
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, Final, NamedTuple
 
-from forkhunt.explain.difference import Comparison, Difference, find_difference
+from forkhunt.explain.difference import Comparison, Difference, compare_builds, find_difference
 from forkhunt.explain.liveness import explain_liveness
 from forkhunt.explain.node_view import format_node_view
-from forkhunt.explain.outcome import format_divergence, format_result
+from forkhunt.explain.outcome import convert_result, format_divergence, format_result
 from forkhunt.explain.rules import format_cluster, format_rules
 from forkhunt.explain.steps import RecordDecoder
 from forkhunt.explain.timeline import Event, TimelineRecorder
+from forkhunt.explain.wording import convert_cause, convert_deviation, format_behavior
 from forkhunt.model import abi
 from forkhunt.model.formatter import format_nodes
+from forkhunt.model.scenario_codec import format_scenario
+from forkhunt.model.text import escape_line
+from forkhunt.observers.symptoms import list_symptoms
+from forkhunt.simulator.history import MessageHistory
 from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.result import RunResult
+from forkhunt.simulator.run import Run
 from forkhunt.simulator.simulator import Simulator, create_simulator
-from forkhunt.simulator.trace import Step
+from forkhunt.simulator.trace import TraceStep
 from forkhunt.triage.opened_bundle import OpenBundle
-from forkhunt.triage.symptoms import list_symptoms
+from forkhunt.triage.reports import find_reported_deviation, run_report_scenario
+
+_MAX_LINE_LENGTH: Final = 320
 
 
 class Section(NamedTuple):
@@ -56,11 +64,25 @@ def explain_bundle(opened: OpenBundle, path: Path) -> Explanation:
     """Explain the scenario of `opened`, which was read from `path`."""
     bundle, protocol, reproduction, scenario = opened
     simulator, decoder = create_simulator(protocol, bundle.builds), RecordDecoder(protocol, scenario)
-    result = simulator.run(scenario)
+    execution: list[str] = []
+
+    def observe_execution(run: Run, result: RunResult) -> RunResult:
+        if reproduction and (divergence := result.get_divergence(reproduction.height)):
+            execution.extend(_explain_execution(run, decoder, divergence))
+        return result
+
+    result = simulator.run(scenario, observers=[observe_execution])
     divergence = result.get_divergence(reproduction.height) if reproduction else None
-    execution = _explain_execution(simulator, decoder, divergence) if divergence else []
-    suspects = bundle.cause.clients if bundle.cause else ()
-    difference = find_difference(simulator, decoder, divergence, suspects) if divergence else None
+    difference = None
+    if divergence is not None:
+        difference = find_difference(
+            simulator, decoder, divergence, bundle.cause.clients if bundle.cause else ()
+        )
+    elif (report := bundle.report) and report.kind == "deviation":
+        deviation = find_reported_deviation(
+            scenario, run_report_scenario(simulator, scenario, report), report
+        )
+        difference = deviation and compare_builds(simulator, decoder, scenario, deviation)
 
     node, time_ms, heights = _choose_focus(simulator, opened, result, divergence, difference)
     recorder = TimelineRecorder(decoder, heights, node)
@@ -75,15 +97,15 @@ def explain_bundle(opened: OpenBundle, path: Path) -> Explanation:
     outcome = (
         format_divergence(divergence, protocol) if divergence else format_result(result, scenario, protocol)
     )
-    form = "Minimal" if opened.is_minimized else "Original"
+    adjective = "Minimal" if opened.is_minimized else "Original"
     sections = [
         _format_heading(opened),
         Section(outcome[0], [line.removeprefix("  ") for line in outcome[1:]], 40)
         if divergence
         else Section("Outcome:", "\n".join(outcome).split("\n"), 40),
-        Section("Why it did not finish:", explain_liveness(simulator, scenario, result, bundle.builds), 8),
+        Section("Why it did not finish:", explain_liveness(simulator, scenario, result), 8),
         Section(
-            f"{form} scenario (h is height, r is round):",
+            f"{adjective} scenario (h is height, r is round):",
             format_cluster(scenario) + format_rules(decoder.formatter, result.fired_rules),
             14,
         ),
@@ -111,16 +133,39 @@ def explain_bundle(opened: OpenBundle, path: Path) -> Explanation:
     )
 
 
-def _explain_execution(simulator: Simulator, decoder: RecordDecoder, divergence: Divergence) -> list[str]:
-    """Call it right after the run that gave `divergence`, whose messages it reads."""
-    if list_symptoms(simulator.protocol, divergence)[0].is_fork:
+def convert_explanation(opened: OpenBundle, explanation: Explanation) -> dict[str, Any]:
+    """Return the JSON object for `explanation` (docs/commands.md)."""
+    bundle, report = opened.bundle, opened.bundle.report
+    return convert_result(explanation.result, explanation.divergence) | {
+        "finding_id": bundle.finding_id,
+        "cause": bundle.cause and convert_cause(bundle.cause),
+        "report": report and {"kind": report.kind, "client": report.client, "message": report.message},
+        "minimized": opened.is_minimized,
+        "scenario": format_scenario(opened.scenario),
+        "deviation": explanation.difference and convert_deviation(explanation.difference.deviation),
+        "sections": [{"title": section.title, "lines": section.lines} for section in explanation.sections],
+    }
+
+
+def format_explanation(explanation: Explanation) -> str:
+    """Return one screen of text."""
+
+    def format_line(line: str) -> str:
+        return escape_line(line[:_MAX_LINE_LENGTH]) + ("... (see --json)" if line[_MAX_LINE_LENGTH:] else "")
+
+    paragraphs = ([each.title, *each.select_lines(each.line_limit)] for each in explanation.sections)
+    return "\n\n".join("\n  ".join(map(format_line, lines)) for lines in paragraphs)
+
+
+def _explain_execution(run: Run, decoder: RecordDecoder, divergence: Divergence) -> list[str]:
+    if list_symptoms(run.protocol, divergence)[0].is_fork:
         return []
     sides = divergence.sides
     labels = [", ".join(side.clients) for side in sides]
     if len(set(labels)) < len(labels):
         labels = [format_nodes(side.nodes) for side in sides]
     values = {label: (side.value, side.detail) for label, side in zip(labels, sides, strict=True)}
-    return decoder.formatter.explain_execution(simulator.get_history(), divergence.height, values)
+    return decoder.formatter.explain_execution(MessageHistory(run.memory), divergence.height, values)
 
 
 def _choose_focus(
@@ -131,9 +176,13 @@ def _choose_focus(
     difference: Difference | None,
 ) -> tuple[int, int | None, range]:
     """Return the node whose view is the evidence, the time at which that ends, and the heights to show."""
-    if divergence is not None and difference is not None:
+    if difference is not None:
         deviation = difference.deviation
-        return deviation.node, deviation.time_ms, range(deviation.height, divergence.height + 1)
+        return (
+            deviation.node,
+            deviation.time_ms,
+            range(deviation.height, (divergence or deviation).height + 1),
+        )
     if divergence is not None:
         node = min(divergence.sides, key=lambda side: len(side.nodes)).nodes[0]
         return node, None, range(max(1, divergence.height - 1), divergence.height + 1)
@@ -159,7 +208,7 @@ def _find_finalized_height(simulator: Simulator, opened: OpenBundle, node: int) 
     """A result has no height for a node that failed."""
     heights = [0]
 
-    def collect_heights(step: Step) -> None:
+    def collect_heights(step: TraceStep) -> None:
         for kind, _, payload in step.outputs if step.node == node else ():
             if kind == abi.FINALIZE:
                 heights.append(abi.FINALIZE_HEADER.unpack_from(payload)[0])
@@ -189,7 +238,7 @@ def _format_difference(difference: Difference) -> Section:
         for line in _format_comparison(comparison)
     ]
     clients, other_clients = ", ".join(deviation.clients), ", ".join(deviation.other_clients)
-    summary = f"{clients} {deviation.behavior}; {other_clients} would not."
+    summary = f"{clients} {format_behavior(deviation.behavior)}; {other_clients} would not."
     title = (
         f"First difference, with the inputs of node {deviation.node} ({deviation.client}) fed to each build:"
     )

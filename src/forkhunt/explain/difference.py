@@ -1,15 +1,16 @@
 """The first point where builds behaved differently on equal inputs."""
 
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
-from forkhunt.explain.steps import Record, RecordDecoder
+from forkhunt.explain.steps import RecordDecoder
 from forkhunt.model import abi
+from forkhunt.model.behavior import Deviation
 from forkhunt.model.scenario import Scenario
-from forkhunt.simulator.deviations import FINALIZATION_PREFIX, Deviation
+from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.simulator.trace import Step
+from forkhunt.simulator.trace import AbiRecord, TraceStep
 from forkhunt.triage.attribution import find_causal_deviation, truncate_scenario
 
 
@@ -30,8 +31,6 @@ class Difference(NamedTuple):
     deviation: Deviation
     state: Comparison | None
     output: Comparison | None
-    # Of the deviating output.
-    payload: bytes = b""
 
 
 def find_difference(
@@ -44,25 +43,35 @@ def find_difference(
         return None
     if deviation.client not in suspects:
         deviation = _mirror_deviation(simulator, scenario, deviation, suspects)
+    return compare_builds(simulator, decoder, scenario, deviation)
+
+
+def compare_builds(
+    simulator: Simulator, decoder: RecordDecoder, scenario: Scenario, deviation: Deviation
+) -> Difference:
+    """Return what each build does in the step of `deviation`, which a run of `scenario` with shadows has."""
     node, time_ms = deviation.node, deviation.time_ms
-    steps: list[Step] = []
-    simulator.run(
-        scenario,
-        has_shadows=True,
-        shadowed_nodes={node},
-        on_step=lambda step: steps.append(step) if step.node == node and step.time_ms <= time_ms else None,
+    steps: list[TraceStep] = []
+
+    def collect_step(step: TraceStep) -> None:
+        if step.node == node and step.time_ms <= time_ms:
+            steps.append(step)
+
+    run_with_shadows(simulator, scenario, {node}, on_step=collect_step)
+    indexes = (
+        index
+        for index, step in enumerate(steps)
+        if step.time_ms == time_ms and any(payload == deviation.payload for _, _, payload in step.outputs)
     )
-    found = _find_deviating_output(decoder, steps, deviation)
-    if found is None:
+    if (index := next(indexes, None)) is None:
         return Difference(deviation, None, None)
-    index, payload = found
     reactions = {
         client: "; ".join(decoder.format_record(node, record) for record in _select_visible(outputs))
         or "sends and finalizes nothing"
         for client, outputs in _get_outputs(steps[index]).items()
     }
     state = _compare_states(decoder, steps[:index], deviation)
-    return Difference(deviation, state, _create_comparison(decoder, steps[index], reactions), payload)
+    return Difference(deviation, state, _create_comparison(decoder, steps[index], reactions))
 
 
 def _mirror_deviation(
@@ -71,7 +80,7 @@ def _mirror_deviation(
     """Return the same disagreement as a suspect's node shows it. Each side deviates from the other."""
     mirrored = (
         other
-        for other in simulator.run(scenario, has_shadows=True).deviations
+        for other in run_with_shadows(simulator, scenario).deviations
         if other.client in suspects
         and other.client in deviation.other_clients
         and other.height == deviation.height
@@ -79,33 +88,17 @@ def _mirror_deviation(
     return next((other for other in mirrored if other.is_decisive == deviation.is_decisive), deviation)
 
 
-def _get_outputs(step: Step) -> dict[str, list[Record]]:
+def _get_outputs(step: TraceStep) -> dict[str, list[AbiRecord]]:
     return {step.client: step.outputs, **step.shadow_outputs}
 
 
-def _select_visible(outputs: Iterable[Record]) -> list[Record]:
+def _select_visible(outputs: Iterable[AbiRecord]) -> list[AbiRecord]:
     return [record for record in outputs if record[0] in (abi.SEND, abi.FINALIZE)]
 
 
-def _find_deviating_output(
-    decoder: RecordDecoder, steps: Sequence[Step], deviation: Deviation
-) -> tuple[int, bytes] | None:
-    """Return the step index and the payload of the output of `deviation`."""
-    kind = abi.FINALIZE if deviation.behavior.startswith(FINALIZATION_PREFIX) else abi.SEND
-    position = deviation.height, deviation.round if kind == abi.SEND else 0
-    for index, step in enumerate(steps):
-        others = step.shadow_outputs.get(deviation.other_clients[0], ())
-        for record in step.outputs if step.time_ms == deviation.time_ms else ():
-            if (
-                record[0] == kind
-                and record not in others
-                and decoder.get_position(kind, record[2]) == position
-            ):
-                return index, record[2]
-    return None
-
-
-def _compare_states(decoder: RecordDecoder, steps: Iterable[Step], deviation: Deviation) -> Comparison | None:
+def _compare_states(
+    decoder: RecordDecoder, steps: Iterable[TraceStep], deviation: Deviation
+) -> Comparison | None:
     states: dict[str, str] = {}
     first = None
     # A crash cuts the node's outputs, but not those of its shadows.
@@ -123,7 +116,7 @@ def _compare_states(decoder: RecordDecoder, steps: Iterable[Step], deviation: De
     return first
 
 
-def _create_comparison(decoder: RecordDecoder, step: Step, reactions: Mapping[str, str]) -> Comparison:
+def _create_comparison(decoder: RecordDecoder, step: TraceStep, reactions: Mapping[str, str]) -> Comparison:
     clients_by_reaction: dict[str, list[str]] = {}
     for client, reaction in reactions.items():
         clients_by_reaction.setdefault(reaction, []).append(client)

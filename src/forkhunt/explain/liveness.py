@@ -3,15 +3,14 @@
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
-from msgspec import structs
-
 from forkhunt.model import abi
 from forkhunt.model.formatter import format_nodes
 from forkhunt.model.scenario import Scenario
 from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.simulator.trace import Step
+from forkhunt.simulator.trace import TraceStep
+from forkhunt.triage.substitution import create_uniform_scenario
 
 
 class _Group(NamedTuple):
@@ -21,33 +20,31 @@ class _Group(NamedTuple):
     has_power: bool
 
 
-def explain_liveness(
-    simulator: Simulator, scenario: Scenario, result: RunResult, client_names: Iterable[str]
-) -> list[str]:
-    """Describe where the honest nodes stopped, and how `scenario` ends on each of `client_names` alone."""
+def explain_liveness(simulator: Simulator, scenario: Scenario, result: RunResult) -> list[str]:
+    """Describe where the honest nodes stopped, and how `scenario` ends on each build alone."""
     if result.ending not in ("lag", "stall") or result.divergences or not result.finalized_heights:
         return []
-    return [*_compare_clients(simulator, scenario, client_names), *_locate_nodes(simulator, scenario, result)]
+    return [*_compare_clients(simulator, scenario), *_locate_nodes(simulator, scenario, result)]
 
 
-def _compare_clients(simulator: Simulator, scenario: Scenario, client_names: Iterable[str]) -> list[str]:
-    finishing, stuck = [], []
-    for name in sorted(client_names):
-        result = simulator.run(structs.replace(scenario, clients=(name,) * len(scenario.clients)))
+def _compare_clients(simulator: Simulator, scenario: Scenario) -> list[str]:
+    finishing, stalling = [], []
+    for name in simulator.client_names:
+        result = simulator.run(create_uniform_scenario(scenario, name))
         if result.ending == "finished" and not result.failures:
             finishing.append(name)
         else:
-            stuck.append(name)
+            stalling.append(name)
     if not finishing:
         return [
-            f"No build ({', '.join(stuck)}) finishes this scenario when every node runs it, "
+            f"No build ({', '.join(stalling)}) finishes this scenario when every node runs it, "
             "which points to the protocol or the scenario, not to one client."
         ]
-    if not stuck:
+    if not stalling:
         return [f"Each build ({', '.join(finishing)}) finishes this scenario when every node runs it."]
     return [
         f"The scenario finishes if every node runs {' or '.join(finishing)}, "
-        f"but not if every node runs {' or '.join(stuck)}."
+        f"but not if every node runs {' or '.join(stalling)}."
     ]
 
 
@@ -57,7 +54,7 @@ def _locate_nodes(simulator: Simulator, scenario: Scenario, result: RunResult) -
     last_send_times_ms: dict[int, int] = {}
     values: dict[int, set[bytes]] = {}
 
-    def record_step(step: Step) -> None:
+    def record_step(step: TraceStep) -> None:
         for kind, _, payload in step.outputs if step.node in result.finalized_heights else ():
             if kind == abi.SEND:
                 last_send_times_ms[step.node] = step.time_ms

@@ -1,18 +1,18 @@
-"""The outcome of one simulated run, as JSON and as text."""
-
-from __future__ import annotations
+"""The outcome of one simulated run or one minimization, as JSON and as text."""
 
 from collections.abc import Sequence
 from itertools import zip_longest
-from typing import TYPE_CHECKING, Any, Final
+from typing import Any, Final
 
+from forkhunt.explain.wording import format_labels
+from forkhunt.files.bundle import Bundle
 from forkhunt.model.formatter import format_indexes, format_nodes
-from forkhunt.model.protocol import INSTEAD_OF, Protocol
-from forkhunt.model.scenario import Scenario
-
-if TYPE_CHECKING:
-    from forkhunt.simulator.oracle import Divergence
-    from forkhunt.simulator.result import RunResult
+from forkhunt.model.protocol import Protocol
+from forkhunt.model.scenario import Scenario, count_atoms
+from forkhunt.model.scenario_codec import decode_scenario
+from forkhunt.observers.symptoms import compare_values
+from forkhunt.simulator.oracle import Divergence
+from forkhunt.simulator.result import RunResult
 
 _SHOWN_VALUE_SIZE: Final = 32
 
@@ -52,7 +52,7 @@ def format_result(result: RunResult, scenario: Scenario, protocol: Protocol) -> 
     """Return the lines that describe `result`."""
     lines = [line for divergence in result.divergences for line in format_divergence(divergence, protocol)]
     lines = lines or ["No divergence."]
-    diverging_nodes = {node for found in result.divergences for side in found.sides for node in side.nodes}
+    diverging_nodes = {node for each in result.divergences for side in each.sides for node in side.nodes}
     if labelled := sorted(diverging_nodes.intersection(scenario.byzantine)):
         lines.append(
             f"Byzantine {format_nodes(labelled)} ran an unmodified build, so its execution is compared."
@@ -88,9 +88,10 @@ def format_divergence(divergence: Divergence, protocol: Protocol) -> list[str]:
         lines.append(f"  {value}  {', '.join(side.clients)}: {format_nodes(side.nodes)}")
     differences = set()
     for side in divergence.sides[1:]:
-        text = protocol.describe_value_difference((first.value, first.detail), (side.value, side.detail))
-        # Only this form has a direction.
-        differences.add(f"{text} on {format_nodes(side.nodes)}" if INSTEAD_OF in text else text)
+        difference = compare_values(protocol, first, side)
+        # Only a difference with an expected label has a direction.
+        suffix = f" on {format_nodes(side.nodes)}" if difference.expected_label else ""
+        differences.add(format_labels(difference) + suffix)
     return [*lines, f"  Difference: {'; '.join(sorted(differences))}"]
 
 
@@ -111,3 +112,25 @@ def format_failures(result: RunResult) -> list[str]:
         f"Client failure of {client}, {format_nodes(nodes)}: " + message.rstrip().replace("\n", "\n  ")
         for (client, message), nodes in groups.items()
     ]
+
+
+def describe_minimization(bundle: Bundle, protocol: Protocol) -> tuple[dict[str, Any], str]:
+    """Return the JSON object and the text for the minimized `bundle`."""
+    original, minimized, cause, report = bundle.original, bundle.minimized, bundle.cause, bundle.report
+    if original and minimized and cause:
+        summary, atom_counts = cause.summary, [original.atom_count, minimized.atom_count]
+        text = (
+            f"{summary}\nHeight {minimized.height}: {original.atom_count} atoms and {original.event_count} "
+        )
+        text += f"events, minimized to {minimized.atom_count} and {minimized.event_count}."
+    else:
+        assert report and report.minimized_scenario  # `minimize_bundle` guarantees it.
+        summary, scenarios = report.message.partition("\n")[0], (report.scenario, report.minimized_scenario)
+        atom_counts = [count_atoms(decode_scenario(encoded, protocol).rules) for encoded in scenarios]
+        text = f"Report ({report.kind}): {summary}\n{atom_counts[0]} atoms, minimized to {atom_counts[1]}."
+    output = {
+        "height": minimized and minimized.height,
+        "signature": cause and cause.signature,
+        "summary": summary,
+    }
+    return output | {"atom_count": atom_counts[0], "minimized_atom_count": atom_counts[1]}, text

@@ -114,7 +114,7 @@ def _find_marked_row(explanation: Explanation, rows: Sequence[Row]) -> int | Non
         index
         for index, row in enumerate(rows)
         if (row.event.node, row.event.time_ms, row.event.payload)
-        == (explanation.focus_node, explanation.focus_time_ms, difference.payload)
+        == (explanation.focus_node, explanation.focus_time_ms, difference.deviation.payload)
     )
     return next(marked, None)
 

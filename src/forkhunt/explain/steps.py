@@ -4,13 +4,12 @@ from functools import lru_cache
 from typing import Any, Final
 
 from forkhunt.model import abi
+from forkhunt.model.behavior import Deviation
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario
+from forkhunt.observers.headers import decode_header
 from forkhunt.simulator.history import decode_finalization
-from forkhunt.simulator.trace import Step
-
-# (kind, argument, payload)
-Record = tuple[int, int, bytes]
+from forkhunt.simulator.trace import AbiRecord, TraceStep
 
 # Kind: (its name, the name of its argument).
 _RECORD_NAMES: Final = {
@@ -45,16 +44,14 @@ class RecordDecoder:
         """Return the height and round of a message, or the height of a finalization and 0."""
         if kind == abi.FINALIZE:
             return abi.FINALIZE_HEADER.unpack_from(payload)[0], 0
-        layout = self.protocol.header_layout
-        fields = payload[layout.height_offset :][:8], payload[layout.round_offset :][:4]
-        return int.from_bytes(fields[0], "little"), int.from_bytes(fields[1], "little")
+        return decode_header(self.protocol.header_layout, payload)[1:]
 
     def is_vote(self, message: bytes) -> bool:
         """Test whether `message` has one of the protocol's vote types."""
         layout = self.protocol.header_layout
-        return any(code in layout.vote_types for code in message[layout.type_offset :][:1])
+        return decode_header(layout, message).type in layout.vote_types
 
-    def format_content(self, node: int, record: Record) -> str:
+    def format_content(self, node: int, record: AbiRecord) -> str:
         """Describe the payload of a record of `node`, or return "" if only its bytes can be shown."""
         kind, argument, payload = record
         match kind:
@@ -73,7 +70,7 @@ class RecordDecoder:
                 return f"{_format_position(height, round_number)}, {self.formatter.format_state(code)}"
         return ""
 
-    def format_record(self, node: int, record: Record) -> str:
+    def format_record(self, node: int, record: AbiRecord) -> str:
         """Describe an input, a send or a finalization of `node`, as a predicate."""
         kind, argument, payload = record
         content = self.format_content(node, record)
@@ -88,7 +85,7 @@ class RecordDecoder:
                 return f"is handed {content}"
         return f"handles {content}" if kind == abi.TIMER else "starts"
 
-    def convert_step(self, step: Step) -> dict[str, Any]:
+    def convert_step(self, step: TraceStep) -> dict[str, Any]:
         """Return the JSON object for `step`."""
         fields = step._asdict() | {
             "inputs": [self._convert_record(step.node, record) for record in step.inputs],
@@ -98,7 +95,7 @@ class RecordDecoder:
         del fields["shadow_outputs"]
         return fields
 
-    def _convert_record(self, node: int, record: Record) -> dict[str, Any]:
+    def _convert_record(self, node: int, record: AbiRecord) -> dict[str, Any]:
         kind, argument, payload = record
         name, argument_name = _RECORD_NAMES[kind]
         fields: dict[str, Any] = {"kind": name}
@@ -117,12 +114,17 @@ class RecordDecoder:
         return fields | {"payload": payload.hex()}
 
 
+def get_deviating_record(deviation: Deviation) -> AbiRecord:
+    """Return the output of `deviation`, without its receiver."""
+    return abi.FINALIZE if deviation.behavior.is_finalization else abi.SEND, 0, deviation.payload
+
+
 def _format_position(height: int, round_number: int) -> str:
     """Return a position such as `h3 r0`."""
     return f"h{height} r{round_number}"
 
 
-def format_log_lines(step: Step) -> list[str]:
+def format_log_lines(step: TraceStep) -> list[str]:
     """Return the lines that the client logged in `step`, each with the time and the event count."""
     lines = step.log.decode(errors="replace").splitlines()
     return [f"[{step.time_ms} ms, event {step.event_count}] {line}" for line in lines]

@@ -6,7 +6,7 @@ from typing import Final, Literal, NamedTuple
 from forkhunt.explain.steps import RecordDecoder, format_log_lines
 from forkhunt.model import abi
 from forkhunt.simulator.history import decode_finalization
-from forkhunt.simulator.trace import Step
+from forkhunt.simulator.trace import TraceStep
 
 # A stalled cluster resends for as long as the run lasts, so only the latest events are kept.
 _MAX_EVENT_COUNT: Final = 400_000
@@ -47,7 +47,7 @@ class TimelineRecorder:
         self._finalized_heights: dict[int, int] = {}
         self._sent_hashes: set[int] = set()
 
-    def record_step(self, step: Step) -> None:
+    def record_step(self, step: TraceStep) -> None:
         """Append the events of `step`."""
         node, decoder = step.node, self.decoder
         is_restart = node in self._finalized_heights

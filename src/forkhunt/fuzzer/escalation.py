@@ -13,12 +13,16 @@ from msgspec import structs
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.header import assign_clients, choose_byzantine, generate_seed
 from forkhunt.fuzzer.mutators import Mutator
+from forkhunt.model.behavior import Behavior, Deviation
 from forkhunt.model.finding import Cause
+from forkhunt.model.identity import encode_behavior
 from forkhunt.model.scenario import Network, Scenario, Submit
-from forkhunt.simulator.deviations import FINALIZATION_PREFIX, Deviation
 from forkhunt.simulator.state import FEATURE_CAPACITY
 
+# Enough scenarios to try most of a plug-in's schedules, for a fraction of a work unit.
 _BURST_SIZE: Final = 32
+# One in this many keeps all rules, in case the deviation needs one that no new schedule has.
+_FULL_RULES_INTERVAL: Final = 8
 
 
 class BurstTarget(NamedTuple):
@@ -27,16 +31,15 @@ class BurstTarget(NamedTuple):
     scenario: Scenario
     height: int
     suspect: str
-    behavior: str
+    behavior: Behavior
 
     def is_explained_by(self, cause: Cause) -> bool:
         """Test whether `cause` is this behavior of the suspect."""
-        behaviors = cause.deviation, FINALIZATION_PREFIX + cause.deviation
-        return self.suspect in cause.clients and self.behavior in behaviors
+        return self.suspect in cause.clients and self.behavior == cause.behavior
 
     def compute_feature(self, burst_index: int) -> int:
         """Return the corpus feature that records one burst for this suspect and behavior."""
-        key = f"{self.suspect}\n{self.behavior}\n{burst_index}".encode()
+        key = f"{self.suspect}\n{encode_behavior(self.behavior)}\n{burst_index}".encode()
         # The set bit keeps it apart from the simulator's features.
         return int.from_bytes(hashlib.sha256(key).digest()[:7], "little") | FEATURE_CAPACITY
 
@@ -53,7 +56,7 @@ def generate_burst(generator: Generator, mutator: Mutator, target: BurstTarget) 
     random, protocol, names = generator.random, generator.protocol, generator.names
     for index in range(_BURST_SIZE):
         scenario, height = target.scenario, target.height
-        keeps_rules = index % 8 == 0
+        keeps_rules = index % _FULL_RULES_INTERVAL == 0
         if not keeps_rules:
             # Half keep the transactions. The others are cheaper, and enough if the ledger plays no part.
             rules = tuple(rule for rule in scenario.rules if index % 2 and isinstance(rule, Submit))

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
-from functools import lru_cache
+from functools import lru_cache, partial
 from random import Random
 from typing import Final
 
@@ -10,21 +10,22 @@ from forkhunt.fuzzer.baselines import BASELINES
 from forkhunt.fuzzer.escalation import BurstTarget, create_target, generate_burst
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.mutators import Mutator
+from forkhunt.model.behavior import Deviation
 from forkhunt.model.finding import Cause
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import decode_clients, decode_scenario, encode_scenario
 from forkhunt.model.work import CorpusEntry, SearchOptions
-from forkhunt.simulator.deviations import Deviation
+from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.simulator.state import FEATURE_CAPACITY
 
-_MUTATION_SHARE: Final = 0.1
+# Low, because the features saturate early, and mutants then find no more bugs than new scenarios.
+_MUTATION_PROBABILITY: Final = 0.1
 # Shadows double the cost of a run, so only short runs of the smallest clusters get them.
-_SHADOW_SHARE: Final = 0.7
+_SHADOW_PROBABILITY: Final = 0.7
 # Each kind of deviation gets this many bursts in a campaign, and then a few: a corpus outlives its builds.
 _MAX_BURSTS: Final = 8
-_LATE_BURST_SHARE: Final = 0.03
+_LATE_BURST_PROBABILITY: Final = 0.03
 # A burst ends after this many divergences with other causes.
 _MAX_MASKED_COUNT: Final = 6
 # Bursts pause while they have more than this share of a unit's events.
@@ -43,7 +44,7 @@ class Search:
         seed: int,
         options: SearchOptions,
         corpus: Sequence[CorpusEntry],
-        known: Sequence[Cause] = (),
+        known_causes: Sequence[Cause] = (),
     ) -> None:
         self._simulator, self._strategy = simulator, options.strategy
         self.random = Random(seed)
@@ -54,7 +55,7 @@ class Search:
         self.new_entries: list[CorpusEntry] = []
         self._seen_features: set[int] = set()
         # A burst for the behavior of such a cause could only find it again.
-        self._unconditional_causes = [cause for cause in known if not cause.trigger]
+        self._unconditional_causes = [cause for cause in known_causes if not cause.trigger]
         self._target: BurstTarget | None = None
         self._masked_count = 0
         self._burst: Iterator[Scenario] = iter(())
@@ -64,7 +65,6 @@ class Search:
         self._shadow_node_count = max(len(names), min(options.node_counts)) if has_shadows else 0
         if self._is_guided:
             self._load_corpus(corpus)
-        simulator.reset_features(feature for feature in self._seen_features if feature < FEATURE_CAPACITY)
 
     def _load_corpus(self, corpus: Sequence[CorpusEntry]) -> None:
         for entry in corpus:
@@ -83,7 +83,7 @@ class Search:
         if self._strategy in BASELINES:
             return BASELINES[self._strategy](self._generator, node_count)
         parents = self._parents[node_count]
-        if parents and self.random.random() < _MUTATION_SHARE:
+        if parents and self.random.random() < _MUTATION_PROBABILITY:
             return self._mutator.mutate(
                 decode_scenario(self.random.choice(parents), self._simulator.protocol)
             )
@@ -97,11 +97,12 @@ class Search:
             and self._event_count > 0
             and len(scenario.clients) <= self._shadow_node_count
             and scenario.heights <= self._generator.options.heights
-            and self.random.random() < _SHADOW_SHARE
+            and self.random.random() < _SHADOW_PROBABILITY
         )
         collects_features = self._is_guided and self._target is None
-        result = self._simulator.run(scenario, collects_features=collects_features, has_shadows=has_shadows)
-        features, deviations = result.new_features, result.deviations
+        run = partial(run_with_shadows, self._simulator) if has_shadows else self._simulator.run
+        result = run(scenario, collects_features=collects_features)
+        features, deviations = result.features, result.deviations
         if has_shadows and (
             result.divergences or result.contradictions or result.failures or result.ending != "finished"
         ):
@@ -110,7 +111,7 @@ class Search:
         self._event_count += result.event_count
         if self._target is not None:
             self._burst_event_count += result.event_count
-        elif features:
+        elif not self._seen_features.issuperset(features):
             self._add_entry(scenario, features)
             self._parents[len(scenario.clients)].append(self.new_entries[-1].scenario)
         if deviations and not result.divergences:
@@ -153,7 +154,7 @@ class Search:
         burst_count = self._count_bursts(target)
         if burst_count < _MAX_BURSTS:
             self._add_entry(scenario, [target.compute_feature(burst_count)])
-        elif self.random.random() >= _LATE_BURST_SHARE:
+        elif self.random.random() >= _LATE_BURST_PROBABILITY:
             return
         self._masked_count = 0
         self._target, self._burst = target, generate_burst(self._generator, self._mutator, target)

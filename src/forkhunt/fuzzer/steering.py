@@ -14,16 +14,18 @@ from forkhunt.model.triggers import describe_scenario, match_trigger, remove_rul
 _PRIOR_RUN_COUNT: Final = 2
 # A trigger is removed only while it yields more hits than this: a broad one would block other bugs.
 _TOLERATED_HIT_RATE: Final = 0.08
+# A trigger without a rule can be in nearly every scenario, so drawing again must end.
 _MAX_ATTEMPTS: Final = 8
-_RETRY_SHARE: Final = 0.7
+# Below 1, so that the retries of one scenario with many triggers end early.
+_RETRY_PROBABILITY: Final = 0.7
 
 
 class Steering:
     """Learns, within one work unit, how often each known trigger leads to its divergence."""
 
-    def __init__(self, random: Random, protocol: Protocol, known: Sequence[Cause]) -> None:
+    def __init__(self, random: Random, protocol: Protocol, known_causes: Sequence[Cause]) -> None:
         self._random, self._protocol = random, protocol
-        self._known = [cause for cause in known if cause.trigger]
+        self._known_causes = [cause for cause in known_causes if cause.trigger]
         self._run_counts: Counter[Cause] = Counter()
         self._hit_counts: Counter[Cause] = Counter()
 
@@ -36,7 +38,7 @@ class Steering:
 
         The client that diverged was not compared at later heights, so a second bug may be hidden there.
         """
-        if cause is None or cause.is_fork or self._random.random() >= _RETRY_SHARE:
+        if cause is None or cause.is_fork or self._random.random() >= _RETRY_PROBABILITY:
             return None
         indexes = match_trigger(cause.trigger, describe_scenario(self._protocol, scenario)) or []
         indexes = [index for index in indexes if (scenario.rules[index].at.height or 0) <= height]
@@ -52,11 +54,11 @@ class Steering:
 
     def _steer_scenario(self, scenario: Scenario) -> Scenario | None:
         """Return `scenario` without most known triggers, or None if one has no rule to remove."""
-        if not self._known:
+        if not self._known_causes:
             return scenario
         features = describe_scenario(self._protocol, scenario)
         removed: list[int] = []
-        for cause in self._known:
+        for cause in self._known_causes:
             indexes = match_trigger(cause.trigger, features)
             if indexes is None:
                 continue

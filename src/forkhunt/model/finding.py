@@ -1,10 +1,17 @@
 """What a run, and the triage of it, can establish."""
 
-from typing import Literal
+from typing import Final, Literal
 
+from msgspec import field, structs
+
+from forkhunt.model.behavior import Behavior
+from forkhunt.model.identity import decode_behavior, decode_trigger
 from forkhunt.model.scenario import Record
+from forkhunt.model.triggers import Trigger
 
 ReportKind = Literal["stall", "lag", "client_failure", "self_contradiction", "nondeterminism", "deviation"]
+# A trigger that needs no coincidence can still miss some probes, which also vary its payloads.
+SUFFICIENT_HIT_RATE: Final = 0.7
 
 
 class Reproduction(Record):
@@ -29,25 +36,36 @@ class Reproduction(Record):
 class Cause(Record):
     """Why a divergence happens. Findings with equal `signature` are one finding.
 
-    `clients` are the suspected client names (empty: unattributed), `deviation` is how they first
+    `clients` are the suspected client names (empty: unattributed), `behavior` is how they first
     behaved differently on equal inputs, and `trigger` lists the scenario features that it needs.
     In a fork the nodes decided differently; otherwise they executed one decision differently.
     `hit_rate` is the share of varied contexts in which the trigger diverges. One signature can have
-    several triggers.
+    several triggers. `summary` is only for display, and is empty until the engine adds it.
     """
 
     signature: str
     summary: str
     clients: tuple[str, ...]
-    deviation: str
-    trigger: tuple[str, ...]
+    behavior: Behavior = Behavior("fork")
+    trigger: Trigger = field(default=Trigger(), name="conditions")
     is_fork: bool = False
     hit_rate: float = 0.0
+    # How version 1 stored `behavior` and `trigger`. Both are None after construction.
+    behavior_key: str | None = field(default=None, name="deviation")
+    trigger_keys: tuple[str, ...] | None = field(default=None, name="trigger")
+
+    def __post_init__(self) -> None:
+        if self.behavior_key is not None:
+            behavior = decode_behavior(self.behavior_key, is_execution=not self.is_fork)
+            structs.force_setattr(self, "behavior", behavior)
+            structs.force_setattr(self, "trigger", decode_trigger(self.trigger_keys or ()))
+        structs.force_setattr(self, "behavior_key", None)
+        structs.force_setattr(self, "trigger_keys", None)
 
     @property
     def is_sufficient(self) -> bool:
         """Whether the trigger alone makes the clients execute differently, with no coincidence."""
-        return not self.is_fork and self.hit_rate > 0.7
+        return not self.is_fork and self.hit_rate > SUFFICIENT_HIT_RATE
 
 
 class Report(Record):

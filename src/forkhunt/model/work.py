@@ -41,7 +41,8 @@ class Statistics(Record):
 
     `fired_counts` is by rule action. `compared_counts` gives, by client name, the heights at which
     its value was compared with that of another client. `over_budget_fork_count` counts the runs that
-    forked after their Byzantine share had left the fault model.
+    forked after their Byzantine share had left the fault model. `rejected_scenario_count` counts the stored
+    scenarios that a rerun skipped because the installed plug-in rejects them.
     """
 
     scenario_count: int = 0
@@ -54,6 +55,7 @@ class Statistics(Record):
     client_failure_count: int = 0
     deviation_count: int = 0
     over_budget_fork_count: int = 0
+    rejected_scenario_count: int = 0
     node_count_histogram: dict[int, int] = {}
     fired_counts: dict[str, int] = {}
     compared_counts: dict[str, int] = {}
@@ -83,7 +85,7 @@ class ExploreRequest(Record):
     known_reports: tuple[KnownReport, ...] = ()
 
 
-class Duplicate(Record):
+class DuplicateHits(Record):
     """Hits that evidence attributes to the known cause `signature`, with one of them as `sample`.
 
     An experiment tied each of `tied_scenarios` to the cause. The evidence for `ambiguous_scenarios` could
@@ -103,7 +105,7 @@ class ExploreResult(Record):
     statistics: Statistics
     corpus: tuple[CorpusEntry, ...] = ()
     candidates: tuple[Reproduction, ...] = ()
-    duplicates: tuple[Duplicate, ...] = ()
+    duplicates: tuple[DuplicateHits, ...] = ()
     reports: tuple[Report, ...] = ()
     audit_samples: tuple[AuditSample, ...] = ()
 

@@ -4,7 +4,8 @@ from collections.abc import Mapping
 from types import MappingProxyType
 from typing import Literal, NamedTuple
 
-from forkhunt.simulator.deviations import Deviation
+from forkhunt.model.behavior import Deviation
+from forkhunt.model.scenario import Scenario
 from forkhunt.simulator.oracle import Divergence, Finalization
 
 # "lag": some honest nodes finalized every height, and others had not when the run timed out.
@@ -39,15 +40,24 @@ class RunResult(NamedTuple):
     compared_counts: dict[str, int]
     # Two bytes for each of the first steps.
     step_digests: bytes
-    # Coverage that no earlier run had, if it was collected.
-    new_features: tuple[int, ...]
-    # Empty unless the run had shadows.
-    deviations: tuple[Deviation, ...]
+    # The run's coverage, if it was collected.
+    features: tuple[int, ...]
     # Different values that faulty nodes can explain. They are counted, and are no findings.
     over_budget_forks: tuple[Divergence, ...] = ()
     # As `finalized_heights`, for the Byzantine and wiped nodes, which a run does not wait for.
     faulty_finalized_heights: Mapping[int, int] = MappingProxyType({})
+    # Only observers (forkhunt.observers) set the fields below. `leaders` is by height, then by round.
+    deviations: tuple[Deviation, ...] = ()
+    leaders: Mapping[int, Mapping[int, int]] | None = None
 
     def get_divergence(self, height: int) -> Divergence | None:
         """Return the first divergence at `height`, if there is one."""
         return next((divergence for divergence in self.divergences if divergence.height == height), None)
+
+
+class Hit(NamedTuple):
+    """A scenario, its result, and one of its divergences."""
+
+    scenario: Scenario
+    result: RunResult
+    divergence: Divergence

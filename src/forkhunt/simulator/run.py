@@ -1,6 +1,6 @@
 """One run: sets the kernel up, and serves the requests with which it returns to Python."""
 
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Final, NamedTuple
 
 import numpy as np
@@ -86,8 +86,8 @@ class Run:
         self.adversary_calls: list[AdversaryCall] = []
         self._adversary: Adversary | None = None
 
-    def start(self, shadowed_nodes: Container[int] = ()) -> None:
-        """Reset the kernel to time 0, and start every instance."""
+    def start(self, shadows: Mapping[int, Sequence[str]]) -> None:
+        """Reset the kernel to time 0, and start every instance. `shadows` is as in `Simulator.run`."""
         memory, scenario, layout = self.memory, self.scenario, self.protocol.header_layout
         identities = [*range(len(scenario.clients)), *scenario.twins]
         memory.header[:] = 0
@@ -106,10 +106,10 @@ class Run:
             "any_conflict_height": state.HEIGHT_CAPACITY,
             "arena_address": memory.arena.ctypes.data,
             "scratch_address": memory.scratch.ctypes.data,
-            "has_shadows": any(node in shadowed_nodes for node in identities),
+            "has_shadows": bool(shadows),
         }
         memory.update(scalars.items())
-        node_count = self._create_nodes(identities, shadowed_nodes)
+        node_count = self._create_nodes(identities, shadows)
         self.load_rows()
         entries.start_run(memory.states, get_address(self.genesis), len(self.genesis))
         for node, client in enumerate(memory.nodes["client"][:node_count].tolist()):
@@ -167,23 +167,20 @@ class Run:
         while self.instances:
             self.instances.popitem()[1].stop()
 
-    def _create_nodes(self, identities: list[int], shadowed_nodes: Container[int]) -> int:
+    def _create_nodes(self, identities: list[int], shadows: Mapping[int, Sequence[str]]) -> int:
         clients = [self.client_names.index(self.scenario.clients[identity]) for identity in identities]
         crashing_nodes = get_crashing_nodes(self.scenario)
         keeps_disk = [node in crashing_nodes for node in range(len(identities))]
         is_honest = [identity in self._awaited_nodes for identity in identities]
-        shadow_limit = min(len(self.client_names) - 1, state.MAX_SHADOWS)
-        # Twins have no shadows.
-        shadow_counts = [
-            shadow_limit * (node == identity and node in shadowed_nodes)
-            for node, identity in enumerate(identities)
-        ]
-        first_shadows = []
-        for node, shadow_count in enumerate(shadow_counts):
+        first_shadows, shadow_counts = [], []
+        for node in range(len(identities)):
+            names = shadows.get(node, ())
+            if len(names) > state.MAX_SHADOWS:
+                raise ValueError(f"node {node} has {len(names)} shadows; the limit is {state.MAX_SHADOWS}")
             first_shadows.append(len(clients))
-            for offset in range(1, 1 + shadow_count):
-                clients.append((clients[node] + offset) % len(self.client_names))
-                keeps_disk.append(keeps_disk[node])
+            shadow_counts.append(len(names))
+            clients += map(self.client_names.index, names)
+            keeps_disk += [keeps_disk[node]] * len(names)
         nodes = self.memory.nodes[: len(clients)]
         nodes.view(np.uint8)[:] = 0
         nodes["client"], nodes["keeps_disk"] = clients, keeps_disk

@@ -8,7 +8,6 @@ from forkhunt.model import abi
 from forkhunt.model.protocol import OTHER_DECISION
 from forkhunt.model.scenario import MAX_UINT64
 from forkhunt.simulator import state
-from forkhunt.simulator.deviations import FINALIZATION_PREFIX, Deviation, find_deviations
 from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.memory import read_payload
 from forkhunt.simulator.oracle import FaultModel, Finalization, Judgement, Wipe, judge_finalizations
@@ -79,17 +78,6 @@ def has_honest_fork(run: Run) -> bool:
     )
 
 
-def _list_deviations(run: Run) -> tuple[Deviation, ...]:
-    """A faulty node can receive messages that were forged with its own key, so only its execution counts."""
-    is_honest = run.memory.nodes["is_honest"]
-    return tuple(
-        deviation
-        for deviation in find_deviations(run.memory, run.protocol, run.client_names)
-        if is_honest[deviation.node]
-        or (deviation.behavior.startswith(FINALIZATION_PREFIX) and not deviation.is_decisive)
-    )
-
-
 def summarize_run(run: Run, reason: int) -> RunResult:
     """Return the result of `run`, which the kernel ended for `reason`."""
     memory = run.memory
@@ -125,8 +113,7 @@ def summarize_run(run: Run, reason: int) -> RunResult:
             name: sum(mask >> index & 1 for mask in masks) for index, name in enumerate(run.client_names)
         },
         step_digests=memory.step_digests[: memory["step_count"]].tobytes(),
-        new_features=tuple(memory.new_features[: memory["feature_count"]].tolist()),
-        deviations=_list_deviations(run) if memory["has_shadows"] else (),
+        features=tuple(memory.new_features[: memory["feature_count"]].tolist()),
         over_budget_forks=judgement.over_budget_forks,
         faulty_finalized_heights={
             node: int(nodes["finalized_height"][node])

@@ -9,9 +9,12 @@ from forkhunt.model import abi
 from forkhunt.simulator import state
 from forkhunt.simulator.run import Run
 
+# (kind, argument, payload), as in spec/abi.md.
+AbiRecord = tuple[int, int, bytes]
 
-class Step(NamedTuple):
-    """One call of a client. Records are (kind, argument, payload), as in spec/abi.md.
+
+class TraceStep(NamedTuple):
+    """One call of a client.
 
     `outputs` ends where a crash cut the batch. `event_count` is the run's total after this step.
     `shadow_outputs` has, by client name, what each running shadow of the node made of the same inputs.
@@ -22,21 +25,21 @@ class Step(NamedTuple):
     time_ms: int
     node: int
     client: str
-    inputs: list[tuple[int, int, bytes]]
-    outputs: list[tuple[int, int, bytes]]
+    inputs: list[AbiRecord]
+    outputs: list[AbiRecord]
     has_crashed: bool
     log: bytes
-    shadow_outputs: dict[str, list[tuple[int, int, bytes]]]
+    shadow_outputs: dict[str, list[AbiRecord]]
 
 
-def read_step(run: Run) -> Step | None:
+def read_step(run: Run) -> TraceStep | None:
     """Return the step that a single-stepping kernel just made, before its requests are served."""
     memory = run.memory
     node = memory["last_node"]
     if node == state.NONE:
         return None
     row = memory.nodes[node]
-    return Step(
+    return TraceStep(
         step_index=memory["step_count"] - 1,
         event_count=memory["event_count"],
         time_ms=memory["now"],
@@ -54,5 +57,5 @@ def read_step(run: Run) -> Step | None:
     )
 
 
-def _read_outbox(row: np.void) -> list[tuple[int, int, bytes]]:
+def _read_outbox(row: np.void) -> list[AbiRecord]:
     return abi.decode_records(ctypes.string_at(int(row["outbox_address"]), int(row["outbox_length"])))

@@ -1,12 +1,12 @@
 """Turns a divergence into a minimized scenario and a cause.
 
-One bug has many minimal forms. Each form gives its own trigger, which recognizes later hits cheaply,
-and forms that the evidence connects share one signature.
+One bug has many minimal scenarios. Each gives its own trigger, which recognizes later hits cheaply. Those
+that the evidence connects share the signature and summary of one of them, the primary cause.
 """
 
 from collections.abc import Sequence
+from operator import attrgetter
 from random import Random
-from typing import Final
 
 from msgspec import structs
 
@@ -15,7 +15,6 @@ from forkhunt.model.errors import InputError
 from forkhunt.model.finding import Cause
 from forkhunt.model.scenario import MAX_UINT64, Crash, Scenario
 from forkhunt.model.triggers import (
-    count_rules,
     describe_scenario,
     is_distinctive,
     is_part_of,
@@ -24,28 +23,22 @@ from forkhunt.model.triggers import (
     widen_trigger,
 )
 from forkhunt.model.work import Analysis
-from forkhunt.simulator.deviations import RESTART_SUFFIX
+from forkhunt.observers.leaders import observe_leaders
+from forkhunt.observers.symptoms import list_symptoms
+from forkhunt.simulator.result import Hit
 from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage import tuning
 from forkhunt.triage.attribution import (
     create_cause,
     derive_execution_cause,
     derive_plain_fork_cause,
     find_causal_deviation,
 )
-from forkhunt.triage.duplicates import explain_divergence
-from forkhunt.triage.minimize.goals import DeviationGoal, DivergenceGoal, ExecutionGoal, Hit
+from forkhunt.triage.duplicates import match_known_cause
+from forkhunt.triage.minimize.goals import DeviationGoal, DivergenceGoal, ExecutionGoal
 from forkhunt.triage.minimize.minimizer import Minimizer
 from forkhunt.triage.reproduction import attach_inputs, create_reproduction
-from forkhunt.triage.substitution import is_culprit
-from forkhunt.triage.symptoms import list_symptoms
-
-_PROBE_COUNT: Final = 30
-_MAX_PROBE_ATTEMPTS: Final = 150
-# Probes keep the minimal scenario's crashes and nodes, so they overrate a trigger that depends on those.
-# This cap is below the threshold of `Cause.is_sufficient`.
-_MAX_INCOMPLETE_HIT_RATE: Final = 0.5
-# A widened trigger is a guess, so it never counts as sufficient.
-_WIDENED_HIT_RATE: Final = 0.15
+from forkhunt.triage.substitution import is_faulty_client
 
 
 def _vary_context(random: Random, simulator: Simulator, scenario: Scenario) -> Scenario:
@@ -63,140 +56,141 @@ def _add_hit_rate(simulator: Simulator, scenario: Scenario, cause: Cause) -> Cau
     """Measure whether the trigger alone diverges, or needs a coincidence that it does not name."""
     random = Random(scenario.seed)
     outcomes: list[bool] = []
-    for _ in range(_MAX_PROBE_ATTEMPTS):
+    for _ in range(tuning.MAX_PROBE_ATTEMPTS):
         try:
             variant = _vary_context(random, simulator, scenario)
             if match_trigger(cause.trigger, describe_scenario(simulator.protocol, variant)) is not None:
                 outcomes.append(bool(simulator.run(variant).divergences))
         except InputError:
             continue
-        if len(outcomes) == _PROBE_COUNT:
+        if len(outcomes) == tuning.PROBE_COUNT:
             break
     hit_rate = sum(outcomes) / max(1, len(outcomes))
     if not is_self_contained(cause.trigger):
-        hit_rate = min(hit_rate, _MAX_INCOMPLETE_HIT_RATE)
+        hit_rate = min(hit_rate, tuning.MAX_INCOMPLETE_HIT_RATE)
     return structs.replace(cause, hit_rate=hit_rate)
 
 
-def _describe_execution(simulator: Simulator, hit: Hit, known: Sequence[Cause]) -> Cause:
-    form = derive_execution_cause(simulator, hit.scenario, hit.divergence)
-    same = next((cause for cause in known if _is_same_form(cause, form)), None)
-    if same is not None:
-        return structs.replace(form, hit_rate=same.hit_rate)
-    return _add_hit_rate(simulator, hit.scenario, form)
+def _derive_execution_cause(simulator: Simulator, hit: Hit, known_causes: Sequence[Cause]) -> Cause:
+    cause = derive_execution_cause(simulator, hit.scenario, hit.divergence)
+    if equal_cause := _find_equal_cause(cause, known_causes):
+        return structs.replace(cause, hit_rate=equal_cause.hit_rate)
+    return _add_hit_rate(simulator, hit.scenario, cause)
 
 
-def _is_same_form(left: Cause, right: Cause) -> bool:
-    return (left.clients, left.deviation, left.trigger) == (right.clients, right.deviation, right.trigger)
+def _find_equal_cause(cause: Cause, known_causes: Sequence[Cause]) -> Cause | None:
+    """Return the one of `known_causes` that has the clients, behavior and trigger of `cause`."""
+    key = attrgetter("clients", "behavior", "trigger")
+    return next((other for other in known_causes if key(other) == key(cause)), None)
 
 
-def _is_generalization(form: Cause, cause: Cause) -> bool:
-    """Test whether `cause` is a special case of `form`. An empty trigger would generalize every cause."""
+def _is_generalization(cause: Cause, other: Cause) -> bool:
+    """Test whether `other` is a special case of `cause`. An empty trigger would generalize every cause."""
     return (
-        bool(form.trigger)
-        and (form.clients, form.deviation) == (cause.clients, cause.deviation)
-        and (form.is_sufficient or not cause.is_sufficient)
-        and is_part_of(form.trigger, cause.trigger)
+        bool(cause.trigger)
+        and (cause.clients, cause.behavior) == (other.clients, other.behavior)
+        and (cause.is_sufficient or not other.is_sufficient)
+        and is_part_of(cause.trigger, other.trigger)
     )
 
 
-def _find_same_cause(simulator: Simulator, hit: Hit, form: Cause, known: Sequence[Cause]) -> Cause | None:
-    """Return the known cause of which the minimal `hit` is another form."""
-    for cause in known:
-        if _is_same_form(cause, form) or cause.signature == form.signature:
-            return cause
-    for cause in known:
-        if _is_generalization(form, cause):
-            return cause
-    # A bug that needs a coincidence explains no form that fires reliably, or that needs one more rule.
-    eligible = [
-        cause
-        for cause in known
-        if cause.clients == form.clients
+def _find_same_cause(
+    simulator: Simulator, hit: Hit, cause: Cause, known_causes: Sequence[Cause]
+) -> Cause | None:
+    """Return the one of `known_causes` for which `cause`, that of the minimal `hit`, is another trigger."""
+    for other in known_causes:
+        if other.signature == cause.signature or _find_equal_cause(cause, [other]):
+            return other
+    for other in known_causes:
+        if _is_generalization(cause, other):
+            return other
+    # An insufficient trigger cannot explain a `cause` whose trigger is sufficient or has more rules.
+    eligible_causes = [
+        other
+        for other in known_causes
+        if other.clients == cause.clients
         and (
-            cause.is_sufficient
-            or not (form.is_sufficient or count_rules(form.trigger) > count_rules(cause.trigger))
+            other.is_sufficient
+            or not (cause.is_sufficient or len(cause.trigger.rules) > len(other.trigger.rules))
         )
     ]
-    return explain_divergence(simulator, hit.scenario, hit.divergence, eligible).cause
+    return match_known_cause(simulator, hit.scenario, hit.divergence, eligible_causes).cause
 
 
-def _copy_signature(form: Cause, same: Cause | None) -> Cause:
-    """Return `form` as another trigger of the cause `same`, if there is one."""
-    return form if same is None else structs.replace(form, signature=same.signature, summary=same.summary)
+def _analyze_execution(
+    simulator: Simulator, minimal: Hit, known_causes: Sequence[Cause]
+) -> tuple[Cause, Cause]:
+    """Return the cause of the difference in execution `minimal`, and its primary cause."""
+    cause = _derive_execution_cause(simulator, minimal, known_causes)
+    if primary_cause := _find_same_cause(simulator, minimal, cause, known_causes):
+        return cause, primary_cause
+    # The height and the symptom are part of a finding, but not of its cause.
+    goal = ExecutionGoal(simulator, minimal, known_causes)
+    Minimizer(goal).minimize()
+    general = Hit(goal.scenario, goal.result, goal.divergence)
+    general_cause = cause if general == minimal else _derive_execution_cause(simulator, general, known_causes)
+    if general_cause.clients != cause.clients:
+        return cause, cause
+    return cause, _find_same_cause(simulator, general, general_cause, known_causes) or general_cause
 
 
-def _name_execution_cause(simulator: Simulator, minimal: Hit, known: Sequence[Cause]) -> Cause:
-    form = _describe_execution(simulator, minimal, known)
-    same = _find_same_cause(simulator, minimal, form, known)
-    if same is None:
-        # The height and the symptom are part of a finding, but not of its cause.
-        goal = ExecutionGoal(simulator, minimal, known)
-        Minimizer(goal).minimize()
-        general = Hit(goal.scenario, goal.result, goal.divergence)
-        general_form = form if general == minimal else _describe_execution(simulator, general, known)
-        if general_form.clients == form.clients:
-            same = _find_same_cause(simulator, general, general_form, known) or general_form
-    return _copy_signature(form, same)
-
-
-def _name_fork_cause(simulator: Simulator, minimal: Hit, known: Sequence[Cause]) -> Cause:
-    deviation = find_causal_deviation(simulator, minimal.scenario, minimal.divergence, known)
-    if deviation is None or not is_culprit(simulator, minimal.scenario, deviation.client):
-        return derive_plain_fork_cause(simulator, minimal.scenario)
+def _analyze_fork(simulator: Simulator, minimal: Hit, known_causes: Sequence[Cause]) -> tuple[Cause, Cause]:
+    """Return the cause of the fork `minimal`, and its primary cause."""
+    deviation = find_causal_deviation(simulator, minimal.scenario, minimal.divergence, known_causes)
+    if deviation is None or not is_faulty_client(simulator, minimal.scenario, deviation.client):
+        cause = derive_plain_fork_cause(simulator, minimal.scenario)
+        return cause, cause
     # Most of a fork's scenario only turns the deviation into a fork, and that is no part of the cause.
     goal = DeviationGoal(simulator, minimal, deviation)
     Minimizer(goal).minimize()
-    scenario = goal.scenario
-    if not goal.deviation.behavior.endswith(RESTART_SUFFIX):
+    scenario, behavior = goal.scenario, goal.deviation.behavior
+    if not behavior.is_after_restart:
         # The deviating node never restarted, so a crash only shaped the schedule.
-        scenario = structs.replace(
-            scenario, rules=tuple(rule for rule in scenario.rules if not isinstance(rule, Crash))
-        )
-    cause = create_cause(
-        simulator.protocol, scenario, (deviation.client,), goal.deviation.behavior, is_fork=True
-    )
-    if is_distinctive(cause.trigger):
-        # A wrong vote count shows in whichever vote or decision it changes first, so the deviation varies.
-        forks = (other for other in known if other.is_fork and other.clients == cause.clients)
-        cause = _copy_signature(
-            cause, next((other for other in forks if other.trigger == cause.trigger), None)
-        )
-    return _add_hit_rate(simulator, minimal.scenario, cause) if cause.trigger else cause
+        rules = tuple(rule for rule in scenario.rules if not isinstance(rule, Crash))
+        scenario = structs.replace(scenario, rules=rules)
+    cause = create_cause(simulator.protocol, scenario, (deviation.client,), behavior, is_fork=True)
+    cause = _add_hit_rate(simulator, minimal.scenario, cause) if cause.trigger else cause
+    # A wrong vote count shows in whichever vote or decision it changes first, so the behavior varies.
+    forks = (other for other in known_causes if other.is_fork and other.clients == cause.clients)
+    related = (other for other in forks if other.trigger == cause.trigger and is_distinctive(cause.trigger))
+    return cause, next(related, cause)
 
 
-def analyze_hit(simulator: Simulator, hit: Hit, known: Sequence[Cause]) -> Analysis:
-    """Attribute `hit` to a known cause, or minimize it and name its cause."""
-    sufficient = [cause for cause in known if cause.is_sufficient]
-    same, remainder, _ = explain_divergence(simulator, hit.scenario, hit.divergence, sufficient)
-    if same is not None:
-        return Analysis(same)
+def analyze_hit(simulator: Simulator, hit: Hit, known_causes: Sequence[Cause]) -> tuple[Analysis, Cause]:
+    """Attribute `hit` to a known cause, or minimize it. Also returns the primary cause."""
+    sufficient_causes = [cause for cause in known_causes if cause.is_sufficient]
+    known_cause, remainder, _ = match_known_cause(simulator, hit.scenario, hit.divergence, sufficient_causes)
+    if known_cause is not None:
+        return Analysis(known_cause), known_cause
     if remainder != hit.scenario:
         # Start without the known triggers, or the minimizer could switch to one of their causes.
-        result = simulator.run(remainder)
+        result = simulator.run(remainder, observers=[observe_leaders])
         if (divergence := result.get_divergence(hit.divergence.height)) is not None:
             hit = Hit(remainder, result, divergence)
-    goal = DivergenceGoal(simulator, hit, known)
+    goal = DivergenceGoal(simulator, hit, known_causes)
     Minimizer(goal).minimize()
     minimal = Hit(goal.scenario, goal.result, goal.divergence)
-    if list_symptoms(simulator.protocol, minimal.divergence)[0].is_fork:
-        cause = _name_fork_cause(simulator, minimal, known)
-    else:
-        cause = _name_execution_cause(simulator, minimal, known)
-    if not cause.is_fork and any(_is_same_form(cause, other) for other in known):
-        # The known triggers missed this hit, so learn one that does not.
-        wider = explain_divergence(simulator, hit.scenario, hit.divergence, known)
-        if wider.cause is None:
-            features = describe_scenario(simulator.protocol, wider.remainder)
-            trigger = widen_trigger(cause.trigger, features)
-            cause = structs.replace(cause, trigger=trigger, hit_rate=min(cause.hit_rate, _WIDENED_HIT_RATE))
-    has_new_trigger = not any(_is_same_form(cause, other) for other in known)
-    others = [
+    is_fork = list_symptoms(simulator.protocol, minimal.divergence)[0].is_fork
+    cause, primary_cause = (_analyze_fork if is_fork else _analyze_execution)(
+        simulator, minimal, known_causes
+    )
+    cause = structs.replace(cause, signature=primary_cause.signature)
+    if not is_fork and _find_equal_cause(cause, known_causes):
+        # If the known triggers do not match the original hit, add a wider one that does.
+        match = match_known_cause(simulator, hit.scenario, hit.divergence, known_causes)
+        if match.cause is None:
+            trigger = widen_trigger(cause.trigger, describe_scenario(simulator.protocol, match.remainder))
+            cause = structs.replace(
+                cause, trigger=trigger, hit_rate=min(cause.hit_rate, tuning.WIDENED_HIT_RATE)
+            )
+    other_hits = [
         other
         for other in goal.other_hits.values()
-        if explain_divergence(simulator, other.scenario, other.divergence, [*known, cause]).cause is None
+        if match_known_cause(simulator, other.scenario, other.divergence, [*known_causes, cause]).cause
+        is None
     ]
     minimized, *candidates = (
-        attach_inputs(simulator, create_reproduction(*each)) for each in (minimal, *others)
+        attach_inputs(simulator, create_reproduction(*each)) for each in (minimal, *other_hits)
     )
-    return Analysis(cause, minimized, candidates=tuple(candidates), has_new_trigger=has_new_trigger)
+    has_new_trigger = _find_equal_cause(cause, known_causes) is None
+    return Analysis(cause, minimized, None, tuple(candidates), has_new_trigger), primary_cause

@@ -1,29 +1,25 @@
 """Names the cause of a divergence: which clients deviate, how, and on what trigger.
 
 Nodes that executed one decision differently are their own evidence. In a fork both sides can be
-correct while a third client voted wrongly, so the culprit is found by shadow replay.
+correct while a third client voted wrongly, so shadow replay finds the faulty client.
 """
 
-import hashlib
 from collections.abc import Collection, Iterable
-from typing import Final
 
 from msgspec import structs
 
+from forkhunt.model.behavior import Behavior, Deviation
 from forkhunt.model.finding import Cause
+from forkhunt.model.identity import compute_signature
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.triggers import create_trigger, describe_scenario
-from forkhunt.simulator.deviations import FINALIZATION_PREFIX, RESTART_SUFFIX, Deviation
+from forkhunt.observers.deviations import run_with_shadows
+from forkhunt.observers.symptoms import Symptom, find_symptom, list_symptoms
 from forkhunt.simulator.oracle import Divergence, Side
 from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage import tuning
 from forkhunt.triage.substitution import find_forking_clients, has_exact_shadows, replace_client
-from forkhunt.triage.symptoms import Symptom, find_symptom, list_symptoms
-
-_MAX_SUBSTITUTIONS: Final = 6
-# The behavior of a cause in which shadows show no deviation.
-PLAIN_FORK: Final = "forks"
-_MAX_TIE_SEED_COUNT: Final = 32
 
 
 def truncate_scenario(scenario: Scenario, height: int) -> Scenario:
@@ -39,22 +35,22 @@ def group_deviations(deviations: Iterable[Deviation], height: int) -> list[list[
         margin = len(deviation.other_clients) - len(deviation.clients)
         return not deviation.is_consensus, -margin, deviation.height != height, not deviation.is_decisive
 
-    groups: dict[tuple[str, str], list[Deviation]] = {}
+    groups: dict[tuple[str, Behavior], list[Deviation]] = {}
     for deviation in sorted(deviations, key=compute_rank):
         if deviation.height <= height:
             groups.setdefault((deviation.client, deviation.behavior), []).append(deviation)
     return list(groups.values())
 
 
-def is_new_deviation(deviation: Deviation, known: Iterable[Cause]) -> bool:
-    """Test whether `deviation` is a vote or decision of a minority that no `known` cause describes."""
-    behaviors = {cause.deviation for cause in known if cause.clients == (deviation.client,)}
+def is_new_deviation(deviation: Deviation, known_causes: Iterable[Cause]) -> bool:
+    """Test whether `deviation` is a vote or decision of a minority that none of `known_causes` describes."""
+    behaviors = {cause.behavior for cause in known_causes if cause.clients == (deviation.client,)}
     return deviation.is_minority and deviation.is_decisive and behaviors.isdisjoint(list_behaviors(deviation))
 
 
-def list_behaviors(deviation: Deviation) -> tuple[str, str]:
+def list_behaviors(deviation: Deviation) -> tuple[Behavior, Behavior]:
     """Return the behaviors of the causes that can explain `deviation`: a restart may be incidental."""
-    return deviation.behavior, deviation.behavior.removesuffix(RESTART_SUFFIX)
+    return deviation.behavior, deviation.behavior.clear_restart()
 
 
 def is_causal(
@@ -70,23 +66,23 @@ def is_causal(
 
 
 def find_causal_deviation(
-    simulator: Simulator, scenario: Scenario, divergence: Divergence, known: Collection[Cause] = ()
+    simulator: Simulator, scenario: Scenario, divergence: Divergence, known_causes: Collection[Cause] = ()
 ) -> Deviation | None:
     """Replay `scenario` with shadows, and return the deviation that substitution shows to matter.
 
-    Where a fork has several, one that is not yet `known` comes first, or it would never be reported.
+    Where a fork has several, one that `known_causes` lack comes first, or it would never be reported.
     """
     scenario = truncate_scenario(scenario, divergence.height)
     symptom = list_symptoms(simulator.protocol, divergence)[0]
-    groups = group_deviations(simulator.run(scenario, has_shadows=True).deviations, divergence.height)
+    groups = group_deviations(run_with_shadows(simulator, scenario).deviations, divergence.height)
     if symptom.is_fork:
         # Any change to an earlier or harmless output shifts the timing, which makes it look causal.
         groups = [group for group in groups if group[0].is_decisive] or groups
-        groups.sort(key=lambda group: not is_new_deviation(group[0], known))
+        groups.sort(key=lambda group: not is_new_deviation(group[0], known_causes))
     else:
-        groups.sort(key=lambda group: symptom.difference not in group[0].behavior)
+        groups.sort(key=lambda group: symptom.difference != group[0].behavior)
     if len(groups) > 1:
-        for group in groups[:_MAX_SUBSTITUTIONS]:
+        for group in groups[: tuning.MAX_SUBSTITUTIONS]:
             if is_causal(simulator, scenario, divergence.height, symptom, group):
                 return group[0]
     return groups[0][0] if groups else None
@@ -99,7 +95,7 @@ def find_joining_clients(
     clients = set()
     for name in sorted(set(simulator.client_names) - excluded):
         result = simulator.run(replace_client(scenario, side.nodes, name))
-        sides = [other for found in result.divergences if found.height == height for other in found.sides]
+        sides = [other for each in result.divergences if each.height == height for other in each.sides]
         # Another client can propose another block, so the values themselves may have changed.
         if any(set(other.nodes) == set(side.nodes) for other in sides):
             clients.add(name)
@@ -112,17 +108,17 @@ def _attribute_execution(
     """Return the side that the most other clients would not join, and the clients that would."""
     symptoms = list_symptoms(simulator.protocol, divergence)
     # Shadows give the exact answer, since a substituted client can also change the schedule.
-    for deviation in simulator.run(scenario, has_shadows=True).deviations:
+    for deviation in run_with_shadows(simulator, scenario).deviations:
         if not deviation.is_minority or deviation.height != divergence.height:
             continue
         for symptom in symptoms:
             is_on_side = deviation.node in symptom.side.nodes
-            if is_on_side and deviation.behavior == FINALIZATION_PREFIX + symptom.difference:
+            if is_on_side and deviation.behavior == symptom.difference:
                 return symptom, set(deviation.clients)
     options = [(symptom, set(symptom.side.clients)) for symptom in symptoms]
     # A substitute changes the schedule, which can hide a thread race on the other side and leave a tie.
     can_break_tie = len(simulator.client_names) > 2 and not has_exact_shadows(simulator)
-    for offset in range(_MAX_TIE_SEED_COUNT if can_break_tie else 1):
+    for offset in range(tuning.SUBSTITUTION_SEED_COUNT if can_break_tie else 1):
         variant = structs.replace(scenario, seed=scenario.seed ^ offset)
         for symptom, clients in options:
             clients |= find_joining_clients(simulator, variant, divergence.height, symptom.side, clients)
@@ -133,14 +129,13 @@ def _attribute_execution(
 
 
 def create_cause(
-    protocol: Protocol, scenario: Scenario, clients: tuple[str, ...], behavior: str, *, is_fork: bool
+    protocol: Protocol, scenario: Scenario, clients: tuple[str, ...], behavior: Behavior, *, is_fork: bool
 ) -> Cause:
     """Return the cause whose trigger is everything that the minimized `scenario` has."""
     trigger = create_trigger(describe_scenario(protocol, scenario))
-    signature = hashlib.sha256(repr((clients, behavior, trigger)).encode()).hexdigest()[:16]
-    summary = f"{' and '.join(clients) or 'every build'} {'' if is_fork else 'computes '}{behavior}"
-    summary += f", given: {'; '.join(trigger)}" if trigger else ""
-    return Cause(signature, summary, clients, behavior, trigger, is_fork)
+    return Cause(
+        compute_signature(clients, behavior, trigger, is_fork), "", clients, behavior, trigger, is_fork
+    )
 
 
 def derive_execution_cause(simulator: Simulator, scenario: Scenario, divergence: Divergence) -> Cause:
@@ -151,10 +146,10 @@ def derive_execution_cause(simulator: Simulator, scenario: Scenario, divergence:
 
 def derive_plain_fork_cause(simulator: Simulator, scenario: Scenario) -> Cause:
     """Return the cause of a fork in which shadows show no deviation that matters."""
-    # A shadow is no longer compared once it has gone its own way, so one client can still be at fault.
+    # A shadow is not compared after its first differing vote, so one client can still be at fault.
     clients = find_forking_clients(simulator, scenario)
     if has_exact_shadows(simulator) and clients in ((), simulator.client_names):
         # All builds act alike here, so they share the bug, or the protocol itself is unsafe.
-        return create_cause(simulator.protocol, scenario, (), PLAIN_FORK, is_fork=True)
-    behavior = PLAIN_FORK if clients else "agrees with itself here, but a mixed cluster forks"
+        return create_cause(simulator.protocol, scenario, (), Behavior("fork"), is_fork=True)
+    behavior = Behavior("fork" if clients else "mixed_fork")
     return create_cause(simulator.protocol, scenario, clients, behavior, is_fork=True)

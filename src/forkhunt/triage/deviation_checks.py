@@ -9,12 +9,13 @@ from typing import NamedTuple
 
 from msgspec import structs
 
+from forkhunt.model.behavior import Deviation
 from forkhunt.model.scenario import Crash, Match, Rule, Scenario
-from forkhunt.simulator.deviations import Deviation
+from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.rule_table import is_timed
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.simulator.trace import Step
+from forkhunt.simulator.trace import TraceStep
 from forkhunt.triage.substitution import replace_client
 
 
@@ -44,11 +45,11 @@ def _move_crashes_between_steps(simulator: Simulator, scenario: Scenario, node: 
         return scenario
     times_ms: list[int] = []
 
-    def record_crash(step: Step) -> None:
+    def record_crash(step: TraceStep) -> None:
         if step.node == node and step.has_crashed:
             times_ms.append(step.time_ms)
 
-    result = simulator.run(scenario, has_shadows=True, shadowed_nodes=(node,), on_step=record_crash)
+    result = run_with_shadows(simulator, scenario, (node,), on_step=record_crash)
     rules, fired = [], []
     for index, rule in enumerate(scenario.rules):
         if isinstance(rule, Crash) and _is_crash_within_step(rule, node):
@@ -74,5 +75,5 @@ def confirm_deviation(
     if client != deviation.client:
         scenario = replace_client(scenario, (deviation.node,), client)
     scenario = _move_crashes_between_steps(simulator, scenario, deviation.node)
-    confirmed = list_confirmed_deviations(scenario, simulator.run(scenario, has_shadows=True))
+    confirmed = list_confirmed_deviations(scenario, run_with_shadows(simulator, scenario))
     return next((ConfirmedDeviation(scenario, found) for found in confirmed if found.client == client), None)

@@ -5,13 +5,11 @@ from msgspec import structs
 from forkhunt.model.finding import Report, Reproduction
 from forkhunt.model.scenario import Scenario, count_atoms
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
-from forkhunt.model.work import AuditSample, Confirmation
 from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator
-from forkhunt.simulator.trace import Step
+from forkhunt.simulator.trace import TraceStep
 from forkhunt.triage.inputs.recording import record_inputs
-from forkhunt.triage.inputs.replay import use_recorded_inputs
 
 _STEP_DIGEST_SIZE = 2
 
@@ -61,9 +59,7 @@ def attach_report_inputs(simulator: Simulator, report: Report) -> Report:
 def find_divergence(result: RunResult, reproduction: Reproduction) -> Divergence | None:
     """Return the divergence with the recorded height and values, if `result` has it."""
     recorded = reproduction.height, reproduction.values
-    return next(
-        (found for found in result.divergences if (found.height, _list_values(found)) == recorded), None
-    )
+    return next((each for each in result.divergences if (each.height, _list_values(each)) == recorded), None)
 
 
 def is_reproduced(result: RunResult, reproduction: Reproduction) -> bool:
@@ -73,54 +69,15 @@ def is_reproduced(result: RunResult, reproduction: Reproduction) -> bool:
     return has_equal_trace and find_divergence(result, reproduction) is not None
 
 
-def _locate_difference(simulator: Simulator, scenario: Scenario, first: bytes, second: bytes) -> Step | None:
-    """Return the first step at which two runs' step digests differ."""
-    offset = next(
-        (offset for offset, (left, right) in enumerate(zip(first, second, strict=False)) if left != right),
-        None,
-    )
-    if offset is None:
-        return None
-    found: list[Step] = []
-    simulator.run(
-        scenario,
-        on_step=lambda step: found.append(step) if step.step_index == offset // _STEP_DIGEST_SIZE else None,
-    )
-    return found[0] if found else None
-
-
-def report_nondeterminism(simulator: Simulator, encoded: bytes, step_digests: bytes | None = None) -> Report:
-    """Report a scenario whose replay differed, comparing with `step_digests` or with another replay."""
-    scenario = decode_scenario(encoded, simulator.protocol)
+def find_nondeterministic_step(
+    simulator: Simulator, scenario: Scenario, step_digests: bytes | None = None
+) -> TraceStep | None:
+    """Return the first step at which a replay differs from `step_digests`, or else from another replay."""
     if step_digests is None:
         step_digests = simulator.run(scenario).step_digests
-    step = _locate_difference(simulator, scenario, step_digests, simulator.run(scenario).step_digests)
-    if step is None:
-        names = ", ".join(sorted(set(scenario.clients)))
-        message = f"the recorded run of {names} differs from its replay, and no single step was identified"
-        return Report("nondeterminism", "unattributed", None, message, encoded, SIMULATOR_VERSION)
-    message = (
-        f"two runs first differ at event {step.event_count} ({step.time_ms} ms), "
-        f"in a step of node {step.node}, which runs {step.client}"
-    )
-    return Report("nondeterminism", step.client, step.client, message, encoded, SIMULATOR_VERSION)
-
-
-def confirm_reproduction(simulator: Simulator, reproduction: Reproduction, replay_count: int) -> Confirmation:
-    """Replay `reproduction` `replay_count` times, from its recorded inputs if it has them."""
-    with use_recorded_inputs(simulator, reproduction.scenario, reproduction.inputs) as scenario:
-        results = (simulator.run(scenario) for _ in range(replay_count))
-        reproduced_count = sum(is_reproduced(result, reproduction) for result in results)
-        if reproduced_count == replay_count:
-            return Confirmation(replay_count, reproduced_count)
-        report = report_nondeterminism(simulator, reproduction.scenario)
-    return Confirmation(replay_count, reproduced_count, structs.replace(report, inputs=reproduction.inputs))
-
-
-def audit_run(simulator: Simulator, sample: AuditSample) -> Report | None:
-    """Repeat another worker's run, and report it if the trace digest differs."""
-    result = simulator.run(decode_scenario(sample.scenario, simulator.protocol))
-    if result.trace_digest == sample.trace_digest:
-        return None
-    report = report_nondeterminism(simulator, sample.scenario, sample.step_digests)
-    return attach_report_inputs(simulator, report)
+    pairs = enumerate(zip(step_digests, simulator.run(scenario).step_digests, strict=False))
+    index = next((offset // _STEP_DIGEST_SIZE for offset, (left, right) in pairs if left != right), None)
+    steps: list[TraceStep] = []
+    if index is not None:
+        simulator.run(scenario, on_step=lambda step: steps.append(step) if step.step_index == index else None)
+    return steps[0] if steps else None

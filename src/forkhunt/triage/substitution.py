@@ -1,7 +1,6 @@
 """Attributes forks by substituting clients, for protocols whose outputs shadows cannot compare."""
 
 from collections.abc import Collection
-from typing import Final
 
 from msgspec import structs
 
@@ -9,9 +8,7 @@ from forkhunt.model.finding import Cause
 from forkhunt.model.scenario import Crash, Scenario
 from forkhunt.model.triggers import describe_scenario, match_trigger, remove_rules
 from forkhunt.simulator.simulator import Simulator
-
-# Another client draws other timeouts, so one run without a fork shows little.
-_SEED_COUNT: Final = 32
+from forkhunt.triage import tuning
 
 
 def replace_client(scenario: Scenario, nodes: Collection[int], client: str) -> Scenario:
@@ -36,8 +33,13 @@ def substitute_client(scenario: Scenario, old: str, new: str) -> Scenario:
     return structs.replace(scenario, clients=clients, rules=rules)
 
 
+def create_uniform_scenario(scenario: Scenario, client: str) -> Scenario:
+    """Return `scenario` with every node running `client`."""
+    return replace_client(scenario, range(len(scenario.clients)), client)
+
+
 def _is_forking_alone(simulator: Simulator, scenario: Scenario, client: str, seed_count: int) -> bool:
-    uniform = replace_client(scenario, range(len(scenario.clients)), client)
+    uniform = create_uniform_scenario(scenario, client)
     variants = (structs.replace(uniform, seed=scenario.seed ^ offset) for offset in range(seed_count))
     return any(simulator.run(variant).divergences for variant in variants)
 
@@ -45,7 +47,9 @@ def _is_forking_alone(simulator: Simulator, scenario: Scenario, client: str, see
 def find_forking_clients(simulator: Simulator, scenario: Scenario) -> tuple[str, ...]:
     """Return the clients that fork in `scenario` when every node runs them."""
     names = simulator.client_names
-    return tuple(name for name in names if _is_forking_alone(simulator, scenario, name, _SEED_COUNT))
+    return tuple(
+        name for name in names if _is_forking_alone(simulator, scenario, name, tuning.SUBSTITUTION_SEED_COUNT)
+    )
 
 
 def has_exact_shadows(simulator: Simulator) -> bool:
@@ -54,13 +58,15 @@ def has_exact_shadows(simulator: Simulator) -> bool:
     return simulator.protocol.has_comparable_outputs and all(each.has_protocol_timers for each in runtimes)
 
 
-def is_culprit(simulator: Simulator, scenario: Scenario, client: str) -> bool:
-    """Test the `client` that shadows blame for the fork in `scenario`, unless they are exact."""
-    return has_exact_shadows(simulator) or _is_forking_alone(simulator, scenario, client, _SEED_COUNT)
+def is_faulty_client(simulator: Simulator, scenario: Scenario, client: str) -> bool:
+    """Test whether `client`, which deviated, also forks alone in `scenario`. Exact shadows need no test."""
+    return has_exact_shadows(simulator) or _is_forking_alone(
+        simulator, scenario, client, tuning.SUBSTITUTION_SEED_COUNT
+    )
 
 
 def is_explained(simulator: Simulator, scenario: Scenario, cause: Cause) -> bool:
-    """Test whether the fork in `scenario` needs the trigger of `cause`, and spares the other clients."""
+    """Test whether the fork in `scenario` needs the trigger of `cause`, and no other client forks alone."""
     indexes = match_trigger(cause.trigger, describe_scenario(simulator.protocol, scenario))
     if indexes is None or (indexes and simulator.run(remove_rules(scenario, indexes)).divergences):
         return False

@@ -40,7 +40,7 @@ from forkhunt.model.work import (
     AuditSample,
     Confirmation,
     CorpusEntry,
-    Duplicate,
+    DuplicateHits,
     ExploreResult,
     Statistics,
 )
@@ -171,7 +171,7 @@ class _SubmissionWriter:
                 )
             )
 
-    def _add_duplicates(self, duplicates: Sequence[Duplicate]) -> None:
+    def _add_duplicates(self, duplicates: Sequence[DuplicateHits]) -> None:
         for duplicate in duplicates:
             finding = self._count_hits(duplicate.signature, duplicate.hit_count)
             if self._can_keep_duplicate(finding):

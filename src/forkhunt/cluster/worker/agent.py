@@ -27,7 +27,7 @@ from forkhunt.cluster.transport.serving import serve_routes
 from forkhunt.cluster.worker.jobs import Job, find_full_disk
 from forkhunt.cluster.worker.link import CoordinatorLink
 from forkhunt.cluster.worker.pool import ExecutorPool
-from forkhunt.model.work import Duplicate, ExploreResult
+from forkhunt.model.work import DuplicateHits, ExploreResult
 
 MAX_POLL_RETRY_DELAY_S: Final = 1.0
 FIRST_FAILURE_DELAY_S: Final = 0.05
@@ -200,7 +200,7 @@ class Agent:
             )
             if isinstance(submitted := await self._submit(task, Explored(discoveries, False)), Failed):
                 return submitted
-        counts = tuple(Duplicate(item.signature, item.hit_count, item.sample) for item in duplicates)
+        counts = tuple(DuplicateHits(item.signature, item.hit_count, item.sample) for item in duplicates)
         rest = structs.replace(result, candidates=(), corpus=(), duplicates=counts or result.duplicates)
         return structs.replace(outcome, result=rest)
 
@@ -261,9 +261,9 @@ def _drop_tied_hits(result: ExploreResult) -> Explored:
 def _merge_parts(outcomes: Sequence[Explored]) -> Explored:
     """Return one result with one duplicate for each signature and one report for each key."""
     results = [outcome.result for outcome in outcomes]
-    duplicates: dict[str, Duplicate] = {}
+    duplicates: dict[str, DuplicateHits] = {}
     for item in (item for result in results for item in result.duplicates):
-        previous = duplicates.get(item.signature) or Duplicate(item.signature, 0, item.sample)
+        previous = duplicates.get(item.signature) or DuplicateHits(item.signature, 0, item.sample)
         duplicates[item.signature] = structs.replace(
             previous,
             hit_count=previous.hit_count + item.hit_count,

@@ -1,13 +1,13 @@
 """Records what a plug-in contributes to a run, by repeating the run with a wrapper around the plug-in."""
 
 import copy
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any, Final
 
 from forkhunt.model.protocol import Adversary, History, Message, Protocol
 from forkhunt.model.scenario import Forge, Scenario, Submit
+from forkhunt.observers.deviations import ALL_NODES, run_with_shadows
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.inputs.encoding import (
     ForgeryCall,
@@ -27,16 +27,6 @@ def override_protocol(protocol: Protocol, **attributes: object) -> Protocol:
     wrapper = copy.copy(protocol)
     vars(wrapper).update(attributes)
     return wrapper
-
-
-@contextmanager
-def use_protocol(simulator: Simulator, protocol: Protocol) -> Iterator[None]:
-    """Replace the plug-in of `simulator` with `protocol` for the duration of the block."""
-    previous, simulator.protocol = simulator.protocol, protocol
-    try:
-        yield
-    finally:
-        simulator.protocol = previous
 
 
 def create_observation(message_type: int, height: int, messages: Sequence[Message]) -> Observation:
@@ -124,6 +114,5 @@ def record_inputs(simulator: Simulator, scenario: Scenario, *, has_shadows: bool
         create_adversary=recorder.create_adversary,
         **{name: partial(recorder.get_description, name) for name in DESCRIPTION_METHODS},
     )
-    with use_protocol(simulator, wrapper):
-        simulator.run(scenario, has_shadows=has_shadows)
+    run_with_shadows(simulator.copy_with_protocol(wrapper), scenario, ALL_NODES if has_shadows else ())
     return encode_inputs(recorder.inputs)

@@ -1,8 +1,7 @@
 """Replays recorded inputs through a wrapper around the installed plug-in, on any builds."""
 
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Iterable, Sequence
 from functools import cached_property, partial
 from typing import Any, NoReturn
 
@@ -17,7 +16,6 @@ from forkhunt.triage.inputs.recording import (
     DESCRIPTION_METHODS,
     create_observation,
     override_protocol,
-    use_protocol,
 )
 
 
@@ -244,13 +242,11 @@ def load_recorded_inputs(
     return wrapper, scenario
 
 
-@contextmanager
-def use_recorded_inputs(simulator: Simulator, encoded: bytes, inputs: bytes) -> Iterator[Scenario]:
-    """Yield the scenario that `encoded` holds. Within the block, `simulator` runs it on `inputs`.
+def apply_recorded_inputs(simulator: Simulator, encoded: bytes, inputs: bytes) -> tuple[Simulator, Scenario]:
+    """Return a copy of `simulator` that replays `inputs`, and the scenario that `encoded` holds.
 
     The builds can be any. The scenario gets the recorded genesis and transactions, also with another
     seed, other clients or fewer rules, and the live adversary once the run differs from the recording.
     """
     protocol, scenario = load_recorded_inputs(simulator.protocol, encoded, inputs)
-    with use_protocol(simulator, protocol):
-        yield scenario
+    return simulator.copy_with_protocol(protocol), scenario

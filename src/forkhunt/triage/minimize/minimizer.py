@@ -2,7 +2,6 @@
 
 A run costs the square of the cluster size, so the passes shrink the cluster as early as they can.
 It also costs its length, so a late cause is first minimized at a low height.
-The budgets count runs and events, not time, so that the result is the same on every machine.
 """
 
 from collections import Counter
@@ -11,12 +10,13 @@ from contextlib import suppress
 from copy import copy
 from functools import partial
 from itertools import islice
-from typing import Final
 
 from msgspec import structs
 
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Rule, Scenario, Submit
+from forkhunt.observers.leaders import observe_leaders
+from forkhunt.triage import tuning
 from forkhunt.triage.minimize.goals import Goal
 from forkhunt.triage.minimize.node_merging import classify_nodes, merge_nodes, rank_nodes
 from forkhunt.triage.minimize.simplification import (
@@ -26,25 +26,6 @@ from forkhunt.triage.minimize.simplification import (
     simplify_rules,
 )
 from forkhunt.triage.substitution import replace_client
-
-# After this many runs, only candidates that remove atoms still run.
-MAX_RUN_COUNT: Final = 3000
-# After this many events in consecutive failed attempts to remove nodes, only small clusters are still tried.
-MAX_WASTED_EVENT_COUNT: Final = 3_000_000
-# Up to this many nodes, runs are cheap enough to repeat with other seeds.
-_SMALL_NODE_COUNT: Final = 10
-# From this few nodes, one node less is not worth other seeds.
-_TINY_NODE_COUNT: Final = 4
-_ATTEMPTS_PER_SHAPE: Final = 2
-# Seeds for a candidate that turns a big cluster into a small one, which makes every later run cheap.
-_SHRINKING_SEED_COUNT: Final = 4
-# In heights before the goal's. Only large runs try the second.
-_WINDOW_SIZES: Final = (2, 17)
-# Heights of a shifted run besides its window: the goal's, and one without rules at the start.
-_WINDOW_MARGIN: Final = 2
-# Shifting pays if it makes runs at least this many times shorter.
-_MIN_SHIFT_RATIO: Final = 4
-_UNSHIFT_ATTEMPT_COUNT: Final = 12
 
 RuleFilter = Callable[[Rule], bool]
 
@@ -65,10 +46,9 @@ class Minimizer:
         self.run_count = 0
         self._wasted_event_count = 0
         self._rejected: set[Scenario] = set()
-        # A dictionary for its order.
-        self._adopted: dict[Scenario, None] = {}
+        # In order of adoption, with the result of each.
+        self._adopted = {goal.scenario: goal.result}
         self._pinned: dict[Scenario, Scenario] = {}
-        self._record_adoption()
 
     def minimize(self) -> None:
         """Apply every pass until none makes progress, so that no single atom is removable."""
@@ -101,23 +81,17 @@ class Minimizer:
             self._remove_rules(last_seed_count=1)
             self._apply_variants(narrow_rules, removes_atoms=True)
 
-    def _record_adoption(self) -> None:
-        self._adopted[self._goal.scenario] = None
-        # Reading the leaders now saves a run later.
-        if self._goal.simulator.recorded_scenario is self._goal.scenario:
-            self._pin_leaders()
-
     def _shift_goal(self) -> Goal | None:
         """Return a copy of the goal that the rules of the last heights meet at the start of a run."""
         goal = self._goal
-        for size in _WINDOW_SIZES:
+        for size in tuning.WINDOW_SIZES:
             shifted_goal = copy(goal)
-            shifted_goal.height = size + _WINDOW_MARGIN
-            if goal.height < _MIN_SHIFT_RATIO * shifted_goal.height:
+            shifted_goal.height = size + tuning.WINDOW_MARGIN
+            if goal.height < tuning.MIN_SHIFT_RATIO * shifted_goal.height:
                 break
             recent = self._filter_rules(self._pin_leaders(), partial(self._is_recent, size))
             shifted = shift_heights(self._protocol, recent, shifted_goal.height - goal.height)
-            for offset in range(goal.seed_count if size == _WINDOW_SIZES[0] else 1):
+            for offset in range(goal.seed_count if size == tuning.WINDOW_SIZES[0] else 1):
                 self.run_count += 1
                 with suppress(InputError):
                     if shifted_goal.adopt_scenario(structs.replace(shifted, seed=shifted.seed ^ offset)):
@@ -125,34 +99,34 @@ class Minimizer:
         return None
 
     def _minimize_shifted(self) -> bool:
-        """Minimize a short copy of a long run, and return whether its minimal form meets the goal."""
+        """Minimize a short copy of a long run, and return whether its minimum meets the goal."""
         shifted_goal = self._shift_goal()
         if shifted_goal is None:
             return False
         inner = Minimizer(shifted_goal)
         inner.minimize()
         self.run_count += inner.run_count
-        return self._adopt_shifted_form(inner, self._goal.height - shifted_goal.height)
+        return self._adopt_shifted_scenario(inner, self._goal.height - shifted_goal.height)
 
-    def _adopt_shifted_form(self, inner: "Minimizer", offset: int) -> bool:
-        """Try the last form that `inner` adopted, then ever earlier ones. Return whether the last worked."""
-        protocol, forms = self._protocol, list(inner._adopted)
+    def _adopt_shifted_scenario(self, inner: "Minimizer", offset: int) -> bool:
+        """Try the scenarios that `inner` adopted, latest first. Return whether the latest worked."""
+        protocol, scenarios = self._protocol, list(inner._adopted)
         minimal = inner._goal.scenario
         if self._try_scenario(shift_heights(protocol, minimal, offset)):
             return True
         pinned = shift_heights(protocol, inner._pin_leaders(), offset)
         node_count = len(pinned.clients)
-        for attempt in range(_UNSHIFT_ATTEMPT_COUNT if node_count <= _SMALL_NODE_COUNT else 0):
+        for attempt in range(tuning.UNSHIFT_ATTEMPT_COUNT if node_count <= tuning.SMALL_NODE_COUNT else 0):
             # Leaders and timing depend on the height, and the previous leader decides who starts first.
             variant = protocol.choose_leader(pinned, self._goal.height - 1, 0, (attempt % node_count,))
             if self._try_scenario(structs.replace(variant, seed=variant.seed ^ attempt)):
                 self._apply_variants(protocol.simplify_payloads)
                 return True
-        for distance in sorted(_list_chunk_sizes(len(forms))):
-            form = forms[-distance]
-            if len(form.clients) == len(forms[0].clients) > _SMALL_NODE_COUNT:
+        for distance in sorted(_list_chunk_sizes(len(scenarios))):
+            scenario = scenarios[-distance]
+            if len(scenario.clients) == len(scenarios[0].clients) > tuning.SMALL_NODE_COUNT:
                 break
-            if self._try_cluster(shift_heights(protocol, inner._pin_leaders(form), offset)):
+            if self._try_cluster(shift_heights(protocol, inner._pin_leaders(scenario), offset)):
                 break
         return False
 
@@ -163,11 +137,11 @@ class Minimizer:
         if scenario is None:
             return False
         simulator = self._goal.simulator
-        is_costly = _SMALL_NODE_COUNT < len(scenario.clients) < len(self._goal.scenario.clients)
+        is_costly = tuning.SMALL_NODE_COUNT < len(scenario.clients) < len(self._goal.scenario.clients)
         for offset in range(seed_count):
             variant = structs.replace(scenario, seed=scenario.seed ^ offset)
-            is_over_budget = self.run_count >= MAX_RUN_COUNT or (
-                is_costly and self._wasted_event_count >= MAX_WASTED_EVENT_COUNT
+            is_over_budget = self.run_count >= tuning.MAX_RUN_COUNT or (
+                is_costly and self._wasted_event_count >= tuning.MAX_WASTED_EVENT_COUNT
             )
             # Two passes can undo each other. Removals alone cannot cycle.
             if not removes_atoms and (is_over_budget or variant in self._adopted):
@@ -178,7 +152,7 @@ class Minimizer:
             first_event = simulator.executed_event_count
             try:
                 if self._goal.adopt_scenario(variant):
-                    self._record_adoption()
+                    self._adopted[variant] = self._goal.result
                     if is_costly:
                         self._wasted_event_count = 0
                     return True
@@ -192,10 +166,10 @@ class Minimizer:
 
     def _try_cluster(self, scenario: Scenario | None) -> bool:
         """Try other nodes or stakes. They redraw the timing, so a cheap candidate gets several seeds."""
-        if scenario is None or len(scenario.clients) > _SMALL_NODE_COUNT:
+        if scenario is None or len(scenario.clients) > tuning.SMALL_NODE_COUNT:
             return self._try_scenario(scenario)
-        is_shrinking = len(self._goal.scenario.clients) > _SMALL_NODE_COUNT
-        seed_count = _SHRINKING_SEED_COUNT if is_shrinking else self._goal.seed_count
+        is_shrinking = len(self._goal.scenario.clients) > tuning.SMALL_NODE_COUNT
+        seed_count = tuning.SHRINKING_SEED_COUNT if is_shrinking else self._goal.seed_count
         return self._try_scenario(scenario, seed_count=seed_count)
 
     def _pin_leaders(self, scenario: Scenario | None = None) -> Scenario:
@@ -206,7 +180,9 @@ class Minimizer:
         scenario, height = scenario or self._goal.scenario, self._goal.height
         if scenario not in self._pinned:
             pinned = scenario
-            for round_number, node in self._goal.simulator.list_leaders(scenario, height).items():
+            if (leaders := self._adopted[scenario].leaders) is None:
+                leaders = self._goal.simulator.resume(scenario, (), observers=[observe_leaders]).leaders or {}
+            for round_number, node in leaders.get(height, {}).items():
                 pinned = self._protocol.choose_leader(pinned, height, round_number, (node,))
             self._pinned[scenario] = pinned
         return self._pinned[scenario]
@@ -233,7 +209,7 @@ class Minimizer:
             )
 
         for keeps_transactions in (False, True):
-            for size in _WINDOW_SIZES[: 1 + goal.is_large]:
+            for size in tuning.WINDOW_SIZES[: 1 + goal.is_large]:
                 yield partial(is_kept, size, keeps_transactions)
         yield partial(is_kept, goal.height, True)
 
@@ -274,7 +250,7 @@ class Minimizer:
         """Keep one node of each class, or else twice as many in turn, up to half of the cluster."""
         classes = classify_nodes(self._goal.scenario)
         size = min(len(set(classes)), len(classes) // 2)
-        while len(classes) > _TINY_NODE_COUNT and size <= len(classes) // 2:
+        while len(classes) > tuning.TINY_NODE_COUNT and size <= len(classes) // 2:
             base = self._pin_leaders()
             kept = rank_nodes(self._protocol, base, classes)[:size]
             if self._try_cluster(merge_nodes(self._protocol, base, kept, moves_stake=True, classes=classes)):
@@ -287,14 +263,16 @@ class Minimizer:
         for size in (len(goal.scenario.rules) or 1, *_list_chunk_sizes(len(goal.scenario.rules))):
             previous = goal.scenario
             # A rule that only shifts the timing can go if another seed does the same.
-            seed_count = last_seed_count if size == 1 and len(previous.clients) <= _SMALL_NODE_COUNT else 1
+            seed_count = (
+                last_seed_count if size == 1 and len(previous.clients) <= tuning.SMALL_NODE_COUNT else 1
+            )
             for end in range(len(previous.rules), 0, -size):
                 rules = goal.scenario.rules
                 remaining = rules[: max(0, end - size)] + rules[end:]
                 candidate = structs.replace(goal.scenario, rules=remaining)
                 self._try_scenario(candidate, seed_count=seed_count, removes_atoms=True)
             # The last rules to go often leave a scenario that depends on this cluster's timing.
-            if goal.scenario != previous and len(previous.clients) > _SMALL_NODE_COUNT:
+            if goal.scenario != previous and len(previous.clients) > tuning.SMALL_NODE_COUNT:
                 self._merge_classes()
 
     def _remove_nodes(self, *, moves_stake: bool) -> None:
@@ -306,16 +284,15 @@ class Minimizer:
         for size in _list_chunk_sizes(len(kept)):
             for end in range(len(kept), 0, -size):
                 remaining = kept[: max(0, end - size)] + kept[end:]
-                # Candidates with as many nodes of each class mostly share their outcome.
                 shape = tuple(sorted(classes.index(classes[node]) for node in remaining))
-                attempt_counts[shape] += len(remaining) > _SMALL_NODE_COUNT
+                attempt_counts[shape] += len(remaining) > tuning.SMALL_NODE_COUNT
                 # One node cannot disagree with another.
-                if len(remaining) < 2 or attempt_counts[shape] > _ATTEMPTS_PER_SHAPE:
+                if len(remaining) < 2 or attempt_counts[shape] > tuning.ATTEMPTS_PER_SHAPE:
                     continue
                 candidate = merge_nodes(
                     self._protocol, base, remaining, moves_stake=moves_stake, classes=classes
                 )
-                has_retries = moves_stake and len(kept) > _TINY_NODE_COUNT
+                has_retries = moves_stake and len(kept) > tuning.TINY_NODE_COUNT
                 if self._try_cluster(candidate) if has_retries else self._try_scenario(candidate):
                     kept = remaining
 

@@ -8,7 +8,7 @@ from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.minimize.goals import Goal
 from forkhunt.triage.minimize.minimizer import Minimizer
-from forkhunt.triage.reports import is_report_shown
+from forkhunt.triage.reports import is_report_shown, run_report_scenario
 from forkhunt.triage.stalls import attribute_stall, is_stalled
 from forkhunt.triage.substitution import substitute_client
 
@@ -22,7 +22,7 @@ class _ReportGoal(Goal):
 
     def adopt_scenario(self, scenario: Scenario) -> bool:
         simulator, report = self.simulator, self._report
-        result = simulator.run(scenario, has_shadows=report.kind == "deviation")
+        result = run_report_scenario(simulator, scenario, report)
         if not is_report_shown(scenario, result, report):
             return False
         if report.is_attributed and report.client is not None:

@@ -3,7 +3,6 @@
 from collections.abc import Iterator
 from itertools import islice
 from math import gcd
-from typing import Final
 
 from msgspec import structs
 
@@ -20,20 +19,16 @@ from forkhunt.model.scenario import (
     Skew,
     replace_rule,
 )
+from forkhunt.triage import tuning
 from forkhunt.triage.minimize.node_merging import classify_nodes, merge_nodes
-
-# Above 1, so that part of a stake differs from all of it.
-_PLAIN_STAKE: Final = 10
-# Totals up to this one are equally plain.
-_MAX_SMALL_TOTAL: Final = 127
-# Rounding compares all subsets of the nodes.
-_MAX_ROUNDED_NODE_COUNT: Final = 10
-_ROUNDING_COUNT: Final = 3
-_STAKE_LIMITS: Final = (100, 1000, 1 << 20, 1 << 28, 1 << 32, 1 << 60, 1 << 63)
 
 
 def _rank_stakes(stakes: tuple[int, ...]) -> tuple[bool, int, int]:
-    return set(stakes) != {_PLAIN_STAKE}, stakes.count(0), max(sum(stakes), _MAX_SMALL_TOTAL).bit_length()
+    return (
+        set(stakes) != {tuning.PLAIN_STAKE},
+        stakes.count(0),
+        max(sum(stakes), tuning.MAX_SMALL_TOTAL).bit_length(),
+    )
 
 
 def _classify_subsets(protocol: Protocol, stakes: tuple[int, ...]) -> list[tuple[bool, bool]]:
@@ -48,20 +43,20 @@ def _classify_subsets(protocol: Protocol, stakes: tuple[int, ...]) -> list[tuple
 def _round_stakes(protocol: Protocol, stakes: tuple[int, ...]) -> Iterator[tuple[int, ...]]:
     """Yield small stakes with the same quorums. Plain scaling loses a quorum that has no stake to spare."""
     total = sum(stakes)
-    if total > _MAX_SMALL_TOTAL and len(stakes) <= _MAX_ROUNDED_NODE_COUNT:
+    if total > tuning.MAX_SMALL_TOTAL and len(stakes) <= tuning.MAX_ROUNDED_NODE_COUNT:
         expected = _classify_subsets(protocol, stakes)
-        for target in range(len(stakes), _MAX_SMALL_TOTAL):
+        for target in range(len(stakes), tuning.MAX_SMALL_TOTAL):
             rounded = tuple(stake and max(1, (2 * stake * target + total) // (2 * total)) for stake in stakes)
             if _classify_subsets(protocol, rounded) == expected:
                 yield rounded
 
 
 def _list_stakes(protocol: Protocol, stakes: tuple[int, ...]) -> Iterator[tuple[int, ...]]:
-    yield (_PLAIN_STAKE,) * len(stakes)
-    yield from islice(_round_stakes(protocol, stakes), _ROUNDING_COUNT)
+    yield (tuning.PLAIN_STAKE,) * len(stakes)
+    yield from islice(_round_stakes(protocol, stakes), tuning.ROUNDING_COUNT)
     yield tuple(stake or 1 for stake in stakes)
     yield tuple(stake // gcd(*stakes) for stake in stakes)
-    for limit in _STAKE_LIMITS:
+    for limit in tuning.STAKE_LIMITS:
         yield tuple(stake and max(1, stake * limit // sum(stakes)) for stake in stakes)
 
 

@@ -1,0 +1,50 @@
+"""Creates and minimizes bundles, without a cluster."""
+
+from dataclasses import replace
+from functools import partial
+
+from msgspec import structs
+
+from forkhunt.engine.local import LocalEngine
+from forkhunt.explain.wording import add_report_message
+from forkhunt.files.bundle import Bundle
+from forkhunt.model.scenario import Scenario
+from forkhunt.simulator.result import RunResult
+from forkhunt.simulator.simulator import Simulator, create_simulator
+from forkhunt.triage.opened_bundle import OpenBundle
+from forkhunt.triage.reports import collect_reports, is_report_reproduced
+from forkhunt.triage.reproduction import attach_inputs, create_reproduction
+
+
+class NotReproducedError(Exception):
+    """The original scenario does not show what the bundle recorded."""
+
+
+def create_bundle(simulator: Simulator, scenario: Scenario, result: RunResult) -> Bundle | None:
+    """Return a bundle of the first divergence in `result`, or else of its first report."""
+    protocol = simulator.protocol
+    create = partial(
+        Bundle, protocol=protocol.name, protocol_version=protocol.version, builds=simulator.builds
+    )
+    if result.divergences:
+        original = create_reproduction(scenario, result, result.divergences[0])
+        return create(original=attach_inputs(simulator, original))
+    reports = collect_reports(simulator, scenario, result)
+    return create(report=add_report_message(reports[0])) if reports else None
+
+
+def minimize_bundle(opened: OpenBundle) -> Bundle:
+    """Return the bundle of `opened` with a minimized scenario and, for a divergence, a cause."""
+    bundle, report = opened.bundle, opened.bundle.report
+    engine = LocalEngine(create_simulator(opened.protocol, bundle.builds))
+    if report is not None:
+        if not is_report_reproduced(engine.simulator, opened.scenario, report):
+            raise NotReproducedError(f"the run shows no such {report.kind} report")
+        report = structs.replace(report, minimized_scenario=None, minimized_inputs=b"")
+        return replace(bundle, report=engine.minimize_report(report))
+    assert bundle.original is not None  # `Bundle` guarantees it.
+    analysis = engine.analyze(bundle.original, ())
+    if analysis.minimized is None:
+        raise NotReproducedError(analysis.report.message if analysis.report else "no divergence")
+    original = attach_inputs(engine.simulator, bundle.original)
+    return replace(bundle, original=original, minimized=analysis.minimized, cause=analysis.cause)

@@ -1,0 +1,84 @@
+"""Words the replay of a bundle, and the result of a fix check."""
+
+from typing import Any, Final
+
+from forkhunt.explain.outcome import convert_result, format_result
+from forkhunt.explain.steps import RecordDecoder, get_deviating_record
+from forkhunt.explain.wording import add_report_message
+from forkhunt.model.formatter import format_indexes, format_nodes
+from forkhunt.simulator.result import ClientFailure
+from forkhunt.triage.fix_verification import FixCheck, FixReason, FixReasonKind
+from forkhunt.triage.opened_bundle import OpenBundle
+from forkhunt.triage.replay import Replay
+
+_REASONS: Final[dict[FixReasonKind, str]] = {
+    "same_cause": "with seed = {seed}, a variant of the scenario still diverges",
+    "other_cause": "with seed = {seed}, these builds diverge at height {height}",
+    "divergence": "these builds diverge at height {height}",
+    "stall": "the run finishes only without {clients} ({ending})",
+    "unfinished": "the run does not finish on these builds either ({ending})",
+    "missed_nodes": "the run no longer gets as far on {nodes}",
+    "missed_rules": "rules {rules} fire only on the old builds",
+    "equal_outputs": "on the finding's inputs, the new builds vote and finalize as the old ones did",
+    "unchanged_suspect": "the finding names {clients}, whose build is unchanged",
+    "unchanged_reported_client": "the report names {clients}, whose build is unchanged",
+    "rejected": "the plug-in rejects a scenario of the report",
+}
+
+
+def format_fix_reasons(check: FixCheck) -> list[str]:
+    """Describe each reason why `check` does not show a fix."""
+    lines = []
+    for reason in check.reasons:
+        if isinstance(reason, FixReason):
+            fields = reason._asdict() | {
+                "clients": " and ".join(reason.clients),
+                "seed": check.diverging_seed,
+            }
+            fields |= {"nodes": format_nodes(check.missed_nodes), "rules": format_indexes(check.missed_rules)}
+            lines.append(_REASONS[reason.kind].format_map(fields))
+        elif isinstance(reason, ClientFailure):
+            lines.append(f"{reason.client} fails on node {reason.node}: {reason.message.splitlines()[0]}")
+        else:
+            lines.append(add_report_message(reason).message)
+    return lines
+
+
+def describe_replay(opened: OpenBundle, replay: Replay) -> tuple[dict[str, Any], list[str]]:
+    """Return the JSON object (docs/commands.md) and the lines for `replay`."""
+    result, replay_count, reproduced_count, is_own_builds, check = replay
+    output = convert_result(
+        result, result.get_divergence(opened.reproduction.height) if opened.reproduction else None
+    )
+    output |= {
+        "replay_count": replay_count,
+        "reproduced_count": reproduced_count,
+        "own_builds": is_own_builds,
+    }
+    lines = format_result(result, opened.scenario, opened.protocol)
+    if result.ending != "stopped":
+        lines.append(f"Reproduced in {reproduced_count} of {replay_count} replays.")
+    if check is None:
+        return output, lines
+    evidence = None
+    if deviation := check.evidence:
+        decoder = RecordDecoder(opened.protocol, opened.scenario)
+        action = decoder.format_record(deviation.node, get_deviating_record(deviation))
+        position = f"at {deviation.time_ms} ms on node {deviation.node}"
+        evidence = f"{position}, the bundle's {deviation.client} {action}; the new build does not."
+    if check.reasons:
+        lines += [f"Inconclusive: {reason}." for reason in format_fix_reasons(check)]
+    elif evidence is not None:
+        lines.append(f"Fixed. The scenario reached the state that mattered: {evidence}")
+    else:
+        lines.append(
+            "Fixed. The scenario got at least as far as on the bundle's builds, and the same rules fired."
+        )
+    if result.divergences:
+        lines.append(f"These builds diverge at another height: {result.divergences[0].height}.")
+    output |= {
+        "reached_state": not check.reasons,
+        "evidence": evidence,
+        "diverging_seed": check.diverging_seed,
+    }
+    return output | {"missed_rules": check.missed_rules, "missed_nodes": check.missed_nodes}, lines

@@ -1,0 +1,64 @@
+"""The fuzzing loop: stages that share the event budget of one work unit."""
+
+import math
+import typing
+from collections.abc import Mapping
+
+from forkhunt.fuzzer.run_counter import RunCounter
+from forkhunt.fuzzer.search import Search
+from forkhunt.fuzzer.steering import Steering
+from forkhunt.model.scenario import Scenario
+from forkhunt.model.scenario_codec import encode_scenario
+from forkhunt.model.work import AuditSample, ExploreRequest
+
+
+class Stage(typing.Protocol):
+    """One way to search. It adds its runs to the unit's `RunCounter`."""
+
+    def run_iteration(self) -> None:
+        """Do the smallest useful amount of work, which must raise the counter's cost."""
+
+
+class ClusterStage:
+    """Runs whole clusters on generated and mutated scenarios. Its first run is the audit sample."""
+
+    def __init__(self, request: ExploreRequest, counter: RunCounter) -> None:
+        self.search = Search(counter.simulator, request.seed, request.options, request.corpus, request.known)
+        self.audit_samples: tuple[AuditSample, ...] = ()
+        self._counter = counter
+        self._steering = Steering(self.search.random, counter.simulator.protocol, request.known)
+        self._retry: Scenario | None = None
+
+    def run_iteration(self) -> None:
+        """Run one scenario."""
+        search, steering = self.search, self._steering
+        scenario = self._retry or steering.choose_scenario(search.choose_scenario)
+        result = search.run_scenario(scenario)
+        causes = self._counter.add_run(scenario, result, is_unique=True)
+        for cause in causes:
+            search.record_divergence(cause)
+            if cause is not None:
+                steering.record_hit(cause)
+        self._retry = (
+            steering.choose_retry(scenario, causes[0], result.divergences[0].height) if causes else None
+        )
+        if not self.audit_samples:
+            self.audit_samples = (
+                AuditSample(encode_scenario(scenario), result.trace_digest, result.step_digests),
+            )
+
+
+def run_stages(weights: Mapping[Stage, float], request: ExploreRequest, counter: RunCounter) -> float:
+    """Divide the budget of `request` between stages by their `weights`. Return the share that they spent."""
+    divisor = max(runtime.budget_divisor for runtime in counter.simulator.runtimes.values())
+    event_budget = math.ceil(request.event_budget / divisor)
+    costs = dict.fromkeys(weights, 0)
+    while (
+        (cost := counter.compute_cost()) < event_budget
+        and (request.scenario_limit is None or counter.counts["scenario_count"] < request.scenario_limit)
+        and len(counter.new_hits) < request.candidate_limit
+    ):
+        stage = min(costs, key=lambda stage: costs[stage] / weights[stage])
+        stage.run_iteration()
+        costs[stage] += counter.compute_cost() - cost
+    return cost / max(1, event_budget)

@@ -1,0 +1,68 @@
+"""Counts the runs of one work unit, and what they cost."""
+
+from collections import Counter
+from typing import Final
+
+from msgspec import structs
+
+from forkhunt.model.finding import Cause
+from forkhunt.model.scenario import Scenario, get_action
+from forkhunt.model.work import Statistics
+from forkhunt.simulator.result import Hit, RunResult
+from forkhunt.simulator.simulator import Simulator
+
+# What a run costs beyond its events. It also bounds a unit whose builds do nothing.
+_RUN_COST_EVENTS: Final = 1000
+# A node that fails can consume a whole step's fuel first.
+_FAILURE_COST_EVENTS: Final = 20_000
+
+
+class RunCounter:
+    """`new_hits` are the divergences without a known cause: all, unless a subclass overrides `_add_hit`."""
+
+    def __init__(self, simulator: Simulator) -> None:
+        self.simulator, self._first_event = simulator, simulator.executed_event_count
+        # By field of `Statistics`.
+        self.counts: Counter[str] = Counter()
+        self.new_hits: list[Hit] = []
+        self._node_counts: Counter[int] = Counter()
+        self._fired_counts: Counter[str] = Counter()
+        self._compared_counts: Counter[str] = Counter()
+
+    def compute_cost(self) -> int:
+        """Return the cost, in events, of all work since construction, experiments included."""
+        overhead = _RUN_COST_EVENTS * self.counts["scenario_count"]
+        overhead += _FAILURE_COST_EVENTS * self.counts["client_failure_count"]
+        return self.simulator.executed_event_count - self._first_event + overhead
+
+    def add_run(self, scenario: Scenario, result: RunResult, *, is_unique: bool) -> list[Cause | None]:
+        """Count one run. Return the known cause of each divergence, or None for a candidate."""
+        counts = self.counts
+        counts["scenario_count"] += 1
+        counts["unique_scenario_count"] += is_unique
+        counts["delivery_count"] += result.delivery_count
+        counts["event_count"] += result.event_count
+        counts["height_count"] += max(result.finalized_heights.values(), default=0)
+        self._node_counts[len(scenario.clients)] += 1
+        self._fired_counts.update([get_action(scenario.rules[index]) for index in sorted(result.fired_rules)])
+        self._compared_counts.update(result.compared_counts)
+        counts["client_failure_count"] += len(result.failures)
+        counts["deviation_count"] += bool(result.deviations)
+        counts["over_budget_fork_count"] += bool(result.over_budget_forks)
+        # After a fork, nodes are expected to stop.
+        if result.ending in ("lag", "stall") and not result.divergences and not result.over_budget_forks:
+            counts[f"{result.ending}_count"] += 1
+        return [self._add_hit(Hit(scenario, result, divergence)) for divergence in result.divergences]
+
+    def create_statistics(self) -> Statistics:
+        """Return everything counted so far."""
+        statistics = Statistics(
+            node_count_histogram=dict(sorted(self._node_counts.items())),
+            fired_counts=dict(sorted(self._fired_counts.items())),
+            compared_counts=dict(self._compared_counts),
+        )
+        return structs.replace(statistics, **self.counts)
+
+    def _add_hit(self, hit: Hit) -> Cause | None:
+        self.new_hits.append(hit)
+        return None

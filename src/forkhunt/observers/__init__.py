@@ -1,0 +1,1 @@
+"""Typed observations of a run: deviations, value differences, leaders and message headers."""

@@ -1,0 +1,208 @@
+"""Finds where builds behaved differently on equal inputs, in a run with shadows.
+
+The comparison ignores timing: an output deviates only if some shadow of its node never produces it.
+A harmless early vote then does not mask the later, harmful one.
+"""
+
+from collections.abc import Callable, Container, Iterator, Mapping, Sequence
+from typing import Final
+
+import numpy as np
+
+from forkhunt.model import abi
+from forkhunt.model.behavior import Behavior, BehaviorKind, Deviation
+from forkhunt.model.protocol import Protocol
+from forkhunt.model.scenario import MAX_NODES, Scenario
+from forkhunt.observers.symptoms import compare_values
+from forkhunt.simulator.history import decode_finalization
+from forkhunt.simulator.memory import Table, read_payload
+from forkhunt.simulator.result import RunResult
+from forkhunt.simulator.run import NEVER, Run
+from forkhunt.simulator.simulator import Observer, Simulator
+from forkhunt.simulator.state import FAILED, MAX_SHADOWS, NONE
+from forkhunt.simulator.trace import TraceStep
+
+ALL_NODES: Final = range(MAX_NODES)
+_VALUE_SIZE: Final = 8
+# The label of the input that causes a decision in a protocol without `round_steps`.
+_TIMER_LABEL: Final = "a timer"
+
+
+def run_with_shadows(
+    simulator: Simulator,
+    scenario: Scenario,
+    nodes: Container[int] = ALL_NODES,
+    *,
+    collects_features: bool = False,
+    observers: Sequence[Observer] = (),
+    on_step: Callable[[TraceStep], None] | None = None,
+) -> RunResult:
+    """Return a result with `deviations`. The shadows of each of `nodes` are the next builds by name.
+
+    A protocol without comparable outputs gets no shadows.
+    """
+    names = simulator.client_names
+    successors = {
+        name: (names[index + 1 :] + names[:index])[:MAX_SHADOWS] for index, name in enumerate(names)
+    }
+    shadows = {}
+    if simulator.protocol.has_comparable_outputs:
+        shadows = {
+            node: successors.get(name, ()) for node, name in enumerate(scenario.clients) if node in nodes
+        }
+    observers = (*observers, observe_deviations) if shadows else observers
+    return simulator.run(
+        scenario, shadows=shadows, collects_features=collects_features, observers=observers, on_step=on_step
+    )
+
+
+def observe_deviations(run: Run, result: RunResult) -> RunResult:
+    """Add the `deviations` of every node to `result`, in time order."""
+    is_honest = run.memory.nodes["is_honest"]
+    deviations = (
+        deviation
+        for outputs, shadows in _list_node_outputs(run)
+        for deviation in _compare_node(run, outputs, shadows)
+        # A faulty node can receive messages that were forged with its own key, so only its execution counts.
+        if is_honest[deviation.node] or (deviation.behavior.is_finalization and not deviation.is_decisive)
+    )
+    return result._replace(deviations=tuple(sorted(deviations, key=lambda deviation: deviation.time_ms)))
+
+
+def list_omitted_outputs(run: Run, successors: Mapping[str, str]) -> list[Deviation]:
+    """Return each vote or decision of a client that its shadow in `successors` never makes, in time order.
+
+    Unlike `observe_deviations`, this goes on comparing after the first difference.
+    """
+    omitted = []
+    for outputs, shadows in _list_node_outputs(run, skips_failed=True):
+        for index, names in _find_unmatched_outputs(outputs, shadows):
+            record = outputs[index]
+            if (successor := successors.get(run.client_names[record["client"]], "")) in names:
+                omitted.append(_create_deviation(run, record, (), {successor: shadows[successor]}))
+    deviations = (each for each in omitted if each.is_consensus or each.behavior.is_finalization)
+    return sorted(deviations, key=lambda deviation: deviation.time_ms)
+
+
+def _list_node_outputs(run: Run, *, skips_failed: bool = False) -> Iterator[tuple[Table, dict[str, Table]]]:
+    """Yield the sends and finalizations of each node, and those of its shadows by client name."""
+    memory, records = run.memory, run.memory.get_records()
+    is_output = (records["kind"] == abi.SEND) | (records["kind"] == abi.FINALIZE)
+    records = records[is_output & (records["input_type"] != NONE)]
+    records = records[np.argsort(records["node"], kind="stable")]
+    starts = np.searchsorted(records["node"], range(len(memory.nodes) + 1)).tolist()
+    clients = memory.nodes["client"].tolist()
+    nodes = memory.nodes[: memory["instance_count"]][["first_shadow", "shadow_count"]].tolist()
+    for node, (first_shadow, shadow_count) in enumerate(nodes):
+        shadows = {
+            run.client_names[clients[shadow]]: records[starts[shadow] : starts[shadow + 1]]
+            for shadow in sorted(range(first_shadow, first_shadow + shadow_count), key=clients.__getitem__)
+            if not (skips_failed and memory.statuses[shadow] == FAILED)
+        }
+        yield records[starts[node] : starts[node + 1]], shadows
+
+
+def _find_unmatched_outputs(outputs: Table, shadows: Mapping[str, Table]) -> Iterator[tuple[int, list[str]]]:
+    """Yield the index of each of `outputs` that some `shadows` never produce, and the names of those."""
+    produced = {name: set(shadow_outputs["digest"].tolist()) for name, shadow_outputs in shadows.items()}
+    for index, digest in enumerate(outputs["digest"].tolist()):
+        if names := [name for name, digests in produced.items() if digest not in digests]:
+            yield index, names
+
+
+def _compare_node(run: Run, outputs: Table, shadows: Mapping[str, Table]) -> Iterator[Deviation]:
+    """Yield a node's deviations. A shadow is compared up to a differing proposal, vote or decision."""
+    protocol, digests = run.protocol, outputs["digest"].tolist()
+    leading_types = [protocol.message_types[name] for name in protocol.round_steps[:1]]
+    compared = list(shadows)
+    end_times_ms: dict[str, int] = {}
+    reported: set[tuple[str, int]] = set()
+    for index, names in _find_unmatched_outputs(outputs, shadows):
+        names = [name for name in names if name in compared and (name, digests[index]) not in reported]
+        if not names:
+            continue
+        record = outputs[index]
+        time_ms, height = record[["time", "height"]].tolist()
+        end_times_ms = end_times_ms or {
+            name: _find_first_mismatch_time(protocol, shadows[name], set(digests)) for name in shadows
+        }
+        compared = [name for name in compared if end_times_ms[name] >= time_ms]
+        is_send = record["kind"] == abi.SEND
+        # A shadow that has already decided this height has nothing more to send for it.
+        peers = [name for name in compared if not (is_send and _has_decided(shadows[name], height, time_ms))]
+        if differing := {name: shadows[name] for name in names if name in peers}:
+            yield (deviation := _create_deviation(run, record, peers, differing))
+            if deviation.is_decisive or not is_send or record["type"] in leading_types:
+                compared = [name for name in compared if name not in differing]
+            reported.update((name, digests[index]) for name in differing)
+
+
+def _create_deviation(
+    run: Run, record: np.void, peers: Sequence[str], differing: Mapping[str, Table]
+) -> Deviation:
+    """Return the deviation of `record`, which all `peers` but the `differing` ones produce too."""
+    protocol, client = run.protocol, run.client_names[record["client"]]
+    classify = _classify_send if record["kind"] == abi.SEND else _classify_finalization
+    behavior, is_decisive = classify(protocol, record, np.concatenate(list(differing.values())))
+    node, time_ms, height, round_number = record[["node", "time", "height", "round_number"]].tolist()
+    sides = tuple(sorted({client, *peers}.difference(differing))), tuple(differing)
+    flags = is_decisive, is_decisive or record["type"] in protocol.header_layout.vote_types
+    return Deviation(
+        node, time_ms, height, round_number, client, *sides, behavior, *flags, read_payload(record)
+    )
+
+
+def _classify_finalization(
+    protocol: Protocol, actual: np.void, shadow_outputs: Table
+) -> tuple[Behavior, bool]:
+    """Return the behavior of the FINALIZE record `actual`, and whether it is decisive."""
+    own = decode_finalization(0, "", read_payload(actual))
+    counterparts = shadow_outputs[
+        (shadow_outputs["kind"] == abi.FINALIZE) & (shadow_outputs["height"] == own.height)
+    ]
+    if len(counterparts):
+        difference = compare_values(protocol, decode_finalization(0, "", read_payload(counterparts[0])), own)
+        # A decision at another time rests on other evidence, so it is no counterpart.
+        if not difference.is_other_decision or counterparts[0]["time"] == actual["time"]:
+            return difference, difference.is_other_decision
+    # A timer or a late proposal only completes a decision that the round's last step made.
+    names = {
+        code: name for name, code in protocol.message_types.items() if name not in protocol.round_steps[:1]
+    }
+    label = names.get(int(actual["input_type"]), (_TIMER_LABEL, *protocol.round_steps)[-1])
+    return Behavior("unjustified_value", label, is_after_restart=bool(actual["has_restarted"])), True
+
+
+def _classify_send(protocol: Protocol, actual: np.void, shadow_outputs: Table) -> tuple[Behavior, bool]:
+    """Return the behavior of the SEND record `actual`, and whether it is decisive."""
+    is_counterpart = shadow_outputs["type"] == actual["type"]
+    for field in ("height", "round_number"):
+        is_counterpart &= shadow_outputs[field] == actual[field]
+    labels = (
+        protocol.describe_message(read_payload(actual)),
+        protocol.describe_state(int(actual["state_code"])),
+    )
+    # Whether the others vote nil, or not at all, depends on timers and not on the bug.
+    has_alternative = any(_is_decisive(protocol, record) for record in shadow_outputs[is_counterpart][:1])
+    kind: BehaviorKind = "different_message" if has_alternative else "unjustified_message"
+    behavior = Behavior(kind, " ".join(labels).rstrip(), is_after_restart=bool(actual["has_restarted"]))
+    return behavior, _is_decisive(protocol, actual)
+
+
+def _is_decisive(protocol: Protocol, record: np.void) -> bool:
+    layout = protocol.header_layout
+    value = read_payload(record)[layout.value_offset : layout.value_offset + _VALUE_SIZE]
+    return bool(record["kind"] == abi.FINALIZE or (record["type"] in layout.vote_types and any(value)))
+
+
+def _find_first_mismatch_time(protocol: Protocol, shadow_outputs: Table, node_digests: set[int]) -> int:
+    """Return the time of the first decisive record of `shadow_outputs` that `node_digests` lacks."""
+    for index, digest in enumerate(shadow_outputs["digest"].tolist()):
+        if digest not in node_digests and _is_decisive(protocol, shadow_outputs[index]):
+            return int(shadow_outputs["time"][index])
+    return NEVER
+
+
+def _has_decided(outputs: Table, height: int, time_ms: int) -> bool:
+    is_earlier = (outputs["height"] == height) & (outputs["time"] < time_ms)
+    return bool((is_earlier & (outputs["kind"] == abi.FINALIZE)).any())

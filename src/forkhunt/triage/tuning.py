@@ -1,0 +1,73 @@
+"""The tuning constants of triage. Budgets count runs and events, so results are equal on every machine."""
+
+from typing import Final
+
+# Hit rates.
+# Enough probes to tell a trigger that always diverges from one that diverges half of the time.
+PROBE_COUNT: Final = 30
+# A mutation can remove the trigger, and such a variant is no probe.
+MAX_PROBE_ATTEMPTS: Final = 150
+# Probes keep the minimal scenario's crashes and nodes, so they overrate a trigger that depends on those.
+# This cap is below `SUFFICIENT_HIT_RATE`.
+MAX_INCOMPLETE_HIT_RATE: Final = 0.5
+# A widened trigger is an estimate, so it never counts as sufficient.
+WIDENED_HIT_RATE: Final = 0.15
+# A trigger that diverges less often than this needs a coincidence, which a simplification rarely creates.
+MAX_COINCIDENCE_RATE: Final = 0.2
+# A hit with more than this share of a trigger's features may have that cause, so it may gain the rest.
+MAX_UNRELATED_OVERLAP: Final = 0.5
+
+# Attribution and duplicates. Each test of a deviation takes a run for each other client.
+MAX_SUBSTITUTIONS: Final = 6
+MAX_TESTED_DEVIATIONS: Final = 2
+# Another client draws other timeouts and thread schedules, so one run without a divergence shows little.
+SUBSTITUTION_SEED_COUNT: Final = 32
+# Nodes of one client on one side mostly behave alike, so only this many get shadows.
+SAMPLED_NODE_COUNT: Final = 2
+# (is_fork, probability that a full unit sends one such ambiguous duplicate to analysis). A fork's analysis
+# costs about a fifth of a unit, and that of a difference in execution a twentieth.
+PROMOTION_PROBABILITIES: Final = ((True, 0.6), (False, 1.0), (False, 0.5))
+# A work unit tests each kind of deviation this often, since most that fail once fail for the same reason.
+MAX_CONFIRMATION_ATTEMPTS: Final = 3
+# A search around a finding starts with runs that change only the seed, since a rebuild can just move a race.
+RESEEDED_RUN_COUNT: Final = 64
+
+# Minimization.
+# From this many events, checkpoints pay, and shadows cost too much.
+LARGE_EVENT_COUNT: Final = 150_000
+# In heights before the goal's. Most removals are near it, so the checkpoints are denser there.
+CHECKPOINT_DISTANCES: Final = (2, 5, 20)
+# A fork depends on timing, which a change to the cluster redraws.
+FORK_SEED_COUNT: Final = 4
+# After this many runs, only candidates that remove atoms still run.
+MAX_RUN_COUNT: Final = 3000
+# After this many events in consecutive failed attempts to remove nodes, only small clusters are still tried.
+MAX_WASTED_EVENT_COUNT: Final = 3_000_000
+# Up to this many nodes, runs are cheap enough to repeat with other seeds.
+SMALL_NODE_COUNT: Final = 10
+# From this few nodes, one node less is not worth other seeds.
+TINY_NODE_COUNT: Final = 4
+# Candidates with as many nodes of each class mostly share their outcome.
+ATTEMPTS_PER_SHAPE: Final = 2
+# Seeds for a candidate that turns a big cluster into a small one, which makes every later run cheap.
+SHRINKING_SEED_COUNT: Final = 4
+# In heights before the goal's. Only large runs try the second.
+WINDOW_SIZES: Final = (2, 17)
+# Heights of a shifted run besides its window: the goal's, and one without rules at the start.
+WINDOW_MARGIN: Final = 2
+# Shifting pays if it makes runs at least this many times shorter.
+MIN_SHIFT_RATIO: Final = 4
+# Enough for each node of a small cluster to lead the height before the goal's once.
+UNSHIFT_ATTEMPT_COUNT: Final = 12
+
+# Simplification of stakes.
+# Above 1, so that part of a stake differs from all of it.
+PLAIN_STAKE: Final = 10
+# Totals up to this one are equally plain.
+MAX_SMALL_TOTAL: Final = 127
+# Rounding compares all subsets of the nodes.
+MAX_ROUNDED_NODE_COUNT: Final = 10
+# Each rounding of the stakes costs a run, and the first few are the simplest.
+ROUNDING_COUNT: Final = 3
+# Round numbers and integer widths, so that a minimal stake shows which overflow a bug needs.
+STAKE_LIMITS: Final = (100, 1000, 1 << 20, 1 << 28, 1 << 32, 1 << 60, 1 << 63)
