@@ -15,7 +15,7 @@ from hypothesis import strategies as st
 from msgspec import structs
 from wasmtime import wat2wasm
 
-from forkhunt.cli import bundles
+from forkhunt.triage import opened_bundle
 from forkhunt.cli.main import run_command
 from forkhunt.files.bundle import Bundle, read_bundle, write_bundle
 from forkhunt.model import abi
@@ -389,8 +389,8 @@ def test_refused_bundle_leaves_no_file(
     (tmp_path / "storage").mkdir()
     monkeypatch.setenv("FORKHUNT_CACHE_DIR", str(tmp_path / "storage"))
     monkeypatch.setattr(tempfile, "tempdir", str(tmp_path / "storage"))
-    extract_builds = Mock(wraps=bundles.extract_builds)
-    monkeypatch.setattr(bundles, "extract_builds", extract_builds)
+    extract_builds = Mock(wraps=opened_bundle.extract_builds)
+    monkeypatch.setattr(opened_bundle, "extract_builds", extract_builds)
     assert message in run_json(f"{command} b.bundle", 2)["error"]
     assert extract_builds.called == extracts_builds
     assert list((tmp_path / "storage").iterdir()) == []
