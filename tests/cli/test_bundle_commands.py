@@ -15,13 +15,13 @@ from hypothesis import strategies as st
 from msgspec import structs
 from wasmtime import wat2wasm
 
-from forkhunt.triage import opened_bundle
 from forkhunt.cli.main import run_command
 from forkhunt.files.bundle import Bundle, read_bundle, write_bundle
 from forkhunt.model import abi
 from forkhunt.model.build import Build, compute_file_digest
 from forkhunt.model.finding import Report
 from forkhunt.protocols.nerova.plugin import Nerova
+from forkhunt.triage import opened_bundle
 
 SCENARIO = """\
 version = 1
