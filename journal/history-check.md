@@ -6,6 +6,38 @@ The cluster's own tests script one fault each, and the models omit the scheduler
 what clients see when faults overlap with load. The checker was written from the promises and the docs, by a model that
 did not write the cluster. It uses only requests, replies and the executors' own record of the units that they ran.
 
+## What is promised, and what checks it
+
+| Promise | Violation | Broken variant |
+|---|---|---|
+| Builds without a bug are never `blocked` | `false_divergence` | Hand-built history |
+| No read or write succeeds with one storage node | `minority_read`, `minority_write` | `acknowledge_at_one_copy` |
+| An acknowledged write survives | `lost_write` | `skip_catch_up`, `skip_fsync` |
+| A saved finding exports with its builds, with all caches deleted | `lost_finding` | Hand-built history |
+| A `ready` node holds every saved record and build, intact | `unverified_ready` | `skip_build_verification` |
+| Both forms replay 100 of 100 times | `failed_replay` | Hand-built history |
+| The list only grows, one signature is one finding, and `blocked` is final | `shrinking_list`, `unmerged_signature`, `blocked_not_final` | Hand-built histories |
+| `clean` waits for every unit, rerun and conclusive recheck | `stale_clean` | `answer_from_cache` |
+| No known scenario diverges on `clean` builds | `known_divergence` | `skip_hit_reruns`, `skip_submitted_reruns` |
+| No known scenario makes a client of `clean` builds fail, without a waiver | `known_failure` | `ignore_reports` |
+| A blocking report forbids `clean` until it is waived | `unwaived_report` | `ignore_reports` |
+| A campaign that was stopped early is not `clean` until its own stop is waived | `unwaived_stop` | `ignore_stops` |
+| A repeated unit counts once | `double_count` | Hand-built history |
+
+The history check does not cover full disks, damaged caches, the duration of a frozen fleet, renamed builds, the limit
+of 1,000,000 hits, forks beyond the fault budget, or a stall or deviation that shows only on other builds.
+
+**When a scenario is known.** The promise covers what was acknowledged before the request was sent. A hit or a report
+is read from the executor's outcome, so one that the agent drops still counts, and it is known once the cluster has
+acknowledged that task's result. The time of the executor's result would be too early: `clean` does not wait for the
+running units of other builds. After the run, the checker runs every known scenario on every set of builds that was
+ever `clean`, with the simulator alone.
+
+**Corruption.** One fault damages all three disks, each as soon as the previous node reads `ready`, and then deletes
+all caches and reads every finding. Reads alone are too weak, because the load uploads builds again and so repairs a
+loss. The checker therefore pauses the node at its first `ready`, and compares its files with the saved data. On the
+storage of 30283d6, the first such fault found a `ready` node without 7 builds and 328 records.
+
 ## Runs
 
 | Run | Faults | Result |
@@ -53,6 +85,12 @@ destroyed machine took more than 0.33 s.
 
 ## Errors in the tests
 
+- **The `skip_catch_up` variant once went unnoticed.** The fault kills the two holders of a write. A surviving
+  coordinator that had the reply of one of them completed its read with the third node, and wrote the record back, so
+  nothing was lost. With 0.3 s between the kills, the variant escaped in 9 of 20 runs. `old_disk_with_unread_write`
+  cuts the other coordinators off until the holders are dead: 0 of 20. `old_disk` stays, for the reads in flight.
+- **The proxies shared a process with the load.** After an outage on a busy machine, that process had 5,089 threads, and
+  the cluster's traffic waited for its interpreter lock. The proxies now have their own process.
 - **The restore test failed now and then.** A coordinator that first read the last record from the last storage node to
   stop kept that reply, and wrote the record back after the restore. Nothing was lost, so the expected refusal did not
   come. A delay of 1.3 s before the last stop gave 3 failures in 3 runs, while 20 plain runs gave none. All coordinators
