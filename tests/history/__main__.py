@@ -3,7 +3,6 @@
 import json
 import random
 import signal
-import sys
 from collections import Counter
 from contextlib import closing
 from pathlib import Path
@@ -26,8 +25,6 @@ from history.replays import export_bundles, replay_bundles
 from history.reruns import rerun_scenarios
 
 MAX_PRINTED_VIOLATIONS = 20
-# Each thread that waits for the interpreter lock wakes this often, and an outage leaves thousands waiting.
-SWITCH_INTERVAL_S = 0.05
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 
@@ -125,5 +122,4 @@ def rerun_known_scenarios(releases: Path, output: Path, directories: list[Path],
 
 if __name__ == "__main__":
     raise_open_file_limit()
-    sys.setswitchinterval(SWITCH_INTERVAL_S)
     app()

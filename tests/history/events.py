@@ -221,6 +221,7 @@ class Recorder:
     """Appends events to `path`. With the suffix .gz, the file is readable only after `close`."""
 
     def __init__(self, path: Path):
+        self.path = path
         path.parent.mkdir(parents=True, exist_ok=True)
         self._file = gzip.GzipFile(path, "ab", 3) if path.suffix == ".gz" else path.open("ab", buffering=0)
         self._lock = threading.Lock()

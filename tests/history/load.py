@@ -1,6 +1,7 @@
 """The load generator: queries and writes at fixed rates, and campaigns whose verdicts keep changing."""
 
 import itertools
+import math
 import random
 import threading
 import time
@@ -8,6 +9,7 @@ from collections.abc import Callable, Collection, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
+from multiprocessing.managers import BaseManager
 from typing import NamedTuple
 
 from forkhunt.cluster.api import DecisionRequest
@@ -21,11 +23,12 @@ from history.events import (
     Request,
     get_time,
 )
+from history.queries import MAX_THREAD_COUNT, QueryLoad, submit_at_rate
 from history.recording_client import RecordingClient
 from history.releases import HIT_SCENARIO_LIMIT, Release, Releases
+from history.subprocesses import create_in_subprocess
 
-# Enough for every query that waits for a paused coordinator, so that the rate does not depend on replies.
-MAX_THREAD_COUNT = 2000
+MAX_QUERIES_PER_SECOND_PER_PROCESS = 70
 RETRY_DELAY_S = 0.1
 SMALL_SCENARIO_LIMIT = 10
 AUDIT_ATTEMPT_COUNT = 20
@@ -60,14 +63,12 @@ class Load:
     def __init__(self, client: RecordingClient, recorder: Recorder, releases: Releases, options: LoadOptions):
         self.client = client
         self._releases = releases
-        # Campaigns that have been `clean`: the ones for which a stale reply is possible.
-        self._clean_campaigns: list[str] = []
         self._completed_cycles: set[str] = set()
         self._latent_releases = iter(releases.latent)
         self._recorder = recorder
         self._options = options
         self._seeds = itertools.count(options.seed << 32)
-        self._campaigns: list[str] = []
+        self._query_loads: list[tuple[BaseManager, QueryLoad]] = []
         self._decisions: list[DecisionRequest] = []
         self._is_stopped = threading.Event()
         self._pool = ThreadPoolExecutor(MAX_THREAD_COUNT)
@@ -76,11 +77,21 @@ class Load:
     def start(self) -> None:
         """Return once the builds of the first campaigns are uploaded."""
         self._recorder.record_event(CorrectBuilds(self._releases.correct.get_builds_key()))
+        rate = self._options.queries_per_second
+        process_count = math.ceil(rate / MAX_QUERIES_PER_SECOND_PER_PROCESS)
+        for index in range(process_count):
+            path = self._recorder.path.with_name(f"queries-{index}.jsonl.gz")
+            arguments = (
+                self.client.cluster_directory,
+                path,
+                rate / process_count,
+                f"{self._options.seed}-{index}",
+            )
+            self._query_loads.append(create_in_subprocess(QueryLoad, *arguments))
         for release in (self._releases.correct, self._releases.buggy[0]):
             self._start_campaign(release, SMALL_SCENARIO_LIMIT, uploads_builds=True)
         for name, run_loop in {
-            "queries": partial(self._send_at_rate, self._options.queries_per_second, self._choose_query),
-            "writes": partial(self._send_at_rate, self._options.writes_per_second, self._choose_write),
+            "writes": self._send_writes,
             "correct": self._cycle_correct_release,
             "buggy": self._cycle_buggy_releases,
             "latent": self._cycle_latent_releases,
@@ -95,6 +106,9 @@ class Load:
         """Wait for the requests in flight, and raise the first exception of any thread."""
         self._is_stopped.set()
         self._pool.shutdown()
+        for process, queries in self._query_loads:
+            with process:
+                queries.stop()
         if self._errors:
             raise self._errors[0]
 
@@ -127,7 +141,7 @@ class Load:
         seed = next(self._seeds) if seed is None else seed
         arguments = (FAILOVER, release, seed, scenario_limit, uploads_builds)
         campaign = self.repeat_until_ok(self.client.start_campaign, *arguments).campaign
-        self._campaigns.append(campaign)
+        self._add_campaign(campaign)
         return campaign
 
     def start_latent_campaign(self) -> tuple[str, bytes] | None:
@@ -143,7 +157,7 @@ class Load:
         """Try once to start a campaign of one scenario. A gate query shows whether that write survives."""
         reply = self.client.start_campaign(route, self._releases.buggy[0], next(self._seeds), 1)
         if reply.outcome == "ok":
-            self._campaigns.append(reply.campaign)
+            self._add_campaign(reply.campaign)
         return reply
 
     def repeat_until_ok(self, send_request: Callable[..., Request], *arguments: object) -> Request:
@@ -163,30 +177,22 @@ class Load:
         if self._is_stopped.wait(duration_s):
             raise _StoppedError
 
-    def _send_at_rate(self, rate: float, choose_request: Callable, generator: random.Random) -> None:
-        due = time.monotonic()
-        while True:
-            # After a stall of this process, at most a second of requests is made up.
-            due = max(due + 1 / rate, time.monotonic() - 1)
-            self._sleep(due - time.monotonic())
-            self._submit(choose_request(generator))
+    def _add_campaign(self, campaign: str) -> None:
+        for _, queries in self._query_loads:
+            queries.add_campaign(campaign, self.client.builds_by_campaign[campaign])
 
-    def _choose_query(self, generator: random.Random) -> Callable[[], Request]:
-        route = generator.choice([FAILOVER, generator.choice(COORDINATORS)])
-        recent_clean = self._clean_campaigns[-3:] or self._campaigns[:1]
-        groups = [recent_clean, self._campaigns[-3:], self._campaigns]
-        campaign = generator.choice(generator.choices(groups, [2, 1, 1])[0])
-        send_request = self.client.query_gate if generator.random() < 0.6 else self.client.list_findings
-        return partial(send_request, route, campaign)
+    def _send_writes(self, generator: random.Random) -> None:
+        def submit_write() -> None:
+            self._submit(partial(self.send_write, generator.choice([FAILOVER, *COORDINATORS])))
 
-    def _choose_write(self, generator: random.Random) -> Callable[[], Request]:
-        return partial(self.send_write, generator.choice([FAILOVER, *COORDINATORS]))
+        submit_at_rate(self._options.writes_per_second, submit_write, self._is_stopped)
 
     def _wait_for_verdict(self, campaign: str) -> None:
         while (verdict := self.client.query_gate(FAILOVER, campaign).verdict) not in ("clean", "blocked"):
             self._sleep(2 * RETRY_DELAY_S)
         if verdict == "clean":
-            self._clean_campaigns.append(campaign)
+            for _, queries in self._query_loads:
+                queries.add_clean_campaign(campaign)
 
     def _wait_for_status(self, campaign: str, is_reached: Callable[[ListedCampaign], bool]) -> None:
         while not any(map(is_reached, self.client.get_status(FAILOVER, campaign).campaigns)):

@@ -9,9 +9,10 @@ from forkhunt.cluster.admin.launcher import initialize_cluster
 from forkhunt.cluster.config import Address
 from history.disks import compile_fsync_library
 from history.events import COORDINATORS, STORAGE_NODES
-from history.network import start_network_process
+from history.network import Network
 from history.node_main import VARIANT_VARIABLE
 from history.nodes import Node
+from history.subprocesses import create_in_subprocess
 
 
 class LocalCluster:
@@ -29,7 +30,7 @@ class LocalCluster:
             [addresses[name] for name in STORAGE_NODES],
             [addresses[name] for name in COORDINATORS],
         )
-        self._network_process, self.network = start_network_process()
+        self._network_process, self.network = create_in_subprocess(Network)
         self.workers = tuple(f"worker-{index}" for index in range(worker_count))
         self.nodes: dict[str, Node] = {}
         library = compile_fsync_library(directory)

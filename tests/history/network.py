@@ -1,18 +1,14 @@
 """TCP proxies between local nodes, which can hold the bytes that one node sends to another."""
 
 import asyncio
-import multiprocessing
-import os
 import threading
 from collections.abc import Collection, Coroutine
 from contextlib import suppress
-from multiprocessing.managers import BaseManager
 from typing import Any
 
 import uvloop
 
 from forkhunt.cluster.config import Address
-from forkhunt.cluster.host.processes import exit_with_parent
 
 # (sender, receiver)
 Direction = tuple[str, str]
@@ -95,17 +91,3 @@ class Network:
                     return
                 writer.write(data)
                 await writer.drain()
-
-
-class _NetworkManager(BaseManager):
-    pass
-
-
-_NetworkManager.register("Network", Network)
-
-
-def start_network_process() -> tuple[BaseManager, Network]:
-    """Run a `Network` in its own process, where the load's threads cannot delay the cluster's traffic."""
-    manager = _NetworkManager(ctx=multiprocessing.get_context("spawn"))
-    manager.start(exit_with_parent, (os.getpid(),))
-    return manager, manager.Network()

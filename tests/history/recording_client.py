@@ -33,6 +33,7 @@ class RecordingClient:
     """Each method sends one request along `route`, and returns its event."""
 
     def __init__(self, cluster_directory: Path, recorder: Recorder):
+        self.cluster_directory = cluster_directory
         cluster = Cluster(cluster_directory)
         self._clients = {FAILOVER: ClusterClient(cluster, "admin")}
         for name, address in zip(COORDINATORS, cluster.coordinators, strict=True):
@@ -40,7 +41,7 @@ class RecordingClient:
                 Cluster(cluster_directory, coordinators=[str(address)]), "admin"
             )
         self._recorder = recorder
-        self._builds_by_campaign: dict[str | None, str] = {}
+        self.builds_by_campaign: dict[str | None, str] = {}
 
     def query_gate(self, route: str, campaign: str) -> Request:
         return self._send("gate", route, lambda client: _convert(client.get_verdict(campaign)), campaign)
@@ -87,7 +88,7 @@ class RecordingClient:
         uploads_builds: bool = False,
     ) -> Request:
         spec = msgspec.structs.replace(release.spec, seed=seed, scenario_limit=scenario_limit)
-        self._builds_by_campaign[spec.get_id()] = release.get_builds_key()
+        self.builds_by_campaign[spec.get_id()] = release.get_builds_key()
         builds = release.get_builds() if uploads_builds else {}
         return self._send(
             "start",
@@ -146,7 +147,7 @@ class RecordingClient:
             fields |= {"outcome": "refused", "error": str(error)}
         except RequestError as error:
             fields |= {"outcome": "not_found" if error.status == 404 else "rejected", "error": str(error)}
-        builds = self._builds_by_campaign.get(campaign)
+        builds = self.builds_by_campaign.get(campaign)
         event = Request(
             operation, start, events.get_time(), route, campaign=campaign, builds=builds, **fields
         )
