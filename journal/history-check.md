@@ -50,6 +50,13 @@ storage of 30283d6, the first such fault found a `ready` node without 7 builds a
 | 6. Run 3 continued, with the fixes for runs 3 and 4 | 21 | No violation. Worst failover 0.32 s. |
 | 7. One machine, real engine, seed 1, commit 1e0724c | 200 | No violation. Worst failover 0.34 s. 19 findings in 10,707 scenarios. |
 | 8. 14 VMs, real engine, commit 1e0724c | 212 | No violation. Worst failover 0.35 s. 28 findings in 255,908 scenarios. |
+| 9. One machine, real engine, 3 workers, commit 76e9d61 | Ended after about 5 minutes | Not checked. The correct builds could never be `clean`: a false `inconclusive`. |
+| 10. The same after that fix, 6 workers, commit 5583cd5 | 48, then ended | Not checked. No `clean` reply, and the load's process was saturated. |
+| 11. The same, 4 workers, commit d29ec14 | 72, then ended | No violation in 272 `clean` replies. 17,616 reruns, 30 inspected disks, 3,600 replays. Worst failover 4.5 s. |
+| 12. One machine, fake engine, seed 2, commit d29ec14 | 200 | No violation in 629 `clean` replies. 56,600 reruns, 43 inspected disks. Worst failover 0.64 s. |
+
+Runs 9 to 12 have the corruption faults and the checks of known scenarios, stops and reports. Other programs kept the
+machine's load average between 16 and 73, on 32 cores. The audit of run 11 ran beside its last faults.
 
 Two earlier runs, one local and one on VMs, were interrupted and left no result. The figures in
 `docs/promises.md` are runs 7 and 8, each run once, by another model that did not write the cluster.
@@ -83,6 +90,10 @@ took as long: 19.4 s from the kill to `ready`. Keeping the waiting entries, up t
 measurement each). With the same schedule, a power loss of all nodes then took 8 to 9 s, and no verdict during the
 destroyed machine took more than 0.33 s.
 
+**A true fix read `inconclusive` (run 9).** On the correct builds, a recheck of one late two-node form of
+`transaction-trailing-bytes` found no changed vote, although `replay --builds` called the finding fixed. With the
+comparison of commit 76119f5, all three such forms are conclusive.
+
 ## Errors in the tests
 
 - **The `skip_catch_up` variant once went unnoticed.** The fault kills the two holders of a write. A surviving
@@ -90,7 +101,9 @@ destroyed machine took more than 0.33 s.
   nothing was lost. With 0.3 s between the kills, the variant escaped in 9 of 20 runs. `old_disk_with_unread_write`
   cuts the other coordinators off until the holders are dead: 0 of 20. `old_disk` stays, for the reads in flight.
 - **The proxies shared a process with the load.** After an outage on a busy machine, that process had 5,089 threads, and
-  the cluster's traffic waited for its interpreter lock. The proxies now have their own process.
+  the cluster's traffic waited for its interpreter lock. The proxies now have their own process. That was not enough:
+  in run 11 the queries alone took the whole interpreter, and one fault with its read of all findings took 230 s. Its
+  failover time therefore includes delays of the load generator. The queries now have three processes of their own.
 - **The restore test failed now and then.** A coordinator that first read the last record from the last storage node to
   stop kept that reply, and wrote the record back after the restore. Nothing was lost, so the expected refusal did not
   come. A delay of 1.3 s before the last stop gave 3 failures in 3 runs, while 20 plain runs gave none. All coordinators
@@ -102,6 +115,11 @@ destroyed machine took more than 0.33 s.
 
 ## Not fixed
 
+- Reruns delay `clean`. In run 10, the correct builds got 1 core-second of reruns in 7 minutes and owed 226 tasks, while
+  four `blocked` sets got 462. Builds whose campaign has closed come after all builds with an open one, blocked or not.
+  Run 11 had no `clean` reply after its first 3 minutes, so it tests `clean` less than run 7 did with 3,600.
+- The search around a blocking report multiplies hits. In run 10, it gave 5,766 of the 6,312 kept hits, against 470
+  from campaigns, because most variants of a scenario diverge on builds with the hot bug. Every other set reruns them.
 - Queries that queue during an outage of the majority take seconds to drain, so a single fault that follows at once
   exceeds the 1-second bound. Run 5's two slow failovers began 2 and 5 s after such an outage. Whether the load
   generator or the coordinator limits the draining was not measured.
