@@ -11,10 +11,11 @@ from forkhunt.fuzzer.search import Search
 from forkhunt.model.behavior import Behavior
 from forkhunt.model.scenario import Crash, Match, Scenario, Submit
 from forkhunt.model.scenario_codec import encode_scenario
-from forkhunt.model.triggers import Trigger
+from forkhunt.model.triggers import Trigger, describe_scenario, match_trigger
 from forkhunt.model.work import ExploreRequest, RecheckRequest, SearchOptions
 from forkhunt.protocols.nerova.inputs.genesis import Account, Genesis
 from forkhunt.protocols.nerova.inputs.transaction_types import Step, Transaction
+from forkhunt.protocols.nerova.plugin import Nerova
 from forkhunt.triage import duplicates
 from forkhunt.triage.analysis import _add_hit_rate
 from forkhunt.triage.attribution import derive_plain_fork_cause
@@ -201,6 +202,47 @@ def test_promoted_hit_is_no_longer_a_duplicate(engine):
         assert [duplicate.hit_count for duplicate in builder.list_duplicates()] == expected_counts
         assert not any(duplicate.sample in builder.candidates for duplicate in builder.list_duplicates())
     assert len(builder.candidates) == 2
+
+
+def test_full_unit_promotes_an_ambiguous_duplicate(engine, monkeypatch):
+    cause = structs.replace(analyze_witness(engine, "expiry-signed").cause, hit_rate=0.5)
+    monkeypatch.setattr(Search, "choose_scenario", lambda _: create_submissions(Transaction(expiry="max")))
+    # One run spends the budget.
+    result = engine.explore(ExploreRequest(1, 1, options=SMALL, known=(cause,)))
+    assert (len(result.candidates), result.duplicates) == (1, ())
+
+
+def test_more_general_trigger_joins_the_known_cause(engine):
+    cause = analyze_witness(engine, "expiry-signed").cause
+    trigger = Trigger(("block reward",), cause.trigger.rules)
+    special_case = structs.replace(cause, signature="earlier", summary="earlier summary", trigger=trigger)
+    analysis = analyze_witness(engine, "expiry-signed", [special_case])
+    assert analysis.cause == structs.replace(special_case, trigger=cause.trigger)
+    assert analysis.has_new_trigger
+
+
+def test_trigger_is_widened_to_match_the_hit_that_it_missed(engine, monkeypatch):
+    describe_payloads = Nerova.describe_payloads
+
+    def add_feature_of_minimal_payloads(protocol, scenario):
+        features = describe_payloads(protocol, scenario)
+        by_rule = {
+            index: codes if scenario.rules[index].transaction.memo_size else codes | {"empty memo"}
+            for index, codes in features.by_rule.items()
+        }
+        return features._replace(by_rule=by_rule)
+
+    monkeypatch.setattr(Nerova, "describe_payloads", add_feature_of_minimal_payloads)
+    scenario = create_submissions(Transaction(expiry="max", memo_size=3))
+    features = describe_scenario(engine.simulator.protocol, scenario)
+    (candidate,) = find_candidates(engine, scenario)
+    cause = engine.analyze(candidate, ()).cause
+    assert match_trigger(cause.trigger, features) is None
+
+    analysis = engine.analyze(candidate, [cause])
+
+    assert (analysis.cause.signature, analysis.has_new_trigger) == (cause.signature, True)
+    assert match_trigger(analysis.cause.trigger, features) == [0]
 
 
 def test_trigger_with_a_crash_is_never_sufficient(engine):

@@ -1,10 +1,15 @@
 """Reports name the build that is broken, and only a broken one."""
 
+import re
 from pathlib import Path
 
 import pytest
 from msgspec import structs
 
+from forkhunt.cli.main import run_command
+from forkhunt.engine.bundles import create_bundle
+from forkhunt.explain import wording
+from forkhunt.files.bundle import write_bundle
 from forkhunt.model.finding import KnownReport
 from forkhunt.model.scenario import Crash, Drop, Match, Scenario, Submit
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
@@ -116,3 +121,34 @@ def test_rerun_finds_a_deviation_of_a_renamed_and_rebuilt_client(load_patched):
     request = RerunRequest((encode_scenario(scenario),), digests, has_shadows=True)
     reports = load_patched("parent-unchecked").rerun(request).reports
     assert {(report.kind, report.client) for report in reports} >= {("deviation", "c")}
+
+
+def test_rewording_changes_the_message_but_not_the_key(load_patched, monkeypatch):
+    monkeypatch.setattr(wording, "format_behavior", lambda _: "reworded")
+    report = submit_scenarios(load_patched("parent-unchecked"), WRONG_PARENT)[0]
+    assert "reworded" in report.message
+    assert report.key == "c: sends an unjustified prevote for a block"
+
+
+def test_explain_shows_the_first_difference_of_a_deviation_report(load_patched, tmp_path, capsys):
+    simulator, path = load_patched("parent-unchecked").simulator, tmp_path / "report.bundle"
+    write_bundle(path, create_bundle(simulator, WRONG_PARENT, simulator.run(WRONG_PARENT)))
+    assert run_command(["explain", str(path), "--html", str(tmp_path / "page.html")]) == 0
+    output = capsys.readouterr().out
+    assert re.search(r"First difference, with the inputs of node \d+ \(c\)", output), output
+    assert re.search(r"\n +c +sends h2 r0 prevote.*\n +go, rust +sends h2 r0 prevote.*nil", output), output
+
+
+@pytest.mark.parametrize("event_budget", [0, 10_000])
+def test_rerun_counts_a_rejected_scenario_and_runs_the_others(load_patched, event_budget, caplog):
+    engine = load_patched("trap-at-height-2")
+    rejected = encode_scenario(structs.replace(PLAIN, genesis={"removed_key": 1}))
+    request = RerunRequest(
+        (rejected, encode_scenario(PLAIN)), engine.simulator.digests, event_budget=event_budget
+    )
+    result = engine.rerun(request)
+    assert result.statistics.rejected_scenario_count == 1
+    assert "client_failure" in {report.kind for report in result.reports}
+    assert "removed_key" in caplog.text
+    statistics = engine.rerun(structs.replace(request, scenarios=(rejected,))).statistics
+    assert (statistics.rejected_scenario_count, statistics.scenario_count) == (1, 0)

@@ -32,7 +32,7 @@ def _is_crash_within_step(rule: Rule, node: int) -> bool:
 
 def list_confirmed_deviations(scenario: Scenario, result: RunResult) -> Iterator[Deviation]:
     """Yield each node's first vote or decision that no other build would make, in a run with shadows."""
-    first_deviations = {found.node: found for found in reversed(result.deviations) if found.is_consensus}
+    first_deviations = {each.node: each for each in reversed(result.deviations) if each.is_consensus}
     for deviation in reversed(first_deviations.values()):
         is_comparable = not any(_is_crash_within_step(rule, deviation.node) for rule in scenario.rules)
         if deviation.clients == (deviation.client,) and is_comparable:
@@ -76,4 +76,4 @@ def confirm_deviation(
         scenario = replace_client(scenario, (deviation.node,), client)
     scenario = _move_crashes_between_steps(simulator, scenario, deviation.node)
     confirmed = list_confirmed_deviations(scenario, run_with_shadows(simulator, scenario))
-    return next((ConfirmedDeviation(scenario, found) for found in confirmed if found.client == client), None)
+    return next((ConfirmedDeviation(scenario, each) for each in confirmed if each.client == client), None)

@@ -7,23 +7,14 @@ little. The test repeats the scenario with other timing, with the suspect and wi
 from collections.abc import Callable, Sequence
 from functools import cache
 from itertools import count
-from typing import Final
 
 from msgspec import structs
 
 from forkhunt.model.scenario import Crash, Scenario
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.triage.substitution import replace_client, substitute_client
-
-# The scenario must stall this often while its references never do. If all builds stall at one rate, that
-# happens to fewer than one stall in ten million.
-_REQUIRED_STALL_COUNT: Final = 20
-# The test gives up on a scenario that stalls in fewer than one of this many trials, after a few spare ones.
-_TRIALS_PER_STALL: Final = 3
-_SPARE_TRIAL_COUNT: Final = 4
-# A crash after a file operation falls at another point in each build, so trials vary that operation.
-_FILE_OPERATION_COUNT: Final = 6
+from forkhunt.triage import tuning
+from forkhunt.triage.substitution import create_uniform_scenario, substitute_client
 
 
 def is_stalled(result: RunResult) -> bool:
@@ -34,7 +25,7 @@ def is_stalled(result: RunResult) -> bool:
 
 def _vary_timing(scenario: Scenario, trial: int) -> Scenario:
     rules = tuple(
-        structs.replace(rule, at=structs.replace(rule.at, skip=trial // 2 % _FILE_OPERATION_COUNT))
+        structs.replace(rule, at=structs.replace(rule.at, skip=trial // 2 % tuning.FILE_OPERATION_COUNT))
         if trial % 2 and isinstance(rule, Crash) and rule.at.type in ("write", "sync")
         else rule
         for rule in scenario.rules
@@ -49,8 +40,8 @@ def _is_specific(
     stall_count = 0
     for trial in count():
         if (
-            stall_count == _REQUIRED_STALL_COUNT
-            or trial > _TRIALS_PER_STALL * stall_count + _SPARE_TRIAL_COUNT
+            stall_count == tuning.REQUIRED_STALL_COUNT
+            or trial > tuning.TRIALS_PER_STALL * stall_count + tuning.SPARE_TRIAL_COUNT
         ):
             break
         stall_count += is_trial_stalled(trial)
@@ -58,7 +49,7 @@ def _is_specific(
         reference = references[trial // 2 % len(references)]
         if simulator.run(_vary_timing(reference, trial)).ending != "finished":
             return False
-    return stall_count == _REQUIRED_STALL_COUNT
+    return stall_count == tuning.REQUIRED_STALL_COUNT
 
 
 def list_slowest_clients(scenario: Scenario, result: RunResult) -> list[str]:
@@ -74,8 +65,8 @@ def attribute_stall(simulator: Simulator, scenario: Scenario, result: RunResult)
     def is_trial_stalled(trial: int) -> bool:
         return trial == 0 or is_stalled(simulator.run(_vary_timing(scenario, trial)))
 
-    names, nodes = simulator.client_names, range(len(scenario.clients))
-    uniform = {name: replace_client(scenario, nodes, name) for name in names}
+    names = simulator.client_names
+    uniform = {name: create_uniform_scenario(scenario, name) for name in names}
     finishing = [name for name in names if simulator.run(uniform[name]).ending == "finished"]
     if not finishing or len(names) < 2:
         return None

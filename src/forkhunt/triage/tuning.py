@@ -32,6 +32,16 @@ MAX_CONFIRMATION_ATTEMPTS: Final = 3
 # A search around a finding starts with runs that change only the seed, since a rebuild can just move a race.
 RESEEDED_RUN_COUNT: Final = 64
 
+# Stalls.
+# The scenario must stall this often while its references never do. If all builds stall at one rate, that
+# happens to fewer than one stall in ten million.
+REQUIRED_STALL_COUNT: Final = 20
+# The test gives up on a scenario that stalls in fewer than one of this many trials, after a few spare ones.
+TRIALS_PER_STALL: Final = 3
+SPARE_TRIAL_COUNT: Final = 4
+# A crash after a file operation falls at another point in each build, so trials vary that operation.
+FILE_OPERATION_COUNT: Final = 6
+
 # Minimization.
 # From this many events, checkpoints pay, and shadows cost too much.
 LARGE_EVENT_COUNT: Final = 150_000
