@@ -45,3 +45,13 @@ def test_transfer_with_unapplied_changes_forks_before_0_4_2(load_release, releas
 
     assert bool(result.divergences) == is_diverging
     assert is_diverging or result.ending == "finished"
+
+
+@pytest.mark.parametrize(
+    ("patches", "is_diverging"), [(("raft-0.4.2", "always-sync"), True), (("raft-0.6.0",), False)]
+)
+def test_follower_that_applies_a_removal_again_forks_before_0_6_0(load_release, patches, is_diverging):
+    result = load_release(*patches).simulator.run(load_scenario(RELEASES / "replayed-removal.toml"))
+
+    assert bool(result.divergences) == is_diverging
+    assert (result.ending, len(result.fired_rules)) == ("finished", 7)
