@@ -200,7 +200,7 @@ def measure_shrinking(workload: Workload) -> float:
 def measure_analysis(workload: Workload) -> Measurement:
     simulator = load_simulator(workload.bug)
     start = time.process_time()
-    analysis = LocalEngine(simulator).analyze(workload.candidate, known=())
+    analysis = LocalEngine(simulator).analyze(workload.candidate, ())
     seconds, peak_mib = time.process_time() - start, resource.getrusage(resource.RUSAGE_SELF).ru_maxrss >> 10
     event_count = simulator.executed_event_count
     assert analysis.minimized and analysis.cause, "the run does not reproduce"

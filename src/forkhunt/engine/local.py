@@ -43,23 +43,23 @@ class LocalEngine:
         corpus = tuple(stage.search.new_entries)
         return structs.replace(_create_result(builder), corpus=corpus, audit_samples=stage.audit_samples)
 
-    def run_scenarios(self, scenarios: Sequence[bytes], known: Sequence[Cause]) -> work.ExploreResult:
+    def run_scenarios(self, scenarios: Sequence[bytes], known_causes: Sequence[Cause]) -> work.ExploreResult:
         """Run scenarios that a user submitted."""
-        builder = UnitResultBuilder(self.simulator, known)
+        builder = UnitResultBuilder(self.simulator, known_causes)
         for encoded in scenarios:
             scenario = decode_scenario(encoded, self.simulator.protocol)
             builder.add_rerun(scenario, self.simulator.run(scenario), has_shadows=True)
         builder.promote_ambiguous_hits()
         return _create_result(builder)
 
-    def analyze(self, candidate: Reproduction, known: Sequence[Cause]) -> work.Analysis:
+    def analyze(self, candidate: Reproduction, known_causes: Sequence[Cause]) -> work.Analysis:
         """Attribute `candidate` to a known cause, or minimize it and derive its signature."""
         simulator, scenario = apply_recorded_inputs(self.simulator, candidate.scenario, candidate.inputs)
         result = simulator.run(scenario, observers=[observe_leaders])
         divergence = replays.find_divergence(result, candidate)
         if divergence is None or not replays.is_reproduced(result, candidate):
             return work.Analysis(report=_report_nondeterminism(simulator, scenario))
-        analysis, primary_cause = analyze_hit(simulator, Hit(scenario, result, divergence), known)
+        analysis, primary_cause = analyze_hit(simulator, Hit(scenario, result, divergence), known_causes)
         summary = primary_cause.summary or format_summary(primary_cause)
         return structs.replace(
             analysis, cause=analysis.cause and structs.replace(analysis.cause, summary=summary)

@@ -182,10 +182,10 @@ class Engine(typing.Protocol):
     def explore(self, request: ExploreRequest) -> ExploreResult:
         """Generate and run scenarios."""
 
-    def run_scenarios(self, scenarios: Sequence[bytes], known: Sequence[Cause]) -> ExploreResult:
+    def run_scenarios(self, scenarios: Sequence[bytes], known_causes: Sequence[Cause]) -> ExploreResult:
         """Run scenarios that a user submitted."""
 
-    def analyze(self, candidate: Reproduction, known: Sequence[Cause]) -> Analysis:
+    def analyze(self, candidate: Reproduction, known_causes: Sequence[Cause]) -> Analysis:
         """Attribute `candidate` to a known cause, or minimize it and derive its signature."""
 
     def confirm(self, reproduction: Reproduction, replay_count: int) -> Confirmation:

@@ -25,7 +25,7 @@ _STALL_KINDS: Final = ("stall", "lag")
 _PROTOCOL_KEY: Final = "protocol"
 
 
-class Stall(NamedTuple):
+class StallEvidence(NamedTuple):
     """The slowest nodes run `clients`, and finalized `height` of `target_height`."""
 
     clients: list[str]
@@ -34,7 +34,7 @@ class Stall(NamedTuple):
     is_after_fork: bool
 
 
-Evidence = ClientFailure | Finalization | Stall | Deviation
+Evidence = ClientFailure | Finalization | StallEvidence | Deviation
 
 
 class ObservedReport(NamedTuple):
@@ -116,7 +116,9 @@ class ReportCollector:
             min(result.finalized_heights.values(), default=0),
         )
         self._add_report(
-            identity, scenario, Stall(clients, height, scenario.heights, bool(result.over_budget_forks))
+            identity,
+            scenario,
+            StallEvidence(clients, height, scenario.heights, bool(result.over_budget_forks)),
         )
 
     def _add_report(self, identity: KnownReport, scenario: Scenario, evidence: Evidence) -> None:
