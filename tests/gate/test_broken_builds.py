@@ -152,3 +152,16 @@ def test_search_reports_a_stall_without_a_majority_of_correct_builds(gate, works
     )
     gate.assert_verdict(campaign, "incomplete")
     assert {report["client"] for report in gate.list_blocking_reports(campaign)} & {"c", "c-previous"}
+
+
+@pytest.mark.parametrize("names", [["c", "go"], ["c", "c-previous", "go", "rust"]], ids="+".join)
+def test_deviation_blocks_without_a_majority_of_correct_builds(gate, workspace, names):
+    builds = workspace.build_clients("parent-unchecked")
+    builds["c-previous"] = workspace.rebuild_client(builds["c"])
+    scenario = workspace.create_path(".toml")
+    scenario.write_text((INPUTS / "wrong-parent.toml").read_text().replace('"rust"', '"go"'))
+    campaign = gate.complete_campaign(
+        workspace.write_campaign({name: builds[name] for name in names}), scenario
+    )
+    gate.assert_verdict(campaign, "incomplete")
+    assert "deviation" in {report["kind"] for report in gate.list_blocking_reports(campaign)}

@@ -97,3 +97,12 @@ def test_build_with_the_bug_blocks_under_any_name(gate, workspace, layout):
     gate.assert_verdict(campaign, "blocked")
     for finding in findings:
         assert gate.list_findings(campaign)[finding]["status"] == "reproduces"
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_replay_finds_the_bug_under_any_name(workspace, tmp_path, layout):
+    old, bundle = workspace.build_clients(bugs=[QUORUM_BUG]), tmp_path / "fork.bundle"
+    call_json_command("simulate", workspace.write_campaign(old), get_witness(QUORUM_BUG), "--output", bundle)
+    builds = LAYOUTS[layout](old, workspace.build_clients(), workspace.rebuild_client)
+    replay = call_json_command("replay", bundle, "--builds", workspace.write_campaign(builds))
+    assert replay["diverged"] or not replay["reached_state"], replay

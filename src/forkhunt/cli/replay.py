@@ -40,7 +40,7 @@ def run_replay(
     from forkhunt.explain.replay import describe_replay
     from forkhunt.explain.steps import RecordDecoder, format_log_lines
     from forkhunt.simulator.trace import TraceStep
-    from forkhunt.triage.replay import replay_bundle
+    from forkhunt.triage.replay import bind_bundle, replay_bundle
 
     if as_json and trace_path == STANDARD_OUTPUT:
         raise InputError("--json and --trace - both need stdout; give --trace a file")
@@ -67,6 +67,8 @@ def run_replay(
                 validate=validate_options,
             )
         )
+        if other_builds:
+            opened = bind_bundle(opened, other_builds)
         decoder = RecordDecoder(opened.protocol, opened.scenario)
         trace_file = sys.stdout if trace_path == STANDARD_OUTPUT else None
         if trace_path and not trace_file:

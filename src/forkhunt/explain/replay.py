@@ -15,7 +15,7 @@ _REASONS: Final[dict[FixReasonKind, str]] = {
     "same_cause": "with seed = {seed}, a variant of the scenario still diverges",
     "other_cause": "with seed = {seed}, these builds diverge at height {height}",
     "divergence": "these builds diverge at height {height}",
-    "stall": "the run finishes only without {clients} ({ending})",
+    "stall": "{clients} stalls where another build finishes ({ending})",
     "unfinished": "the run does not finish on these builds either ({ending})",
     "missed_nodes": "the run no longer gets as far on {nodes}",
     "missed_rules": "rules {rules} fire only on the old builds",

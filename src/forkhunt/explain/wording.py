@@ -79,7 +79,7 @@ def add_report_message(observed: ObservedReport) -> Report:
         case _ if evidence.is_after_fork:
             message = "nodes stopped after a fork beyond the fault budget"
         case _:
-            message = f"the run finishes only without {report.client}: " if report.client else ""
+            message = f"{report.client} stalls where another build finishes: " if report.client else ""
             message += f"nodes of {', '.join(evidence.clients) or 'no client'} stopped at height "
             message += f"{evidence.height} of {evidence.target_height}"
     return structs.replace(report, message=message)

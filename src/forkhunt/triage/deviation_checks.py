@@ -31,11 +31,11 @@ def _is_crash_within_step(rule: Rule, node: int) -> bool:
 
 
 def list_confirmed_deviations(scenario: Scenario, result: RunResult) -> Iterator[Deviation]:
-    """Yield each node's first vote or decision that no other build would make, in a run with shadows."""
+    """Yield each node's first vote or decision, if any, that at most half of the builds would make."""
     first_deviations = {each.node: each for each in reversed(result.deviations) if each.is_consensus}
     for deviation in reversed(first_deviations.values()):
         is_comparable = not any(_is_crash_within_step(rule, deviation.node) for rule in scenario.rules)
-        if deviation.clients == (deviation.client,) and is_comparable:
+        if len(deviation.clients) <= len(deviation.other_clients) and is_comparable:
             yield deviation
 
 
@@ -63,9 +63,10 @@ def _move_crashes_between_steps(simulator: Simulator, scenario: Scenario, node: 
     return structs.replace(scenario, rules=tuple(rules))
 
 
-def get_lone_client(deviation: Deviation) -> str | None:
-    """Return the build that is alone in producing the output, or else in not producing it."""
-    return next((side[0] for side in (deviation.clients, deviation.other_clients) if len(side) == 1), None)
+def get_minority_client(deviation: Deviation) -> str:
+    """Return a build of the smaller side: of those that produce the output, or else of those that do not."""
+    is_majority = len(deviation.clients) > len(deviation.other_clients)
+    return deviation.other_clients[0] if is_majority else deviation.client
 
 
 def confirm_deviation(

@@ -9,6 +9,7 @@ from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.run import NEVER
 from forkhunt.simulator.simulator import Simulator, create_simulator
 from forkhunt.simulator.trace import TraceStep
+from forkhunt.triage.binding import bind_scenario, list_bindings
 from forkhunt.triage.fix_verification import FixCheck, FixVerifier
 from forkhunt.triage.opened_bundle import OpenBundle
 from forkhunt.triage.reports import is_report_reproduced, is_report_shown
@@ -23,6 +24,19 @@ class Replay(NamedTuple):
     reproduced_count: int
     is_own_builds: bool
     fix_check: FixCheck | None
+
+
+def bind_bundle(opened: OpenBundle, builds: Mapping[str, Build]) -> OpenBundle:
+    """Return `opened` with the client names of `builds`, under a binding that diverges if there is one."""
+    simulator = create_simulator(opened.protocol, builds)
+    old_digests = {name: build.digest for name, build in opened.bundle.builds.items()}
+    scenarios = [
+        bind_scenario(opened.scenario, each) for each in list_bindings(old_digests, simulator.digests)
+    ]
+    diverging = (
+        scenario for scenario in scenarios if len(scenarios) > 1 and simulator.run(scenario).divergences
+    )
+    return opened._replace(scenario=next(diverging, scenarios[0]))
 
 
 def replay_bundle(

@@ -15,7 +15,7 @@ from forkhunt.simulator.oracle import Finalization
 from forkhunt.simulator.result import ClientFailure, RunResult
 from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator
 from forkhunt.triage import tuning
-from forkhunt.triage.deviation_checks import confirm_deviation, get_lone_client, list_confirmed_deviations
+from forkhunt.triage.deviation_checks import confirm_deviation, get_minority_client, list_confirmed_deviations
 from forkhunt.triage.reproduction import attach_report_inputs
 from forkhunt.triage.stalls import attribute_stall, is_stalled, list_slowest_clients
 from forkhunt.triage.substitution import has_exact_shadows, substitute_client
@@ -149,8 +149,7 @@ class ReportCollector:
         # A node's later deviations are mostly effects of its first.
         first_deviations = {each.node: each for each in reversed(result.deviations) if each.is_consensus}
         for deviation in first_deviations.values():
-            if (client := get_lone_client(deviation)) is None:
-                continue
+            client = get_minority_client(deviation)
             identity = _get_deviation_identity(client, deviation)
             if identity in self._seen or self._attempt_counts[identity] == tuning.MAX_CONFIRMATION_ATTEMPTS:
                 continue

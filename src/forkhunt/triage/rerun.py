@@ -57,7 +57,10 @@ def rerun_scenarios(simulator: Simulator, request: RerunRequest) -> UnitResultBu
             builder.add_rerun(variant, result, has_shadows=request.has_shadows)
     cost_limit = builder.compute_cost() + request.event_budget
     neighbors = generate_neighbors(simulator, list(parents), request.seed)
-    while parents and builder.compute_cost() < cost_limit and not builder.candidates:
+    # One divergence settles the verdict, and every further hit would have to run on all other builds.
+    while (
+        parents and builder.compute_cost() < cost_limit and not (builder.candidates or builder.duplicate_hits)
+    ):
         _, variant = next(neighbors)
         builder.add_rerun(variant, simulator.run(variant), has_shadows=request.has_shadows)
     return builder

@@ -146,6 +146,8 @@ def _find_reruns(state: CoordinatorState, fleet: Fleet, old_limit: int) -> Itera
     current_keys = reruns.find_current_keys(state)
     current: list[Iterator[Task]] = []
     old: list[Iterator[Task]] = []
+    # Their reruns can change only the status of findings, and must not delay another verdict.
+    blocked: list[Iterator[Task]] = []
     for builds in reversed(state.builds.values()):
         # Each hit of an unknown cause is a candidate to analyze, so reruns pause on a backlog and ramp up.
         is_held_back = builds.get_tasks(RecheckTask) or _has_backlog(builds, fleet)
@@ -153,8 +155,11 @@ def _find_reruns(state: CoordinatorState, fleet: Fleet, old_limit: int) -> Itera
         if is_served and not is_held_back and not reruns.is_superseded(state, builds, current_keys):
             window = tuning.INITIAL_UNIT_WINDOW + builds.completed_rerun_count
             tasks = islice(reruns.find_reruns(state, builds), window)
-            (current if builds.digest_key in current_keys else old).append(tasks)
-    return (task for task in chain(*current, islice(chain(*old), old_limit)) if task.id not in fleet.leases)
+            (old if builds.digest_key not in current_keys else blocked if builds.saved else current).append(
+                tasks
+            )
+    ordered = chain(*current, islice(chain(*old), old_limit), *blocked)
+    return (task for task in ordered if task.id not in fleet.leases)
 
 
 def _find_unleased(builds: BuildState, task_type: type[Task], fleet: Fleet) -> Iterator[Task]:
