@@ -278,3 +278,12 @@ def test_reruns_on_old_builds_get_only_a_share_of_a_busy_fleet_and_use_up_no_dur
 
     cluster.admin.stop_campaign(campaign)
     assert [tasks.get_kind(task) for task in worker.poll_tasks(8)] == ["rerun"] * 7
+
+
+def test_scenario_that_the_plugin_rejects_forbids_clean(cluster, worker):
+    clean = worker.run_clean_campaign()
+    cluster.admin.submit_scenarios(cluster.start_campaign(Behavior(salt=1), scenario_limit=4), [b"input"])
+    [rerun] = [task for task in worker.poll_tasks(4) if isinstance(task, tasks.RerunTask)]
+    worker.submit_outcome(rerun, tasks.Explored(ExploreResult(Statistics(rejected_scenario_count=1))))
+    [reason] = cluster.admin.get_verdict(clean).reasons
+    assert (reason.code, bool(reason.subject)) == ("rejected", True)

@@ -131,6 +131,12 @@ def _find_unfinished_work(state: CoordinatorState, builds: BuildState) -> Iterat
         quarantined = {getattr(task, "occurrence", None) for task in builds.quarantined.values()}
         if count := len(builds.pending_occurrences.keys() - quarantined):
             yield Reason("work", f"divergences that await confirmation: {count}")
+    if builds.incomplete_reruns:
+        subject = compute_id("rejected", builds.id, sorted(builds.incomplete_reruns))
+        message = (
+            "the plug-in rejects earlier hits or submitted scenarios, so they did not run on these builds"
+        )
+        yield Reason("rejected", message, subject)
     for task_id in builds.quarantined:
         failures = builds.failures[task_id]
         message = f"task {task_id} failed {len(failures)} times: {failures[-1].failure.message}"

@@ -179,6 +179,8 @@ def _issue_unit(state: CoordinatorState, record: records.UnitIssued) -> None:
 
 def _complete_task(state: CoordinatorState, record: records.TaskCompleted) -> None:
     builds = state.builds[record.build_set]
+    if record.statistics.rejected_scenario_count:
+        builds.incomplete_reruns.add((record.task, record.rerun_end))
     task = reruns.find_task(state, builds, record.task)
     if isinstance(task, RerunTask) and not reruns.complete_rerun(state, builds, task, record.rerun_end):
         task = None

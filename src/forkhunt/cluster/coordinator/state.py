@@ -120,6 +120,8 @@ class BuildState(Struct):
     completed_rerun_count: int = 0
     # By the id of the analysis: the origin of each divergence in a rerun that has no cause yet.
     unexplained_reruns: dict[str, str] = {}
+    # The id and end of each rerun that skipped scenarios which the plug-in rejects.
+    incomplete_reruns: set[tuple[str, int]] = set()
     retried_attempts: set[str] = set()
     over_budget_fork_count: int = 0
     dropped_hit_count: int = 0
