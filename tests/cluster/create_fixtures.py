@@ -75,6 +75,7 @@ def write_every_record_type(cluster: ThreadCluster) -> None:
         candidates=tuple(fake_engine.create_reproduction(b"scenario", bug) for bug in "cd"),
         duplicates=(work.DuplicateHits("c", 2, sample, (b"tied",), (b"duplicate",)),),
         reports=(report,),
+        coverage=fake_engine.COVERAGE,
         audit_samples=(work.AuditSample(b"scenario", "digest", b"steps"),),
     )
     worker.submit_outcome(worker.take_task(tasks.ExploreTask), tasks.Explored(result))

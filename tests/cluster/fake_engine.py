@@ -17,6 +17,7 @@ import msgspec
 from forkhunt.model import behavior as behaviors
 from forkhunt.model import work
 from forkhunt.model.build import Build
+from forkhunt.model.coverage import BuildCoverage, CodeSet
 from forkhunt.model.errors import InputError
 from forkhunt.model.finding import Cause, Report, ReportKind, Reproduction
 from forkhunt.model.triggers import Trigger
@@ -26,6 +27,7 @@ FACTORY = "fake_engine:create_engine"
 HANG_VARIABLE = "FAKE_ENGINE_HANGING_CORPUS_LENGTH"
 MAGIC = b"\0asm"
 EVENTS_PER_SCENARIO = 100_000
+COVERAGE = {"alpha": BuildCoverage(CodeSet({"alpha.c": frozenset([1])}), 8, 0)}
 
 Defect = Literal[
     "unloadable",
@@ -109,7 +111,10 @@ class FakeEngine:
         result = self._run(scenarios, request.known, request.candidate_limit)
         # Each unit covers one feature more than the corpus that it was given.
         entry = work.CorpusEntry(scenarios[0], (len({item.features for item in request.corpus}),))
-        return msgspec.structs.replace(result, corpus=(entry,) if entry.features[0] < 100 else ())
+        corpus = (entry,) if entry.features[0] < 100 else ()
+        return msgspec.structs.replace(
+            result, corpus=corpus, coverage=COVERAGE if request.coverage_share else {}
+        )
 
     def run_scenarios(self, scenarios: Sequence[bytes], known: Sequence[Cause]) -> work.ExploreResult:
         return self._run(scenarios, known, len(scenarios))

@@ -25,7 +25,7 @@ from forkhunt.files.bundle import read_bundle
 from forkhunt.model.errors import InputError
 
 VERSION_1 = Path(__file__).parent / "fixtures" / "version-1"
-# Also version 1, with the records that were added for reruns.
+# Also version 1, with the records that were added for reruns and coverage.
 RERUNS = VERSION_1.with_name("version-1-reruns")
 
 

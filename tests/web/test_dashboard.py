@@ -4,6 +4,7 @@ import re
 
 import pytest
 from cluster_harness import STORAGE_NODES, ScriptedWorker
+from fake_engine import COVERAGE
 from playwright.sync_api import Error, expect
 
 from forkhunt.cluster import tasks
@@ -19,7 +20,9 @@ def test_blocked_campaign_shows_untrusted_text_as_text(cluster, start_proxy, pag
     campaign = worker.save_finding(MARKUP)
     cluster.admin.submit_scenarios(campaign, [b"stalls"])
     report = Report(kind="stall", key="key", message=MARKUP, client="beta", scenario=b"stalls")
-    result = ExploreResult(Statistics(stall_count=7, fired_counts={MARKUP: 1234}), reports=(report,))
+    result = ExploreResult(
+        Statistics(stall_count=7, fired_counts={MARKUP: 1234}), reports=(report,), coverage=COVERAGE
+    )
     worker.submit_outcome(worker.take_task(tasks.ScenarioTask), tasks.Explored(result))
     url, requested_urls = start_proxy(), []
     page.on("request", lambda request: requested_urls.append(request.url))
@@ -27,6 +30,7 @@ def test_blocked_campaign_shows_untrusted_text_as_text(cluster, start_proxy, pag
 
     expect(page.locator("#verdict-name")).to_have_text("blocked")
     expect(page.locator("#reasons")).to_contain_text("saved findings that reproduce on these builds: 1")
+    expect(page.locator("#reasons")).to_contain_text("coverage of alpha: 12.5% of lines, still growing")
     for panel in ("#finding-list", "#reports", "#faults"):
         expect(page.locator(panel)).to_contain_text(MARKUP)
     expect(page.locator("#finding-list tbody tr")).to_have_count(1)

@@ -22,6 +22,7 @@ COMMANDS: Final = {
     "demo": ("demo:run_demo", "Find seeded bugs in the bundled clients, then verify the fixes."),
     "run": ("run:run_campaign_file", "Run a campaign on a local cluster, and exit with its verdict."),
     "gate": ("gate:query_gate", "Print the verdict of a campaign, and exit with it."),
+    "coverage": ("coverage:report_coverage", "List the code that a campaign never executed."),
     "dashboard": ("dashboard:open_dashboard", "Serve a cluster's dashboard to a browser on this machine."),
     "campaign": ("campaign:app", "Start, extend, inspect or stop campaigns on a cluster."),
     "findings": ("findings:app", "List, export, merge or split findings, and waive a verdict's reasons."),

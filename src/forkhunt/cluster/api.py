@@ -11,6 +11,7 @@ from msgspec import Meta, Struct, structs
 from forkhunt.cluster.timeline import Bucket
 from forkhunt.model.build import Build, RuntimeName
 from forkhunt.model.campaign import MAX_DURATION_S, MAX_SEED, GateOptions
+from forkhunt.model.coverage import CodeSet
 from forkhunt.model.finding import Cause, Report, ReportKind, Reproduction
 from forkhunt.model.scenario import Record
 from forkhunt.model.work import SearchOptions, Statistics
@@ -124,6 +125,35 @@ class Decision(Struct, frozen=True):
     created_at: float
 
 
+class CoverageSummary(Struct):
+    """How much of one build a campaign was seen to execute.
+
+    `last_gain_scenario_count` scenarios had run when new code was last executed. `is_growing` says that this
+    was in the second half of the campaign so far.
+    """
+
+    executed_line_count: int
+    line_count: int
+    executed_function_count: int
+    function_count: int
+    last_gain_scenario_count: int
+    is_growing: bool
+
+
+class CoverageDetail(Struct):
+    """The code of one build that a campaign was seen to execute."""
+
+    summary: CoverageSummary
+    executed: CodeSet
+
+
+class CampaignCoverage(Struct):
+    """`builds` is by client name, with None for a build that has not been measured."""
+
+    scenario_count: int
+    builds: dict[str, CoverageDetail | None]
+
+
 class Verdict(Struct):
     """`findings` holds the first ids of the `finding_count` findings that reproduce on the builds.
 
@@ -140,6 +170,8 @@ class Verdict(Struct):
     waivers: list[Decision] = []
     over_budget_fork_count: int = 0
     dropped_hit_count: int = 0
+    # By client name. It never affects the verdict.
+    coverage: dict[str, CoverageSummary] = {}
 
 
 class CampaignStatus(Struct):

@@ -7,6 +7,7 @@ import msgspec
 from forkhunt.cluster.api import CampaignSpec, Decision
 from forkhunt.cluster.streams import Entry, Lengths, Position
 from forkhunt.cluster.tasks import AnalyzeTask, AuditTask, ExploreTask, Failed, ScenarioTask
+from forkhunt.model.coverage import Coverage
 from forkhunt.model.errors import UnavailableError
 from forkhunt.model.finding import Cause, ReportKind
 from forkhunt.model.scenario import Record
@@ -129,6 +130,14 @@ class CorpusExtended(BaseRecord):
     entry: CorpusEntry
 
 
+class CoverageExtended(BaseRecord):
+    """Code that `campaign` had not executed before the unit that brought it to `scenario_count` scenarios."""
+
+    campaign: str
+    scenario_count: int
+    coverage: Coverage
+
+
 class OccurrenceAdded(BaseRecord):
     """Starts the confirmation of `occurrence`."""
 
@@ -237,6 +246,7 @@ LogRecord = (
     | TaskCompleted
     | TaskFailed
     | CorpusExtended
+    | CoverageExtended
     | OccurrenceAdded
     | OccurrenceRejected
     | OccurrenceSaved

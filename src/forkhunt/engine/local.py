@@ -1,18 +1,20 @@
 """The engine: runs each kind of work unit on one set of builds."""
 
 from collections.abc import Mapping, Sequence
+from typing import Final
 
 from msgspec import structs
 
 from forkhunt.explain.replay import format_fix_reasons
 from forkhunt.explain.wording import add_report_message, format_nondeterminism, format_summary
 from forkhunt.files.plugins import load_protocol
-from forkhunt.fuzzer.loop import ClusterStage, run_stages
+from forkhunt.fuzzer.loop import ClusterStage, measure_progress, run_stages
 from forkhunt.model import work
 from forkhunt.model.build import Build
 from forkhunt.model.finding import Cause, Report, Reproduction
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
+from forkhunt.observers.coverage import CoverageCollector, SamplingSimulator
 from forkhunt.observers.leaders import observe_leaders
 from forkhunt.simulator.result import Hit
 from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator, create_simulator
@@ -25,32 +27,47 @@ from forkhunt.triage.minimize.reports import minimize_report
 from forkhunt.triage.rerun import rerun_scenarios
 from forkhunt.triage.unit_result import UnitResultBuilder
 
+_UNPROBED_PROGRESS: Final = 0.75
+
 
 class LocalEngine:
     """The `Engine` of model/work.py, on a simulator in this process."""
 
     def __init__(self, simulator: Simulator) -> None:
         self.simulator = simulator
+        # A search stage that has its own probed runtimes calls `coverage.add_runtime`.
+        self.coverage = CoverageCollector(simulator)
 
     def explore(self, request: work.ExploreRequest) -> work.ExploreResult:
         """Generate and run scenarios."""
-        builder = UnitResultBuilder(self.simulator, request.known, request.known_reports)
+        self.coverage.take_coverage()  # A unit that failed can have left some.
+
+        def get_node_share() -> float:
+            # The first units of a campaign must not wait for the probed builds before they can find a bug.
+            is_delayed = not request.corpus and measure_progress(request, builder) <= _UNPROBED_PROGRESS
+            return 0.0 if is_delayed else request.coverage_share
+
+        simulator = SamplingSimulator(self.simulator, self.coverage, get_node_share)
+        builder = UnitResultBuilder(simulator, request.known, request.known_reports)
         stage = ClusterStage(request, builder)
         spent_share = run_stages({stage: 1.0}, request, builder)
         for is_fork, probability in tuning.PROMOTION_PROBABILITIES:
             if stage.search.random.random() < probability * spent_share:
                 builder.promote_ambiguous_hit(stage.search.random, is_fork=is_fork)
         corpus = tuple(stage.search.new_entries)
-        return structs.replace(_create_result(builder), corpus=corpus, audit_samples=stage.audit_samples)
+        result = structs.replace(_create_result(builder), corpus=corpus, audit_samples=stage.audit_samples)
+        return structs.replace(result, coverage=self.coverage.take_coverage())
 
     def run_scenarios(self, scenarios: Sequence[bytes], known_causes: Sequence[Cause]) -> work.ExploreResult:
         """Run scenarios that a user submitted."""
+        self.coverage.take_coverage()
+        simulator = SamplingSimulator(self.simulator, self.coverage, lambda: 1.0)
         builder = UnitResultBuilder(self.simulator, known_causes)
         for encoded in scenarios:
             scenario = decode_scenario(encoded, self.simulator.protocol)
-            builder.add_rerun(scenario, self.simulator.run(scenario), has_shadows=True)
+            builder.add_rerun(scenario, simulator.run(scenario), has_shadows=True)
         builder.promote_ambiguous_hits()
-        return _create_result(builder)
+        return structs.replace(_create_result(builder), coverage=self.coverage.take_coverage())
 
     def analyze(self, candidate: Reproduction, known_causes: Sequence[Cause]) -> work.Analysis:
         """Attribute `candidate` to a known cause, or minimize it and derive its signature."""

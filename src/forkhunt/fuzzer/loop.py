@@ -48,10 +48,20 @@ class ClusterStage:
             )
 
 
+def _scale_budget(request: ExploreRequest, counter: RunCounter) -> int:
+    divisor = max(runtime.budget_divisor for runtime in counter.simulator.runtimes.values())
+    return math.ceil(request.event_budget / divisor)
+
+
+def measure_progress(request: ExploreRequest, counter: RunCounter) -> float:
+    """Return the share of the event budget or, with the next run, of the scenario limit that is spent."""
+    scenario_share = (counter.counts["scenario_count"] + 1) / (request.scenario_limit or math.inf)
+    return min(1.0, max(scenario_share, counter.compute_cost() / max(1, _scale_budget(request, counter))))
+
+
 def run_stages(weights: Mapping[Stage, float], request: ExploreRequest, counter: RunCounter) -> float:
     """Divide the budget of `request` between stages by their `weights`. Return the share that they spent."""
-    divisor = max(runtime.budget_divisor for runtime in counter.simulator.runtimes.values())
-    event_budget = math.ceil(request.event_budget / divisor)
+    event_budget = _scale_budget(request, counter)
     costs = dict.fromkeys(weights, 0)
     while (
         (cost := counter.compute_cost()) < event_budget

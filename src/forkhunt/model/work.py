@@ -5,12 +5,15 @@ from collections.abc import Mapping, Sequence
 from typing import Final, Literal
 
 from forkhunt.model.build import Build
+from forkhunt.model.coverage import Coverage
 from forkhunt.model.finding import Cause, KnownReport, Report, Reproduction
 from forkhunt.model.scenario import Record
 
 Strategy = Literal["guided", "unguided", "random", "twins", "byzzfuzz"]
 # The search around a finding that a fix must pass. About five core-seconds.
 RECHECK_EVENT_BUDGET: Final = 6_000_000
+# The share of a campaign's nodes whose coverage is measured. Probes slow a node by about 7%.
+COVERAGE_SHARE: Final = 0.25
 
 
 class SearchOptions(Record):
@@ -72,7 +75,8 @@ class AuditSample(Record):
 class ExploreRequest(Record):
     """A search that ends at `event_budget`, `scenario_limit` or `candidate_limit`, whichever is first.
 
-    `known` must hold only causes that reproduce on these builds.
+    `known` must hold only causes that reproduce on these builds. The result's `coverage` is measured in
+    `coverage_share` of the nodes of its runs. The share changes nothing else.
     """
 
     seed: int
@@ -83,6 +87,7 @@ class ExploreRequest(Record):
     corpus: tuple[CorpusEntry, ...] = ()
     known: tuple[Cause, ...] = ()
     known_reports: tuple[KnownReport, ...] = ()
+    coverage_share: float = 0.0
 
 
 class DuplicateHits(Record):
@@ -108,6 +113,7 @@ class ExploreResult(Record):
     duplicates: tuple[DuplicateHits, ...] = ()
     reports: tuple[Report, ...] = ()
     audit_samples: tuple[AuditSample, ...] = ()
+    coverage: Coverage = {}
 
 
 class Analysis(Record):

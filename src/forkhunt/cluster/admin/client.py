@@ -71,6 +71,10 @@ class ClusterClient:
         """Return the reports on the builds of a campaign."""
         return self._get(f"/v1/campaigns/{_quote(campaign)}/reports", api.ReportList).reports
 
+    def get_coverage(self, campaign: str) -> api.CampaignCoverage:
+        """Return the code that a campaign has executed."""
+        return self._get(f"/v1/campaigns/{_quote(campaign)}/coverage", api.CampaignCoverage)
+
     def get_report(self, report: str) -> api.ReportDetail:
         """Return a report with its scenario."""
         return self._get(f"/v1/reports/{_quote(report)}", api.ReportDetail)

@@ -33,19 +33,31 @@ def query_verdict(
 ) -> Verdict:
     """Return the verdict of `campaign`, an id or a file, after waiting up to `timeout_s` for a final one."""
     has_reports = junit_path or markdown_path
-    query: Callable[[], Reply]
-    if campaign.startswith("campaign-") and not Path(campaign).is_file():
-        query = partial(client.get_campaign if timeout_s or has_reports else client.get_verdict, campaign)
-    elif Path(campaign).exists():
-        query = _create_file_query(client, Path(campaign))
-    else:
-        raise InputError(
-            f"{campaign!r} is neither a campaign id nor an existing file; see `forkhunt campaign list`"
-        )
+    query = _create_query(client, campaign, needs_status=bool(timeout_s or has_reports))
     reply = _wait_for_reply(query, timeout_s, report_progress) if timeout_s else _send_query(query)
     if has_reports:
         _write_reports(client, reply, junit_path, markdown_path)
     return _get_verdict(reply)
+
+
+def find_campaign(client: ClusterClient, campaign: str) -> CampaignStatus:
+    """Return the status of `campaign`, an id or a file. Raise InputError if it has not been started."""
+    reply = _create_query(client, campaign, needs_status=True, accepts_related=False)()
+    if isinstance(reply, Verdict):
+        raise InputError("; ".join(reason.message for reason in reply.reasons))
+    return reply
+
+
+def _create_query(
+    client: ClusterClient, campaign: str, *, needs_status: bool, accepts_related: bool = True
+) -> Callable[[], Reply]:
+    if campaign.startswith("campaign-") and not Path(campaign).is_file():
+        return partial(client.get_campaign if needs_status else client.get_verdict, campaign)
+    if Path(campaign).exists():
+        return _create_file_query(client, Path(campaign), accepts_related)
+    raise InputError(
+        f"{campaign!r} is neither a campaign id nor an existing file; see `forkhunt campaign list`"
+    )
 
 
 def _get_verdict(reply: Reply) -> Verdict:
@@ -113,7 +125,7 @@ def _write_reports(
             path.write_text(format_report(report), encoding="utf-8")
 
 
-def _create_file_query(client: ClusterClient, path: Path) -> Callable[[], Reply]:
+def _create_file_query(client: ClusterClient, path: Path, accepts_related: bool) -> Callable[[], Reply]:
     """Return the query for the campaign that `campaign start` makes of the file at `path` with no option."""
     from forkhunt.cluster.admin.campaigns import create_build_set
     from forkhunt.files.loading import load_campaign
@@ -125,7 +137,7 @@ def _create_file_query(client: ClusterClient, path: Path) -> Callable[[], Reply]
         build_set, campaign.duration_s, campaign.scenarios, campaign.seed, campaign.search, campaign.gate
     )
 
-    def find_campaign() -> Reply:
+    def find_file_campaign() -> Reply:
         related = [
             status
             for status in client.list_campaigns()
@@ -134,7 +146,7 @@ def _create_file_query(client: ClusterClient, path: Path) -> Callable[[], Reply]
         if matches := [status for status in related if not _list_differences(status.spec, expected)]:
             return max(matches, key=_get_priority)
         # A saved finding blocks these digests, whichever campaign found it.
-        if blocked := [status for status in related if status.verdict.verdict == "blocked"]:
+        if accepts_related and (blocked := [item for item in related if item.verdict.verdict == "blocked"]):
             return blocked[-1]
         load_campaign(path)  # Reports a misspelled protocol.
         reasons = [Reason("open", f"the campaign of {path} has not been started")]
@@ -144,7 +156,7 @@ def _create_file_query(client: ClusterClient, path: Path) -> Callable[[], Reply]
         digests = {name: build.digest for name, build in builds.items()}
         return Verdict("incomplete", builds=digests, reasons=reasons)
 
-    return find_campaign
+    return find_file_campaign
 
 
 def _list_differences(actual: CampaignSpec, expected: CampaignSpec) -> list[str]:

@@ -6,6 +6,7 @@ from typing import Final, NamedTuple
 from xml.etree import ElementTree
 
 from forkhunt.cluster.admin.text import (
+    format_coverage,
     format_finding,
     format_progress,
     format_reason,
@@ -90,6 +91,11 @@ def format_markdown(report: GateReport) -> str:
         f"Other reports ({len(report.reports):,} of {sum(verdict.report_counts.values()):,})",
         ["Report", "Kind", "Client", "Message"],
         ([item.id, item.kind, item.client or "", item.message] for item in report.reports),
+    )
+    blocks += _format_table(
+        "Coverage",
+        ["Build", "Executed"],
+        ([name, format_coverage(summary)] for name, summary in verdict.coverage.items()),
     )
     blocks += _format_table("Not covered by the verdict", ["Runs", "Count"], list_notices(verdict))
     blocks += _format_table(

@@ -1,6 +1,14 @@
 """Verdicts, campaigns and findings as text."""
 
-from forkhunt.cluster.api import CampaignStatus, Finding, Reason, ReportSummary, Verdict, format_report_title
+from forkhunt.cluster.api import (
+    CampaignStatus,
+    CoverageSummary,
+    Finding,
+    Reason,
+    ReportSummary,
+    Verdict,
+    format_report_title,
+)
 
 
 def format_reason(reason: Reason) -> str:
@@ -23,6 +31,20 @@ def format_report(report: ReportSummary) -> str:
     return f"{report.id} ({title}{', blocking' if report.is_blocking else ''}): {report.message}"
 
 
+def format_coverage(summary: CoverageSummary) -> str:
+    """Return one line on a build's coverage. A share is rounded down, so that 100% means all."""
+    counts = {
+        "lines": (summary.executed_line_count, summary.line_count),
+        "functions": (summary.executed_function_count, summary.function_count),
+    }
+    shares = [
+        f"{1000 * executed // total / 10}% of {total:,} {unit}"
+        for unit, (executed, total) in counts.items()
+        if total
+    ]
+    return ", ".join([*shares, "still growing" if summary.is_growing else "no longer growing"])
+
+
 def format_verdict(verdict: Verdict) -> str:
     """Return the verdict's name on the first line, and what lies behind it on the others."""
     lines: list[str] = [verdict.verdict]
@@ -30,6 +52,7 @@ def format_verdict(verdict: Verdict) -> str:
     lines += [f"  {finding}" for finding in verdict.findings]
     lines += [f"  {kind} reports: {count}" for kind, count in sorted(verdict.report_counts.items())]
     lines += [f"  {description}: {count:,}" for description, count in list_notices(verdict)]
+    lines += [f"  coverage of {name}: {format_coverage(item)}" for name, item in verdict.coverage.items()]
     lines += [f"  waived by {waiver.actor}: {waiver.subject}: {waiver.reason}" for waiver in verdict.waivers]
     return "\n".join(lines)
 

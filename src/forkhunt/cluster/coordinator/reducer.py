@@ -10,6 +10,7 @@ from msgspec import structs
 from forkhunt.cluster import records
 from forkhunt.cluster.api import Decision
 from forkhunt.cluster.coordinator import findings, reruns, tuning
+from forkhunt.cluster.coordinator.coverage import apply_coverage
 from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState, Feed
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import (
@@ -58,6 +59,8 @@ def apply_record(state: CoordinatorState, position: Position, record: records.Lo
             _fail_task(state, record)
         case records.CorpusExtended():
             _extend_feed(state, record.feed, stream, record.entry).features.update(record.entry.features)
+        case records.CoverageExtended():
+            apply_coverage(state.campaigns[record.campaign].coverage, record)
         case records.OccurrenceAdded(occurrence=occurrence):
             _extend_feed(state, occurrence.build_set, stream, KnownCause(occurrence.id, occurrence.cause))
             findings.add_occurrence(state, occurrence)

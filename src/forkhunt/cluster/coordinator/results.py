@@ -9,8 +9,9 @@ from msgspec import structs
 from forkhunt.cluster import records
 from forkhunt.cluster.api import compute_id
 from forkhunt.cluster.coordinator import reruns, tuning
+from forkhunt.cluster.coordinator.coverage import find_new_coverage
 from forkhunt.cluster.coordinator.log import ReplicatedLog
-from forkhunt.cluster.coordinator.state import CoordinatorState
+from forkhunt.cluster.coordinator.state import CampaignState, CoordinatorState
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import (
     Analyzed,
@@ -124,7 +125,9 @@ class _SubmissionWriter:
                 )
                 return
             case (ExploreTask() | ScenarioTask()) as task, Explored(result=result):
-                self._add_exploration(self._state.get_campaign(task.campaign).get_corpus_feed(), result)
+                campaign = self._state.get_campaign(task.campaign)
+                self._add_exploration(campaign.get_corpus_feed(), result)
+                self._add_coverage(campaign, result)
                 statistics, candidates = result.statistics, result.candidates
             case RerunTask() as task, Explored(result=result):
                 self._add_duplicates(result.duplicates)
@@ -195,6 +198,11 @@ class _SubmissionWriter:
         self._extend_corpus(corpus_feed, result.corpus)
         if not self._is_repeated:
             self._add_audits(result.audit_samples)
+
+    def _add_coverage(self, campaign: CampaignState, result: ExploreResult) -> None:
+        if coverage := find_new_coverage(campaign.coverage, result.coverage):
+            scenario_count = campaign.statistics.scenario_count + result.statistics.scenario_count
+            self._log.append_record(records.CoverageExtended(campaign.id, scenario_count, coverage))
 
     def _add_analysis(self, task: AnalyzeTask, candidate: Reproduction, analysis: Analysis) -> None:
         self._add_reports([analysis.report] if analysis.report else [])

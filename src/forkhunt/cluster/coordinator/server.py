@@ -88,6 +88,7 @@ class Coordinator:
             Route("GET", "/v1/campaigns", READERS, self._list_campaigns),
             Route("GET", "/v1/campaigns/{campaign}", READERS, self._get_campaign),
             Route("GET", "/v1/campaigns/{campaign}/reports", READERS, self._list_reports),
+            Route("GET", "/v1/campaigns/{campaign}/coverage", READERS, self._get_coverage),
             Route("GET", "/v1/reports/{report}", READERS, self._get_report),
             Route("GET", "/v1/findings", READERS, self._list_findings),
             Route("GET", "/v1/findings/{finding}", READERS, self._get_finding),
@@ -135,6 +136,9 @@ class Coordinator:
     async def _list_reports(self, call: Call) -> api.ReportList:
         campaign = await self._read_campaign(call)
         return api.ReportList(views.list_reports(self.state, campaign, call.identity.client))
+
+    async def _get_coverage(self, call: Call) -> api.CampaignCoverage:
+        return views.describe_coverage(await self._read_campaign(call), call.identity.client)
 
     async def _get_report(self, call: Call) -> api.ReportDetail:
         await self.log.synchronize()

@@ -4,6 +4,7 @@ from msgspec import Struct, field
 
 from forkhunt.cluster.api import BuildSet, CampaignSpec, Decision, compute_id
 from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.coverage import CoverageHistory
 from forkhunt.cluster.records import (
     BackupRestored,
     CloseReason,
@@ -46,6 +47,8 @@ class CampaignState(Struct):
     closes: dict[CloseReason, int] = {}
     # A `resume_count`, and the most executors that the campaign has had at once since then.
     peak_fleet: tuple[int, int] = (0, 0)
+    # By client name.
+    coverage: dict[str, CoverageHistory] = {}
 
     def get_corpus_feed(self) -> str:
         """Return the corpus's name. It leaves out the digests, so that later releases inherit it."""

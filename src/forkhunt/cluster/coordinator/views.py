@@ -6,7 +6,9 @@ from itertools import islice
 from msgspec import structs
 
 from forkhunt.cluster.api import (
+    CampaignCoverage,
     CampaignStatus,
+    CoverageDetail,
     Decision,
     Finding,
     FindingPage,
@@ -35,6 +37,7 @@ def restrict_verdict(state: CoordinatorState, verdict: Verdict, client: str | No
         ],
         findings=[finding for finding in verdict.findings if _is_visible(state.findings[finding], client)],
         waivers=[],
+        coverage={name: summary for name, summary in verdict.coverage.items() if name == client},
     )
 
 
@@ -68,6 +71,17 @@ def describe_campaign(
         build_error=build_error if client is None else None,
         verdict=restrict_verdict(state, verdict, client),
     )
+
+
+def describe_coverage(campaign: CampaignState, client: str | None) -> CampaignCoverage:
+    """Return the code that `campaign` has executed."""
+    scenario_count = campaign.statistics.scenario_count
+    details = {
+        name: CoverageDetail(history.summarize(scenario_count), history.total.executed)
+        for name, history in campaign.coverage.items()
+    }
+    names = [name for name in sorted(campaign.spec.build_set.builds) if client in (None, name)]
+    return CampaignCoverage(scenario_count, {name: details.get(name) for name in names})
 
 
 def list_findings(

@@ -27,6 +27,7 @@ from forkhunt.cluster.transport.serving import serve_routes
 from forkhunt.cluster.worker.jobs import Job, find_full_disk
 from forkhunt.cluster.worker.link import CoordinatorLink
 from forkhunt.cluster.worker.pool import ExecutorPool
+from forkhunt.model.coverage import Coverage, merge_coverage, subtract_coverage
 from forkhunt.model.work import DuplicateHits, ExploreResult
 
 MAX_POLL_RETRY_DELAY_S: Final = 1.0
@@ -87,6 +88,8 @@ class Agent:
         # By kind of task and result.
         self._task_counts: Counter[tuple[str, str]] = Counter()
         self._cpu_seconds = 0.0
+        # By campaign: what this worker has submitted, and need not send again.
+        self._saved_coverage: dict[str, Coverage] = {}
 
     async def run_tasks(self) -> None:
         """Run until cancelled."""
@@ -188,7 +191,7 @@ class Agent:
         return await self._pool.run_job(job, corpus, known)
 
     async def _submit_discoveries(self, task: tasks.Task, outcome: Explored) -> Outcome:
-        """Save a part's candidates, coverage and bulky hits without waiting for its unit. Return the rest."""
+        """Save a part's candidates, corpus and bulky hits without waiting for its unit. Return the rest."""
         result = outcome.result
         hit_size = sum(
             len(hit) for item in result.duplicates for hit in item.tied_scenarios + item.ambiguous_scenarios
@@ -209,6 +212,11 @@ class Agent:
     ) -> Outcome:
         """Return what was submitted: `outcome`, or a failure if the coordinators rejected it."""
         unreported = self._pool.get_unreported_cpu_seconds()
+        campaign = task.campaign if isinstance(task, ExploreTask | tasks.ScenarioTask) else ""
+        coverage: Coverage = {}
+        if isinstance(outcome, Explored):
+            coverage = subtract_coverage(outcome.result.coverage, self._saved_coverage.get(campaign, {}))
+            outcome = structs.replace(outcome, result=structs.replace(outcome.result, coverage=coverage))
         submission = tasks.Submission(
             self._name, secrets.token_hex(8), task, outcome, cpu_seconds, unreported, work_seconds
         )
@@ -217,6 +225,10 @@ class Agent:
         except RequestError as error:
             if not isinstance(outcome, Failed):
                 return await self._submit(task, Failed(f"the result was rejected: {error}"), cpu_seconds)
+        if campaign and coverage:
+            self._saved_coverage[campaign] = merge_coverage(
+                [self._saved_coverage.get(campaign, {}), coverage]
+            )
         return outcome
 
     async def _back_off(self) -> None:
@@ -279,6 +291,7 @@ def _merge_parts(outcomes: Sequence[Explored]) -> Explored:
             duplicates=tuple(duplicates.values()),
             reports=tuple(reports.values()),
             audit_samples=results[0].audit_samples if results else (),
+            coverage=merge_coverage(result.coverage for result in results),
         ),
         dropped_hit_count=sum(outcome.dropped_hit_count for outcome in outcomes),
     )

@@ -24,7 +24,15 @@ from forkhunt.files.cache import get_cache_directory
 from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
 from forkhunt.model.finding import Cause, Report, Reproduction
-from forkhunt.model.work import AuditSample, CorpusEntry, Engine, ExploreRequest, RecheckRequest, RerunRequest
+from forkhunt.model.work import (
+    COVERAGE_SHARE,
+    AuditSample,
+    CorpusEntry,
+    Engine,
+    ExploreRequest,
+    RecheckRequest,
+    RerunRequest,
+)
 
 T = TypeVar("T")
 
@@ -111,6 +119,7 @@ def _call_engine(
                 scenario_limit=task.scenario_limit,
                 options=task.options,
                 corpus=corpus,
+                coverage_share=COVERAGE_SHARE,
                 known=known,
                 known_reports=known_reports,
             )

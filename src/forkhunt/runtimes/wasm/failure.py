@@ -21,9 +21,10 @@ _BACKTRACE_LINE: Final = re.compile(r"^ *\d+: +0x[0-9a-f]+ - [^!\n]*!(.*)$", re.
 # These parts of a Rust name change with every rebuild.
 _RUST_HASH: Final = re.compile(r"::h[0-9a-f]{16}$|\[[0-9a-f]{8,16}\]")
 _PANIC_LINE: Final = re.compile(r"panic|fatal error")
+OUT_OF_FUEL_LINE: Final = f"out of fuel: a step used more than {layout.FUEL_LIMIT} units"
 # These lines name no function, as the one that happens to reach a limit says nothing of the cause.
 _FIXED_LINES: Final = {
-    layout.OUT_OF_FUEL: f"out of fuel: a step used more than {layout.FUEL_LIMIT} units",
+    layout.OUT_OF_FUEL: OUT_OF_FUEL_LINE,
     layout.STACK_EXHAUSTED: "call stack exhausted",
     layout.INVALID_OUTBOX: f"invalid outbox: it is outside the memory or exceeds {OUTBOX_CAPACITY} bytes",
     layout.INVALID_INBOX: f"invalid inbox: its {INBOX_CAPACITY} bytes are not inside the memory",

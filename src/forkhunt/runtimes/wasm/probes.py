@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 from forkhunt.model.build import Build
 from forkhunt.runtimes.wasm import layout
 from forkhunt.runtimes.wasm.compiler import CompiledModule, read_build
+from forkhunt.runtimes.wasm.failure import OUT_OF_FUEL_LINE
 from forkhunt.runtimes.wasm.locations import Location, load_source_map
 from forkhunt.runtimes.wasm.mapping import SharedMemory
 from forkhunt.runtimes.wasm.probe_code import (
@@ -107,6 +108,8 @@ class ProbedRuntime(WasmRuntime):
     def __init__(self, build: Build, probes: Probes, *, fuel_limit: int | None = None) -> None:
         """A switch can cause an endless loop, which a low `fuel_limit` for each step ends sooner."""
         self.probes = probes
+        # How many instances ran out of fuel. One is counted when its failure is read, or when it stops.
+        self.out_of_fuel_count = 0
         self._variant = f"probes {probes.value}"
         self._default_fuel_limit = layout.FUEL_LIMIT * (1 + sum(_EXTRA_FUEL[kind] for kind in probes))
         self._fuel_limit = fuel_limit or self._default_fuel_limit
@@ -127,6 +130,11 @@ class ProbedRuntime(WasmRuntime):
     def find_location(self, site: Site) -> Location:
         """Return the innermost frame of `site` that is the client's own code."""
         return load_source_map(self.build).find_location(site.offset)
+
+    def describe_failure(self, slot: Slot) -> str:
+        failure = super().describe_failure(slot)
+        self.out_of_fuel_count += failure.startswith(OUT_OF_FUEL_LINE)
+        return failure
 
     def _plan_instrumentation(self) -> Instrumentation:
         return plan_instrumentation(read_build(self.build), self.sites, self.probes)

@@ -59,7 +59,7 @@ class WasmInstance:
 
     def get_failure(self) -> str:
         if not self._failure and self._slot.get_field(layout.FAILURE):
-            self._failure = take_failure(self._slot, lambda: self._runtime.backtrace_map)
+            self._failure = self._runtime.describe_failure(self._slot)
         return self._failure
 
     def read_log(self) -> bytes:
@@ -111,7 +111,7 @@ class WasmRuntime:
         self._free_slots = [booted_slot]
 
     @cached_property
-    def backtrace_map(self) -> SourceMap | None:
+    def _backtrace_map(self) -> SourceMap | None:
         """None if the file of the build is gone, and the cache does not hold its map."""
         try:
             return load_rewritten_source_map(self.build, self._variant, self._plan_instrumentation)
@@ -140,6 +140,10 @@ class WasmRuntime:
             raise MemoryError("the operating system refused the memory to save a client")
         inbox_offset = slot.get_field(layout.INBOX_OFFSET)
         return Snapshot(self._image, patch, patch.ctypes.data, length, inbox_offset, failure)
+
+    def describe_failure(self, slot: Slot) -> str:
+        """Take the failure of `slot`, which can be done only once."""
+        return take_failure(slot, lambda: self._backtrace_map)
 
     def release_slot(self, slot: Slot) -> None:
         """Return `slot` to the pool. It is reset when it is next used, which also warms the CPU's cache."""
@@ -179,7 +183,7 @@ class WasmRuntime:
         """Initialize the client in `slot`, and return its failure or an empty string."""
         slot.set_field(layout.RANDOM_KEY, _FIRST_BOOT_KEY + variant)
         boot_client(slot.context)
-        return take_failure(slot, lambda: self.backtrace_map) if slot.get_field(layout.FAILURE) else ""
+        return self.describe_failure(slot) if slot.get_field(layout.FAILURE) else ""
 
     def _boot_variant(self, variant: int) -> Snapshot:
         slot = self._acquire_slot()

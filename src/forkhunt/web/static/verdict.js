@@ -11,6 +11,13 @@ let requestTime = null;
 export const readClocks = () => [Date.now(), performance.now()];
 const isExpired = (time) => readClocks().some((now, index) => now - time[index] > MAX_AGE_MS);
 
+/** A build without debug information has only functions. The share is rounded down. */
+function formatCoverage(coverage) {
+  const unit = coverage.line_count ? "line" : "function";
+  const share = Math.floor((1000 * coverage[`executed_${unit}_count`]) / coverage[`${unit}_count`]) / 10;
+  return `${share.toFixed(1)}% of ${unit}s, ${coverage.is_growing ? "still" : "no longer"} growing`;
+}
+
 function renderBanner(name, lines) {
   getElement("verdict").dataset.state = name;
   document.title = `${name} · forkhunt`;
@@ -34,6 +41,9 @@ export function renderVerdict(verdict, time) {
   }
   if (verdict.dropped_hit_count) {
     lines.push([`hits of known causes that were not kept for reruns: ${verdict.dropped_hit_count}`]);
+  }
+  for (const [client, coverage] of Object.entries(verdict.coverage)) {
+    lines.push([`coverage of ${client}: ${formatCoverage(coverage)}`]);
   }
   for (const { actor, reason, subject } of verdict.waivers) {
     lines.push([`waived by ${actor}: ${reason} `, createElement("code", subject)]);

@@ -1,0 +1,76 @@
+"""Sets of source lines and functions. They name the source, so they do not depend on how code is probed."""
+
+from collections.abc import Iterable, Mapping
+from typing import Final, TypeVar
+
+from msgspec import structs
+
+from forkhunt.model.scenario import Record
+
+Item = TypeVar("Item")
+
+# The file of a function that has no debug information.
+UNKNOWN_FILE: Final = ""
+
+
+class CodeSet(Record):
+    """Line numbers and function names, by source file. No file has an empty set."""
+
+    lines: dict[str, frozenset[int]] = {}
+    functions: dict[str, frozenset[str]] = {}
+
+    def __bool__(self) -> bool:
+        return bool(self.lines or self.functions)
+
+    def __or__(self, other: "CodeSet") -> "CodeSet":
+        return CodeSet(_unite(self.lines, other.lines), _unite(self.functions, other.functions))
+
+    def __sub__(self, other: "CodeSet") -> "CodeSet":
+        return CodeSet(_subtract(self.lines, other.lines), _subtract(self.functions, other.functions))
+
+    def count_lines(self) -> int:
+        return sum(map(len, self.lines.values()))
+
+    def count_functions(self) -> int:
+        return sum(map(len, self.functions.values()))
+
+
+class BuildCoverage(Record):
+    """The `executed` code of a build that has `line_count` lines and `function_count` functions."""
+
+    executed: CodeSet
+    line_count: int
+    function_count: int
+
+
+# By client name.
+Coverage = dict[str, BuildCoverage]
+
+
+def _unite(left: dict[str, frozenset[Item]], right: dict[str, frozenset[Item]]) -> dict[str, frozenset[Item]]:
+    return left | {file: items.union(left.get(file, ())) for file, items in right.items()}
+
+
+def _subtract(
+    left: dict[str, frozenset[Item]], right: dict[str, frozenset[Item]]
+) -> dict[str, frozenset[Item]]:
+    return {file: rest for file, items in left.items() if (rest := items.difference(right.get(file, ())))}
+
+
+def merge_coverage(parts: Iterable[Mapping[str, BuildCoverage]]) -> Coverage:
+    """Return the union of `parts`, which are for the same builds."""
+    merged: Coverage = {}
+    for part in parts:
+        for client, item in part.items():
+            previous = merged.get(client, item)
+            merged[client] = structs.replace(item, executed=previous.executed | item.executed)
+    return merged
+
+
+def subtract_coverage(coverage: Mapping[str, BuildCoverage], known: Mapping[str, BuildCoverage]) -> Coverage:
+    """Return what `known` lacks. A client with nothing new is left out."""
+    return {
+        client: structs.replace(item, executed=executed)
+        for client, item in coverage.items()
+        if (executed := item.executed - known[client].executed if client in known else item.executed)
+    }

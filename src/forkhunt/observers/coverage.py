@@ -1,0 +1,135 @@
+"""Which lines of each build a work unit executes (docs/coverage.md).
+
+Probes slow a client, so only a share of the nodes of each run has them. journal/coverage.md has the options.
+"""
+
+from collections.abc import Callable
+from contextlib import suppress
+from copy import copy
+from functools import cached_property
+from typing import Any, Final, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from forkhunt.model.coverage import BuildCoverage, Coverage
+from forkhunt.model.errors import InputError
+from forkhunt.model.scenario import Scenario
+from forkhunt.runtimes.interface import Instance, Runtime
+from forkhunt.runtimes.wasm.block_lines import BlockLines, load_block_lines
+from forkhunt.runtimes.wasm.layout import FUEL_LIMIT
+from forkhunt.runtimes.wasm.probes import ProbedRuntime, Probes
+from forkhunt.runtimes.wasm.runtime import WasmRuntime
+from forkhunt.simulator.result import RunResult
+from forkhunt.simulator.simulator import Simulator
+
+_SEED_BUCKET_COUNT: Final = 1024
+
+
+class _MixedRuntime:
+    """Implements `Runtime`. An instance's seed, which is a hash, decides whether it is probed."""
+
+    supports_snapshots = False
+
+    def __init__(self, ordinary: Runtime, probed: Runtime, share: float) -> None:
+        self._ordinary, self._probed, self._share = ordinary, probed, share
+        self.has_protocol_timers, self.budget_divisor = ordinary.has_protocol_timers, ordinary.budget_divisor
+
+    def start(self, seed: int) -> Instance:
+        is_probed = seed % _SEED_BUCKET_COUNT < self._share * _SEED_BUCKET_COUNT
+        return (self._probed if is_probed else self._ordinary).start(seed)
+
+    def restore(self, snapshot: object) -> Instance:
+        raise ValueError("a run whose coverage is measured has no snapshots")
+
+
+class _BuildTable(NamedTuple):
+    lines: BlockLines
+    line_count: int
+    function_count: int
+
+
+class CoverageCollector:
+    """Accumulates executed blocks until `take_coverage`. It loads nothing before it is first needed."""
+
+    def __init__(self, simulator: Simulator) -> None:
+        self._simulator = simulator
+        self._builds = {
+            client: runtime.build
+            for client, runtime in simulator.runtimes.items()
+            if isinstance(runtime, WasmRuntime)
+        }
+        self._executed: dict[str, NDArray[np.bool_]] = {}
+        self._tables: dict[str, _BuildTable] = {}
+
+    @cached_property
+    def _runtimes(self) -> dict[str, ProbedRuntime]:
+        runtimes = {}
+        for client, build in self._builds.items():
+            # Probes can take a function past a limit of wasmtime. That costs only the build's coverage.
+            with suppress(InputError):
+                # Probes only add to the fuel used, so a step that passes this limit passes it without them.
+                runtimes[client] = ProbedRuntime(build, Probes.BLOCKS, fuel_limit=FUEL_LIMIT)
+        return runtimes
+
+    def add_runtime(self, client: str, runtime: ProbedRuntime) -> None:
+        """The hook for other search stages: count the blocks in the tables of `runtime`.
+
+        It needs `Probes.BLOCKS`. Call it before the counters are cleared, and not after a run with a switch.
+        """
+        if (is_executed := runtime.tables.block_counts != 0).any():
+            self._executed[client] = is_executed | runtime.boot_blocks | self._executed.get(client, False)
+
+    def run_with_probes(
+        self, simulator: Simulator, node_share: float, scenario: Scenario, **options: Any
+    ) -> RunResult | None:
+        """Count the blocks of one run. Return None if a probed node ran out of fuel: probes use it too."""
+        probed, runtimes = copy(simulator), self._runtimes
+        probed.runtimes = simulator.runtimes | {
+            client: _MixedRuntime(simulator.runtimes[client], runtime, node_share)
+            for client, runtime in runtimes.items()
+        }
+        for runtime in runtimes.values():
+            runtime.clear_counters()
+            runtime.out_of_fuel_count = 0
+        result = Simulator.run(probed, scenario, **options)
+        for client, runtime in runtimes.items():
+            self.add_runtime(client, runtime)
+        return None if any(runtime.out_of_fuel_count for runtime in runtimes.values()) else result
+
+    def take_coverage(self) -> Coverage:
+        """Return what was executed since the previous call."""
+        executed, self._executed = self._executed, {}
+        coverage = {}
+        for client, is_executed in executed.items():
+            lines, *totals = self._load_table(client)
+            coverage[client] = BuildCoverage(
+                lines.collect_code(np.flatnonzero(is_executed).tolist()), *totals
+            )
+        return coverage
+
+    def _load_table(self, client: str) -> _BuildTable:
+        if client not in self._tables:
+            lines = load_block_lines(self._builds[client])
+            code = lines.collect_all_code()
+            self._tables[client] = _BuildTable(lines, code.count_lines(), code.count_functions())
+        return self._tables[client]
+
+
+class SamplingSimulator(Simulator):
+    """Gives the results of `simulator`. `get_node_share` returns the share of nodes to probe next."""
+
+    def __init__(
+        self, simulator: Simulator, collector: CoverageCollector, get_node_share: Callable[[], float]
+    ) -> None:
+        vars(self).update(vars(simulator))
+        self._collector, self._get_node_share = collector, get_node_share
+
+    def run(self, scenario: Scenario, **options: Any) -> RunResult:
+        # A probed run may have to be repeated, and a trace cannot be streamed twice.
+        if not options.get("on_step") and (node_share := self._get_node_share()):
+            event_count = self.executed_event_count
+            if result := self._collector.run_with_probes(self, node_share, scenario, **options):
+                return result
+            self._workspace.executed_event_count = event_count  # The discarded run costs the unit no budget.
+        return super().run(scenario, **options)
