@@ -67,3 +67,39 @@ the clients. The adapters were not optimized.
 
 A first million scenarios, 78% of them with 4 to 7 nodes, had no divergence either (284 with lag, 489 stalls, 8,545
 core-seconds).
+
+## False alarms, once reports block the gate
+
+The question was whether correct builds still end `clean`. Campaigns ran on 8-core VMs. A timer around the stall experiments
+gave their share of the CPU time.
+
+| Builds | Scenarios | Verdict | Stalls | Lag | Stall experiments |
+|---|---|---|---|---|---|
+| Nerova | 8 of 125,000 | `clean` | 256 | 49 | 0.07% |
+| Six Nerova builds that write their disks differently (`tests/triage/patches/`) | 30,000 each | `clean` | 42 | 4 | 0.03 to 0.12% |
+| Raft | 4 of 50,000 | `incomplete` | 46 | 18 | 0.46% |
+| Raft, with the first version of `commit-in-votes.patch` | 4 of 50,000 | `clean` | 11 | 12 | 0.19% |
+| Raft, with the present patch | 12 of 16,667 | `clean` | 19 | 13 | Not measured |
+
+The Raft report is true, and docs/raft.md has the experiments. etcd-io/etcd#10563 describes the same limit. Options:
+
+- **A library option.** The first guess was `StepDownOnRemoval`. Without it the scenario still stalls on 40 of 40 seeds, and
+  a second one on 40 instead of 19: the removed leader keeps its followers from campaigning.
+- **The commit index in the default Go adapter.** It ends the stall, but the default build would then hide a difference
+  between the libraries, as syncing always would. It is a patch.
+- **A weaker stall test, or no self-removal in the generator.** Both would hide true reports, and were not run.
+
+The first version of the patch also attached the commit index to granted votes, which the crate does not. With release 0.6.0
+that gave "lag in go" within 100,000 five-node scenarios: a candidate learned of its own demotion, and stopped the
+campaigns that the cluster needed. The scenario lagged on 40 of 40 seeds with that version, and on none with the present one.
+
+Two more results came from repeating the campaigns of old releases:
+
+- **0.4.2 is not clean with `always-sync`.** `remove_node` calls `maybe_commit` in any role. A restarted follower that applies
+  an old removal again is briefly the only voter, and commits its own tail. 0.6.0 checks the role. The earlier 150,000
+  scenarios had missed it, and the transfer bug, which had 10 hits then, had 1 in 300,000.
+- **A false `self_contradiction`.** After a fork that 0.4.2 caused, a correct Go node restarted and followed the other
+  branch. The report named `go`, and followed its unchanged digest into the campaign of 0.6.0.
+
+The adapters used to report every snapshot as delivered when they sent it, so a leader never waited for one. They now report
+a failure after an election timeout. A response ends the wait inside the library, so success needs no report.
