@@ -308,7 +308,6 @@ static void check_registers(void) {
 
 static void write_invalid_buffer(void) { syscall(SYS_write, open_socket(SOCK_STREAM, 7001, 0), 16, 1); }
 static void make_call(void) { syscall(atoi(arguments[0]), 0, 0, 0, 0, 0, 0); }
-static void create_file(void) { open(arguments[0], O_WRONLY | O_CREAT, 0644); }
 static void loop_forever(void) { while (!flag) {} }
 static void loop_with_calls(void) { for (;;) read_clock_ms(CLOCK_MONOTONIC); }
 static void flood_output(void) { for (;;) printf("state %50000d\n", 0); }
@@ -322,7 +321,7 @@ int main(int argument_count, char **all_arguments) {
     arguments = all_arguments + 2;
     RUN(print_environment); RUN(print_thread_order); RUN(spin_on_flag); RUN(wait_for_timers);
     RUN(check_descriptors); RUN(check_signals); RUN(use_files); RUN(relay_stream); RUN(echo_datagrams);
-    RUN(reach_host); RUN(call_through_stub); RUN(make_call); RUN(create_file); RUN(loop_forever);
+    RUN(reach_host); RUN(call_through_stub); RUN(make_call); RUN(loop_forever);
     RUN(loop_with_calls); RUN(flood_output); RUN(exhaust_memory); RUN(dereference_null); RUN(use_rdrand);
     RUN(fail_assertion); RUN(make_random_calls); RUN(check_registers); RUN(write_invalid_buffer);
     fflush(stdout);

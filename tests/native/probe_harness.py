@@ -20,12 +20,13 @@ Record = tuple[int, int, bytes]
 class LineDaemon(Daemon):
     """The genesis is the command line, and a message is a line."""
 
-    def __init__(self, transport: Literal["tcp", "udp"] = "tcp") -> None:
+    def __init__(self, transport: Literal["tcp", "udp"] = "tcp", initial_files=()) -> None:
         self.transport = transport
+        self._initial_files = dict(initial_files)
 
     def create_launch(self, index, genesis):
         addresses = [Address("127.0.0.1", 7000 + node) for node in range(3)]
-        return Launch(genesis.decode().split(), {}, ["/data"], addresses)
+        return Launch(genesis.decode().split(), self._initial_files, ["/data"], addresses)
 
     def get_file_path(self, number):
         return f"/data/{number}"
@@ -54,12 +55,17 @@ def describe_build(path: Path) -> Build:
 class Probe:
     """One instance. `records` are the outputs of its last `step`, without those for timers."""
 
-    def __init__(self, path: Path, command: str, seed=0, transport="tcp", files=()) -> None:
-        self.instance = load_runtime(describe_build(path), daemon=LineDaemon(transport)).start(seed)
+    def __init__(self, path: Path, command: str, seed=0, transport="tcp", files=(), initial_files=()) -> None:
+        self.instance = load_runtime(describe_build(path), daemon=LineDaemon(transport, initial_files)).start(
+            seed
+        )
         self.now_ms = 1
         self.failure = None
         self._deadline_ms = None
-        self.step(*((abi.FILE, number, chunk) for number, chunk in files), (abi.START, 0, command.encode()))
+        for number, content in files:
+            for start in range(0, len(content), abi.PAYLOAD_CAPACITY):
+                self.step((abi.FILE, number, content[start : start + abi.PAYLOAD_CAPACITY]))
+        self.step((abi.START, 0, command.encode()))
 
     def step(self, *inputs: Record) -> list[Record]:
         """Deliver `inputs`, then let time pass until the client sets no timer within a minute."""

@@ -33,10 +33,6 @@ def count_descriptors() -> int:
         ("make_call 425", "denied system call: io_uring_setup"),
         ("make_call 1023", "denied system call: 1023"),
         ("make_call 231", "exited with status 0"),
-        (
-            "create_file /data/x",
-            "denied system call: open (creating '/data/x', which is not a file of the protocol)",
-        ),
         ("dereference_null", "terminated by SIGSEGV"),
         ("write_invalid_buffer", "terminated by the sandbox with SIGSEGV"),
         ("use_rdrand", "terminated by SIGILL"),

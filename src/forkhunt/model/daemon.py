@@ -37,6 +37,9 @@ class Daemon(ABC):
     transport: Literal["tcp", "udp"] = "tcp"
     # How many bytes a node writes before the first frame of a connection that it opens.
     handshake_size: int = 0
+    # The numbers of the files that a node creates before its first write. They exist on any disk that
+    # is not empty, so their creation needs no record.
+    implied_files: tuple[int, ...] = ()
 
     @abstractmethod
     def create_launch(self, index: int, genesis: bytes) -> Launch:

@@ -7,13 +7,13 @@ from forkhunt.model import abi
 from forkhunt.model.daemon import Daemon
 from forkhunt.runtimes.native.console import Console
 from forkhunt.runtimes.native.image import Image
-from forkhunt.runtimes.native.linux.files import DiskFile, File
 from forkhunt.runtimes.native.outbox import Outbox
 from forkhunt.runtimes.native.peers import Peers
 from forkhunt.runtimes.native.process import Process
 from forkhunt.runtimes.native.sandbox import Sandbox
 from forkhunt.runtimes.native.scheduler import MILLISECOND_NS
 from forkhunt.runtimes.native.stub import CLOCK_NS, WALL_OFFSET_NS
+from forkhunt.runtimes.native.volume import Volume
 
 # The one ABI timer, for the process's earliest deadline. Protocols leave the high ids to clients.
 _DEADLINE_TIMER: Final = abi.TIMER_COUNT - 1
@@ -82,21 +82,15 @@ class Node:
         launch = self._daemon.create_launch(index, genesis)
         peers = Peers(self._daemon, launch.addresses, index, self._outbox)
         sandbox = self._sandbox = Sandbox(self._image.descriptor)
-        process = Process(sandbox, self._image, self._seed, peers, self._create_file)
+        volume = Volume(self._daemon, self._outbox)
+        process = Process(sandbox, self._image, self._seed, peers, volume)
         for path in launch.directories:
-            process.add_directory(path)
+            volume.add_initial_directory(path)
         for path, content in launch.files.items():
-            process.file_system.add_file(path, File(content))
-        for number, saved in self._saved_files.items():
-            process.file_system.add_file(
-                self._daemon.get_file_path(number), DiskFile(number, saved, self._outbox)
-            )
+            volume.add_initial_file(path, volume.create_disk_file(content))
+        volume.recover(self._saved_files)
         process.start(launch.arguments, self.console.write_output, self.console.write_log)
         self._running = _Running(sandbox, process, peers)
-
-    def _create_file(self, path: str) -> DiskFile | None:
-        number = self._daemon.get_file_number(path)
-        return None if number is None else DiskFile(number, bytearray(), self._outbox)
 
     def stop(self) -> None:
         """Kill the process, if there is one."""

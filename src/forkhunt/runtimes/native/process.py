@@ -4,21 +4,23 @@ import contextlib
 import errno
 import os
 import signal
-import stat
 import struct
 from collections.abc import Callable, Sequence
 from functools import cache
 from random import Random
 from typing import Final
 
+from forkhunt.runtimes.native.archive import EXECUTABLE_PATH
 from forkhunt.runtimes.native.call_names import CALL_NAMES, CALL_NUMBERS
 from forkhunt.runtimes.native.errors import ClientError, DeniedCallError, SystemCallError
 from forkhunt.runtimes.native.image import Image
 from forkhunt.runtimes.native.linux.clocks import Clocks
 from forkhunt.runtimes.native.linux.descriptions import DescriptorTable
 from forkhunt.runtimes.native.linux.file_system import FileSystem
-from forkhunt.runtimes.native.linux.files import Device, File, OpenFile
+from forkhunt.runtimes.native.linux.files import Device, File, OpenFile, Symlink
+from forkhunt.runtimes.native.linux.locks import Locks
 from forkhunt.runtimes.native.linux.memory import Memory
+from forkhunt.runtimes.native.linux.paths import Paths
 from forkhunt.runtimes.native.linux.polling import Polling
 from forkhunt.runtimes.native.linux.program import load_program
 from forkhunt.runtimes.native.linux.signals import Signals
@@ -39,6 +41,7 @@ from forkhunt.runtimes.native.stub import (
     SIGNAL_INFO_OFFSET,
     TIME_SLICE,
 )
+from forkhunt.runtimes.native.volume import Volume
 
 # Calls in one step, those that the stub answers included.
 STEP_CALL_LIMIT: Final = 200_000
@@ -52,6 +55,14 @@ _ALLOCATOR_CALLS: Final = frozenset(
     CALL_NUMBERS[name]
     for name in ("mmap", "munmap", "mremap", "mprotect", "madvise", "brk", "sched_getaffinity")
 )
+# These neither read a file nor cause a record, so stores to mapped files need not be collected first.
+_SILENT_CALLS: Final = _ALLOCATOR_CALLS | {
+    CALL_NUMBERS[name]
+    for name in (
+        *("futex", "sched_yield", "clock_gettime", "gettimeofday", "nanosleep", "clock_nanosleep", "getpid"),
+        *("epoll_wait", "epoll_pwait", "epoll_ctl", "poll", "rt_sigprocmask", "gettid", "fcntl"),
+    )
+}
 _SIGSYS: Final = int(signal.SIGSYS)
 _TRAPS: Final = {bytes([trap]): trap for trap in Trap}
 
@@ -85,7 +96,7 @@ class Process:
         image: Image,
         seed: int,
         network: Network,
-        create_file: Callable[[str], File | None],
+        volume: Volume,
     ) -> None:
         self._sandbox = sandbox
         self._image = image
@@ -97,12 +108,14 @@ class Process:
         self._signals = Signals(sandbox, scheduler)
         self._memory = Memory(sandbox, descriptors)
         sync_latency_ns = schedule_random.choice(_SYNC_LATENCIES_NS)
-        self.file_system = FileSystem(sandbox, scheduler, descriptors, create_file, sync_latency_ns)
+        file_system = FileSystem(sandbox, scheduler, descriptors, self._transfers, volume, sync_latency_ns)
         components: tuple[object, ...] = (
             self._transfers,
             self._signals,
             self._memory,
-            self.file_system,
+            file_system,
+            Paths(sandbox, descriptors, volume, file_system),
+            Locks(sandbox, scheduler, descriptors, self._transfers),
             Clocks(sandbox, scheduler, descriptors),
             Polling(sandbox, scheduler, descriptors),
             Sockets(sandbox, descriptors, self._transfers, network),
@@ -116,22 +129,18 @@ class Process:
         }
 
         self._call_count = self._next_check_count = 0
-
-    def add_directory(self, path: str) -> None:
-        """Create the empty directory `path`."""
-        self.file_system.add_file(path, File(file_type=stat.S_IFDIR))
+        self._null_device = Device(lambda _size: b"")
+        files: dict[str, File] = {"/dev/null": self._null_device, "/dev/zero": Device(bytes)}
+        files |= dict.fromkeys(("/dev/random", "/dev/urandom"), Device(self._random.randbytes))
+        files["/proc/self/exe"] = Symlink(EXECUTABLE_PATH.encode())
+        files |= {path: File(file.content, image_offset=file.offset) for path, file in image.files.items()}
+        for path, file in files.items():
+            volume.add_initial_file(path, file)
+        volume.add_initial_directory("/tmp")
 
     def start(self, arguments: Sequence[str], write_output: Sink, write_error: Sink) -> None:
         """Load the executable. Its first instruction runs in `run`."""
-        null_device = Device(lambda _size: b"")
-        files: dict[str, File] = {"/dev/null": null_device, "/dev/zero": Device(bytes)}
-        files |= dict.fromkeys(("/dev/random", "/dev/urandom"), Device(self._random.randbytes))
-        files |= {
-            path: File(file.content, image_offset=file.offset) for path, file in self._image.files.items()
-        }
-        for path, file in files.items():
-            self.file_system.add_file(path, file)
-        self._descriptors.add(OpenFile("/dev/null", null_device, os.O_RDONLY))
+        self._descriptors.add(OpenFile(self._null_device, os.O_RDONLY))
         for sink in write_output, write_error:
             self._descriptors.add(PipeEnd(os.O_WRONLY, sink))
         try:
@@ -156,17 +165,22 @@ class Process:
                 else:
                     registers[RAX] = result
             self._run_thread(thread)
+        if self._memory.mappings.writable:
+            self._memory.mappings.collect_stores()
 
     def _run_thread(self, thread: Thread) -> None:
         """Run the current thread until it blocks, exits or is preempted."""
         sandbox, scheduler = self._sandbox, self.scheduler
         words, frame, runnable = sandbox.words, sandbox.frame, scheduler.runnable
+        mappings = self._memory.mappings
         time_slice = scheduler.draw_time_slice() if runnable else MAX_TIME_SLICE
         while True:
             if thread.pending_signals:
                 self._signals.deliver_pending(thread)
             words[TIME_SLICE] = time_slice
             sandbox.resume()
+            if mappings.writable and (words[LOG_LENGTH] or sandbox.registers[RAX] not in _SILENT_CALLS):
+                mappings.collect_stores()
             if words[LOG_LENGTH]:
                 self._transfers.replay_log()
             words[CLOCK_NS] += _CALL_NS

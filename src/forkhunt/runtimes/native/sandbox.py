@@ -195,7 +195,7 @@ class Sandbox:
                 raise SystemCallError(errno.ENAMETOOLONG)
             start = address + len(data)
             data += self.read(start, stub.PAGE_SIZE - start % stub.PAGE_SIZE)
-        return data.partition(b"\0")[0].decode(errors="replace")
+        return data.partition(b"\0")[0].decode(errors="surrogateescape")
 
     def close(self) -> None:
         """Kill the process and release its descriptors."""

@@ -32,6 +32,7 @@ class NerovaDaemon(Daemon):
     """Nodes listen on consecutive loopback ports."""
 
     handshake_size = _UINT32.size
+    implied_files = tuple(range(_FILE_COUNT))
 
     def create_launch(self, index: int, genesis: bytes) -> Launch:
         addresses = [Address("127.0.0.1", _FIRST_PORT + node) for node in range(_count_nodes(genesis))]

@@ -1,112 +1,73 @@
-"""Paths, and the calls on files. No path leads to the host."""
+"""The calls on open files."""
 
 import errno
 import os
-import posixpath
 import stat
 import struct
 from collections.abc import Callable
 from typing import Final
 
-from forkhunt.runtimes.native.archive import EXECUTABLE_PATH
-from forkhunt.runtimes.native.errors import DeniedCallError, SystemCallError
-from forkhunt.runtimes.native.linux.arguments import gather, limit_size, read_vectors, to_int32
+from forkhunt.runtimes.native.disk_file import DiskFile
+from forkhunt.runtimes.native.errors import SystemCallError
+from forkhunt.runtimes.native.linux.arguments import gather, limit_size, read_vectors, scatter, to_int32
 from forkhunt.runtimes.native.linux.descriptions import DescriptorTable
-from forkhunt.runtimes.native.linux.files import DiskFile, File, OpenFile
+from forkhunt.runtimes.native.linux.files import Directory, File, OpenFile, encode_path
 from forkhunt.runtimes.native.linux.sockets import Socket
 from forkhunt.runtimes.native.linux.system import USER_ID
+from forkhunt.runtimes.native.linux.transfers import Transfers
 from forkhunt.runtimes.native.sandbox import Sandbox
 from forkhunt.runtimes.native.scheduler import Scheduler
+from forkhunt.runtimes.native.volume import Volume
 
-_AT_FDCWD: Final = -100
-_STATUS_FLAGS: Final = os.O_ACCMODE | os.O_APPEND | os.O_NONBLOCK | os.O_SYNC
 _STAT: Final = struct.Struct("<QQQIII12xqqq72x")
+# An empty ext4 file system of 1 TiB, in blocks of 4 KiB.
+_VOLUME_STATUS: Final = struct.pack("<7q8x2q40x", 0xEF53, 4096, *[1 << 28] * 3, *[1 << 16] * 2, 255, 4096)
 _DIRECTORY_ENTRY: Final = struct.Struct("<QqHB")
+_MAX_OFFSET: Final = 1 << 62
+_KEEP_SIZE, _PUNCH_HOLE, _ZERO_RANGE = 0x01, 0x02, 0x10
 
 
 class FileSystem:
-    """`create_file` returns the disk file for a new path, or None if the protocol has no such file.
-
-    A sync takes `sync_latency_ns`, during which the other threads run.
-    """
+    """A sync takes `sync_latency_ns`, during which the other threads run."""
 
     def __init__(
         self,
         sandbox: Sandbox,
         scheduler: Scheduler,
         descriptors: DescriptorTable,
-        create_file: Callable[[str], File | None],
+        transfers: Transfers,
+        volume: Volume,
         sync_latency_ns: int,
     ) -> None:
         self._sandbox = sandbox
         self._scheduler = scheduler
         self._descriptors = descriptors
-        self._create_file = create_file
+        self._transfers = transfers
+        self._volume = volume
         self._sync_latency_ns = sync_latency_ns
-        self._files = {"/": File(file_type=stat.S_IFDIR)}
-        self._inodes = {"/": 1}
 
-    def add_file(self, path: str, file: File) -> None:
-        """Put `file` at the absolute `path`, and create the directories above it."""
-        path = _normalize_path(path)
-        if (parent := posixpath.dirname(path)) not in self._files:
-            self.add_file(parent, File(file_type=stat.S_IFDIR))
-        self._files[path] = file
-        self._inodes[path] = len(self._files)
-
-    def _resolve(self, directory: int, address: int) -> str:
-        path = self._sandbox.read_string(address)
-        if not path.startswith("/") and to_int32(directory) != _AT_FDCWD:
-            path = f"{self._descriptors.get_typed(directory, OpenFile, errno.ENOTDIR).path}/{path}"
-        return _normalize_path(path)
-
-    def _find(self, directory: int, address: int) -> str:
-        path = self._resolve(directory, address)
-        if path not in self._files:
-            raise SystemCallError(errno.ENOENT)
-        return path
-
-    def _get_file(self, number: int, excluded_mode: int = -1) -> OpenFile:
-        description = self._descriptors.get_typed(number, OpenFile, errno.ESPIPE)
+    def _get_file(self, number: int, excluded_mode: int = -1, error_code: int = errno.ESPIPE) -> OpenFile:
+        description = self._descriptors.get_typed(number, OpenFile, error_code)
         if description.flags & os.O_ACCMODE == excluded_mode:
             raise SystemCallError(errno.EBADF)
         return description
 
-    def sys_openat(self, directory: int, address: int, flags: int, *_: int) -> int:
-        path = self._resolve(directory, address)
-        file = self._files.get(path)
-        if file is None:
-            if not flags & os.O_CREAT:
-                return -errno.ENOENT
-            # Keeping it in memory would lose synced data in a crash, and cause a false divergence.
-            if (file := self._create_file(path)) is None:
-                raise DeniedCallError(f"creating {path!r}, which is not a file of the protocol")
-            self.add_file(path, file)
-        elif flags & os.O_CREAT and flags & os.O_EXCL:
-            return -errno.EEXIST
-        if flags & os.O_DIRECTORY and file.file_type != stat.S_IFDIR:
-            return -errno.ENOTDIR
-        if flags & os.O_ACCMODE != os.O_RDONLY:
-            if not file.is_writable:
-                return -errno.EISDIR if file.file_type == stat.S_IFDIR else -errno.EROFS
-            if flags & os.O_TRUNC and file.content:
-                file.truncate(0)
-        return self._descriptors.add(OpenFile(path, file, flags & _STATUS_FLAGS))
-
-    def sys_open(self, address: int, flags: int, *_: int) -> int:
-        return self.sys_openat(_AT_FDCWD, address, flags)
+    def _read_at(self, number: int, offset: int, size: int) -> bytes:
+        return self._get_file(number, os.O_WRONLY).file.read(_check_offset(offset), limit_size(size))
 
     def sys_pread64(self, number: int, address: int, size: int, offset: int, *_: int) -> int:
-        if offset < 0:
-            return -errno.EINVAL
-        data = self._get_file(number, os.O_WRONLY).file.read(offset, limit_size(size))
+        data = self._read_at(number, offset, size)
         self._sandbox.write(address, data)
         return len(data)
 
+    def sys_preadv(self, number: int, address: int, count: int, offset: int, *_: int) -> int:
+        vectors = read_vectors(self._sandbox, address, count)
+        data = self._read_at(number, offset, sum(size for _, size in vectors))
+        scatter(self._sandbox, vectors, data)
+        return len(data)
+
     def _write_at(self, number: int, offset: int, data: bytes) -> int:
-        if offset < 0:
-            return -errno.EINVAL
-        self._get_file(number, os.O_RDONLY).write_at(offset, data)
+        self._get_file(number, os.O_RDONLY).write_at(_check_offset(offset), data)
         return len(data)
 
     def sys_pwrite64(self, number: int, address: int, size: int, offset: int, *_: int) -> int:
@@ -117,120 +78,164 @@ class FileSystem:
             number, offset, gather(self._sandbox, read_vectors(self._sandbox, address, count))
         )
 
-    def sys_lseek(self, number: int, offset: int, whence: int, *_: int) -> int:
-        description = self._get_file(number)
-        origins = {
-            os.SEEK_SET: 0,
-            os.SEEK_CUR: description.position,
-            os.SEEK_END: len(description.file.content),
-        }
-        if whence not in origins or not 0 <= origins[whence] + offset < 1 << 62:
+    def _get_offset(self, description: OpenFile, address: int) -> int:
+        """Return the offset at `address`, or the file position for a null pointer."""
+        return _check_offset(self._sandbox.read_words(address, 1)[0]) if address else description.position
+
+    def _set_offset(self, description: OpenFile, address: int, offset: int) -> None:
+        if address:
+            self._sandbox.write_words(address, offset)
+        else:
+            description.position = offset
+
+    def sys_copy_file_range(
+        self, source_number: int, source_address: int, number: int, address: int, size: int, _: int
+    ) -> int:
+        source = self._get_file(source_number, os.O_WRONLY, errno.EINVAL)
+        target = self._get_file(number, os.O_RDONLY, errno.EINVAL)
+        if target.flags & os.O_APPEND:
+            return -errno.EBADF
+        if not (stat.S_ISREG(source.file.mode) and stat.S_ISREG(target.file.mode)):
             return -errno.EINVAL
-        description.position = origins[whence] + offset
+        offset = self._get_offset(source, source_address)
+        data = source.file.read(offset, limit_size(size % _MAX_OFFSET))
+        self._set_offset(target, address, target.write_at(self._get_offset(target, address), data))
+        self._set_offset(source, source_address, offset + len(data))
+        return len(data)
+
+    def sys_sendfile(self, number: int, source_number: int, address: int, size: int, *_: int) -> int | None:
+        source, target = (
+            self._get_file(source_number, os.O_WRONLY, errno.EINVAL),
+            self._descriptors.get(number),
+        )
+        if target.flags & os.O_ACCMODE == os.O_RDONLY:
+            return -errno.EBADF
+        if target.flags & os.O_APPEND:
+            return -errno.EINVAL
+
+        def attempt() -> int | None:
+            offset = self._get_offset(source, address)
+            data = source.file.read(offset, limit_size(size))
+            written_size = target.write(data) if data else 0
+            self._set_offset(source, address, offset + (written_size or 0))
+            return written_size
+
+        return self._transfers.complete(target, attempt)
+
+    def sys_lseek(self, number: int, offset: int, whence: int, *_: int) -> int:
+        description, whence = self._get_file(number), to_int32(whence)
+        size = description.file.get_size()
+        if whence in (os.SEEK_DATA, os.SEEK_HOLE) and not 0 <= offset < size:
+            return -errno.ENXIO
+        positions = {
+            os.SEEK_SET: offset,
+            os.SEEK_CUR: description.position + offset,
+            os.SEEK_END: size + offset,
+            os.SEEK_DATA: offset,
+            os.SEEK_HOLE: size,
+        }
+        description.position = _check_offset(positions.get(whence, -1))
         return description.position
 
     def sys_ftruncate(self, number: int, length: int, *_: int) -> int:
-        if length < 0:
-            return -errno.EINVAL
-        self._get_file(number, os.O_RDONLY).file.truncate(length)
+        self._get_file(number, os.O_RDONLY).file.truncate(_check_offset(length))
         return 0
 
-    def sys_fsync(self, number: int, *_: int) -> int | None:
-        file = self._descriptors.get_typed(number, OpenFile, errno.EINVAL).file
+    def sys_fallocate(self, number: int, mode: int, offset: int, length: int, *_: int) -> int:
+        file, mode = self._get_file(number, os.O_RDONLY).file, to_int32(mode)
+        end = _check_offset(_check_offset(offset) + _check_offset(length - 1) + 1)
+        if mode & ~_KEEP_SIZE not in (0, _ZERO_RANGE) and mode != _PUNCH_HOLE | _KEEP_SIZE:
+            return -errno.EOPNOTSUPP
+        if mode & (_PUNCH_HOLE | _ZERO_RANGE):
+            file.write(offset, bytes(max(0, min(end, len(file.content)) - offset)))
+        if not mode & _KEEP_SIZE and end > file.get_size():
+            file.truncate(end)
+        return 0
 
+    def _run_sync(self, sync: Callable[[], None], has_latency: bool) -> int | None:
         def finish() -> int:
-            file.sync()
+            sync()
             return 0
 
-        if not self._sync_latency_ns or not isinstance(file, DiskFile):
+        if not self._sync_latency_ns or not has_latency:
             return finish()
         self._scheduler.block(finish, (), self._scheduler.get_time() + self._sync_latency_ns)
         return None
 
+    def sys_fsync(self, number: int, *_: int) -> int | None:
+        file = self._get_file(number, error_code=errno.EINVAL).file
+        if isinstance(file, Directory):
+            return self._run_sync(lambda: self._volume.sync_directory(file), file.has_unsynced_records)
+        return self._run_sync(file.sync, isinstance(file, DiskFile))
+
     sys_fdatasync = sys_fsync
 
-    def _store_status(self, address: int, inode: int, file_type: int, size: int) -> int:
-        block_count = (size + 511) // 512
-        self._sandbox.write(
-            address, _STAT.pack(1, inode, 1, file_type | 0o755, USER_ID, USER_ID, size, 4096, block_count)
-        )
+    def sys_sync(self, *_: int) -> int | None:
+        return self._run_sync(self._volume.sync_all, has_latency=True)
+
+    def sys_syncfs(self, number: int, *_: int) -> int | None:
+        self._descriptors.get(number)
+        return self.sys_sync()
+
+    def sys_sync_file_range(self, number: int, *_: int) -> int:
+        # It flushes neither metadata nor the disk's cache, so it makes nothing durable.
+        self._get_file(number)
         return 0
 
-    def _store_path_status(self, address: int, path: str) -> int:
-        file = self._files[path]
-        return self._store_status(address, self._inodes[path], file.file_type, len(file.content))
+    sys_readahead = sys_sync_file_range
+
+    def sys_fchown(self, number: int, *_: int) -> int:
+        self._descriptors.get(number)
+        return 0
+
+    def store_status(self, address: int, file: File) -> int:
+        """Write a struct stat."""
+        size = file.get_size()
+        link_count = 1 if file is self._volume.root else len(file.links)
+        fields = 1, file.inode, link_count, file.mode, USER_ID, USER_ID, size, 4096, (size + 511) // 512
+        self._sandbox.write(address, _STAT.pack(*fields))
+        return 0
 
     def sys_fstat(self, number: int, address: int, *_: int) -> int:
         description = self._descriptors.get(number)
         if isinstance(description, OpenFile):
-            return self._store_path_status(address, description.path)
-        return self._store_status(
-            address, 0, stat.S_IFSOCK if isinstance(description, Socket) else stat.S_IFIFO, 0
-        )
+            return self.store_status(address, description.file)
+        file_type = stat.S_IFSOCK if isinstance(description, Socket) else stat.S_IFIFO
+        return self.store_status(address, File(mode=file_type | 0o600))
 
-    def sys_newfstatat(self, directory: int, path_address: int, address: int, *_: int) -> int:
-        if to_int32(directory) != _AT_FDCWD and not self._sandbox.read_string(path_address):
-            return self.sys_fstat(directory, address)
-        return self._store_path_status(address, self._find(directory, path_address))
-
-    def sys_stat(self, path_address: int, address: int, *_: int) -> int:
-        return self.sys_newfstatat(_AT_FDCWD, path_address, address)
-
-    sys_lstat = sys_stat
-
-    def sys_faccessat(self, directory: int, address: int, *_: int) -> int:
-        self._find(directory, address)
+    def store_volume_status(self, address: int) -> int:
+        """Write a struct statfs."""
+        self._sandbox.write(address, _VOLUME_STATUS)
         return 0
 
-    def sys_access(self, address: int, *_: int) -> int:
-        return self.sys_faccessat(_AT_FDCWD, address)
-
-    def sys_readlinkat(self, directory: int, path_address: int, address: int, size: int, *_: int) -> int:
-        if self._resolve(directory, path_address) != "/proc/self/exe":
-            self._find(directory, path_address)
-            return -errno.EINVAL
-        target = EXECUTABLE_PATH.encode()[: limit_size(size)]
-        self._sandbox.write(address, target)
-        return len(target)
-
-    def sys_readlink(self, path_address: int, address: int, size: int, *_: int) -> int:
-        return self.sys_readlinkat(_AT_FDCWD, path_address, address, size)
-
-    def sys_mkdirat(self, directory: int, address: int, *_: int) -> int:
-        path = self._resolve(directory, address)
-        if path in self._files:
-            return -errno.EEXIST
-        if posixpath.dirname(path) not in self._files:
-            return -errno.ENOENT
-        self.add_file(path, File(file_type=stat.S_IFDIR))
-        return 0
-
-    def sys_mkdir(self, address: int, *_: int) -> int:
-        return self.sys_mkdirat(_AT_FDCWD, address)
-
-    def sys_getcwd(self, address: int, size: int, *_: int) -> int:
-        if size < 2:
-            return -errno.ERANGE
-        self._sandbox.write(address, b"/\0")
-        return 2
+    def sys_fstatfs(self, number: int, address: int, *_: int) -> int:
+        self._descriptors.get(number)
+        return self.store_volume_status(address)
 
     def sys_getdents64(self, number: int, address: int, size: int, *_: int) -> int:
-        description = self._get_file(number)
-        if description.file.file_type != stat.S_IFDIR:
+        description = self._get_file(number, error_code=errno.ENOTDIR)
+        if not isinstance(directory := description.file, Directory):
             return -errno.ENOTDIR
-        paths = [path for path in self._files if path != "/" and posixpath.dirname(path) == description.path]
-        entries = b""
-        for path in paths[description.position :]:
-            name = posixpath.basename(path).encode()
-            length = _DIRECTORY_ENTRY.size + len(name) + 8 & -8
+        if not description.position:
+            # A copy, so that removing entries between two calls skips no other entry.
+            description.listing = [(".", directory), ("..", directory.get_parent())]
+            description.listing += [(name, link.file) for name, link in directory.entries.items()]
+        entries = bytearray()
+        for name, file in description.listing[description.position :]:
+            encoded_name = encode_path(name)
+            length = _DIRECTORY_ENTRY.size + len(encoded_name) + 8 & -8
             if len(entries) + length > size:
+                if not entries:
+                    return -errno.EINVAL
                 break
             description.position += 1
-            header = self._inodes[path], description.position, length, self._files[path].file_type >> 12
-            entries += (_DIRECTORY_ENTRY.pack(*header) + name).ljust(length, b"\0")
+            header = _DIRECTORY_ENTRY.pack(file.inode, description.position, length, file.mode >> 12)
+            entries += (header + encoded_name).ljust(length, b"\0")
         self._sandbox.write(address, entries)
         return len(entries)
 
 
-def _normalize_path(path: str) -> str:
-    return posixpath.normpath("/" + path.lstrip("/"))
+def _check_offset(offset: int) -> int:
+    if not 0 <= offset < _MAX_OFFSET:
+        raise SystemCallError(errno.EINVAL)
+    return offset

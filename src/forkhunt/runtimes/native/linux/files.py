@@ -1,35 +1,63 @@
-"""Files in memory. Changes to numbered files become records, so the event kernel owns durability."""
+"""Inodes, their directory entries, and open files."""
 
 import errno
 import os
 import stat
 from collections.abc import Callable
 
-from forkhunt.model import abi
-from forkhunt.runtimes.native.errors import ClientError, SystemCallError
+from msgspec import Struct
+
+from forkhunt.runtimes.native.errors import SystemCallError
 from forkhunt.runtimes.native.linux.descriptions import Description
-from forkhunt.runtimes.native.outbox import Outbox
+from forkhunt.runtimes.native.scheduler import WaitQueue
+
+
+def encode_path(path: str) -> bytes:
+    """Invert `decode_path`."""
+    return path.encode(errors="surrogateescape")
+
+
+def decode_path(path: bytes) -> str:
+    """Convert any bytes. Unlike `os.fsdecode`, this does not depend on the host's locale."""
+    return path.decode(errors="surrogateescape")
+
+
+class Lock(Struct, frozen=True):
+    """A lock on the bytes from `start` to before `end`. The `owner` of a POSIX lock is None."""
+
+    owner: Description | None
+    start: int
+    end: int
+    is_exclusive: bool
 
 
 class File:
-    """A read-only file or a directory. `image_offset` is set for the files of the build."""
+    """A read-only file. `image_offset` is set for the files of the build."""
 
     is_writable = False
 
     def __init__(
         self,
         content: bytes | bytearray | memoryview = b"",
-        file_type: int = stat.S_IFREG,
+        mode: int = stat.S_IFREG | 0o755,
         image_offset: int | None = None,
     ) -> None:
         self.content = content
-        self.file_type = file_type
+        self.mode = mode
         self.image_offset = image_offset
+        self.inode = 0
+        # The ABI file that stores it. An initial file has none until it changes.
+        self.number: int | None = None
+        self.links: list[Link] = []
+        self.locks: list[Lock] = []
+        self.lock_waiters: WaitQueue = []
+
+    def get_size(self) -> int:
+        """Return the length in bytes."""
+        return len(self.content)
 
     def read(self, offset: int, size: int) -> bytes:
         """Return up to `size` bytes."""
-        if self.file_type == stat.S_IFDIR:
-            raise SystemCallError(errno.EISDIR)
         return bytes(self.content[offset : offset + size])
 
     def write(self, offset: int, data: bytes) -> None:
@@ -41,6 +69,12 @@ class File:
     def sync(self) -> None:
         """Make earlier changes durable."""
 
+    def set_locks(self, locks: list[Lock]) -> None:
+        """Replace the locks, and let the threads that wait for one try again."""
+        self.locks = locks
+        while self.lock_waiters:
+            self.lock_waiters[0].wake()
+
 
 class Device(File):
     """Reads come from `generate`, and writes are discarded."""
@@ -48,52 +82,79 @@ class Device(File):
     is_writable = True
 
     def __init__(self, generate: Callable[[int], bytes]) -> None:
-        super().__init__(file_type=stat.S_IFCHR)
+        super().__init__(mode=stat.S_IFCHR | 0o666)
         self._generate = generate
 
     def read(self, offset: int, size: int) -> bytes:
         return self._generate(size)
 
 
-class DiskFile(File):
-    """One numbered file of the node's disk."""
+class Symlink(File):
+    """`content` is the target."""
 
-    is_writable = True
-    content: bytearray
+    def __init__(self, target: bytes) -> None:
+        super().__init__(target, stat.S_IFLNK | 0o777)
 
-    def __init__(self, number: int, content: bytearray, outbox: Outbox) -> None:
-        super().__init__(content)
-        self._number = number
-        self._outbox = outbox
 
-    def _extend(self, length: int) -> None:
-        if length > abi.FILE_CAPACITY:
-            raise ClientError(f"exceeded the file size limit of {abi.FILE_CAPACITY} bytes")
-        self.content += bytes(max(0, length - len(self.content)))
+class Directory(File):
+    """`entries` is by name. The other fields describe its log (volume.py)."""
 
-    def write(self, offset: int, data: bytes) -> None:
-        if data:
-            self._extend(offset + len(data))
-            self.content[offset : offset + len(data)] = data
-            self._outbox.write_file(self._number, offset, data)
+    def __init__(self, permissions: int = 0o755) -> None:
+        super().__init__(mode=stat.S_IFDIR | permissions)
+        self.entries: dict[str, Link] = {}
+        self.log_size = 0
+        self.has_unsynced_records = False
+        # The names that unsynced records have removed.
+        self.vacated_names: set[str] = set()
 
-    def truncate(self, length: int) -> None:
-        self._extend(length)
-        del self.content[length:]
-        self._outbox.add_record(abi.TRUNCATE, self._number, length.to_bytes(8, "little"))
+    def read(self, offset: int, size: int) -> bytes:
+        raise SystemCallError(errno.EISDIR)
 
-    def sync(self) -> None:
-        self._outbox.add_record(abi.SYNC, self._number)
+    def get_parent(self) -> "Directory":
+        """Return the directory that `..` names."""
+        return self.links[0].directory if self.links else self
+
+    def get_path(self) -> str:
+        """Return the absolute path, which is empty for the root."""
+        names, directory = [], self
+        while directory.links:
+            names.append(f"/{directory.links[0].name}")
+            directory = directory.get_parent()
+        return "".join(reversed(names))
+
+
+class Link(Struct, eq=False):
+    """A directory entry, which keeps its `id` in a rename. The id is 0 while no record mentions it."""
+
+    file: File
+    directory: Directory
+    name: str
+    id: int = 0
+    # The directory, name and record of its creation, unless the journal has that record.
+    creation: tuple[Directory, str, bytes] | None = None
+
+    def attach(self) -> None:
+        """Enter `directory` under `name`, and replace any entry of that name."""
+        if (replaced := self.directory.entries.get(self.name)) is not None:
+            replaced.detach()
+        self.directory.entries[self.name] = self
+        self.file.links.append(self)
+
+    def detach(self) -> None:
+        """Leave `directory`, if the link is in it."""
+        if self.directory.entries.get(self.name) is self:
+            del self.directory.entries[self.name]
+            self.file.links.remove(self)
 
 
 class OpenFile(Description):
-    """A file with a position. For a directory the position counts entries."""
+    """A file with a position. For a directory the position is an index in `listing`."""
 
-    def __init__(self, path: str, file: File, flags: int) -> None:
+    def __init__(self, file: File, flags: int) -> None:
         super().__init__(flags)
-        self.path = path
         self.file = file
         self.position = 0
+        self.listing: list[tuple[str, File]] = []
 
     def read(self, size: int) -> bytes:
         data = self.file.read(self.position, size)
@@ -107,8 +168,12 @@ class OpenFile(Description):
     def write_at(self, offset: int, data: bytes) -> int:
         """Return the offset after the written bytes."""
         if self.flags & os.O_APPEND:
-            offset = len(self.file.content)
+            offset = self.file.get_size()
         self.file.write(offset, data)
         if self.flags & os.O_DSYNC:
             self.file.sync()
         return offset + len(data)
+
+    def close(self) -> None:
+        # Closing any description of a file also releases the process's POSIX locks on it.
+        self.file.set_locks([lock for lock in self.file.locks if lock.owner not in (self, None)])

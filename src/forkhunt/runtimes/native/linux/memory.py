@@ -2,19 +2,23 @@
 
 import errno
 import mmap
+import os
 from bisect import bisect_left, bisect_right
 from typing import Final
 
 from forkhunt.runtimes.native.confinement import IMAGE_DESCRIPTOR, MAP_FLAGS
+from forkhunt.runtimes.native.disk_file import DiskFile
 from forkhunt.runtimes.native.errors import ClientError, DeniedCallError
 from forkhunt.runtimes.native.linux.descriptions import DescriptorTable
 from forkhunt.runtimes.native.linux.files import OpenFile
+from forkhunt.runtimes.native.linux.mappings import Mapping, Mappings
 from forkhunt.runtimes.native.sandbox import Sandbox
 from forkhunt.runtimes.native.stub import CLIENT_END, CLIENT_START, PAGE_SIZE
 
 READ_WRITE: Final = mmap.PROT_READ | mmap.PROT_WRITE
 _PROTECTION_MASK: Final = 7
 _MAP_FIXED, _MAP_32BIT, _MAP_FIXED_NOREPLACE = 0x10, 0x40, 0x100000
+_MS_SYNC: Final = 4
 _HEAP_START: Final = 0x6000_0000_0000
 
 
@@ -36,6 +40,7 @@ class Memory:
         # The sorted starts and ends of the mapped ranges: an odd insertion point is inside one.
         self._bounds: list[int] = []
         self._break = _HEAP_START
+        self.mappings = Mappings(sandbox)
 
     def _mark(self, start: int, end: int, is_mapped: bool) -> None:
         first, last = bisect_left(self._bounds, start), bisect_right(self._bounds, end)
@@ -62,6 +67,7 @@ class Memory:
         """Map zeros, or a private copy of the image from `image_offset`."""
         if not _is_client_range(start, end):
             raise ClientError("mapped memory outside of its address range")
+        self.mappings.remove_range(start, end)
         source = (MAP_FLAGS | mmap.MAP_ANONYMOUS, -1, 0)
         if image_offset is not None:
             source = (MAP_FLAGS, IMAGE_DESCRIPTOR, image_offset)
@@ -81,18 +87,41 @@ class Memory:
         if flags & mmap.MAP_ANONYMOUS:
             self.map_range(address, address + size, protection)
             return address
-        image_offset = self._descriptors.get_typed(number, OpenFile, errno.ENODEV).file.image_offset
-        if image_offset is None:
-            raise DeniedCallError("a file that is not part of the build")
-        self.map_range(
-            address, address + size, protection, image_offset + min(offset, CLIENT_END + PAGE_SIZE)
-        )
+        description = self._descriptors.get_typed(number, OpenFile, errno.ENODEV)
+        file, access_mode = description.file, description.flags & os.O_ACCMODE
+        is_shared, is_writable = bool(flags & mmap.MAP_SHARED), bool(protection & mmap.PROT_WRITE)
+        if access_mode == os.O_WRONLY or (is_shared and is_writable and access_mode != os.O_RDWR):
+            return -errno.EACCES
+        if isinstance(file, DiskFile):
+            self.map_range(address, address + size, protection)
+            may_write = not is_shared or access_mode == os.O_RDWR
+            mapping = Mapping(
+                self._sandbox, address, address + size, file, offset, is_shared, may_write, is_writable
+            )
+            self.mappings.collect_stores()
+            mapping.load()
+            self.mappings.add(mapping)
+        elif file.image_offset is not None:
+            self.map_range(
+                address, address + size, protection, file.image_offset + min(offset, CLIENT_END + PAGE_SIZE)
+            )
+        else:
+            return -errno.ENODEV
         return address
+
+    def sys_msync(self, address: int, size: int, flags: int, *_: int) -> int:
+        if size and not self._is_uniform(address, address + round_up(size), is_mapped=True):
+            return -errno.EINVAL if address % PAGE_SIZE else -errno.ENOMEM
+        for mapping in self.mappings.find_overlapping(address, address + size):
+            if flags & _MS_SYNC and mapping.is_shared and mapping.may_write:
+                mapping.file.sync()
+        return 0
 
     def sys_munmap(self, address: int, size: int, *_: int) -> int:
         end = address + round_up(size)
         if not _is_client_range(address, end):
             return -errno.EINVAL
+        self.mappings.remove_range(address, end)
         self._sandbox.queue_host_call(("munmap", address, size))
         self._mark(address, end, is_mapped=False)
         return 0
@@ -100,6 +129,11 @@ class Memory:
     def sys_mprotect(self, address: int, size: int, protection: int, *_: int) -> int:
         if size and not self._is_uniform(address, address + round_up(size), is_mapped=True):
             return -errno.ENOMEM
+        if protection & mmap.PROT_WRITE:
+            for mapping in self.mappings.find_overlapping(address, address + size):
+                if not mapping.may_write:
+                    return -errno.EACCES
+                self.mappings.allow_stores(mapping)
         if size:
             self._sandbox.queue_host_call(("mprotect", address, size, protection & _PROTECTION_MASK))
         return 0
@@ -109,7 +143,14 @@ class Memory:
         if advice == mmap.MADV_DONTNEED and size:
             if not self._is_uniform(address, address + round_up(size), is_mapped=True):
                 return -errno.ENOMEM
+            mappings = self.mappings.find_overlapping(address, address + size)
+            if mappings:
+                self.mappings.collect_stores()
             self._sandbox.queue_host_call(("madvise", address, size, advice))
+            for part in filter(
+                None, [mapping.cut(address, address + round_up(size)) for mapping in mappings]
+            ):
+                part.load()
         return 0
 
     def sys_brk(self, address: int, *_: int) -> int:

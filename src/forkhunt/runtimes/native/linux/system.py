@@ -20,10 +20,9 @@ CONSTANT_RESULTS: Final = {
     "getpid": PROCESS_ID,
     "getppid": 1,
     **dict.fromkeys(("getuid", "geteuid", "getgid", "getegid"), USER_ID),
-    "umask": 0o022,
     # These have no observable effect on a single process with one CPU.
     **dict.fromkeys(("set_robust_list", "sched_setaffinity", "setrlimit", "mlock", "munlock"), 0),
-    **dict.fromkeys(("flock", "fadvise64", "sched_getscheduler"), 0),
+    **dict.fromkeys(("fadvise64", "sched_getscheduler"), 0),
     # Language runtimes probe for these, and fall back to calls that are supported.
     **dict.fromkeys(("clone3", "rseq", "statx", "membarrier", "faccessat2", "openat2"), -errno.ENOSYS),
     "mremap": -errno.ENOMEM,
