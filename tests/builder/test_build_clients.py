@@ -87,6 +87,14 @@ def test_failed_build_quotes_the_compiler_and_writes_nothing(tmp_path, source_li
     assert not list((tmp_path / "output").iterdir())
 
 
+def test_failed_c_build_quotes_the_compiler(tmp_path):
+    name = "clients/c/wasm/main.c"
+    lines = (REPOSITORY / name).read_text().splitlines(keepends=True)
+    patch = write_patch(tmp_path / "patch", lines, [*lines, "int value = missing_name;\n"], name)
+    with pytest.raises(InputError, match=r"(?s)client 'c' does not build.*main.c:\d+.*missing_name"):
+        build_clients(tmp_path / "output", patches=[patch])
+
+
 @pytest.mark.parametrize(
     ("name", "message"), [(SOURCE_NAME, "does not apply"), ("main.go", "changes no client")]
 )

@@ -41,6 +41,7 @@ def test_sites_are_in_the_files_of_the_client(clean_builds, client):
     locations = {source_map.find_location(site.offset) for site in sites.comparisons}
     own = [location for location in locations if not location.is_library and location.line]
     assert len(own) > 0.75 * len(locations)
+    assert all(location.file for location in locations if not location.is_library)
     for function, file, line, _ in own:
         assert file.startswith(f"clients/{client}/")
         lines = (REPOSITORY / file).read_text().splitlines()

@@ -17,6 +17,8 @@ from forkhunt.runtimes.wasm.symbols import Frames, Location, is_library_file, sh
 _FUNCTION_TAGS: Final = ("DW_TAG_subprogram", "DW_TAG_inlined_subroutine")
 # The linker moves the code that it discards to one of the last two addresses.
 _DISCARDED_ADDRESS: Final = 0xFFFFFFFE
+# A build with line tables only has no entry for a function into which nothing is inlined.
+_UNNAMED_SCOPE: Final[tuple[str, Frames]] = ("", ())
 
 
 def _open_dwarf(sections: Mapping[str, bytes]) -> Any:
@@ -82,7 +84,7 @@ class _Unit:
 
     def _list_scopes(self) -> Iterator[tuple[int, int, tuple[str, Frames]]]:
         """Yield the ranges of functions, each before those inlined into it, with its name and callers."""
-        stack: list[tuple[str, Frames]] = [("", ())]
+        stack: list[tuple[str, Frames]] = [_UNNAMED_SCOPE]
         for entry in self._unit.iter_DIEs():
             if entry.is_null():
                 stack.pop()
@@ -108,7 +110,7 @@ class _Unit:
         )
         scopes = list(self._list_scopes())
         bounds = sorted({address for item in (*rows, *scopes) for address in item[:2]})
-        innermost: list[tuple[str, Frames] | None] = [None] * len(bounds)
+        innermost = [_UNNAMED_SCOPE] * len(bounds)
         for low, high, scope in scopes:
             first, last = bisect_left(bounds, low), bisect_left(bounds, high)
             innermost[first:last] = [scope] * (last - first)
@@ -116,13 +118,13 @@ class _Unit:
         ranges = [
             (start, end, function, *rows[index][2:])
             for (start, end), function in zip(itertools.pairwise(bounds), innermost, strict=False)
-            if function and (index := bisect_right(row_starts, start) - 1) >= 0 and start < rows[index][1]
+            if (index := bisect_right(row_starts, start) - 1) >= 0 and start < rows[index][1]
         ]
         # A row without a line keeps the file of the previous row, which can belong to another function.
         files = {function: file for _, _, function, file, line in ranges if line}
         for start, end, function, file, line in ranges:
             name, callers = function
-            if line or function in files:
+            if line or (name and function in files):
                 yield (
                     start,
                     end,
@@ -133,7 +135,10 @@ class _Unit:
 
 
 def read_dwarf_lines(sections: Mapping[str, bytes]) -> Iterator[tuple[int, Frames]]:
-    """Yield each offset at which the chain changes; a later pair overrides an earlier one."""
+    """Yield each offset at which the chain changes; a later pair overrides an earlier one.
+
+    The name of a function is empty if only the name section has it.
+    """
     dwarf = _open_dwarf(sections)
     names: dict[int, str] = {}
     units = [unit for unit in dwarf.iter_CUs() if "DW_AT_stmt_list" in unit.get_top_DIE().attributes]

@@ -81,14 +81,19 @@ def _create_source_map(content: bytes) -> SourceMap:
     client_functions = set()
     for function_index, body in enumerate(bodies, module.import_count):
         symbol = module.function_names.get(function_index) or f"function {function_index}"
+        name = shorten_symbol(symbol)
         first, last = bisect_right(offsets, body.start), bisect_left(offsets, body.end)
         rows = [(body.start, lines[offsets[first - 1]] if first else ())]
         rows += [(offset, lines[offset]) for offset in offsets[first:last]]
+        rows = [
+            (offset, tuple(frame._replace(function=frame.function or name) for frame in frames))
+            for offset, frames in rows
+        ]
         known_chain = next((frames for _, frames in rows if frames), None)
         if known_chain:
             unknown_location = known_chain[-1]._replace(line=None)
         else:
-            unknown_location = Location(shorten_symbol(symbol), None, None, is_library_function(symbol))
+            unknown_location = Location(name, None, None, is_library_function(symbol))
         for offset, frames in rows:
             chain = frames or (unknown_location,)
             chain_index = chains.setdefault(chain, len(chains))

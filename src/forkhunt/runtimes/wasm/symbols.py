@@ -44,7 +44,7 @@ _GO_PACKAGES: Final = (
     "|weak"
 )
 _LIBRARY_NAME: Final = re.compile(
-    rf"({_GO_PACKAGES})(_\w+)?\.|go_buildid$|\.L|_ZN\d+_\$LT\$(core|alloc|std)\.\."
+    rf"({_GO_PACKAGES})(_\w+)?\.|(go_buildid|_initialize)$|\.L|_ZN\d+_\$LT\$(core|alloc|std)\.\."
 )
 _LIBRARY_FILE: Final = re.compile(
     rf"""
