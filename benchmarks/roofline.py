@@ -15,6 +15,7 @@ from seeded_bugs import build_bugs, load_simulator
 
 from forkhunt.engine.local import LocalEngine
 from forkhunt.fuzzer.generator import Generator
+from forkhunt.model.settings import ExecutionOptions
 from forkhunt.model.work import ExploreRequest, SearchOptions
 from forkhunt.runtimes.compilation import compile_function
 from forkhunt.runtimes.pointers import call_function, copy_memory
@@ -68,6 +69,7 @@ class RecordingRuntime:
     supports_snapshots = False
     has_protocol_timers = True
     budget_divisor = 1
+    execution = ExecutionOptions()
 
     def __init__(self, runtime, instances):
         self._runtime, self._instances = runtime, instances

@@ -6,6 +6,7 @@ from msgspec import structs
 from forkhunt.engine.local import LocalEngine
 from forkhunt.model.scenario import SCENARIO_VERSION, Crash, Match, Scenario
 from forkhunt.model.scenario_codec import encode_scenario
+from forkhunt.model.settings import DEFAULT_FUEL
 from forkhunt.model.work import ExploreRequest, SearchOptions
 from forkhunt.observers import coverage
 from forkhunt.runtimes.wasm.probes import ProbedRuntime, Probes
@@ -49,9 +50,10 @@ def test_recovery_code_is_covered_only_by_a_restart(load_engine, clean_builds, c
     assert 0 < plain[client].executed.count_lines() < restarted[client].executed.count_lines()
 
 
-@pytest.mark.parametrize("fuel_limit", [coverage.FUEL_LIMIT, 3000])
+@pytest.mark.parametrize("fuel_limit", [DEFAULT_FUEL, 3000])
 def test_sampling_changes_no_result_even_if_probes_exhaust_the_fuel(clean_simulator, monkeypatch, fuel_limit):
-    monkeypatch.setattr(coverage, "FUEL_LIMIT", fuel_limit)
+    probed = coverage.ProbedRuntime
+    monkeypatch.setattr(coverage, "ProbedRuntime", lambda *args, **_: probed(*args, fuel_limit=fuel_limit))
     engine = LocalEngine(clean_simulator)
     request = ExploreRequest(seed=3, event_budget=60_000, options=OPTIONS)
     plain, measured = engine.explore(request), engine.explore(structs.replace(request, coverage_share=0.5))

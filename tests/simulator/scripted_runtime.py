@@ -7,6 +7,7 @@ from typing import NamedTuple
 from forkhunt.files.plugins import load_protocol
 from forkhunt.model import abi
 from forkhunt.model.scenario import Network, Scenario
+from forkhunt.model.settings import ExecutionOptions
 from forkhunt.simulator.simulator import Simulator
 
 STEP_FUNCTION = ctypes.CFUNCTYPE(*[ctypes.c_int64] * 6)
@@ -57,6 +58,7 @@ class ScriptedRuntime:
     supports_snapshots = False
     has_protocol_timers = True
     budget_divisor = 1
+    execution = ExecutionOptions()
 
     def __init__(self, script):
         self.script, self.inputs = script, []

@@ -45,7 +45,7 @@ class LeakyInstance:
 
 class LeakyRuntime:
     def __init__(self, runtime, leak):
-        self.runtime, self.leak = runtime, leak
+        self.runtime, self.leak, self.execution = runtime, leak, runtime.execution
 
     def start(self, seed):
         if self.leak == "clock":

@@ -71,7 +71,8 @@ def build_clients(
         write_atomically(path, content, mode=0o666 if runtime == "wasm" else 0o777)
         builds[name] = Build(hashlib.sha256(content).hexdigest(), runtime, path)
     campaign_path = output_directory / "campaign.toml"
-    write_atomically(campaign_path, _format_campaign(protocol, builds).encode())
+    campaign = _format_campaign(recipe.protocol or protocol, builds) + recipe.campaign
+    write_atomically(campaign_path, campaign.encode())
     return BuildResult(campaign_path, builds, list(bug_patches))
 
 
@@ -79,7 +80,7 @@ def _build_client(
     name: str, client: ClientRecipe, runtime: RuntimeName, root: Path, report_progress: ProgressCallback
 ) -> bytes:
     if runtime not in client.commands:
-        raise InputError(f"client {name!r} has no {runtime} build")
+        raise InputError(f"client {name!r} has no {runtime} build; try another --runtime")
     script = client.commands[runtime]
     directory = root / client.directory
     input_digest = _compute_input_digest(directory, script, client.toolchain)

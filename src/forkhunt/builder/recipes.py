@@ -41,9 +41,14 @@ class Demo(Record):
 
 
 class Recipe(Record):
-    """The clients of one protocol, by client name."""
+    """The clients of one protocol, by client name.
+
+    `campaign` has further tables for the campaign file. `protocol` is its plug-in, if not the recipe's name.
+    """
 
     clients: dict[str, ClientRecipe]
+    protocol: str | None = None
+    campaign: str = ""
     demo: Demo = Demo()
 
 

@@ -63,13 +63,21 @@ def run_pack(
         list[Path] | None,
         typer.Option("--library", exists=True, dir_okay=False, help="A library to add. Repeatable."),
     ] = None,
+    data: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--data", metavar="SOURCE[=PATH]", help="A file or directory, at PATH in the build. Repeatable."
+        ),
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Pack a dynamically linked executable with its loader and libraries into one build."""
+    """Pack an executable with its loader, libraries and data files into one build."""
     from forkhunt.runtimes.native.archive import pack_executable
 
     validate_build_size(executable)
-    write_atomically(output, pack_executable(executable, libraries or ()))
+    pairs = [item.partition("=") for item in data or ()]
+    locations = [(Path(source), path or str(Path(source).absolute())) for source, _, path in pairs]
+    write_atomically(output, pack_executable(executable, libraries or (), locations))
     build = load_build(output)
     print_result(build._asdict(), f"{build.digest[:16]}  {build.path}", as_json)
 

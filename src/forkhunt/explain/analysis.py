@@ -193,6 +193,9 @@ def _choose_focus(
         node, height = result.contradictions[0].node, result.contradictions[0].height
         # The second value comes after a restart, which can be at any later height.
         return node, None, range(height, max(height, result.finalized_heights.get(node, 0)) + 2)
+    for each in result.equivocations if kind == "equivocation" else ():
+        if report and each.client == report.client:
+            return each.node, each.time_ms, range(each.height, each.height + 1)
     if result.failures and (kind == "client_failure" or not result.finalized_heights):
         named = (failure for failure in result.failures if report and failure.client == report.client)
         node, _, time_ms, _ = next(named, result.failures[0])

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from itertools import zip_longest
 from typing import Any, Final
 
-from forkhunt.explain.wording import format_labels
+from forkhunt.explain.wording import format_equivocation, format_labels
 from forkhunt.files.bundle import Bundle
 from forkhunt.model.formatter import format_indexes, format_nodes
 from forkhunt.model.protocol import Protocol
@@ -33,6 +33,7 @@ def convert_result(result: RunResult, divergence: Divergence | None = None) -> d
         "divergences": [convert_divergence(divergence) for divergence in result.divergences],
         "over_budget_forks": [convert_divergence(fork) for fork in result.over_budget_forks],
         "failures": [failure._asdict() for failure in result.failures],
+        "equivocations": [equivocation._asdict() for equivocation in result.equivocations],
         "contradictions": [
             {"node": report.node, "client": report.client, "height": report.height}
             for report in result.contradictions
@@ -68,6 +69,7 @@ def format_result(result: RunResult, scenario: Scenario, protocol: Protocol) -> 
         f"Self-contradiction: node {report.node} ({report.client}) has two values at height {report.height}."
         for report in result.contradictions
     ]
+    lines += [f"Equivocation: {format_equivocation(each)}." for each in result.equivocations]
     lines += format_failures(result)
     if result.ending == "stopped":
         lines.append(f"Stopped after event {result.event_count}.")

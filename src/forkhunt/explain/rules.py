@@ -102,6 +102,8 @@ def _format_rule(formatter: Formatter, rule: Rule, transaction: bytes) -> str:
             effect = f"send {_format_receivers(rule.receivers)} a copy with "
             effect += f"{rule.delete_count} bytes at offset {rule.offset} "
             effect += f"replaced by 0x{rule.insert}" if rule.insert else "deleted"
+        case model.Reset():
+            effect = f"reset the sender's connections to {_format_receivers(rule.receivers)}"
         case model.Forge():
             effect = f"forge to {_format_receivers(rule.receivers)} {formatter.format_forgery(rule.forgery)}"
     if isinstance(rule, model.InjectionRule) and rule.delay_ms:

@@ -11,7 +11,7 @@ from forkhunt.model.behavior import Behavior, BehaviorKind, Deviation
 from forkhunt.model.finding import Cause, Report
 from forkhunt.model.triggers import Trigger
 from forkhunt.simulator.oracle import Finalization
-from forkhunt.simulator.result import ClientFailure
+from forkhunt.simulator.result import ClientFailure, Equivocation
 
 if TYPE_CHECKING:
     from forkhunt.simulator.trace import TraceStep
@@ -65,12 +65,21 @@ def convert_deviation(deviation: Deviation) -> dict[str, Any]:
     return deviation._asdict() | text
 
 
+def format_equivocation(equivocation: Equivocation) -> str:
+    """Say which node signed what."""
+    node, client, height, round_number, time_ms, votes = equivocation
+    position = f"height {height}, round {round_number}"
+    return f"{client} signed two votes at {position} on node {node}, the second at {time_ms} ms: {votes}"
+
+
 def add_report_message(observed: ObservedReport) -> Report:
     """Return the report of `observed`, with a message that describes its evidence."""
     report, evidence = observed
     match evidence:
         case ClientFailure(node, client, time_ms, failure):
             message = f"{client} failed on node {node} at {time_ms} ms: {failure}"
+        case Equivocation():
+            message = format_equivocation(evidence)
         case Finalization(node, client, height):
             message = f"{client} finalized two values at height {height} on node {node}"
         case Deviation(client=client, behavior=behavior, height=height, other_clients=other_clients):

@@ -4,6 +4,7 @@ from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Final
 
+from forkhunt.files.build_settings import apply_settings
 from forkhunt.files.documents import open_document
 from forkhunt.files.plugins import load_protocol
 from forkhunt.model.build import Build, RuntimeName, compute_file_digest
@@ -15,6 +16,7 @@ from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import convert_scenario
 from forkhunt.model.scenario_encoding import validate_encoding
 from forkhunt.model.scenario_validation import validate_clients
+from forkhunt.model.settings import BuildSettings
 
 MAX_CAMPAIGN_SIZE: Final = 1 << 20
 MAX_SCENARIO_SIZE: Final = 1 << 24
@@ -39,7 +41,8 @@ def load_campaign(
         builds = {}
         for name, build_file in campaign.builds.items():
             try:
-                builds[name] = load_build(path.parent / build_file.path, build_file.runtime)
+                build = load_build(path.parent / build_file.path, build_file.runtime)
+                builds[name] = apply_settings(build, BuildSettings(campaign.execution, build_file.daemon))
             except InputError as error:
                 raise FieldError(("builds", name, "path"), str(error)) from None
         if needs_distinct_builds:

@@ -104,7 +104,11 @@ class Search:
         result = run(scenario, collects_features=collects_features)
         features, deviations = result.features, result.deviations
         if has_shadows and (
-            result.divergences or result.contradictions or result.failures or result.ending != "finished"
+            result.divergences
+            or result.contradictions
+            or result.equivocations
+            or result.failures
+            or result.ending != "finished"
         ):
             # Whatever is reported must come from a run that a replay repeats.
             result = self._simulator.run(scenario)._replace(deviations=deviations)

@@ -6,10 +6,12 @@ from typing import Annotated, Any, Final
 from msgspec import Meta, structs
 
 from forkhunt.model.build import RuntimeName
+from forkhunt.model.description import Description, validate_description
 from forkhunt.model.documents import FieldError, KeyPath, convert_value, fold_case, validate_version
 from forkhunt.model.errors import InputError
 from forkhunt.model.finding import ReportKind
 from forkhunt.model.scenario import MAX_HEIGHTS, MAX_NODES, Record
+from forkhunt.model.settings import ExecutionOptions
 from forkhunt.model.work import SearchOptions
 
 CAMPAIGN_VERSION: Final = 1
@@ -29,10 +31,11 @@ Minimum = Annotated[int, Meta(ge=1, le=MAX_SEED)]
 
 
 class BuildFile(Record):
-    """`path` is relative to the campaign file."""
+    """`path` is relative to the campaign file. `daemon` includes the campaign's `[daemon]` table."""
 
     path: Annotated[str, Meta(min_length=1, pattern=r"^[^\x00]*$")]
     runtime: RuntimeName = "wasm"
+    daemon: Description | None = None
 
 
 class GateOptions(Record):
@@ -57,6 +60,7 @@ class Campaign(Record, kw_only=True):
     scenarios: Minimum | None = None
     seed: Annotated[int, Meta(ge=0, le=MAX_SEED)] = 0
     builds: dict[str, BuildFile]
+    execution: ExecutionOptions = ExecutionOptions()
     search: SearchOptions = SearchOptions()
     gate: GateOptions = GateOptions()
 
@@ -93,8 +97,10 @@ def convert_campaign(document: object) -> Campaign:
     """Return the validated campaign in a parsed file. Equivalent spellings give equal campaigns."""
     table: dict[str, Any] = fold_case(convert_value(document, dict[str, Any]), Campaign)
     validate_version(table.get("version", CAMPAIGN_VERSION), CAMPAIGN_VERSION)
+    shared_key = next((key for key in table if key.lower() == "daemon"), None)
+    shared = None if shared_key is None else _fold_description(table.pop(shared_key), ("daemon",))
     if "builds" in table:
-        table["builds"] = _convert_builds(table["builds"])
+        table["builds"] = _convert_builds(table["builds"], shared)
     campaign: Campaign = convert_value(table, Campaign)
     upgrades = tuple((old.lower(), new.lower()) for old, new in campaign.search.upgrades)
     campaign = structs.replace(
@@ -107,14 +113,49 @@ def convert_campaign(document: object) -> Campaign:
     return campaign
 
 
-def _convert_builds(value: object) -> dict[str, BuildFile]:
+def _fold_description(value: object, path: KeyPath) -> dict[str, Any]:
+    table: dict[str, Any] = fold_case(convert_value(value, dict[str, Any], path), Description, path)
+    return table
+
+
+def _merge_tables(shared: Any, own: Any) -> Any:
+    """Return `own`, with the keys of `shared` that it lacks, in nested tables too."""
+    if not isinstance(shared, dict) or not isinstance(own, dict):
+        return own
+    return shared | {key: _merge_tables(shared.get(key), value) for key, value in own.items()}
+
+
+def _convert_description(shared: dict[str, Any] | None, own: object, path: KeyPath) -> Description:
+    """Convert the `own` table at `path`. An error in a key that only `shared` has names that key."""
+    own_table = {} if own is None else _fold_description(own, path)
+    try:
+        description: Description = convert_value(_merge_tables(shared, own_table), Description)
+        validate_description(description, ())
+    except FieldError as error:
+        is_own = own is not None and (not error.path or error.path[0] in own_table)
+        raise FieldError((*(path if is_own else ("daemon",)), *error.path), error.reason) from None
+    return description
+
+
+def _convert_build(value: object, shared: dict[str, Any] | None, path: KeyPath) -> BuildFile:
+    table = fold_case(convert_value(value, dict[str, Any], path), BuildFile, path)
+    own = table.pop("daemon", None)
+    build: BuildFile = convert_value(table, BuildFile, path)
+    if own is None and shared is None:
+        return build
+    if build.runtime != "native":
+        raise FieldError((*path, "runtime"), 'a build with a daemon description needs runtime = "native"')
+    return structs.replace(build, daemon=_convert_description(shared, own, (*path, "daemon")))
+
+
+def _convert_builds(value: object, shared: dict[str, Any] | None) -> dict[str, BuildFile]:
     builds: dict[str, BuildFile] = {}
     for name, table in convert_value(value, dict[str, Any], ("builds",)).items():
         path = ("builds", name)
         validate_client_name(name.lower(), path)
         if name.lower() in builds:
             raise FieldError(path, "the client name occurs twice, in different letter case")
-        builds[name.lower()] = convert_value(fold_case(table, BuildFile, path), BuildFile, path)
+        builds[name.lower()] = _convert_build(table, shared, path)
     if not 2 <= len(builds) <= MAX_BUILDS:
         raise FieldError(("builds",), f"expected 2 to {MAX_BUILDS} builds, got {len(builds)}")
     return dict(sorted(builds.items()))

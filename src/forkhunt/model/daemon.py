@@ -45,25 +45,25 @@ class Daemon(ABC):
     def create_launch(self, index: int, genesis: bytes) -> Launch:
         """Describe the process of node `index`, given the payload of its START record."""
 
-    @abstractmethod
     def get_file_path(self, number: int) -> str:
         """Return the absolute path of the file with an ABI `number`."""
+        raise NotImplementedError
 
-    @abstractmethod
     def get_file_number(self, path: str) -> int | None:
-        """Invert `get_file_path`. None denies the creation of `path`."""
+        """Invert `get_file_path`. None means that `path` has no fixed number."""
+        return None
 
-    @abstractmethod
     def encode_handshake(self, sender: int | None) -> bytes:
         """Return what node `sender`, or a user for None, writes first on a connection."""
+        return b""
 
-    @abstractmethod
     def encode_frame(self, message: bytes) -> bytes:
         """Return `message` as it appears in a stream."""
+        return message
 
-    @abstractmethod
     def split_frames(self, data: bytes) -> tuple[list[bytes], bytes]:
         """Return the complete messages at the start of `data`, and the remaining bytes."""
+        return [data], b""
 
     @abstractmethod
     def parse_report(self, line: bytes) -> tuple[int, bytes] | None:

@@ -9,7 +9,9 @@ from forkhunt.model.identity import decode_behavior, decode_trigger
 from forkhunt.model.scenario import Record
 from forkhunt.model.triggers import Trigger
 
-ReportKind = Literal["stall", "lag", "client_failure", "self_contradiction", "nondeterminism", "deviation"]
+ReportKind = Literal[
+    "stall", "lag", "client_failure", "self_contradiction", "nondeterminism", "deviation", "equivocation"
+]
 # A trigger that needs no coincidence can still miss some probes, which also vary its payloads.
 SUFFICIENT_HIT_RATE: Final = 0.7
 

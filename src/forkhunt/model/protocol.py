@@ -26,7 +26,7 @@ class HeaderLayout(NamedTuple):
     """Byte offsets of a message's `u8` type, `u64` height and `u32` round, all little-endian.
 
     Messages of `vote_types` carry at `value_offset` the first 8 bytes of the value that they vote
-    for, or zeros for none. Only coverage uses that.
+    for, or zeros for none. Coverage and `Equivocations` use that.
     """
 
     type_offset: int
@@ -91,6 +91,8 @@ class Wire(ABC):
     round_steps: tuple[str, ...] = ()
     # None if the protocol has no native clients.
     daemon: Daemon | None = None
+    # Whether its messages are the segments of TCP connections, which a rule can reset.
+    has_connections: bool = False
     # Whether correct clients produce equal bytes from equal inputs, which randomized timeouts rule out.
     # Only then does triage attribute a divergence by feeding one node's inputs to the other builds.
     has_comparable_outputs: bool = False
@@ -162,6 +164,17 @@ class Forgeries(Generic[ForgeryT]):
         return []
 
 
+class Equivocations:
+    """Detection of honest nodes that sign conflicting votes, among the header layout's `vote_types`."""
+
+    def describe_equivocation(self, first: Message, second: Message) -> str | None:
+        """Describe two votes that one node sent for one type, height and round, with different values.
+
+        None means that they do not conflict, for example because the node only relayed them.
+        """
+        return None
+
+
 class Schedules:
     """Faults that aim at the protocol's rounds and quorums."""
 
@@ -219,5 +232,5 @@ class Formatting(Wire):
         return Formatter(cast("Protocol", self), scenario)  # Loading has added the other roles.
 
 
-class Protocol(Workload[Any, Any], Forgeries[Any], Schedules, Shrinking, Formatting):
+class Protocol(Workload[Any, Any], Forgeries[Any], Equivocations, Schedules, Shrinking, Formatting):
     """All roles, with their defaults. A loaded plug-in has the default of whatever it lacks."""

@@ -154,6 +154,10 @@ class Corrupt(InjectionRule, kw_only=True):
     insert: Annotated[str, Meta(pattern="^([0-9a-fA-F]{2})*$", max_length=4096)] = ""
 
 
+class Reset(InjectionRule, kw_only=True):
+    """Resets the TCP connections between the sender and each receiver."""
+
+
 class Forge(InjectionRule, kw_only=True):
     """Sends the Byzantine messages that `forgery`, of the plug-in's type, describes."""
 
@@ -162,6 +166,7 @@ class Forge(InjectionRule, kw_only=True):
 
 Rule = (
     Drop | Hold | Delay | Reorder | Duplicate | Partition | Crash | Pause | Skew | Submit | Corrupt | Forge
+    | Reset
 )  # fmt: skip
 
 

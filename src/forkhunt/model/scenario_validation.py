@@ -14,6 +14,7 @@ from forkhunt.model.scenario import (
     InjectionRule,
     NetworkRule,
     Nodes,
+    Reset,
     Rule,
     Scenario,
     Submit,
@@ -55,6 +56,8 @@ def validate_clients(scenario: Scenario, client_names: Collection[str]) -> None:
 
 def _validate_rule(rule: Rule, instance_count: int, protocol: Protocol, path: KeyPath) -> None:
     _validate_nodes(rule.at.senders, instance_count, (*path, "at", "senders"))
+    if isinstance(rule, Reset) and not protocol.has_connections:
+        raise FieldError((*path, "action"), f"protocol {protocol.name!r} has no connections to reset")
     match_types = list(protocol.message_types)
     if isinstance(rule, NetworkRule | InjectionRule):
         _validate_nodes(rule.receivers, instance_count, (*path, "receivers"))

@@ -17,7 +17,6 @@ from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Scenario
 from forkhunt.runtimes.interface import Instance, Runtime
 from forkhunt.runtimes.wasm.block_lines import BlockLines, load_block_lines
-from forkhunt.runtimes.wasm.layout import FUEL_LIMIT
 from forkhunt.runtimes.wasm.probes import ProbedRuntime, Probes
 from forkhunt.runtimes.wasm.runtime import WasmRuntime
 from forkhunt.simulator.result import RunResult
@@ -34,6 +33,7 @@ class _MixedRuntime:
     def __init__(self, ordinary: Runtime, probed: Runtime, share: float) -> None:
         self._ordinary, self._probed, self._share = ordinary, probed, share
         self.has_protocol_timers, self.budget_divisor = ordinary.has_protocol_timers, ordinary.budget_divisor
+        self.execution = ordinary.execution
 
     def start(self, seed: int) -> Instance:
         is_probed = seed % _SEED_BUCKET_COUNT < self._share * _SEED_BUCKET_COUNT
@@ -69,7 +69,8 @@ class CoverageCollector:
             # Probes can take a function past a limit of wasmtime. That costs only the build's coverage.
             with suppress(InputError):
                 # Probes only add to the fuel used, so a step that passes this limit passes it without them.
-                runtimes[client] = ProbedRuntime(build, Probes.BLOCKS, fuel_limit=FUEL_LIMIT)
+                fuel = self._simulator.runtimes[client].execution.fuel
+                runtimes[client] = ProbedRuntime(build, Probes.BLOCKS, fuel_limit=fuel)
         return runtimes
 
     def add_runtime(self, client: str, runtime: ProbedRuntime) -> None:

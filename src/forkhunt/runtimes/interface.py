@@ -3,6 +3,8 @@
 import typing
 from typing import Final
 
+from forkhunt.model.settings import ExecutionOptions
+
 STEP_FAILED: Final = -1
 
 
@@ -38,6 +40,7 @@ class Instance(typing.Protocol):
 class Runtime(typing.Protocol):
     """One loaded build."""
 
+    execution: ExecutionOptions
     supports_snapshots: bool
     # Whether a TIMER record names one timeout of the protocol, so that a shadow's expires with its node's.
     has_protocol_timers: bool

@@ -2,7 +2,6 @@
 
 from forkhunt.model.build import Build
 from forkhunt.model.daemon import Daemon
-from forkhunt.model.errors import InputError
 from forkhunt.runtimes.interface import Runtime
 from forkhunt.runtimes.wasm.runtime import WasmRuntime
 
@@ -11,8 +10,6 @@ def load_runtime(build: Build, *, daemon: Daemon | None = None) -> Runtime:
     """Load `build`. Keep the result: it pools instances."""
     if build.runtime == "wasm":
         return WasmRuntime(build)
-    if daemon is None:
-        raise InputError(f"build {build.path} is native, but the protocol has no daemon interface")
     # Imported here so that WebAssembly campaigns do not pay for its libraries at each start.
     from forkhunt.runtimes.native.runtime import NativeRuntime
 

@@ -71,8 +71,9 @@ def call_client(state: KernelState, node_index: int, length: int, skew_ms: int) 
     """Step an instance on its filled inbox. Return whether it produced a valid outbox."""
     node = state.nodes[node_index]
     # Some language runtimes take a monotonic clock of 0 for a broken one.
-    monotonic_ns = (state.now + 1) * _NANOSECONDS_PER_MS
-    wall_ns = min(max(EPOCH_MS + state.now + skew_ms, 0), 4 * EPOCH_MS) * _NANOSECONDS_PER_MS
+    client_ms = state.now * state.time_scale
+    monotonic_ns = (client_ms + 1) * _NANOSECONDS_PER_MS
+    wall_ns = min(max(EPOCH_MS + client_ms + skew_ms, 0), 4 * EPOCH_MS) * _NANOSECONDS_PER_MS
     result_address = state.scratch_address
     node.outbox_length = call_function(
         node.step_address, node.context, length, monotonic_ns, wall_ns, result_address
@@ -105,7 +106,7 @@ def _fill_inbox(state: KernelState, node_index: int) -> int:
         else:
             record = state.records[event.subject]
             header = record.header
-            if length + get_record_size(header) > abi.INBOX_CAPACITY:
+            if length + get_record_size(header) > 2 * state.message_size:
                 break
             if event.kind == DELIVERY:
                 state.delivery_count += 1

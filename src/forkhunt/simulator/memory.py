@@ -50,7 +50,7 @@ class KernelMemory:
         # Compiled code reads any record's fields as attributes, and plain Python only a recarray's.
         self.states = cast("KernelStates", fields.view(np.recarray) if numba.config.DISABLE_JIT else fields)
         self._arena_view = self.arena.data
-        self._selection: Table = fields["selection"][0]
+        self.selection: Table = fields["selection"][0]
         scalar_names = [name for name in STATE.names or () if not STATE[name].shape]
         self._scalar_indexes = {name: index for index, name in enumerate(scalar_names)}
         self._scalars = self._bytes.view(np.int64)[: len(scalar_names)]
@@ -86,7 +86,7 @@ class KernelMemory:
         arena = self._arena_view
         return [
             (detail, argument, arena[start:end])
-            for argument, detail, start, end in self._selection[:count].tolist()
+            for argument, detail, start, end in self.selection[:count].tolist()
         ]
 
     def get_records(self) -> Table:

@@ -34,10 +34,10 @@ def get_record_size(header: int) -> int:
 
 
 @compile_function
-def _is_valid_record(header: int, address: int) -> bool:
+def _is_valid_record(header: int, address: int, message_size: int) -> bool:
     kind, argument, length = header & 0xFFFF, header >> 16 & 0xFFFF, header >> 32
     if kind == abi.SEND:
-        return length <= abi.PAYLOAD_CAPACITY
+        return length <= message_size
     if kind == abi.SET_TIMER or kind == abi.CANCEL_TIMER:
         return argument < abi.TIMER_COUNT and length == (8 if kind == abi.SET_TIMER else 0)
     if kind == abi.WRITE or kind == abi.TRUNCATE:
@@ -68,7 +68,11 @@ def validate_outbox(state: KernelState, node_index: int) -> bool:
     address, end = node.outbox_address, node.outbox_address + node.outbox_length
     while address < end:
         header = load_int64(address) if address + 8 <= end else NONE
-        if header < 0 or address + 8 + (header >> 32) > end or not _is_valid_record(header, address + 8):
+        if (
+            header < 0
+            or address + 8 + (header >> 32) > end
+            or not _is_valid_record(header, address + 8, state.message_size)
+        ):
             fail_node(state, node_index, MALFORMED_OUTPUT)
             return False
         address += get_record_size(header)
@@ -159,7 +163,8 @@ def _apply_record(state: KernelState, node_index: int, header: int, address: int
         node.timer_generations[argument] = generation
         if kind == abi.SET_TIMER and 0 <= load_int64(address) <= _MAX_TIMER_DELAY_MS:
             subject = generation * abi.TIMER_COUNT + argument
-            schedule_event(state, state.now + load_int64(address), TIMER, node_index, subject)
+            time = state.now - -load_int64(address) // state.time_scale
+            schedule_event(state, time + -time % state.timer_slack_ms, TIMER, node_index, subject)
     else:
         store_disk_record(state, node_index, header, address)
         output_type = SYNC_TYPE if kind == abi.SYNC else WRITE_TYPE

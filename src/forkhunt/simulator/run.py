@@ -5,10 +5,9 @@ from typing import Any, Final, NamedTuple
 
 import numpy as np
 
-from forkhunt.model import abi
 from forkhunt.model.errors import InputError
 from forkhunt.model.protocol import Adversary, Message, Protocol
-from forkhunt.model.scenario import MAX_UINT64, Corrupt, Crash, Forge, Scenario
+from forkhunt.model.scenario import MAX_UINT64, Corrupt, Crash, Forge, Reset, Scenario
 from forkhunt.model.scenario_encoding import encode_genesis
 from forkhunt.runtimes.interface import Instance, Runtime
 from forkhunt.simulator import entries, state
@@ -92,11 +91,16 @@ class Run:
         identities = [*range(len(scenario.clients)), *scenario.twins]
         memory.header[:] = 0
         memory.update(zip(layout._fields[:-1], layout[:-1], strict=True))
+        # The builds of one campaign have equal options. Only a check of a fix can mix campaigns.
+        executions = [runtime.execution for runtime in self.runtimes.values()]
         scalars = {
             "seed": scenario.seed,
             "latency_ms": scenario.network.latency_ms,
             "jitter_ms": scenario.network.jitter_ms,
             "batch_ms": scenario.network.batch_ms,
+            "time_scale": max(options.time_scale for options in executions),
+            "timer_slack_ms": max(options.timer_slack_ms for options in executions),
+            "message_size": min(options.message_size for options in executions),
             "target_height": scenario.heights,
             "instance_count": len(identities),
             "header_size": layout.size,
@@ -134,7 +138,7 @@ class Run:
                 self._report_failure(subject, detail)
                 continue
             rule = self.scenario.rules[memory.rows["rule_index"][detail]]
-            if isinstance(rule, Corrupt | Forge):
+            if isinstance(rule, Corrupt | Forge | Reset):
                 self._inject(rule, detail, subject)
             elif isinstance(rule, Crash):
                 # Shadows go first, so that they have their files before their node's START.
@@ -240,20 +244,23 @@ class Run:
             if not entries.load_file(self.memory.states, node, file, get_address(content), len(content)):
                 return
 
-    def _inject(self, rule: Corrupt | Forge, row_index: int, record_index: int) -> None:
+    def _inject(self, rule: Corrupt | Forge | Reset, row_index: int, record_index: int) -> None:
         record = self.memory.records[record_index]
         if isinstance(rule, Corrupt):
             data = read_payload(record)
             offset = rule.offset % (len(data) + 1)
             corrupt = data[:offset] + bytes.fromhex(rule.insert) + data[offset + rule.delete_count :]
-            corrupt = corrupt[: abi.PAYLOAD_CAPACITY]
+            corrupt = corrupt[: self.memory["message_size"]]
             if self.protocol.has_forged_signature(self.scenario, MessageHistory(self.memory), corrupt):
                 return
             messages = [(int(record["node"]), corrupt)]
+        elif isinstance(rule, Reset):
+            # A host resets its connections to the sender of any invalid segment.
+            messages = [(int(record["node"]), b"")]
         else:
             messages = self._call_adversary(rule.forgery, read_message(record))
         for sender, data in messages:
-            length = min(len(data), abi.PAYLOAD_CAPACITY)
+            length = min(len(data), self.memory["message_size"])
             entries.inject_message(self.memory.states, row_index, sender, get_address(data), length)
 
     def _call_adversary(self, forgery: Any, trigger: Message) -> list[tuple[int, bytes]]:

@@ -8,6 +8,7 @@ import numpy as np
 
 from forkhunt.model import abi
 from forkhunt.model.scenario import MAX_ATOMS, MAX_HEIGHTS, MAX_INSTANCES
+from forkhunt.model.settings import MAX_MESSAGE_SIZE
 from forkhunt.runtimes.record_types import create_record_type
 
 NONE: Final = -1
@@ -157,6 +158,9 @@ class KernelState:
     latency_ms: int
     jitter_ms: int
     batch_ms: int
+    time_scale: int
+    timer_slack_ms: int
+    message_size: int
     target_height: int
     instance_count: int
     type_offset: int
@@ -207,7 +211,7 @@ class KernelState:
     wheel: Annotated[list[Queue], WHEEL_SIZE + 1]
     nodes: Annotated[list[Node], MAX_INSTANCES * (1 + MAX_SHADOWS)]
     # Where a step stores its outbox address, then a copy of its inbox.
-    scratch: Annotated[list[Annotated[int, np.uint8]], 8 + abi.INBOX_CAPACITY]
+    scratch: Annotated[list[Annotated[int, np.uint8]], 8 + 2 * MAX_MESSAGE_SIZE]
     partitions: Annotated[list[Annotated[int, np.int32]], ROW_CAPACITY]
     matched: Annotated[list[Annotated[int, np.int32]], ROW_CAPACITY]
     requests: Annotated[list[Request], ROW_CAPACITY]

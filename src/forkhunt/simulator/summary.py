@@ -8,6 +8,7 @@ from forkhunt.model import abi
 from forkhunt.model.protocol import OTHER_DECISION
 from forkhunt.model.scenario import MAX_UINT64
 from forkhunt.simulator import state
+from forkhunt.simulator.equivocations import find_equivocations
 from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.memory import read_payload
 from forkhunt.simulator.oracle import FaultModel, Finalization, Judgement, Wipe, judge_finalizations
@@ -114,6 +115,7 @@ def summarize_run(run: Run, reason: int) -> RunResult:
         },
         step_digests=memory.step_digests[: memory["step_count"]].tobytes(),
         features=tuple(memory.new_features[: memory["feature_count"]].tolist()),
+        equivocations=find_equivocations(run),
         over_budget_forks=judgement.over_budget_forks,
         faulty_finalized_heights={
             node: int(nodes["finalized_height"][node])

@@ -12,7 +12,7 @@ from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.observers.deviations import ALL_NODES, run_with_shadows
 from forkhunt.observers.leaders import observe_leaders
 from forkhunt.simulator.oracle import Finalization
-from forkhunt.simulator.result import ClientFailure, RunResult
+from forkhunt.simulator.result import ClientFailure, Equivocation, RunResult
 from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator
 from forkhunt.triage import tuning
 from forkhunt.triage.deviation_checks import confirm_deviation, get_minority_client, list_confirmed_deviations
@@ -34,7 +34,7 @@ class StallEvidence(NamedTuple):
     is_after_fork: bool
 
 
-Evidence = ClientFailure | Finalization | StallEvidence | Deviation
+Evidence = ClientFailure | Equivocation | Finalization | StallEvidence | Deviation
 
 
 class ObservedReport(NamedTuple):
@@ -57,6 +57,8 @@ def _list_evident_reports(result: RunResult) -> Iterator[tuple[KnownReport, Evid
         yield KnownReport("client_failure", f"{failure.client}: {first_line}", failure.client), failure
     for finalization in result.contradictions[:1]:
         yield KnownReport("self_contradiction", finalization.client, finalization.client), finalization
+    for equivocation in result.equivocations:
+        yield KnownReport("equivocation", equivocation.client, equivocation.client), equivocation
 
 
 def run_report_scenario(simulator: Simulator, scenario: Scenario, report: Report) -> RunResult:

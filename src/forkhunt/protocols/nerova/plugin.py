@@ -5,7 +5,7 @@ from random import Random
 
 from msgspec import structs
 
-from forkhunt.model.protocol import Adversary, HeaderLayout, History, PayloadFeatures, Protocol
+from forkhunt.model.protocol import Adversary, HeaderLayout, History, Message, PayloadFeatures, Protocol
 from forkhunt.model.scenario import Forge, Match, Nodes, Rule, Scenario, replace_rule
 from forkhunt.protocols.nerova.attack import forgeries, schedule
 from forkhunt.protocols.nerova.attack.adversary import Coalition, has_forged_signature
@@ -62,6 +62,15 @@ class Nerova(Protocol):
 
     def has_forged_signature(self, scenario: Scenario, history: History, data: bytes) -> bool:
         return has_forged_signature(scenario, history, data)
+
+    def describe_equivocation(self, first: Message, second: Message) -> str | None:
+        if {len(first.data), len(second.data)} != {codec.VOTE_SIZE}:
+            return None
+        votes = [codec.decode_vote(message.data) for message in (first, second)]
+        if votes[0].signer != votes[1].signer:
+            return None
+        values = " and ".join("nil" if vote.block_id == codec.NIL else vote.block_id.hex() for vote in votes)
+        return f"{'prevote' if first.type == codec.PREVOTE else 'precommit'} for {values}"
 
     def describe_value_difference(self, expected: tuple[bytes, bytes], actual: tuple[bytes, bytes]) -> str:
         return evidence.describe_value_difference(expected, actual)

@@ -1,10 +1,12 @@
 """The file format of a native build: a static executable, or a ZIP of everything that one loads."""
 
 import io
+import os
 import zipfile
 import zlib
-from collections.abc import Sequence
-from pathlib import Path
+from collections.abc import Iterator, Sequence
+from itertools import chain
+from pathlib import Path, PurePosixPath
 from typing import Final
 
 from forkhunt.model.errors import InputError
@@ -24,17 +26,28 @@ _HOST_DIRECTORIES: Final = (
 )
 
 
-def pack_executable(executable: Path, extra_libraries: Sequence[Path] = ()) -> bytes:
+def pack_executable(
+    executable: Path, extra_libraries: Sequence[Path] = (), data: Sequence[tuple[Path, str]] = ()
+) -> bytes:
     """Return a self-contained build of `executable`, without running it. Equal files give equal bytes.
 
-    `extra_libraries` are those that it opens with dlopen, or that are in no standard directory.
+    `extra_libraries` are those that it opens with dlopen, or that are in no standard directory. `data`
+    has files or directories, each with its absolute path in the client's file system.
     """
     content = _read_file(executable)
     interpreter = parse_elf(content, str(executable)).interpreter
-    if interpreter is None:
+    if interpreter is None and not data:
         return content
-    sources = {EXECUTABLE_PATH: executable, interpreter: Path(interpreter)}
+    sources = {EXECUTABLE_PATH: executable} | ({interpreter: Path(interpreter)} if interpreter else {})
     sources |= {f"{LIBRARY_DIRECTORY}/{library.name}": library for library in extra_libraries}
+    programs = set(sources)
+    for path, source in chain.from_iterable(_list_data_files(*item) for item in data):
+        if sources.setdefault(path, source) != source:
+            raise InputError(f"{source} and {sources[path]} both have the path {path} in the build")
+    if (size := sum(source.stat().st_size for source in sources.values())) > _MAX_UNPACKED_SIZE:
+        raise InputError(f"the files have {size} bytes, expected at most {_MAX_UNPACKED_SIZE}")
+    # A library in a data directory is found there, by the run path of its dependent.
+    provided = {Path(path).name for path in sources.keys() - programs} | {Path(interpreter or "").name}
     pending = list(sources)
     output = io.BytesIO()
     with zipfile.ZipFile(output, "w") as archive:
@@ -42,13 +55,40 @@ def pack_executable(executable: Path, extra_libraries: Sequence[Path] = ()) -> b
             source = sources[path]
             content = _read_file(source)
             archive.writestr(zipfile.ZipInfo(path.lstrip("/")), content, zipfile.ZIP_DEFLATED)
+            if path not in programs and not content.startswith(ELF_MAGIC):
+                continue
             elf = parse_elf(content, str(source))
             for name in elf.libraries:
                 library_path = f"{LIBRARY_DIRECTORY}/{name}"
-                if library_path not in sources and name != Path(interpreter).name:
+                if library_path in sources or name in provided:
+                    continue
+                try:
                     sources[library_path] = _find_library(name, source, elf.search_paths)
-                    pending.append(library_path)
+                except InputError:
+                    # A data directory can have plug-ins that the client never loads.
+                    if path in programs:
+                        raise
+                    continue
+                pending.append(library_path)
+                if path in programs:
+                    programs.add(library_path)
     return output.getvalue()
+
+
+def _list_data_files(source: Path, destination: str) -> Iterator[tuple[str, Path]]:
+    """Yield the path in the build and the source of each file in `source`. Symbolic links are followed."""
+    if not destination.startswith("/") or ".." in destination.split("/"):
+        raise InputError(
+            f"the destination of {source} must be an absolute path without .., got {destination!r}"
+        )
+    if not source.exists():
+        raise InputError(f"{source} does not exist")
+    root = PurePosixPath("/", destination.lstrip("/"))
+    if source.is_file():
+        yield str(root), source
+    for directory, _, names in sorted(os.walk(source, followlinks=True)):
+        files = (Path(directory, name) for name in sorted(names))
+        yield from ((str(root / file.relative_to(source)), file) for file in files if file.is_file())
 
 
 def _read_file(path: Path) -> bytes:

@@ -3,8 +3,10 @@
 import re
 from typing import Final
 
-from forkhunt.model.abi import OUTBOX_CAPACITY
+from forkhunt.model.abi import OUTBOX_CAPACITY, SEND
 from forkhunt.model.daemon import Daemon
+from forkhunt.model.segment import NO_RECEIVER
+from forkhunt.runtimes.native.described import DescribedDaemon
 from forkhunt.runtimes.native.errors import ClientError
 from forkhunt.runtimes.native.outbox import Outbox
 
@@ -17,40 +19,62 @@ _PANIC: Final = re.compile(r"panic|fatal error|Assertion")
 _VALUE: Final = re.compile(r"(?<![:\w])(0x[0-9a-f]+|\d+)")
 
 
+def _decode_line(line: bytes | bytearray) -> str:
+    return _NOT_PRINTABLE.sub(b"?", line.expandtabs(4)[:_EXCERPT_LINE_LENGTH]).decode()
+
+
 class Console:
     """Keeps the last `_LOG_CAPACITY` bytes of the log."""
 
     def __init__(self, daemon: Daemon, outbox: Outbox) -> None:
         self._daemon = daemon
         self._outbox = outbox
-        self._partial_line = bytearray()
+        # A described daemon's reports are ordinary log lines, of either stream.
+        self._is_described = isinstance(daemon, DescribedDaemon)
+        self._failure_pattern = daemon.failure_pattern if isinstance(daemon, DescribedDaemon) else None
+        self._partial_output, self._partial_error = bytearray(), bytearray()
         self._log = bytearray()
         # How much of the log's end the current step wrote.
         self.step_log_size = 0
 
     def write_output(self, data: bytes) -> None:
         """Take bytes of standard output."""
-        *lines, rest = data.split(b"\n")
-        for line in lines:
-            self._take_line(bytes(self._partial_line) + line)
-            self._partial_line.clear()
-        self._partial_line += rest
-        if len(self._partial_line) > OUTBOX_CAPACITY:
-            raise ClientError(f"wrote a line of more than {OUTBOX_CAPACITY} bytes")
-
-    def _take_line(self, line: bytes) -> None:
-        try:
-            report = self._daemon.parse_report(line.removesuffix(b"\r"))
-        except ValueError as error:
-            self.write_log(line + b"\n")
-            raise ClientError(f"malformed report: {error}") from error
-        if report is None:
-            self.write_log(line + b"\n")
-        else:
-            self._outbox.add_record(report[0], 0, report[1])
+        self._split_lines(self._partial_output, data)
 
     def write_log(self, data: bytes) -> None:
         """Take bytes of standard error."""
+        if self._is_described:
+            self._split_lines(self._partial_error, data)
+        else:
+            self._append_log(data)
+
+    def _split_lines(self, partial_line: bytearray, data: bytes) -> None:
+        *lines, rest = data.split(b"\n")
+        for line in lines:
+            self._take_line(bytes(partial_line) + line)
+            partial_line.clear()
+        partial_line += rest
+        if len(partial_line) > OUTBOX_CAPACITY:
+            raise ClientError(f"wrote a line of more than {OUTBOX_CAPACITY} bytes")
+
+    def _take_line(self, line: bytes) -> None:
+        if self._failure_pattern is not None and (match := self._failure_pattern.search(line)):
+            self._log[:] = line + b"\n"
+            raise ClientError(
+                f"logged a failure: {_VALUE.sub('N', ' '.join(_decode_line(match[0]).split()))}"
+            )
+        try:
+            report = self._daemon.parse_report(line.removesuffix(b"\r"))
+        except ValueError as error:
+            self._append_log(line + b"\n")
+            raise ClientError(f"malformed report: {error}") from error
+        if report is None or self._is_described:
+            self._append_log(line + b"\n")
+        if report is not None:
+            kind, payload = report
+            self._outbox.add_record(kind, NO_RECEIVER if kind == SEND else 0, payload)
+
+    def _append_log(self, data: bytes) -> None:
         self._log += data
         del self._log[:-_LOG_CAPACITY]
         self.step_log_size += len(data)
@@ -64,10 +88,7 @@ class Console:
     def describe_failure(self, cause: str) -> str:
         """Return `cause`, refined by any panic message, and then the first lines that the step logged."""
         step_log = self._log[max(0, len(self._log) - self.step_log_size) :]
-        lines = [
-            _NOT_PRINTABLE.sub(b"?", line.expandtabs(4)[:_EXCERPT_LINE_LENGTH]).decode()
-            for line in step_log.strip().splitlines()[:_EXCERPT_LINE_COUNT]
-        ]
+        lines = [_decode_line(line) for line in step_log.strip().splitlines()[:_EXCERPT_LINE_COUNT]]
         # Every Go panic exits with status 2, so the cause alone would merge unrelated reports.
         if panic := next(filter(_PANIC.search, lines), None):
             cause += f": {_VALUE.sub('N', panic)}"

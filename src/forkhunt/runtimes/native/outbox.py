@@ -1,6 +1,7 @@
 """Collects the records of one step."""
 
 import struct
+from collections.abc import Callable
 from typing import Final
 
 from forkhunt.model import abi
@@ -18,6 +19,10 @@ class Outbox:
 
     def __init__(self) -> None:
         self.peers: frozenset[int] = frozenset()
+        # Turns the bytes that connections have buffered into sends.
+        self.flush_streams: Callable[[], None] = lambda: None
+        # The highest height that this instance has reported.
+        self.finalized_height = 0
         self._records = bytearray()
         self._receivers: dict[bytes, list[int]] = {}
         self._queued_size = 0
@@ -50,9 +55,13 @@ class Outbox:
         self._queued_size = 0
 
     def add_record(self, kind: int, argument: int = 0, payload: bytes = b"") -> None:
-        """Append any record other than SEND."""
-        if self._receivers and kind != abi.STATE:
-            self._flush_sends()
+        """Append a record after the queued sends."""
+        if kind != abi.STATE:
+            self.flush_streams()
+            if self._receivers:
+                self._flush_sends()
+        if kind == abi.FINALIZE:
+            self.finalized_height = max(self.finalized_height, int.from_bytes(payload[:8], "little"))
         self._append(kind, argument, payload)
 
     def write_file(self, number: int, offset: int, data: bytes) -> None:
@@ -63,6 +72,7 @@ class Outbox:
 
     def take(self) -> bytes:
         """Return and clear the records."""
+        self.flush_streams()
         self._flush_sends()
         records = bytes(self._records)
         self._records.clear()

@@ -1,101 +1,32 @@
-"""A node's peers, as its sockets see them. The event kernel carries messages; connections end here."""
+"""A node's peers, as its sockets see them."""
 
-from collections import deque
-from collections.abc import Callable, Sequence
-from functools import lru_cache
-from typing import Final
+import typing
+from collections.abc import Sequence
 
-from msgspec import Struct
-
-from forkhunt.model.abi import PAYLOAD_CAPACITY
 from forkhunt.model.daemon import Address, Daemon
-from forkhunt.runtimes.native.errors import ClientError
-from forkhunt.runtimes.native.linux.sockets import DatagramSocket, Socket
-from forkhunt.runtimes.native.linux.streams import Sink
+from forkhunt.runtimes.native.described import DescribedDaemon
+from forkhunt.runtimes.native.frames import FramedTransport
+from forkhunt.runtimes.native.host import Host
+from forkhunt.runtimes.native.linux.sockets import Network
 from forkhunt.runtimes.native.outbox import Outbox
 
-_USER_ADDRESS: Final = Address("127.0.0.1", 60000)
-_FIRST_SOURCE_PORT: Final = 61000
-# Room for any framing around the largest message.
-_MAX_FRAME_SIZE: Final = 4 * PAYLOAD_CAPACITY
 
+class Transport(Network, typing.Protocol):
+    """Connects a process's sockets to the event kernel's messages."""
 
-class _FrameReader(Struct, gc=False):
-    """Turns what a node writes on one connection into sends. It starts after `skipped_size` bytes."""
-
-    peer: int
-    skipped_size: int
-    split_frames: Callable[[bytes], tuple[list[bytes], bytes]]
-    outbox: Outbox
-    rest: bytes = b""
-
-    def take_bytes(self, data: bytes) -> None:
-        if self.skipped_size:
-            data, self.skipped_size = data[self.skipped_size :], max(0, self.skipped_size - len(data))
-        messages, self.rest = self.split_frames(self.rest + data)
-        for message in messages:
-            self.outbox.send(self.peer, message)
-        if len(self.rest) > _MAX_FRAME_SIZE:
-            raise ClientError(f"wrote a frame of more than {_MAX_FRAME_SIZE} bytes")
+    def deliver(self, sender: int | None, message: bytes) -> None:
+        """Take `message` from node `sender`, or a transaction from a user for None."""
 
 
 class Peers:
-    """Implements `Network`. A peer connects when its first message arrives, and again after a close."""
+    """Implements `Transport` with real TCP for a described daemon, and with frames for any other."""
 
     def __init__(self, daemon: Daemon, addresses: Sequence[Address], index: int, outbox: Outbox) -> None:
-        self._daemon = daemon
-        # A broadcast writes the same bytes to each connection.
-        self._split_frames = lru_cache(maxsize=2)(daemon.split_frames)
-        self._addresses = addresses
-        self._own_address = addresses[index]
-        self._indexes = {address: peer for peer, address in enumerate(addresses)}
-        self._outbox = outbox
-        outbox.peers = frozenset(range(len(addresses))) - {index}
-        self._bound: Socket | None = None
-        self._connections: dict[int | None, Socket] = {}
-        # Messages that arrived while the node did not listen.
-        self._early_messages: deque[tuple[int | None, bytes]] = deque()
-
-    def _create_sink(self, peer: int | None, skipped_size: int) -> Sink:
-        if peer is None:
-            return lambda _data: None
-        return _FrameReader(peer, skipped_size, self._split_frames, self._outbox).take_bytes
-
-    def connect(self, address: Address) -> Sink | None:
-        peer = self._indexes.get(address)
-        if peer is None or self._daemon.transport != "tcp":
-            return None
-        return self._create_sink(peer, self._daemon.handshake_size)
-
-    def send_datagram(self, address: Address, data: bytes) -> None:
-        if address in self._indexes and self._daemon.transport == "udp":
-            self._outbox.send(self._indexes[address], data)
-
-    def attach(self, bound: Socket) -> None:
-        has_transport = isinstance(bound, DatagramSocket) == (self._daemon.transport == "udp")
-        if has_transport and bound.local_address.port == self._own_address.port:
-            self._bound = bound
-            for _ in range(len(self._early_messages)):
-                self.deliver(*self._early_messages.popleft())
-
-    def deliver(self, sender: int | None, message: bytes) -> None:
-        """Make `message` readable. A `sender` of None is a user."""
-        connection = self._connections.get(sender)
-        if connection is not None and not connection.is_input_closed:
-            connection.receive(self._daemon.encode_frame(message))
-            return
-        bound = self._bound
-        source = _USER_ADDRESS if sender is None else self._addresses[sender]
-        if bound is None or not bound.reference_count:
-            self._early_messages.append((sender, message))
-        elif isinstance(bound, DatagramSocket):
-            bound.receive_datagram(source, message)
-        elif bound.backlog is not None:
-            connection = self._connections[sender] = Socket(sink=self._create_sink(sender, 0))
-            connection.local_address = self._own_address
-            connection.remote_address = (
-                source if sender is None else Address(source.host, _FIRST_SOURCE_PORT + sender)
-            )
-            connection.unread += self._daemon.encode_handshake(sender) + self._daemon.encode_frame(message)
-            bound.backlog.append(connection)
-            bound.notify()
+        transport: Transport
+        if isinstance(daemon, DescribedDaemon):
+            transport = Host(daemon, [address.host for address in addresses], index, outbox)
+        else:
+            transport = FramedTransport(daemon, addresses, index, outbox)
+        self.set_scheduler, self.attach = transport.set_scheduler, transport.attach
+        self.connect, self.send_datagram = transport.connect, transport.send_datagram
+        self.deliver = transport.deliver

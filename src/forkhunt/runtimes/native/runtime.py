@@ -9,15 +9,21 @@ from typing import Any, Final
 import cffi
 import numpy as np
 
-from forkhunt.model.abi import INBOX_CAPACITY
 from forkhunt.model.build import Build
 from forkhunt.model.daemon import Daemon
 from forkhunt.model.errors import InputError
+from forkhunt.model.settings import split_trailer
 from forkhunt.runtimes.interface import STEP_FAILED
+from forkhunt.runtimes.native.described import DescribedDaemon
 from forkhunt.runtimes.native.errors import ClientError
 from forkhunt.runtimes.native.image import Image
 from forkhunt.runtimes.native.node import Node
 from forkhunt.runtimes.native.processor import REQUIRED_HOST_FLAGS
+
+# A unit then takes about 20 core-seconds. Shorter ones would mostly be audits and doubtful duplicates.
+_BUDGET_DIVISOR: Final = 15
+# Production software runs about 2,000 events per core-second, so a unit has two or three scenarios.
+_DESCRIBED_BUDGET_DIVISOR: Final = 400
 
 # Unlike ctypes, cffi returns a defined value when a callback is interrupted before its first line.
 _FFI: Final = cffi.FFI()
@@ -38,9 +44,9 @@ class NativeInstance:
 
     context = 0
 
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: Node, inbox_size: int) -> None:
         self._node = node
-        inbox = np.empty(INBOX_CAPACITY, np.uint8)
+        inbox = np.empty(inbox_size, np.uint8)
         # A slice of this buffer is `bytes`.
         self._inbox = _FFI.buffer(_FFI.from_buffer(inbox))
         self.inbox_address = inbox.ctypes.data
@@ -91,10 +97,8 @@ class NativeRuntime:
 
     supports_snapshots = False
     has_protocol_timers = False
-    # A unit then takes about 20 core-seconds. Shorter ones would mostly be audits and doubtful duplicates.
-    budget_divisor = 15
 
-    def __init__(self, build: Build, daemon: Daemon) -> None:
+    def __init__(self, build: Build, daemon: Daemon | None) -> None:
         _check_host(build)
         try:
             content = build.path.read_bytes()
@@ -102,6 +106,14 @@ class NativeRuntime:
             raise InputError(f"build {build.path} cannot be read: {error.strerror}") from error
         if (digest := hashlib.sha256(content).hexdigest()) != build.digest:
             raise InputError(f"build {build.path} has SHA-256 {digest}, expected {build.digest}")
+        content, settings = split_trailer(content, f"build {build.path}")
+        self.execution, self._description = settings.execution, settings.daemon
+        if daemon is None and settings.daemon is None:
+            raise InputError(
+                f"build {build.path} is native, but the protocol has no daemon interface; "
+                "describe the daemon in a [daemon] table of the campaign file"
+            )
+        self.budget_divisor = _BUDGET_DIVISOR if settings.daemon is None else _DESCRIBED_BUDGET_DIVISOR
         self._image = Image(content, f"build {build.path}")
         self._daemon = daemon
         # Each instance holds three descriptors, and a run can have several hundred instances.
@@ -109,7 +121,9 @@ class NativeRuntime:
         resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
 
     def start(self, seed: int) -> NativeInstance:
-        return NativeInstance(Node(self._image, self._daemon, seed))
+        daemon = self._daemon if self._description is None else DescribedDaemon(self._description, seed)
+        assert daemon is not None
+        return NativeInstance(Node(self._image, daemon, seed), 2 * self.execution.message_size)
 
     def restore(self, snapshot: object) -> NativeInstance:
         raise NotImplementedError("native instances have no snapshots; check supports_snapshots")

@@ -2,7 +2,7 @@
 
 from typing import Final
 
-from forkhunt.model.abi import INBOX_CAPACITY, OUTBOX_CAPACITY
+from forkhunt.model.abi import OUTBOX_CAPACITY
 from forkhunt.model.scenario import EPOCH_MS
 from forkhunt.runtimes.compilation import compile_function
 from forkhunt.runtimes.interface import STEP_FAILED
@@ -36,7 +36,7 @@ def _enter_client(context: int, function_field: int, monotonic_ns: int, wall_ns:
     # A sleep may have advanced the monotonic clock past `monotonic_ns`, and it must not go back.
     store_int64(context + layout.MONOTONIC_NS, max(monotonic_ns, load_int64(context + layout.MONOTONIC_NS)))
     store_int64(context + layout.WALL_NS, wall_ns)
-    store_int64(context + layout.HOST_FUEL, layout.FUEL_LIMIT)
+    store_int64(context + layout.HOST_FUEL, load_int64(context + layout.FUEL_SETTING))
     store_int64(context + layout.GROWTH_WAS_REFUSED, 0)
     store_int64(context + layout.LOG_STEP_START, load_int64(context + layout.LOG_WRITE_COUNT))
     return call_export(context, function_field)
@@ -48,7 +48,7 @@ def boot_client(context: int) -> None:
     if _enter_client(context, layout.BOOT_FUNCTION, _BOOT_MONOTONIC_NS, _BOOT_WALL_NS):
         inbox_offset = load_uint32(context + layout.CALL_VALUE)
         store_int64(context + layout.INBOX_OFFSET, inbox_offset)
-        if inbox_offset + INBOX_CAPACITY > load_int64(context + layout.MEMORY_SIZE):
+        if inbox_offset + load_int64(context + layout.INBOX_SIZE) > load_int64(context + layout.MEMORY_SIZE):
             store_int64(context + layout.FAILURE, layout.INVALID_INBOX)
 
 

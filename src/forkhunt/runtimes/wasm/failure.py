@@ -8,7 +8,7 @@ from typing import Final, NamedTuple
 import wasmtime
 from wasmtime import _ffi as ffi
 
-from forkhunt.model.abi import INBOX_CAPACITY, OUTBOX_CAPACITY
+from forkhunt.model.abi import OUTBOX_CAPACITY
 from forkhunt.runtimes.wasm import layout
 from forkhunt.runtimes.wasm.compiler import describe_error
 from forkhunt.runtimes.wasm.locations import SourceMap
@@ -21,13 +21,13 @@ _BACKTRACE_LINE: Final = re.compile(r"^ *\d+: +0x[0-9a-f]+ - [^!\n]*!(.*)$", re.
 # These parts of a Rust name change with every rebuild.
 _RUST_HASH: Final = re.compile(r"::h[0-9a-f]{16}$|\[[0-9a-f]{8,16}\]")
 _PANIC_LINE: Final = re.compile(r"panic|fatal error")
-OUT_OF_FUEL_LINE: Final = f"out of fuel: a step used more than {layout.FUEL_LIMIT} units"
+OUT_OF_FUEL_LINE: Final = "out of fuel: a step used more than {fuel} units"
 # These lines name no function, as the one that happens to reach a limit says nothing of the cause.
 _FIXED_LINES: Final = {
     layout.OUT_OF_FUEL: OUT_OF_FUEL_LINE,
     layout.STACK_EXHAUSTED: "call stack exhausted",
     layout.INVALID_OUTBOX: f"invalid outbox: it is outside the memory or exceeds {OUTBOX_CAPACITY} bytes",
-    layout.INVALID_INBOX: f"invalid inbox: its {INBOX_CAPACITY} bytes are not inside the memory",
+    layout.INVALID_INBOX: "invalid inbox: its {inbox_size} bytes are not inside the memory",
 }
 _LIMIT_TRAPS: Final[dict[wasmtime.TrapCode | None, int]] = {
     wasmtime.TrapCode.OUT_OF_FUEL: layout.OUT_OF_FUEL,
@@ -82,7 +82,8 @@ def _describe_cause(slot: Slot, trap_code: wasmtime.TrapCode | None, frames: lis
     if failure == layout.HOST_OUT_OF_MEMORY:
         raise MemoryError("the operating system refused to grow a client's memory")
     if failure in _FIXED_LINES:
-        return _FIXED_LINES[failure]
+        fuel, inbox_size = slot.get_field(layout.FUEL_SETTING), slot.get_field(layout.INBOX_SIZE)
+        return _FIXED_LINES[failure].format(fuel=fuel, inbox_size=inbox_size)
     if slot.get_field(layout.GROWTH_WAS_REFUSED):
         return f"out of memory: the limit is {slot.get_field(layout.MAXIMUM_MEMORY_SIZE)} bytes"
     if failure == layout.EXITED:

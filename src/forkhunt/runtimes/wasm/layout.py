@@ -7,11 +7,8 @@ Fields are int64 values, and the constants below are their byte offsets.
 
 from typing import Final
 
-from forkhunt.model.abi import INBOX_CAPACITY
-
 WASM_PAGE_SIZE: Final = 1 << 16
 MEMORY_LIMIT: Final = 1 << 28
-FUEL_LIMIT: Final = 200_000_000
 # Calls are charged estimated frame sizes, which are equal on every host, against STACK_LIMIT. The native
 # limit is a backstop, and must fit in the default 8 MiB stack of a thread.
 STACK_LIMIT: Final = 2 << 20
@@ -46,6 +43,9 @@ ERROR: Final = 192
 MAXIMUM_MEMORY_SIZE: Final = 200
 SCRATCH: Final = 208
 RESET_COUNT: Final = 216
+# The settings of the build. With probes, STEP_FUEL is above FUEL_SETTING.
+FUEL_SETTING: Final = 224
+INBOX_SIZE: Final = 232
 
 # Fields of the client, which snapshots hold. They end at the offset in STATE_END, after the globals.
 STATE_START: Final = 256
@@ -67,11 +67,9 @@ GLOBALS: Final = 384
 LOG: Final = 1 << 15
 # The reference content of pages past the image. Host pages are 4 to 64 KiB.
 ZERO_PAGE: Final = 1 << 17
-# Takes the kernel's records when the client has no valid inbox.
-SPARE_INBOX: Final = ZERO_PAGE + WASM_PAGE_SIZE
 _HOST_PAGE_LIMIT: Final = MEMORY_LIMIT // 4096
 # A uint32 for each host page: how many consecutive samples found its private copy unchanged.
-IDLE_COUNTS: Final = SPARE_INBOX + INBOX_CAPACITY
+IDLE_COUNTS: Final = ZERO_PAGE + WASM_PAGE_SIZE
 PAGEMAP_ENTRIES: Final = IDLE_COUNTS + 4 * _HOST_PAGE_LIMIT
 CONTROL_SIZE: Final = PAGEMAP_ENTRIES + 8 * _HOST_PAGE_LIMIT
 # The tables of a probed build follow, aligned for any host page size.

@@ -15,6 +15,7 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from forkhunt.files.build_settings import read_settings
 from forkhunt.model.build import Build
 from forkhunt.runtimes.wasm import layout
 from forkhunt.runtimes.wasm.compiler import CompiledModule, read_build
@@ -111,7 +112,8 @@ class ProbedRuntime(WasmRuntime):
         # How many instances ran out of fuel. One is counted when its failure is read, or when it stops.
         self.out_of_fuel_count = 0
         self._variant = f"probes {probes.value}"
-        self._default_fuel_limit = layout.FUEL_LIMIT * (1 + sum(_EXTRA_FUEL[kind] for kind in probes))
+        fuel_factor = 1 + sum(_EXTRA_FUEL[kind] for kind in probes)
+        self._default_fuel_limit = read_settings(build).execution.fuel * fuel_factor
         self._fuel_limit = fuel_limit or self._default_fuel_limit
         super().__init__(build)
 
@@ -133,7 +135,7 @@ class ProbedRuntime(WasmRuntime):
 
     def describe_failure(self, slot: Slot) -> str:
         failure = super().describe_failure(slot)
-        self.out_of_fuel_count += failure.startswith(OUT_OF_FUEL_LINE)
+        self.out_of_fuel_count += failure.startswith(OUT_OF_FUEL_LINE.format(fuel=self.execution.fuel))
         return failure
 
     def _plan_instrumentation(self) -> Instrumentation:

@@ -6,6 +6,7 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from forkhunt.files.build_settings import read_settings
 from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
 from forkhunt.runtimes.wasm import layout
@@ -53,7 +54,7 @@ class WasmInstance:
         self.context = slot.context
         self.step_address = runtime.step_address
         if snapshot.failure:
-            self.inbox_address = slot.context + layout.SPARE_INBOX
+            self.inbox_address = runtime.spare_inbox.ctypes.data
         else:
             self.inbox_address = slot.memory_base + snapshot.inbox_offset
 
@@ -89,11 +90,14 @@ class WasmRuntime:
     def __init__(self, build: Build) -> None:
         self.build = build
         try:
+            self.execution = read_settings(build).execution
             self._compiled = self._load_module()
-            booted_slot, initial_slot = self._create_slot(), Slot(self._compiled)
+            booted_slot, initial_slot = self._create_slot(), Slot(self._compiled, self.execution)
         except InputError as error:
             raise InputError(f"cannot load build {build.path}: {error}") from None
         self.step_address = get_callback_address(run_step)
+        # Takes the kernel's records when the client has no valid inbox.
+        self.spare_inbox = np.empty(2 * self.execution.message_size, np.uint8)
         self._patch_buffer = np.empty(_PATCH_BUFFER_SIZE, np.uint8)
 
         # The image is the memory after one boot, so that the patches of all boots are small.
@@ -158,7 +162,7 @@ class WasmRuntime:
         return NO_INSTRUMENTATION
 
     def _create_slot(self) -> Slot:
-        return Slot(self._compiled)
+        return Slot(self._compiled, self.execution)
 
     def _acquire_slot(self) -> Slot:
         if self._free_slots:

@@ -8,6 +8,7 @@ import wasmtime
 from wasmtime import _ffi as ffi
 
 from forkhunt.model.errors import InputError
+from forkhunt.model.settings import ExecutionOptions
 from forkhunt.runtimes.wasm import layout, wasi
 from forkhunt.runtimes.wasm.callbacks import get_address, get_callback_address
 from forkhunt.runtimes.wasm.compiler import CompiledModule, describe_error
@@ -17,9 +18,9 @@ from forkhunt.runtimes.wasm.mapping import LIBC, Image, protect_range
 class Slot:
     """A new slot holds the module's initial state. `fields` views the control memory as int64 values."""
 
-    def __init__(self, compiled: CompiledModule) -> None:
+    def __init__(self, compiled: CompiledModule, execution: ExecutionOptions) -> None:
         self._store = store = wasmtime.Store(compiled.engine)
-        store.set_fuel(layout.FUEL_LIMIT)
+        store.set_fuel(execution.fuel)
         imports = compiled.module.imports
         handlers = [wasi.GROW_MEMORY, *(wasi.get_handler(item.name or "") for item in imports)]
         # Host functions are created before the control memory, so they find it through this array.
@@ -53,7 +54,9 @@ class Slot:
             layout.PREAD_ADDRESS: get_address(LIBC.pread),
             layout.HOST_PAGE_SIZE: mmap.PAGESIZE,
             layout.STATE_END: layout.GLOBALS + info.mutable_global_count * layout.GLOBAL_SIZE,
-            layout.STEP_FUEL: layout.FUEL_LIMIT,
+            layout.STEP_FUEL: execution.fuel,
+            layout.FUEL_SETTING: execution.fuel,
+            layout.INBOX_SIZE: 2 * execution.message_size,
             layout.MAXIMUM_MEMORY_SIZE: info.maximum_memory_size,
             layout.MEMORY_SIZE: info.initial_memory_size,
         }.items():

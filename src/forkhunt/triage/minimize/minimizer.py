@@ -44,6 +44,8 @@ class Minimizer:
     def __init__(self, goal: Goal) -> None:
         self._goal, self._protocol = goal, goal.simulator.protocol
         self.run_count = 0
+        divisor = max(runtime.budget_divisor for runtime in goal.simulator.runtimes.values())
+        self._max_run_count = tuning.MAX_RUN_COUNT // max(1, divisor // tuning.MAX_FULL_RUN_COUNT_DIVISOR)
         self._wasted_event_count = 0
         self._rejected: set[Scenario] = set()
         # In order of adoption, with the result of each.
@@ -140,7 +142,7 @@ class Minimizer:
         is_costly = tuning.SMALL_NODE_COUNT < len(scenario.clients) < len(self._goal.scenario.clients)
         for offset in range(seed_count):
             variant = structs.replace(scenario, seed=scenario.seed ^ offset)
-            is_over_budget = self.run_count >= tuning.MAX_RUN_COUNT or (
+            is_over_budget = self.run_count >= self._max_run_count or (
                 is_costly and self._wasted_event_count >= tuning.MAX_WASTED_EVENT_COUNT
             )
             # Two passes can undo each other. Removals alone cannot cycle.

@@ -1,11 +1,12 @@
 """TCP and UDP sockets over IPv4. Their far ends are objects of the supervisor, never host sockets."""
 
 import errno
+import os
 import socket
 import struct
 import typing
 from collections import deque
-from select import POLLHUP, POLLIN, POLLOUT
+from select import POLLERR, POLLHUP, POLLIN, POLLOUT
 from typing import Final
 
 from forkhunt.model.daemon import Address
@@ -15,13 +16,15 @@ from forkhunt.runtimes.native.linux.descriptions import DescriptorTable, get_cre
 from forkhunt.runtimes.native.linux.streams import Sink, Stream
 from forkhunt.runtimes.native.linux.transfers import Transfers
 from forkhunt.runtimes.native.sandbox import Sandbox
-from forkhunt.runtimes.native.scheduler import SECOND_NS
+from forkhunt.runtimes.native.scheduler import SECOND_NS, Scheduler
+from forkhunt.runtimes.native.stub import LOG_CAPACITY
 
 _UNSPECIFIED: Final = Address("0.0.0.0", 0)
 _FIRST_EPHEMERAL_PORT: Final = 32768
 _TYPE_MASK: Final = 0xF
 _MAX_DATAGRAM_SIZE: Final = 65507
-_BUFFER_SIZE: Final = 1 << 20
+# How many bytes a connection takes before its reader has read any.
+BUFFER_SIZE: Final = 1 << 20
 
 
 def _encode_address(address: Address) -> bytes:
@@ -31,20 +34,40 @@ def _encode_address(address: Address) -> bytes:
 class Network(typing.Protocol):
     """Everything outside the process."""
 
-    def connect(self, address: Address) -> Sink | None:
-        """Return the receiver of a new TCP connection's bytes, or None to refuse it."""
+    def set_scheduler(self, scheduler: Scheduler) -> None:
+        """Take the process's clock and deadlines, before any other call."""
 
-    def send_datagram(self, address: Address, data: bytes) -> None:
+    def connect(self, socket: "Socket", address: Address) -> None:
+        """Give `socket` a sink or a peer, or raise SystemCallError. It can stay `is_connecting`."""
+
+    def send_datagram(self, source: Address, destination: Address, data: bytes) -> None:
         """Take one UDP datagram."""
 
     def attach(self, bound: "Socket") -> None:
         """Learn of a socket that now listens, or is bound for datagrams."""
 
 
-class Socket(Stream):
-    """A stream socket. `backlog` is set while it listens."""
+class Link:
+    """The far side of a socket whose sink has flow control, or must learn of its end."""
 
-    __slots__ = ("backlog", "local_address", "remote_address")
+    def get_free_size(self) -> int:
+        """Return how many more bytes the sink takes."""
+        return BUFFER_SIZE
+
+    def note_read(self) -> None:
+        """React to a read that reached the supervisor."""
+
+    def close_output(self) -> None:
+        """React to the end of the socket's writes."""
+
+    def close(self) -> None:
+        """React to the closing of the socket."""
+
+
+class Socket(Stream):
+    """A stream socket. `backlog` is set while it listens, and `error` is the pending SO_ERROR."""
+
+    __slots__ = ("backlog", "error", "is_connecting", "link", "local_address", "remote_address")
     socket_type = socket.SOCK_STREAM
 
     def __init__(self, flags: int = 0, sink: Sink | None = None) -> None:
@@ -52,15 +75,73 @@ class Socket(Stream):
         self.local_address = _UNSPECIFIED
         self.remote_address: Address | None = None
         self.backlog: deque[Socket] | None = None
+        self.link: Link | None = None
+        self.is_connecting = False
+        self.error = 0
+
+    def add_to_backlog(self, connection: "Socket") -> None:
+        """Let the process accept `connection` from this listening socket."""
+        assert self.backlog is not None
+        self.backlog.append(connection)
+        self.notify()
+
+    def fail(self, code: int) -> None:
+        """End both directions. The next call after the unread bytes fails with `code`, unless that is 0."""
+        self.error, self.is_connecting, self.link = code, False, None
+        self.shut_down(closes_input=True, closes_output=True)
+
+    def take_error(self) -> int:
+        """Return and clear the pending error."""
+        code, self.error = self.error, 0
+        return code
+
+    def is_writable(self) -> bool:
+        """Test whether there is room for all that the stub can accept before it reaches the supervisor."""
+        return self.link is None or (not self.is_connecting and self.link.get_free_size() >= LOG_CAPACITY)
 
     def get_events(self) -> int:
         if self.sink is not None and not self.is_input_closed:
-            return POLLIN | POLLOUT if self.unread else POLLOUT
+            return (POLLIN if self.unread else 0) | (POLLOUT if self.is_writable() else 0)
         if self.sink is not None or self.peer is not None:
-            return Stream.get_events(self)
+            events = Stream.get_events(self) | (POLLERR if self.error else 0)
+            return events if self.is_writable() else events & ~POLLOUT
         if self.backlog is None:
             return POLLOUT | POLLHUP
         return POLLIN if self.backlog else 0
+
+    def peek(self, size: int) -> bytes | None:
+        if self.error and not self.unread:
+            raise SystemCallError(self.take_error())
+        return Stream.peek(self, size)
+
+    def read(self, size: int) -> bytes | None:
+        data = Stream.read(self, size)
+        if data and self.link is not None:
+            self.link.note_read()
+        return data
+
+    def write(self, data: bytes) -> int | None:
+        if self.error:
+            raise SystemCallError(self.take_error())
+        if self.link is None or self.is_output_closed:
+            return Stream.write(self, data)
+        if not self.is_writable():
+            return None
+        size = Stream.write(self, data[: self.link.get_free_size()])
+        self.update_slot()
+        return size
+
+    def shut_down(self, closes_input: bool, closes_output: bool) -> None:
+        if closes_output and self.link is not None:
+            self.link.close_output()
+        Stream.shut_down(self, closes_input, closes_output)
+
+    def close(self) -> None:
+        while self.backlog:
+            self.backlog.popleft().close()
+        if self.link is not None:
+            self.link.close()
+        Stream.close(self)
 
     def get_source(self) -> Address | None:
         """Return the address that recvfrom reports for the next read."""
@@ -101,12 +182,12 @@ class DatagramSocket(Socket):
             raise SystemCallError(errno.EDESTADDRREQ)
         if len(data) > _MAX_DATAGRAM_SIZE:
             raise SystemCallError(errno.EMSGSIZE)
-        self._network.send_datagram(destination, data)
+        self._network.send_datagram(self.local_address, destination, data)
         return len(data)
 
 
 class Sockets:
-    """A connection succeeds or is refused at once. Options other than SO_RCVTIMEO are ignored."""
+    """Options other than SO_RCVTIMEO are ignored, and a backlog has no limit."""
 
     def __init__(
         self, sandbox: Sandbox, descriptors: DescriptorTable, transfers: Transfers, network: Network
@@ -116,6 +197,7 @@ class Sockets:
         self._transfers = transfers
         self._network = network
         self._port_count = 0
+        network.set_scheduler(transfers.scheduler)
 
     def _get(self, number: int) -> Socket:
         return self._descriptors.get_typed(number, Socket, errno.ENOTSOCK)
@@ -167,6 +249,8 @@ class Sockets:
         if isinstance(target, DatagramSocket) or target.remote_address is not None:
             return -errno.EOPNOTSUPP
         if target.backlog is None:
+            if not target.local_address.port:
+                target.local_address = self.allocate_address(_UNSPECIFIED.host)
             target.backlog = deque()
             self._network.attach(target)
         return 0
@@ -191,20 +275,25 @@ class Sockets:
     def sys_accept(self, number: int, address: int, length_address: int, *_: int) -> int | None:
         return self.sys_accept4(number, address, length_address, 0)
 
-    def sys_connect(self, number: int, address: int, *_: int) -> int:
+    def sys_connect(self, number: int, address: int, *_: int) -> int | None:
         target = self._get(number)
         remote = self._read_address(address)
-        if not isinstance(target, DatagramSocket):
-            if target.remote_address is not None or target.backlog is not None or target.peer is not None:
-                return -errno.EISCONN
-            target.sink = self._network.connect(remote)
-            if target.sink is None:
-                return -errno.ECONNREFUSED
+        is_stream = not isinstance(target, DatagramSocket)
+        if is_stream and (target.remote_address or target.backlog is not None or target.peer is not None):
+            return -errno.EALREADY if target.is_connecting else -(target.take_error() or errno.EISCONN)
         if not target.local_address.port:
             target.local_address = self.allocate_address(remote.host)
+            if not is_stream:
+                self._network.attach(target)
+        if is_stream:
+            self._network.connect(target, remote)
         target.remote_address = remote
         target.notify()
-        return 0
+        if target.is_connecting and target.flags & os.O_NONBLOCK:
+            return -errno.EINPROGRESS
+        return self._transfers.complete(
+            target, lambda: None if target.is_connecting else -target.take_error()
+        )
 
     def sys_shutdown(self, number: int, direction: int, *_: int) -> int:
         self._get(number).shut_down(direction != socket.SHUT_WR, direction != socket.SHUT_RD)
@@ -214,8 +303,10 @@ class Sockets:
         return self._store_address(self._get(number).local_address, address, length_address)
 
     def sys_getpeername(self, number: int, address: int, length_address: int, *_: int) -> int:
-        remote = self._get(number).remote_address
-        return -errno.ENOTCONN if remote is None else self._store_address(remote, address, length_address)
+        target = self._get(number)
+        if target.remote_address is None or target.is_connecting:
+            return -errno.ENOTCONN
+        return self._store_address(target.remote_address, address, length_address)
 
     def sys_setsockopt(self, number: int, level: int, option: int, address: int, *_: int) -> int:
         target = self._get(number)
@@ -229,16 +320,21 @@ class Sockets:
     ) -> int:
         values = {
             socket.SO_TYPE: self._get(number).socket_type,
-            socket.SO_SNDBUF: _BUFFER_SIZE,
-            socket.SO_RCVBUF: _BUFFER_SIZE,
+            socket.SO_SNDBUF: BUFFER_SIZE,
+            socket.SO_RCVBUF: BUFFER_SIZE,
         }
         value = values.get(option, 0) if level == socket.SOL_SOCKET else 0
+        if (level, option) == (socket.SOL_SOCKET, socket.SO_ERROR):
+            value = self._get(number).take_error()
         self._store_sized(value.to_bytes(4, "little"), address, length_address)
         return 0
 
     def _send(self, number: int, data: bytes, flags: int, name_address: int) -> int | None:
         target = self._get(number)
         if name_address and isinstance(target, DatagramSocket):
+            if not target.local_address.port:
+                target.local_address = self.allocate_address(_UNSPECIFIED.host)
+                self._network.attach(target)
             return target.write(data, self._read_address(name_address))
         return self._transfers.send(target, data, not flags & socket.MSG_DONTWAIT)
 

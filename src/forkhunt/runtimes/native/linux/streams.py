@@ -74,11 +74,17 @@ class Stream(Description):
         self.peer.receive(data[:free_size])
         return min(len(data), free_size)
 
+    def is_writable(self) -> bool:
+        """Test whether `sink` has room for the writes that the stub answers."""
+        return True
+
     def update_slot(self) -> None:
         # A transfer between two local streams can wake a thread, which the stub cannot do.
         if self.slot is not None and self.sink is not None:
             may_read = self.flags & os.O_NONBLOCK and not self.is_input_closed
-            self.slot.update(self.unread if may_read else None, not self.is_output_closed)
+            self.slot.update(
+                self.unread if may_read else None, not self.is_output_closed and self.is_writable()
+            )
 
     def shut_down(self, closes_input: bool, closes_output: bool) -> None:
         """Close one direction or both."""

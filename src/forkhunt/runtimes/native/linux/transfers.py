@@ -25,7 +25,7 @@ class Transfers:
 
     def __init__(self, sandbox: Sandbox, scheduler: Scheduler, descriptors: DescriptorTable) -> None:
         self._sandbox = sandbox
-        self._scheduler = scheduler
+        self.scheduler = scheduler
         self._descriptors = descriptors
 
     def replay_log(self) -> None:
@@ -34,6 +34,7 @@ class Transfers:
         log = self._sandbox.shared[LOG_OFFSET : LOG_OFFSET + min(words[LOG_LENGTH], LOG_CAPACITY)]
         words[LOG_LENGTH] = offset = 0
         last_offset = len(log) - LOG_HEADER.size
+        written: list[Stream] = []
         while offset <= last_offset:
             number, length = _unpack_log_header(log, offset)
             offset += 8
@@ -43,8 +44,13 @@ class Transfers:
             if length > 0:
                 stream.sink(log[offset : offset + length])
                 offset += length
+                written.append(stream)
             else:
                 del stream.unread[:-length]
+        # A slot also has the unread bytes, which are current only after the whole log.
+        for stream in written:
+            if not stream.is_writable():
+                stream.update_slot()
 
     def complete(
         self, description: Description, attempt: Callable[[], int | None], may_block: bool = True
@@ -56,8 +62,8 @@ class Transfers:
         if description.flags & os.O_NONBLOCK or not may_block:
             return -errno.EAGAIN
         timeout_ns = description.receive_timeout_ns
-        deadline_ns = self._scheduler.get_time() + timeout_ns if timeout_ns else None
-        self._scheduler.block(attempt, (description.waiters,), deadline_ns, -errno.EAGAIN, not timeout_ns)
+        deadline_ns = self.scheduler.get_time() + timeout_ns if timeout_ns else None
+        self.scheduler.block(attempt, (description.waiters,), deadline_ns, -errno.EAGAIN, not timeout_ns)
         return None
 
     def send(self, description: Description, data: bytes, may_block: bool = True) -> int | None:

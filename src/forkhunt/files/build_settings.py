@@ -1,0 +1,33 @@
+"""Makes the settings of a campaign file part of a build."""
+
+import hashlib
+
+from forkhunt.files.atomic_file import write_atomically
+from forkhunt.files.cache import get_cache_directory
+from forkhunt.model.build import Build, compute_file_digest
+from forkhunt.model.errors import InputError
+from forkhunt.model.settings import TRAILER_NAME, BuildSettings, encode_trailer, split_trailer
+
+
+def apply_settings(build: Build, settings: BuildSettings) -> Build:
+    """Return a cached copy of `build` with `settings` instead of its own, or for default ones, `build`."""
+    if not (trailer := encode_trailer(settings)):
+        return build
+    content = split_trailer(build.path.read_bytes(), f"build {build.path}")[0] + trailer
+    digest = hashlib.sha256(content).hexdigest()
+    # Errors name a build by its path, so the copy keeps the file name.
+    path = get_cache_directory("builds", digest) / build.path.name
+    if not path.is_file() or compute_file_digest(path) != digest:
+        write_atomically(path, content)
+    return Build(digest, build.runtime, path)
+
+
+def read_settings(build: Build) -> BuildSettings:
+    """Return the settings in `build`. Without any, it reads only the end of the file."""
+    try:
+        with build.path.open("rb") as file:
+            file.seek(max(0, build.path.stat().st_size - len(TRAILER_NAME)))
+            content = build.path.read_bytes() if file.read() == TRAILER_NAME else b""
+    except OSError as error:
+        raise InputError(f"it cannot be read: {error.strerror}") from error
+    return split_trailer(content, "it")[1]

@@ -1,0 +1,147 @@
+"""A daemon's description in a campaign file: how to start it and how it reports (docs/daemons.md)."""
+
+import posixpath
+import re
+from collections.abc import Iterator, Mapping, Sequence
+from string import Template
+from typing import Annotated, Final, Literal
+
+from msgspec import Meta
+
+from forkhunt.model.documents import FieldError, KeyPath
+from forkhunt.model.scenario import Record
+from forkhunt.model.segment import VOTE_TYPES
+
+Interval = Annotated[int, Meta(ge=1, le=3_600_000)]
+# One node's template variables, by name. The plug-in's genesis has them for every node.
+Variables = Mapping[str, str]
+
+TRANSACTION_VARIABLES: Final = ("transaction", "transaction_hex", "transaction_base64")
+
+
+class NodeList(Record):
+    """A variable that joins one `item` for each of `nodes`. Validators are the nodes with stake."""
+
+    item: str
+    separator: str = ","
+    nodes: Literal["all", "others", "validators"] = "all"
+
+
+class LogPatterns(Record):
+    """Regular expressions for lines of standard output and error. Each of `votes` is one kind of vote."""
+
+    finalized: str | None = None
+    failure: str | None = None
+    votes: Annotated[tuple[str, ...], Meta(max_length=len(VOTE_TYPES))] = ()
+
+
+class Request(Record):
+    """An HTTP request to `port` of the node: a POST if it has a `body`, and else a GET."""
+
+    port: Annotated[int, Meta(ge=1, le=65_535)]
+    path: Annotated[str, Meta(pattern=r"^/[!-~]*$")]
+    body: str | None = None
+    method: Annotated[str, Meta(pattern=r"^[A-Z]+$")] | None = None
+
+
+class Query(Request):
+    """Asks for the value at `$height`. `field` is a dotted path in a JSON response; without it, the body."""
+
+    field: str | None = None
+    interval_ms: Interval = 100
+
+
+class Submission(Request):
+    """Submits `$transaction`. With `interval_ms`, the nodes also take turns to get a generated one."""
+
+    interval_ms: Interval | None = None
+
+
+class Description(Record):
+    """All strings but the patterns are templates, with `$name` for a variable and `$$` for a dollar sign."""
+
+    arguments: tuple[str, ...] = ()
+    environment: dict[str, str] = {}
+    files: dict[str, str] = {}
+    directories: tuple[str, ...] = ()
+    lists: dict[str, NodeList] = {}
+    log: LogPatterns = LogPatterns()
+    query: Query | None = None
+    submit: Submission | None = None
+
+
+def create_variables(description: Description, nodes: Sequence[Variables], index: int) -> dict[str, str]:
+    """Return the variables of node `index`, with its lists. An unknown name in an item raises KeyError."""
+    variables = dict(nodes[index])
+    for name, node_list in description.lists.items():
+        members = [
+            node
+            for member_index, node in enumerate(nodes)
+            if (node_list.nodes != "others" or member_index != index)
+            and (node_list.nodes != "validators" or node["stake"] != "0")
+        ]
+        variables[name] = node_list.separator.join(map(Template(node_list.item).substitute, members))
+    return variables
+
+
+def _list_templates(description: Description) -> Iterator[tuple[KeyPath, str, set[str]]]:
+    """Yield each template with its key, and the variables that it can use besides the node's own."""
+    lists = set(description.lists)
+    for name, node_list in description.lists.items():
+        yield ("lists", name, "item"), node_list.item, set()
+    for key, texts in ("arguments", description.arguments), ("directories", description.directories):
+        yield from (((key, index), text, lists) for index, text in enumerate(texts))
+    for key, table in ("environment", description.environment), ("files", description.files):
+        yield from (((key, name), text, lists) for name, value in table.items() for text in (name, value))
+    requests = (
+        ("query", description.query, ("height",)),
+        ("submit", description.submit, TRANSACTION_VARIABLES),
+    )
+    for key, request, names in requests:
+        if request is not None:
+            yield (key, "path"), request.path, lists.union(names)
+            yield (key, "body"), request.body or "", lists.union(names)
+
+
+def validate_variables(description: Description, node: Variables, path: KeyPath) -> None:
+    """Raise `FieldError` for a template of the description at `path` that names a variable not in `node`."""
+    for key, text, names in _list_templates(description):
+        known = sorted({*node, *names})
+        if unknown := [name for name in Template(text).get_identifiers() if name not in known]:
+            raise FieldError((*path, *key), f"unknown variable ${unknown[0]}; expected {', '.join(known)}")
+
+
+def _validate_pattern(pattern: str, required: set[str], optional: set[str], path: KeyPath) -> None:
+    try:
+        groups = set(re.compile(pattern.encode()).groupindex)
+    except re.error as error:
+        raise FieldError(path, f"invalid regular expression: {error}") from None
+    if missing := required - groups:
+        raise FieldError(path, f"the pattern needs the named group (?P<{min(missing)}>...)")
+    if unknown := groups - required - optional:
+        expected = ", ".join(sorted(required | optional))
+        raise FieldError(path, f"unknown named group {min(unknown)!r}; expected {expected}")
+
+
+def validate_description(description: Description, path: KeyPath) -> None:
+    """Raise `FieldError` unless the description at `path` can start a daemon and observe its values."""
+    for key, text, _ in _list_templates(description):
+        if not Template(text).is_valid() or "\0" in text:
+            raise FieldError(
+                (*path, *key), "expected $name, ${name} or $$ after each $, and no null character"
+            )
+    for field, paths in ("files", description.files), ("directories", description.directories):
+        for name in paths:
+            if not posixpath.isabs(name) or posixpath.normpath(name) != name:
+                raise FieldError((*path, field), f"expected a normalized absolute path, got {name!r}")
+    log, query = description.log, description.query
+    if (log.finalized is None) == (query is None):
+        raise FieldError(path, "set exactly one of log.finalized and query")
+    if log.finalized is not None:
+        _validate_pattern(log.finalized, {"height", "value"}, set(), (*path, "log", "finalized"))
+    if log.failure is not None:
+        _validate_pattern(log.failure, set(), set(), (*path, "log", "failure"))
+    if query is not None and "height" not in Template(f"{query.path} {query.body}").get_identifiers():
+        raise FieldError((*path, "query"), "path or body must contain $height")
+    for index, pattern in enumerate(log.votes):
+        _validate_pattern(pattern, {"value"}, {"height", "round"}, (*path, "log", "votes", index))

@@ -1,0 +1,44 @@
+"""The genesis and the messages of described daemons, which their plug-ins and the native runtime share."""
+
+import struct
+import zlib
+from typing import Final
+
+from msgspec import Struct
+
+SEGMENT_TYPE: Final = 1
+# A vote that a node logged. Its type gives the index of the pattern that matched.
+VOTE_TYPES: Final = tuple(range(2, 10))
+# The destination of votes. No node has this index, so the kernel only records them.
+NO_RECEIVER: Final = 0xFFFE
+
+TYPE_OFFSET, ROUND_OFFSET, HEIGHT_OFFSET, BODY_OFFSET = 4, 5, 9, 17
+# A vote's body is this many bytes of its value's hash, and then the value.
+VOTE_HASH_SIZE: Final = 8
+_POSITION: Final = struct.Struct("<BIQ")
+
+# Flags. A segment with SYN, FIN or data has a sequence number of its own.
+SYN, FIN, RST, DATAGRAM, PROBE = 1, 2, 4, 8, 16
+# Flags, source and destination port, source and destination endpoint, sequence number, next expected
+# sequence number, and how many bytes the sender's application has read.
+SEGMENT_HEADER: Final = struct.Struct("<BHHQQIIQ")
+DATA_OFFSET: Final = BODY_OFFSET + SEGMENT_HEADER.size
+
+
+class Genesis(Struct):
+    """The JSON payload of START. `nodes` has the template variables of each node, `host` among them."""
+
+    heights: int
+    nodes: list[dict[str, str]]
+
+
+def encode_message(message_type: int, height: int, round_number: int, body: bytes) -> bytes:
+    """Return `body` after a checksum and the position by which rules select it."""
+    message = _POSITION.pack(message_type, round_number, height) + body
+    return zlib.crc32(message).to_bytes(TYPE_OFFSET, "little") + message
+
+
+def has_valid_checksum(message: bytes) -> bool:
+    """Test whether `message` is one that `encode_message` can return."""
+    checksum = zlib.crc32(message[TYPE_OFFSET:]).to_bytes(TYPE_OFFSET, "little")
+    return len(message) >= BODY_OFFSET and message[:TYPE_OFFSET] == checksum

@@ -1,0 +1,1 @@
+"""The plug-in for unmodified CometBFT daemons (docs/daemons.md)."""

@@ -1,0 +1,35 @@
+"""The plug-in's entry point. It adds keys to the variables; clients/recipes/cometbft.toml has the rest."""
+
+import base64
+import hashlib
+from functools import cache
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from forkhunt.protocols.daemon.plugin import DescribedBftProtocol
+
+
+@cache
+def _create_key(label: str) -> tuple[str, str, str]:
+    """Return the address, and the public and private key in base64, of the Ed25519 test key `label`."""
+    seed = hashlib.sha256(label.encode()).digest()
+    public_key = Ed25519PrivateKey.from_private_bytes(seed).public_key().public_bytes_raw()
+    address = hashlib.sha256(public_key).digest()[:20].hex()
+    return address, base64.b64encode(public_key).decode(), base64.b64encode(seed + public_key).decode()
+
+
+class CometBft(DescribedBftProtocol):
+    """Each node has a validator key, and a node key for its encrypted connections."""
+
+    name = "cometbft"
+
+    def create_variables(self, index: int) -> dict[str, str]:
+        address, public_key, private_key = _create_key(f"validator {index}")
+        node_id, _, node_key = _create_key(f"node {index}")
+        return super().create_variables(index) | {
+            "address": address.upper(),
+            "public_key": public_key,
+            "private_key": private_key,
+            "node_id": node_id,
+            "node_key": node_key,
+        }

@@ -1,0 +1,39 @@
+"""Decodes the segments, votes and values of described daemons for people."""
+
+from typing import Final
+
+from forkhunt.model import segment
+from forkhunt.model.formatter import Formatter
+
+_SHOWN_LENGTH: Final = 64
+_FLAG_NAMES: Final = {
+    segment.SYN: "SYN",
+    segment.FIN: "FIN",
+    segment.RST: "RST",
+    segment.DATAGRAM: "datagram",
+    segment.PROBE: "window probe",
+}
+
+
+def format_text(data: bytes) -> str:
+    """Return the start of `data` in quotes, with escapes for all but printable ASCII."""
+    return repr(data[:_SHOWN_LENGTH]).removeprefix("b") + "..." * (len(data) > _SHOWN_LENGTH)
+
+
+class DaemonFormatter(Formatter):
+    """Values and transactions are text."""
+
+    def format_message(self, sender: int, data: bytes) -> str:
+        label = self.protocol.describe_message(data)
+        if label.startswith("log."):
+            return f"{label} for {format_text(data[segment.BODY_OFFSET + segment.VOTE_HASH_SIZE :])}"
+        if label != "segment" or len(data) < segment.DATA_OFFSET:
+            return label
+        flags = data[segment.BODY_OFFSET]
+        return _FLAG_NAMES.get(flags, "data" if len(data) > segment.DATA_OFFSET else "ACK")
+
+    def format_transaction(self, data: bytes) -> str:
+        return format_text(data)
+
+    def format_value(self, value: bytes) -> str:
+        return format_text(value)

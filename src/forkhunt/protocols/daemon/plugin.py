@@ -1,0 +1,97 @@
+"""The entry points: `daemon` for crash-tolerant protocols, and `bft-daemon` for Byzantine ones."""
+
+from collections.abc import Sequence
+from random import Random
+from typing import Final
+
+import msgspec
+from msgspec import structs
+
+from forkhunt.model import segment
+from forkhunt.model.formatter import Formatter
+from forkhunt.model.protocol import HeaderLayout, History, Message, Protocol
+from forkhunt.model.scenario import Match, Scenario, Submit
+from forkhunt.protocols.daemon.formatter import DaemonFormatter, format_text
+
+# Few keys, so that transactions overwrite each other and their order matters.
+_KEY_COUNT: Final = 4
+_MAX_TRANSACTION_COUNT: Final = 8
+# Stakes can be up to 2^64-1, and real software accepts much less.
+_MAX_TOTAL_WEIGHT: Final = 1 << 48
+
+
+class DescribedProtocol(Protocol):
+    """Its messages are the segments of opaque streams. Every node has one vote, and none is Byzantine."""
+
+    name = "daemon"
+    message_types = {"segment": segment.SEGMENT_TYPE}
+    header_layout = HeaderLayout(
+        segment.TYPE_OFFSET,
+        segment.HEIGHT_OFFSET,
+        segment.ROUND_OFFSET,
+        segment.BODY_OFFSET,
+        segment.VOTE_TYPES,
+    )
+    has_connections = True
+    transaction_type = str
+
+    def get_fault_limit(self, total_weight: int) -> int:
+        return 0
+
+    def get_initial_weights(self, scenario: Scenario) -> Sequence[int]:
+        return (1,) * len(scenario.clients)
+
+    def create_variables(self, index: int) -> dict[str, str]:
+        """Return the template variables of node `index`, other than its stake. A subclass can add some."""
+        return {"index": str(index), "number": str(index + 1), "host": f"10.0.0.{index + 1}"}
+
+    def encode_genesis(self, scenario: Scenario) -> bytes:
+        weights = self.get_initial_weights(scenario)
+        nodes = [
+            self.create_variables(index) | {"stake": str(weight)} for index, weight in enumerate(weights)
+        ]
+        return msgspec.json.encode(segment.Genesis(scenario.heights, nodes))
+
+    def encode_transactions(self, scenario: Scenario) -> list[bytes]:
+        return [rule.transaction.encode() for rule in scenario.rules if isinstance(rule, Submit)]
+
+    def has_forged_signature(self, scenario: Scenario, history: History, data: bytes) -> bool:
+        return segment.has_valid_checksum(data)
+
+    def generate_transactions(self, random: Random, scenario: Scenario) -> Scenario:
+        rules = [
+            Submit(
+                at=Match(random.randint(1, scenario.heights)),
+                node=random.randrange(len(scenario.clients)),
+                transaction=f"k{random.randrange(_KEY_COUNT)}={random.getrandbits(32):08x}",
+            )
+            for _ in range(random.randint(1, _MAX_TRANSACTION_COUNT))
+        ]
+        return structs.replace(scenario, rules=(*scenario.rules, *rules))
+
+    def describe_equivocation(self, first: Message, second: Message) -> str | None:
+        offset = segment.BODY_OFFSET + segment.VOTE_HASH_SIZE
+        values = " and ".join(format_text(vote.data[offset:]) for vote in (first, second))
+        return f"{self.describe_message(first.data)} for {values}"
+
+    def describe_message(self, data: bytes) -> str:
+        message_type = data[segment.TYPE_OFFSET] if segment.has_valid_checksum(data) else None
+        if message_type in segment.VOTE_TYPES:
+            return f"log.votes[{segment.VOTE_TYPES.index(message_type)}]"
+        return "segment" if message_type == segment.SEGMENT_TYPE else "reset"
+
+    def create_formatter(self, scenario: Scenario) -> Formatter:
+        return DaemonFormatter(self, scenario)
+
+
+class DescribedBftProtocol(DescribedProtocol):
+    """Nodes have stakes, and less than a third of the stake can be Byzantine."""
+
+    name = "bft-daemon"
+
+    def get_fault_limit(self, total_weight: int) -> int:
+        return (total_weight - 1) // 3
+
+    def get_initial_weights(self, scenario: Scenario) -> Sequence[int]:
+        divisor = -(-sum(scenario.stakes) // _MAX_TOTAL_WEIGHT)
+        return [-(-stake // divisor) for stake in scenario.stakes]

@@ -1,0 +1,212 @@
+"""The network of a described daemon: a host with its own address, any ports, real TCP and UDP."""
+
+import errno
+from typing import Final
+
+from forkhunt.model.daemon import Address
+from forkhunt.model.segment import (
+    BODY_OFFSET,
+    DATA_OFFSET,
+    DATAGRAM,
+    RST,
+    SEGMENT_HEADER,
+    SEGMENT_TYPE,
+    SYN,
+    encode_message,
+    has_valid_checksum,
+)
+from forkhunt.runtimes.native.described import DescribedDaemon
+from forkhunt.runtimes.native.errors import SystemCallError
+from forkhunt.runtimes.native.linux.sockets import DatagramSocket, Socket
+from forkhunt.runtimes.native.linux.streams import connect_streams
+from forkhunt.runtimes.native.outbox import Outbox
+from forkhunt.runtimes.native.rpc import RpcClient
+from forkhunt.runtimes.native.scheduler import MILLISECOND_NS, Scheduler
+from forkhunt.runtimes.native.tcp import MAX_DATA_SIZE, Connection
+
+# The period of delayed acknowledgments and retransmission checks. One timer serves all connections.
+_TICK_NS: Final = 100 * MILLISECOND_NS
+# An endpoint id is the instance's start time in milliseconds, bits of its seed, and a counter.
+_START_TIME_SHIFT: Final = 34
+_COUNTER_BITS: Final = 18
+_SEED_MASK: Final = (1 << _START_TIME_SHIFT - _COUNTER_BITS) - 1
+_START_TIME_MASK: Final = (1 << 64 - _START_TIME_SHIFT) - 1
+_LOOPBACK_HOST: Final = "127.0.0.1"
+
+
+class Host:
+    """Implements `Transport`, and the `Stack` of its connections."""
+
+    def __init__(self, daemon: DescribedDaemon, hosts: list[str], index: int, outbox: Outbox) -> None:
+        self._daemon, self._hosts, self._outbox = daemon, hosts, outbox
+        self._own_host = hosts[index]
+        self._indexes = {host: peer for peer, host in enumerate(hosts)}
+        # By socket type and port.
+        self._bound: dict[tuple[int, int], Socket] = {}
+        self._connections: dict[int, Connection] = {}
+        # The connections that peers opened, by peer and remote id.
+        self._accepted: dict[tuple[int, int], Connection] = {}
+        self._peer_start_times: dict[int, int] = {}
+        self._unflushed: list[Connection] = []
+        self._ticking: dict[Connection, None] = {}
+        self._id_prefix = self._endpoint_count = 0
+        outbox.flush_streams = self._flush_connections
+
+    def set_scheduler(self, scheduler: Scheduler) -> None:
+        self._scheduler = scheduler
+        self.get_time = scheduler.get_time
+        self._rpc = RpcClient(self._daemon, self._outbox, scheduler, self._find_local_listener)
+
+    def _create_id(self) -> int:
+        self._endpoint_count += 1
+        return self._get_id_prefix() << _COUNTER_BITS | self._endpoint_count % (1 << _COUNTER_BITS)
+
+    def _get_id_prefix(self) -> int:
+        # The clock is not set before the first step, so the start time is that of the first use.
+        if not self._id_prefix:
+            start_ms = self.get_time() // MILLISECOND_NS & _START_TIME_MASK
+            self._id_prefix = start_ms << _START_TIME_SHIFT - _COUNTER_BITS | self._daemon.seed & _SEED_MASK
+        return self._id_prefix
+
+    def _is_local(self, host: str) -> bool:
+        return host in (self._own_host, "0.0.0.0") or host.startswith("127.")
+
+    def _find_bound(self, socket_class: type[Socket], address: Address) -> Socket | None:
+        bound = self._bound.get((socket_class.socket_type, address.port))
+        if (
+            bound is None
+            or not bound.reference_count
+            or bound.local_address.host not in ("0.0.0.0", address.host)
+        ):
+            return None
+        return bound
+
+    def _find_local_listener(self, port: int) -> Socket | None:
+        return self._find_bound(Socket, Address(_LOOPBACK_HOST, port)) or self._find_bound(
+            Socket, Address(self._own_host, port)
+        )
+
+    def attach(self, bound: Socket) -> None:
+        self._bound[bound.socket_type, bound.local_address.port] = bound
+
+    def connect(self, socket: Socket, address: Address) -> None:
+        if self._is_local(address.host):
+            listener = self._find_bound(Socket, address)
+            if listener is None:
+                raise SystemCallError(errno.ECONNREFUSED)
+            accepted = Socket()
+            accepted.local_address, accepted.remote_address = address, socket.local_address
+            connect_streams(socket, accepted)
+            listener.add_to_backlog(accepted)
+        elif address.host in self._indexes:
+            socket.local_address = Address(self._own_host, socket.local_address.port)
+            socket.remote_address, socket.is_connecting = address, True
+            self._open_connection(socket, self._indexes[address.host], 0)
+        else:
+            raise SystemCallError(errno.ENETUNREACH)
+
+    def _open_connection(self, socket: Socket, peer: int, remote_id: int) -> Connection:
+        connection = Connection(self, socket, peer, self._create_id(), remote_id)
+        self._connections[connection.local_id] = connection
+        connection.open()
+        return connection
+
+    def send_datagram(self, source: Address, destination: Address, data: bytes) -> None:
+        if len(data) > MAX_DATA_SIZE:
+            raise SystemCallError(errno.EMSGSIZE)
+        if self._is_local(destination.host):
+            self._receive_datagram(Address(destination.host, source.port), destination, data)
+        elif destination.host in self._indexes:
+            header = SEGMENT_HEADER.pack(DATAGRAM, source.port, destination.port, 0, 0, 0, 0, 0)
+            self.send_segment(self._indexes[destination.host], header + data)
+
+    def _receive_datagram(self, source: Address, destination: Address, data: bytes) -> None:
+        if isinstance(bound := self._find_bound(DatagramSocket, destination), DatagramSocket):
+            bound.receive_datagram(source, data)
+
+    def send_segment(self, peer: int, segment: bytes) -> None:
+        # The kernel drops messages above the last height between nodes that have finished.
+        height = min(self._outbox.finalized_height + 1, self._daemon.heights)
+        self._outbox.send(peer, encode_message(SEGMENT_TYPE, height, 0, segment))
+
+    def schedule_flush(self, connection: Connection) -> None:
+        self._unflushed.append(connection)
+
+    def _flush_connections(self) -> None:
+        for connection in self._unflushed:
+            connection.flush()
+        self._unflushed.clear()
+
+    def schedule_tick(self, connection: Connection) -> None:
+        if not self._ticking:
+            self._scheduler.deadlines[self._handle_tick] = (self.get_time() // _TICK_NS + 1) * _TICK_NS
+        self._ticking[connection] = None
+
+    def _handle_tick(self) -> None:
+        del self._scheduler.deadlines[self._handle_tick]
+        connections, self._ticking, now_ns = self._ticking, {}, self.get_time()
+        for connection in connections:
+            connection.handle_tick(now_ns)
+
+    def accept_connection(self, connection: Connection) -> None:
+        if (listener := self._find_bound(Socket, connection.socket.local_address)) is None:
+            connection.abort()
+        else:
+            listener.add_to_backlog(connection.socket)
+
+    def remove_connection(self, connection: Connection) -> None:
+        del self._connections[connection.local_id]
+        self._accepted.pop((connection.peer, connection.remote_id), None)
+
+    def _list_connections(self, peer: int) -> list[Connection]:
+        return [connection for connection in self._connections.values() if connection.peer == peer]
+
+    def deliver(self, sender: int | None, message: bytes) -> None:
+        if sender is None:
+            self._rpc.submit_transaction(message)
+        elif len(message) >= DATA_OFFSET and has_valid_checksum(message):
+            self._handle_segment(sender, message)
+        else:
+            # A `reset` or `corrupt` rule made this message.
+            for connection in self._list_connections(sender):
+                connection.abort()
+
+    def _handle_segment(self, peer: int, message: bytes) -> None:
+        flags, source_port, port, source_id, local_id, *counts = SEGMENT_HEADER.unpack_from(
+            message, BODY_OFFSET
+        )
+        connection = self._connections.get(local_id)
+        if connection is not None and connection.peer == peer and connection.remote_id in (0, source_id):
+            if flags & RST:
+                connection.handle_reset()
+            else:
+                sequence, expected, read_size = counts
+                connection.handle_segment(
+                    flags, source_id, sequence, expected, read_size, message[DATA_OFFSET:]
+                )
+            return
+        source, destination = Address(self._hosts[peer], source_port), Address(self._own_host, port)
+        if flags & DATAGRAM:
+            self._receive_datagram(source, destination, message[DATA_OFFSET:])
+        elif flags & SYN and not local_id and self._find_bound(Socket, destination):
+            self._handle_syn(peer, source_id, source, destination)
+        elif not flags & RST and not self._is_for_twin(local_id):
+            self.send_segment(peer, SEGMENT_HEADER.pack(RST, port, source_port, local_id, source_id, 0, 0, 0))
+
+    def _is_for_twin(self, local_id: int) -> bool:
+        """Test whether `local_id` is of another instance of this node that did not start before this one."""
+        prefix, own_prefix = local_id >> _COUNTER_BITS, self._get_id_prefix()
+        return prefix != own_prefix and prefix | _SEED_MASK >= own_prefix
+
+    def _handle_syn(self, peer: int, source_id: int, source: Address, destination: Address) -> None:
+        start_ms = source_id >> _START_TIME_SHIFT
+        if start_ms > self._peer_start_times.get(peer, 0):
+            # The peer has restarted. An idle connection to its former process would otherwise never fail.
+            self._peer_start_times[peer] = start_ms
+            for connection in self._list_connections(peer):
+                if 0 < connection.remote_id >> _START_TIME_SHIFT < start_ms:
+                    connection.handle_reset()
+        if (peer, source_id) not in self._accepted:
+            socket = Socket()
+            socket.local_address, socket.remote_address = destination, source
+            self._accepted[peer, source_id] = self._open_connection(socket, peer, source_id)

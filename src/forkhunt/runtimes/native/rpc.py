@@ -1,0 +1,174 @@
+"""The harness's HTTP client inside a node: queries finalized values and submits transactions.
+
+It is on the node's own host, so no network rule affects it, and it pauses and restarts with the node.
+"""
+
+import base64
+import http.client
+import io
+from collections import deque
+from collections.abc import Callable
+from typing import Any, Final
+
+import msgspec
+
+from forkhunt.model import abi
+from forkhunt.model.daemon import Address
+from forkhunt.model.description import Query, Request
+from forkhunt.runtimes.native.described import DescribedDaemon, encode_finalization
+from forkhunt.runtimes.native.errors import ClientError
+from forkhunt.runtimes.native.linux.sockets import Link, Socket
+from forkhunt.runtimes.native.outbox import Outbox
+from forkhunt.runtimes.native.scheduler import MILLISECOND_NS, SECOND_NS, Scheduler
+
+_QUERY_TIMEOUT_NS: Final = 5 * SECOND_NS
+# How often a transaction retries while its port does not listen.
+_RETRY_INTERVAL_NS: Final = 100 * MILLISECOND_NS
+_CLIENT_ADDRESS: Final = Address("127.0.0.1", 60000)
+_MAX_RESPONSE_SIZE: Final = 1 << 24
+
+
+class _Call(Link):
+    """One request on its own connection. `on_end` runs when the daemon closes that."""
+
+    def __init__(self, listener: Socket, request: bytes, on_end: Callable[["_Call"], None]) -> None:
+        self._response, self._on_end = bytearray(), on_end
+        self.socket = socket = Socket(sink=self._take_bytes)
+        socket.link, socket.remote_address = self, _CLIENT_ADDRESS
+        socket.local_address = Address(_CLIENT_ADDRESS.host, listener.local_address.port)
+        socket.unread += request
+        listener.add_to_backlog(socket)
+
+    def _take_bytes(self, data: bytes) -> None:
+        self._response += data
+        if len(self._response) > _MAX_RESPONSE_SIZE:
+            raise ClientError(f"malformed report: an HTTP response exceeds {_MAX_RESPONSE_SIZE} bytes")
+
+    def close_output(self) -> None:
+        self.socket.is_input_closed = True
+        self._on_end(self)
+
+    close = close_output
+
+    def makefile(self, _mode: str) -> io.BytesIO:
+        """Return the response, as the socket that `HTTPResponse` reads."""
+        return io.BytesIO(self._response)
+
+    def read_body(self) -> bytes | None:
+        """Return the body of a complete response with status 200, or else None."""
+        response = http.client.HTTPResponse(self)  # type: ignore[arg-type]
+        try:
+            response.begin()
+            return response.read() if response.status == http.HTTPStatus.OK else None
+        except (http.client.HTTPException, ConnectionError):
+            return None
+
+
+def _select_value(body: bytes, field: str | None) -> bytes | None:
+    """Return the `field` of the JSON `body`, in a canonical form. None means that it is absent or null."""
+    if field is None:
+        return body
+    try:
+        value: Any = msgspec.json.decode(body)
+        for key in field.split("."):
+            value = value[int(key) if isinstance(value, list) else key]
+    except msgspec.DecodeError:
+        raise ClientError("malformed report: the response to the query is not JSON") from None
+    except (LookupError, TypeError, ValueError):
+        return None
+    if value is None:
+        return None
+    return value.encode() if isinstance(value, str) else msgspec.json.encode(value, order="sorted")
+
+
+class RpcClient:
+    """Queries each height from 1, so that a restarted node's whole history is compared again."""
+
+    def __init__(
+        self,
+        daemon: DescribedDaemon,
+        outbox: Outbox,
+        scheduler: Scheduler,
+        find_listener: Callable[[int], Socket | None],
+    ) -> None:
+        self._daemon, self._outbox, self._find_listener = daemon, outbox, find_listener
+        self._deadlines, self._get_time = scheduler.deadlines, scheduler.get_time
+        self._submission = daemon.description.submit
+        self._transactions: deque[bytes] = deque()
+        self._call: _Call | None = None
+        self._has_generated = False
+        if daemon.description.query is not None:
+            self._query: Query = daemon.description.query
+            self._deadlines[self._send_query] = 0
+        if self._submission is not None and self._submission.interval_ms is not None:
+            self._workload_interval_ns = self._submission.interval_ms * MILLISECOND_NS
+            self._deadlines[self._generate_transaction] = 0
+
+    def _send(self, request: Request, on_end: Callable[[_Call], None], **variables: str) -> _Call | None:
+        """Return the call, or None if the port does not listen."""
+        if (listener := self._find_listener(request.port)) is None:
+            return None
+        body = self._daemon.expand_template(request.body or "", **variables).encode()
+        method = request.method or ("GET" if request.body is None else "POST")
+        lines = [
+            f"{method} {self._daemon.expand_template(request.path, **variables)} HTTP/1.1",
+            f"Host: {_CLIENT_ADDRESS.host}:{request.port}",
+            "Connection: close",
+            f"Content-Type: {'application/json' if body.startswith(b'{') else 'text/plain'}",
+            f"Content-Length: {len(body)}\r\n\r\n",
+        ]
+        return _Call(listener, "\r\n".join(lines).encode() + body, on_end)
+
+    def _send_query(self) -> None:
+        if (call := self._call) is not None:
+            self._call = None
+            call.socket.fail(0)
+        height = self._outbox.finalized_height + 1
+        if height > self._daemon.heights:
+            del self._deadlines[self._send_query]
+            return
+        self._call = self._send(self._query, self._finish_query, height=str(height))
+        delay_ns = _QUERY_TIMEOUT_NS if self._call else self._query.interval_ms * MILLISECOND_NS
+        self._deadlines[self._send_query] = self._get_time() + delay_ns
+
+    def _finish_query(self, call: _Call) -> None:
+        if call is not self._call:
+            return
+        self._call, body = None, call.read_body()
+        value = None if body is None else _select_value(body, self._query.field)
+        if value is not None:
+            payload = encode_finalization(self._outbox.finalized_height + 1, value)
+            self._outbox.add_record(abi.FINALIZE, 0, payload)
+        delay_ns = self._query.interval_ms * MILLISECOND_NS if value is None else 0
+        self._deadlines[self._send_query] = self._get_time() + delay_ns
+
+    def submit_transaction(self, transaction: bytes) -> None:
+        """Submit `transaction` as soon as the daemon listens. The response is ignored."""
+        if self._submission is not None:
+            self._transactions.append(transaction)
+            self._deadlines[self._send_transactions] = 0
+
+    def _send_transaction(self, transaction: bytes) -> bool:
+        assert self._submission is not None
+        variables = {
+            "transaction": transaction.decode(errors="replace"),
+            "transaction_hex": transaction.hex(),
+            "transaction_base64": base64.b64encode(transaction).decode(),
+        }
+        return self._send(self._submission, lambda _call: None, **variables) is not None
+
+    def _send_transactions(self) -> None:
+        del self._deadlines[self._send_transactions]
+        while self._transactions and self._send_transaction(self._transactions[0]):
+            self._transactions.popleft()
+        if self._transactions:
+            self._deadlines[self._send_transactions] = self._get_time() + _RETRY_INTERVAL_NS
+
+    def _generate_transaction(self) -> None:
+        """Each interval of the run belongs to one node, in turn."""
+        daemon, interval = self._daemon, self._get_time() // self._workload_interval_ns
+        if self._has_generated:
+            self._send_transaction(f"w{interval}=n{daemon.index}".encode())
+        self._has_generated = True
+        next_interval = interval + 1 + (daemon.index - interval - 1) % daemon.node_count
+        self._deadlines[self._generate_transaction] = next_interval * self._workload_interval_ns

@@ -1,0 +1,3 @@
+module forkhunt/echo
+
+go 1.26

@@ -1,0 +1,137 @@
+import json
+import subprocess
+import sys
+
+import pytest
+from described_cluster import LOG_PATTERN
+
+from forkhunt.files.loading import load_campaign
+from forkhunt.model.errors import InputError
+from forkhunt.model.scenario import Crash, Match, Submit
+from forkhunt.triage.reports import collect_reports
+
+QUERY = 'query = { port = 80, path = "/value?height=$height", field = "result.0.value" }'
+SUBMIT = (
+    'submit = { port = 80, path = "/submit", body = "$transaction $transaction_hex $transaction_base64" }'
+)
+VOTES = LOG_PATTERN + "\n" + r"log.votes = ['voted for (?P<value>\w+) in round (?P<round>\d+)']"
+OTHER_PREFIX = 'daemon.arguments = ["-peers=$peers", "-prefix=other"]'
+
+
+def run_command(*arguments):
+    command = [sys.executable, "-m", "forkhunt", *map(str, arguments), "--json"]
+    return json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout)
+
+
+def test_each_node_has_its_own_files(cluster):
+    cluster.run(heights=1)
+    assert [cluster.logs[node][0].partition(";")[0] for node in (0, 1)] == [
+        "file: node 0 of $5",
+        "file: node 1 of $5",
+    ]
+
+
+@pytest.mark.parametrize("daemon", [LOG_PATTERN, QUERY])
+def test_values_are_compared(cluster, daemon):
+    cluster.write_campaign(daemon=daemon)
+    result = cluster.run()
+    assert (result.ending, result.divergences, result.compared_counts) == ("finished", (), {"a": 4, "b": 4})
+
+    cluster.write_campaign(daemon=daemon, build=OTHER_PREFIX)
+    (divergence,) = cluster.run().divergences
+    assert [(side.value, side.clients) for side in divergence.sides] == [
+        (b"other1", ("b",)),
+        (b"value1", ("a",)),
+    ]
+
+
+def test_a_transaction_waits_until_the_daemon_listens(cluster):
+    cluster.write_campaign(daemon=f"{QUERY}\n{SUBMIT}")
+    cluster.run(Submit(node=1, transaction="k=v"))
+    assert cluster.find_lines(1, "transaction ") == ["k=v 6b3d76 az12"]
+    assert cluster.find_lines(0, "transaction ") == []
+
+
+def test_nodes_take_turns_in_the_generated_workload(cluster):
+    cluster.write_campaign(daemon=f"{QUERY}\n{SUBMIT.replace(' }', ', interval_ms = 50 }')}")
+    cluster.run()
+    firsts = [[line.split()[0] for line in cluster.find_lines(node, "transaction ")[:2]] for node in (0, 1)]
+    assert firsts == [["w2=n0", "w4=n0"], ["w1=n1", "w3=n1"]]
+
+
+@pytest.mark.parametrize(
+    ("daemon", "message"),
+    [
+        (LOG_PATTERN + "\nlog.failure = 'datagram .*'", "logged a failure: datagram ping from N.N.N.N:7003"),
+        (
+            LOG_PATTERN.replace("finalized (", "datagram (").replace(" as", " from"),
+            "malformed report: the height",
+        ),
+        ('query = { port = 80, path = "/value?height=$height%zz", field = "a" }', None),
+    ],
+)
+def test_failures_are_reported(cluster, daemon, message):
+    cluster.write_campaign("-chunk=10", daemon=daemon)
+    result = cluster.run(heights=10)
+    if message is None:
+        assert (result.ending, result.failures) == ("stall", ())
+    else:
+        assert result.failures[0].message.startswith(message)
+
+
+def test_a_second_vote_is_a_blocking_report_and_no_divergence(cluster):
+    cluster.write_campaign("-vote", "-chunk=10", daemon=VOTES)
+    assert cluster.run(node_count=4).equivocations == ()
+    crash = Crash(at=Match(time_ms=50), nodes=(1,))
+    assert cluster.run(crash, node_count=4, byzantine=(1,)).equivocations == ()
+
+    result = cluster.run(crash, node_count=4)
+    assert [(each.node, each.client, each.round) for each in result.equivocations] == [(1, "b", 1)]
+    assert result.divergences == ()
+    ((report, _),) = collect_reports(cluster.simulator, cluster.scenario, result)
+    assert (report.kind, report.client, report.is_blocking) == ("equivocation", "b", True)
+
+
+def test_a_bundle_replays_without_the_campaign_file(cluster, tmp_path):
+    campaign_path = cluster.write_campaign(daemon=QUERY, build=OTHER_PREFIX + "\n[execution]\ntime_scale = 3")
+    scenario_path, bundle_path = tmp_path / "scenario.toml", tmp_path / "bundle"
+    scenario_path.write_text('version = 1\nprotocol = "bft-daemon"\nclients = ["a", "b"]\nstakes = [1, 1]\n')
+    simulated = run_command("simulate", campaign_path, scenario_path, "--output", bundle_path)
+    campaign_path.unlink()
+    (tmp_path / "echo").unlink()
+    replayed = run_command("replay", bundle_path)
+    assert (replayed["height"], replayed["trace_digest"]) == (1, simulated["trace_digest"])
+
+
+def test_a_digest_covers_the_description_and_no_spelling(cluster):
+    def get_digests(**options):
+        return [build.digest for build in load_campaign(cluster.write_campaign(**options))[1].values()]
+
+    first, second = get_digests()
+    assert first != second
+    assert get_digests(daemon=LOG_PATTERN.replace("log.finalized =", "LOG.Finalized=")) == [first, second]
+    changed = get_digests(build='daemon.directories = ["/data"]')
+    assert (changed[0] == first, changed[1] == second) == (True, False)
+    assert not {first, second} & set(get_digests(build="[execution]\ntime_scale = 2"))
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ({"daemon": ""}, r"campaign.toml:4: daemon: set exactly one of log.finalized and query"),
+        ({"daemon": f"{LOG_PATTERN}\n{QUERY}"}, "set exactly one"),
+        ({"daemon": "log.finalized = '('"}, r":9: daemon.log.finalized: invalid regular expression"),
+        ({"daemon": "log.finalized = '(?P<height>.)'"}, r"needs the named group \(\?P<value>"),
+        ({"daemon": QUERY.replace("$height", "1")}, r"daemon.query: path or body must contain \$height"),
+        ({"build": "daemon.argument = []"}, r"builds.b.daemon.argument: unknown key"),
+        ({"build": "daemon.arguments = ['$']"}, r"builds.b.daemon.arguments\[0\]: expected \$name"),
+        ({"build": "daemon.directories = ['data']"}, "expected a normalized absolute path, got 'data'"),
+        ({"build": "daemon.arguments = ['$hots']"}, r"daemon.arguments\[0\]: unknown variable \$hots"),
+        ({"build": "[builds.c]\npath = 'echo'"}, "builds.c.runtime: a build with a daemon description needs"),
+        ({"build": "[execution]\ntime_scale = 0"}, "execution.time_scale: Expected `int` >= 1"),
+    ],
+)
+def test_an_invalid_description_names_its_key(cluster, options, message):
+    cluster.write_campaign(**options)
+    with pytest.raises(InputError, match=message):
+        cluster.run()
