@@ -21,7 +21,7 @@ from forkhunt.model.scenario import Corrupt, Forge, Match, Record, Scenario
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.model.work import SearchOptions
 from forkhunt.observers.deviations import run_with_shadows
-from forkhunt.protocols.nerova.inputs.forgery import ForgedVotes
+from forkhunt.protocols.bft.forgery import ForgedVotes
 from forkhunt.protocols.nerova.plugin import Nerova
 from forkhunt.triage.inputs import encoding as input_format
 from forkhunt.triage.inputs.encoding import decode_inputs, encode_inputs

@@ -3,12 +3,16 @@
 import pytest
 from msgspec import structs
 
+from forkhunt.files.plugins import load_protocol
 from forkhunt.model import abi
-from forkhunt.model.scenario import EPOCH_MS, Corrupt, Forge, Match, Scenario, Submit
-from forkhunt.protocols.nerova.attack.forgeries import replace_proposal
+from forkhunt.model.documents import FieldError
+from forkhunt.model.scenario import EPOCH_MS, Corrupt, Forge, Inject, Match, Scenario, Submit
+from forkhunt.model.scenario_validation import validate_scenario
+from forkhunt.protocols.bft.forgery import BlockChoice, ForgedBlocks, ForgedVotes, VoteList
+from forkhunt.protocols.bft.forgery_generation import replace_proposal
 from forkhunt.protocols.nerova.inputs import genesis
-from forkhunt.protocols.nerova.inputs.forgery import BlockChoice, ForgedBlocks, ForgedVotes, VoteList
 from forkhunt.protocols.nerova.ledger.transactions import Transaction
+from forkhunt.protocols.nerova.plugin import Nerova
 from forkhunt.protocols.nerova.wire import codec
 
 SCENARIO = Scenario(
@@ -61,6 +65,21 @@ def test_corruption_can_use_only_byzantine_keys(clean_simulator, sign_message, s
     assert (data in list_received(clean_simulator, create_replacement(data))) == is_delivered
 
 
+@pytest.mark.parametrize("at", [Match(time_ms=30), Match(1, type="prevote"), Match(1, type="sync")])
+@pytest.mark.parametrize("sender", [1, 3])
+@pytest.mark.parametrize(("signer", "is_delivered"), [(1, False), (3, True)])
+def test_injection_can_use_only_byzantine_keys(clean_simulator, at, sender, signer, is_delivered):
+    data = sign_precommit(signer)
+    rule = Inject(at=at, receivers=(0,), sender=sender, data=data.hex())
+    assert (data in list_received(clean_simulator, rule)) == is_delivered
+
+
+def test_injection_needs_a_byzantine_sender_without_signatures():
+    scenario = structs.replace(SCENARIO, protocol="raft", rules=(Inject(sender=1, data="00"),))
+    with pytest.raises(FieldError, match="node 1 is not in byzantine"):
+        validate_scenario(scenario, load_protocol("raft"))
+
+
 def test_corrupt_copy_can_carry_honest_votes_that_were_sent(clean_simulator):
     rule = Corrupt(at=Match(1, type="precommit", senders=(1,)), receivers=(0,), delete_count=0, insert="abcd")
     assert any(data.startswith(b"\xab\xcd\x03") for data in list_received(clean_simulator, rule))
@@ -82,7 +101,7 @@ def test_forgery_reuses_no_signature_from_a_corrupt_vote(clean_simulator):
 def test_resumed_run_keeps_the_blocks_that_the_adversary_chose(clean_simulator):
     block = BlockChoice(variant=1)
     early = Forge(at=Match(1, type="prevote"), forgery=ForgedVotes(block=block, height_offset=4))
-    scenario = replace_proposal(structs.replace(SCENARIO, heights=6, rules=(early,)), 5, block)
+    scenario = replace_proposal(Nerova(), structs.replace(SCENARIO, heights=6, rules=(early,)), 5, block)
     expected = clean_simulator.run(scenario)
     assert [clean_simulator.resume(scenario, (3,)) for _ in range(2)] == [expected] * 2
 
@@ -90,7 +109,7 @@ def test_resumed_run_keeps_the_blocks_that_the_adversary_chose(clean_simulator):
 def test_checkpoint_is_not_used_after_an_earlier_forged_transaction_changes(clean_simulator):
     submit = Submit(at=Match(1), transaction=Transaction(forged=True))
     scenario = replace_proposal(
-        structs.replace(SCENARIO, heights=5, rules=(submit,)), 2, BlockChoice(variant=1)
+        Nerova(), structs.replace(SCENARIO, heights=5, rules=(submit,)), 2, BlockChoice(variant=1)
     )
     variant = structs.replace(scenario, rules=scenario.rules[1:])
     expected = clean_simulator.run(variant)

@@ -12,7 +12,7 @@ from forkhunt.model import abi
 from forkhunt.model import scenario as model
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.observers.deviations import ALL_NODES, run_with_shadows
-from forkhunt.protocols.nerova.inputs.forgery import ForgedBlocks, ForgedProposal, ForgedVotes, VoteList
+from forkhunt.protocols.bft.forgery import ForgedBlocks, ForgedProposal, ForgedVotes, VoteList
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.simulator.state import HEIGHT_CAPACITY
 

@@ -14,7 +14,7 @@ from forkhunt.fuzzer.faults import FaultGenerator
 from forkhunt.model.scenario import Crash, Drop, Forge, Match, Pause, Rule, Scenario, Submit
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.observers.leaders import observe_leaders
-from forkhunt.protocols.nerova.inputs.forgery import BlockChoice, ForgedVotes
+from forkhunt.protocols.bft.forgery import BlockChoice, ForgedVotes
 from forkhunt.protocols.nerova.inputs.genesis import Genesis, ProposerChoice
 from forkhunt.protocols.nerova.inputs.transaction_types import Step, Transaction, create_submit
 from forkhunt.simulator.result import Hit

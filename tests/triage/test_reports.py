@@ -15,10 +15,11 @@ from forkhunt.model.scenario import Crash, Drop, Match, Scenario, Submit
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.model.work import RerunRequest
 from forkhunt.observers.deviations import run_with_shadows
-from forkhunt.protocols.nerova.attack.forgeries import replace_proposal
-from forkhunt.protocols.nerova.inputs.forgery import BlockChoice
+from forkhunt.protocols.bft.forgery import BlockChoice
+from forkhunt.protocols.bft.forgery_generation import replace_proposal
 from forkhunt.protocols.nerova.inputs.genesis import Genesis
 from forkhunt.protocols.nerova.inputs.transaction_types import Step, Transaction
+from forkhunt.protocols.nerova.plugin import Nerova
 from forkhunt.triage.deviation_checks import list_confirmed_deviations
 from forkhunt.triage.reports import ReportCollector, is_report_reproduced
 
@@ -27,7 +28,9 @@ PLAIN = Scenario(
     version=1, protocol="nerova", heights=4, clients=("go", "c", "rust", "c") * 2, stakes=(10,) * 8
 )
 WITH_TRANSACTION = structs.replace(PLAIN, rules=(Submit(transaction=Transaction()),))
-WRONG_PARENT = replace_proposal(structs.replace(PLAIN, byzantine=(0,)), 2, BlockChoice(defect="parent"))
+WRONG_PARENT = replace_proposal(
+    Nerova(), structs.replace(PLAIN, byzantine=(0,)), 2, BlockChoice(defect="parent")
+)
 # The only validator unbonds, and the others miss that decision (spec/protocol.md, section 8.5).
 PROTOCOL_STALL = Scenario(
     version=1,

@@ -104,6 +104,9 @@ def _format_rule(formatter: Formatter, rule: Rule, transaction: bytes) -> str:
             effect += f"replaced by 0x{rule.insert}" if rule.insert else "deleted"
         case model.Reset():
             effect = f"reset the sender's connections to {_format_receivers(rule.receivers)}"
+        case model.Inject():
+            message = formatter.format_message(rule.sender, bytes.fromhex(rule.data))
+            effect = f"send {_format_receivers(rule.receivers)}, as node {rule.sender}, {message}"
         case model.Forge():
             effect = f"forge to {_format_receivers(rule.receivers)} {formatter.format_forgery(rule.forgery)}"
     if isinstance(rule, model.InjectionRule) and rule.delay_ms:

@@ -96,6 +96,9 @@ class Wire(ABC):
     # Whether correct clients produce equal bytes from equal inputs, which randomized timeouts rule out.
     # Only then does triage attribute a divergence by feeding one node's inputs to the other builds.
     has_comparable_outputs: bool = False
+    # Whether clients rely on signatures, which `has_forged_signature` checks, and not on who sent a message.
+    # Only then can a rule inject bytes in the name of an honest node.
+    has_signatures: bool = False
 
     @abstractmethod
     def get_fault_limit(self, total_weight: int) -> int:
@@ -114,7 +117,7 @@ class Wire(ABC):
         return (total_weight + self.get_fault_limit(total_weight)) // 2 + 1
 
     def has_forged_signature(self, scenario: Scenario, history: History, data: bytes) -> bool:
-        """Test whether the corrupt message `data` would pass for something that an honest node never sent.
+        """Test whether the corrupt or injected `data` would pass for something that no honest node sent.
 
         A scenario's author can compute signatures and checksums. Such a message is not delivered.
         """

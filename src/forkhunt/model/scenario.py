@@ -17,6 +17,7 @@ MAX_UINT64: Final = (1 << 64) - 1
 EPOCH_MS: Final = 1_800_000_000_000
 # Outputs other than messages that a `Match.type` can name.
 OUTPUT_TYPES: Final = ("finalize", "write", "sync")
+_HEX_PATTERN: Final = "^([0-9a-fA-F]{2})*$"
 
 Count = Annotated[int, Meta(ge=0, lt=1 << 31)]
 Milliseconds = Annotated[int, Meta(ge=0, le=86_400_000)]
@@ -137,21 +138,25 @@ class Submit(BaseRule, kw_only=True):
 
 
 class InjectionRule(BaseRule, kw_only=True):
-    """Derives messages from the first selected one, and sends them to `receivers` (None: all).
-
-    Network rules do not apply to the derived messages.
-    """
+    """Sends messages of its own to `receivers` (None: all). Network rules do not apply to them."""
 
     receivers: Nodes | None = None
     delay_ms: Milliseconds = 0
 
 
 class Corrupt(InjectionRule, kw_only=True):
-    """Sends a copy in which `delete_count` bytes at `offset` (modulo the length) become `insert`."""
+    """Copies the first selected message, with `insert` for `delete_count` bytes at `offset` (modulo size)."""
 
     offset: Count = 0
     delete_count: Count = 1
-    insert: Annotated[str, Meta(pattern="^([0-9a-fA-F]{2})*$", max_length=4096)] = ""
+    insert: Annotated[str, Meta(pattern=_HEX_PATTERN, max_length=4096)] = ""
+
+
+class Inject(InjectionRule, kw_only=True):
+    """Sends the hexadecimal `data` as a message from `sender`. Any output or a time can trigger it."""
+
+    sender: int
+    data: Annotated[str, Meta(pattern=_HEX_PATTERN)]
 
 
 class Reset(InjectionRule, kw_only=True):
@@ -166,7 +171,7 @@ class Forge(InjectionRule, kw_only=True):
 
 Rule = (
     Drop | Hold | Delay | Reorder | Duplicate | Partition | Crash | Pause | Skew | Submit | Corrupt | Forge
-    | Reset
+    | Reset | Inject
 )  # fmt: skip
 
 
@@ -202,9 +207,19 @@ def get_action(rule: Rule) -> str:
     return str(rule.__struct_config__.tag)
 
 
+def needs_message(rule: Rule) -> bool:
+    """Test whether `rule` acts on the message that it selects, so that nothing else can trigger it."""
+    return isinstance(rule, NetworkRule | Corrupt | Forge | Reset)
+
+
 def replace_rule(scenario: Scenario, index: int, rule: Rule) -> Scenario:
     """Return `scenario` with `rule` at `index`."""
     return structs.replace(scenario, rules=(*scenario.rules[:index], rule, *scenario.rules[index + 1 :]))
+
+
+def add_rules(scenario: Scenario, rules: Iterable[Rule]) -> Scenario:
+    """Return `scenario` with `rules` after its own."""
+    return structs.replace(scenario, rules=(*scenario.rules, *rules))
 
 
 def count_atoms(rules: Iterable[Rule]) -> int:

@@ -11,6 +11,7 @@ from forkhunt.model.scenario import (
     POWER_LOSSES,
     SCENARIO_VERSION,
     Crash,
+    Inject,
     InjectionRule,
     NetworkRule,
     Nodes,
@@ -19,6 +20,7 @@ from forkhunt.model.scenario import (
     Scenario,
     Submit,
     get_action,
+    needs_message,
 )
 
 
@@ -41,6 +43,8 @@ def validate_scenario(scenario: Scenario, protocol: Protocol) -> None:
             raise FieldError(("twins",), f"node {node} is not in byzantine")
     for index, rule in enumerate(scenario.rules):
         _validate_rule(rule, node_count + len(scenario.twins), protocol, ("rules", index))
+        if isinstance(rule, Inject):
+            _validate_sender(rule.sender, scenario, protocol, ("rules", index, "sender"))
 
 
 def validate_clients(scenario: Scenario, client_names: Collection[str]) -> None:
@@ -58,21 +62,27 @@ def _validate_rule(rule: Rule, instance_count: int, protocol: Protocol, path: Ke
     _validate_nodes(rule.at.senders, instance_count, (*path, "at", "senders"))
     if isinstance(rule, Reset) and not protocol.has_connections:
         raise FieldError((*path, "action"), f"protocol {protocol.name!r} has no connections to reset")
-    match_types = list(protocol.message_types)
+    match_types = [*protocol.message_types, *(() if needs_message(rule) else OUTPUT_TYPES)]
     if isinstance(rule, NetworkRule | InjectionRule):
         _validate_nodes(rule.receivers, instance_count, (*path, "receivers"))
+    elif isinstance(rule, Submit):
+        _validate_nodes((rule.node,), instance_count, (*path, "node"))
     else:
-        match_types += OUTPUT_TYPES
-        if isinstance(rule, Submit):
-            _validate_nodes((rule.node,), instance_count, (*path, "node"))
-        else:
-            _validate_nodes(rule.nodes, instance_count, (*path, "nodes"))
+        _validate_nodes(rule.nodes, instance_count, (*path, "nodes"))
     if isinstance(rule, Crash) and rule.torn_writes:
         _validate_torn_writes(rule, (*path, "torn_writes"))
     if rule.at.type is not None and rule.at.type not in match_types:
         raise FieldError(
             (*path, "at", "type"),
             f"a {get_action(rule)} rule cannot match {rule.at.type!r}; expected {', '.join(match_types)}",
+        )
+
+
+def _validate_sender(sender: int, scenario: Scenario, protocol: Protocol, path: KeyPath) -> None:
+    _validate_nodes((sender,), len(scenario.clients), path)
+    if not protocol.has_signatures and sender not in scenario.byzantine:
+        raise FieldError(
+            path, f"node {sender} is not in byzantine, and {protocol.name} messages have no signatures"
         )
 
 

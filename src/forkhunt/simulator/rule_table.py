@@ -50,8 +50,7 @@ def _create_masks(nodes: Nodes | None) -> tuple[int, int]:
 def is_timed(rule: Rule) -> bool:
     """Test whether a time, not an output, triggers `rule`."""
     at = rule.at
-    needs_message = isinstance(rule, model.NetworkRule | model.InjectionRule)
-    return not needs_message and (at.height, at.round, at.type, at.senders) == (None,) * 4
+    return not model.needs_message(rule) and (at.height, at.round, at.type, at.senders) == (None,) * 4
 
 
 def _get_effect(rule: Rule, transaction: bytes) -> _Effect:

@@ -7,7 +7,7 @@ import numpy as np
 
 from forkhunt.model.errors import InputError
 from forkhunt.model.protocol import Adversary, Message, Protocol
-from forkhunt.model.scenario import MAX_UINT64, Corrupt, Crash, Forge, Reset, Scenario
+from forkhunt.model.scenario import MAX_UINT64, Corrupt, Crash, Forge, Inject, Reset, Scenario
 from forkhunt.model.scenario_encoding import encode_genesis
 from forkhunt.runtimes.interface import Instance, Runtime
 from forkhunt.simulator import entries, state
@@ -138,7 +138,7 @@ class Run:
                 self._report_failure(subject, detail)
                 continue
             rule = self.scenario.rules[memory.rows["rule_index"][detail]]
-            if isinstance(rule, Corrupt | Forge | Reset):
+            if isinstance(rule, Corrupt | Forge | Inject | Reset):
                 self._inject(rule, detail, subject)
             elif isinstance(rule, Crash):
                 # Shadows go first, so that they have their files before their node's START.
@@ -244,24 +244,30 @@ class Run:
             if not entries.load_file(self.memory.states, node, file, get_address(content), len(content)):
                 return
 
-    def _inject(self, rule: Corrupt | Forge | Reset, row_index: int, record_index: int) -> None:
-        record = self.memory.records[record_index]
-        if isinstance(rule, Corrupt):
-            data = read_payload(record)
-            offset = rule.offset % (len(data) + 1)
-            corrupt = data[:offset] + bytes.fromhex(rule.insert) + data[offset + rule.delete_count :]
-            corrupt = corrupt[: self.memory["message_size"]]
-            if self.protocol.has_forged_signature(self.scenario, MessageHistory(self.memory), corrupt):
-                return
-            messages = [(int(record["node"]), corrupt)]
+    def _inject(self, rule: Corrupt | Forge | Inject | Reset, row_index: int, record_index: int) -> None:
+        if isinstance(rule, Forge):
+            messages = self._call_adversary(rule.forgery, read_message(self.memory.records[record_index]))
         elif isinstance(rule, Reset):
             # A host resets its connections to the sender of any invalid segment.
-            messages = [(int(record["node"]), b"")]
+            messages = [(int(self.memory.records[record_index]["node"]), b"")]
         else:
-            messages = self._call_adversary(rule.forgery, read_message(record))
+            sender, data = self._create_raw_message(rule, record_index)
+            data = data[: self.memory["message_size"]]
+            is_forged = self.protocol.has_forged_signature(self.scenario, MessageHistory(self.memory), data)
+            messages = [] if is_forged else [(sender, data)]
         for sender, data in messages:
             length = min(len(data), self.memory["message_size"])
             entries.inject_message(self.memory.states, row_index, sender, get_address(data), length)
+
+    def _create_raw_message(self, rule: Corrupt | Inject, record_index: int) -> tuple[int, bytes]:
+        if isinstance(rule, Inject):
+            return rule.sender, bytes.fromhex(rule.data)
+        record = self.memory.records[record_index]
+        data = read_payload(record)
+        offset = rule.offset % (len(data) + 1)
+        return int(record["node"]), data[:offset] + bytes.fromhex(rule.insert) + data[
+            offset + rule.delete_count :
+        ]
 
     def _call_adversary(self, forgery: Any, trigger: Message) -> list[tuple[int, bytes]]:
         if self._adversary is None:

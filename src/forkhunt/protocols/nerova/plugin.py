@@ -2,13 +2,17 @@
 
 from collections.abc import Iterator, Sequence
 from random import Random
+from typing import Final
 
 from msgspec import structs
 
-from forkhunt.model.protocol import Adversary, HeaderLayout, History, Message, PayloadFeatures, Protocol
-from forkhunt.model.scenario import Forge, Match, Nodes, Rule, Scenario, replace_rule
-from forkhunt.protocols.nerova.attack import forgeries, schedule
-from forkhunt.protocols.nerova.attack.adversary import Coalition, has_forged_signature
+from forkhunt.model.protocol import HeaderLayout, Message, PayloadFeatures
+from forkhunt.model.scenario import Nodes, Scenario
+from forkhunt.protocols.bft.forgery import BlockChoice
+from forkhunt.protocols.bft.forgery_generation import replace_proposal
+from forkhunt.protocols.bft.interface import ProposerChoice
+from forkhunt.protocols.bft.plugin import BftProtocol
+from forkhunt.protocols.nerova.attack.vote_codec import NerovaCodec
 from forkhunt.protocols.nerova.describe import evidence
 from forkhunt.protocols.nerova.describe.features import describe_payloads
 from forkhunt.protocols.nerova.describe.formatter import NerovaFormatter
@@ -17,36 +21,28 @@ from forkhunt.protocols.nerova.generate.genesis import generate_genesis
 from forkhunt.protocols.nerova.generate.mutation import mutate_payloads, renumber_payloads
 from forkhunt.protocols.nerova.generate.transactions import generate_transactions
 from forkhunt.protocols.nerova.inputs import genesis
-from forkhunt.protocols.nerova.inputs.forgery import BlockChoice, Forgery
 from forkhunt.protocols.nerova.ledger import transactions
+from forkhunt.protocols.nerova.ledger.prediction import predict_run
+from forkhunt.protocols.nerova.ledger.validators import choose_proposer
 from forkhunt.protocols.nerova.shrink.simplification import simplify_payloads
 from forkhunt.protocols.nerova.wire import codec
 from forkhunt.protocols.nerova.wire.daemon import NerovaDaemon
 
+# One seed in 3 meets a choice of the Byzantine nodes, so more choices make the seed search slow.
+_MAX_STEERED_COUNT: Final = 7
 
-def _list_forge_rules(scenario: Scenario) -> list[tuple[int, Forge]]:
-    return [(index, rule) for index, rule in enumerate(scenario.rules) if isinstance(rule, Forge)]
 
-
-class Nerova(Protocol):
+class Nerova(BftProtocol):
     """The stand-in protocol of spec/protocol.md."""
 
     name = "nerova"
     version = 1
     message_types = evidence.MESSAGE_TYPES
     header_layout = HeaderLayout(0, 1, 9, 14, (codec.PREVOTE, codec.PRECOMMIT))
-    round_steps = ("proposal", "prevote", "precommit")
     genesis_type = genesis.Genesis
     transaction_type = transactions.Transaction
-    forgery_type = Forgery
     daemon = NerovaDaemon()
     has_comparable_outputs = True
-
-    def get_fault_limit(self, total_weight: int) -> int:
-        return (total_weight - 1) // 3
-
-    def get_quorum(self, total_weight: int) -> int:
-        return 2 * total_weight // 3 + 1
 
     def get_initial_weights(self, scenario: Scenario) -> Sequence[int]:
         return genesis.get_initial_weights(scenario)
@@ -57,11 +53,32 @@ class Nerova(Protocol):
     def encode_transactions(self, scenario: Scenario) -> list[bytes]:
         return transactions.encode_transactions(scenario)
 
-    def create_adversary(self, scenario: Scenario, history: History) -> Adversary:
-        return Coalition(scenario, history).forge_messages
+    def create_codec(self, scenario: Scenario) -> NerovaCodec:
+        return NerovaCodec(scenario)
 
-    def has_forged_signature(self, scenario: Scenario, history: History, data: bytes) -> bool:
-        return has_forged_signature(scenario, history, data)
+    def get_proposer(self, scenario: Scenario, weights: Sequence[int], height: int, round_number: int) -> int:
+        seed = genesis.resolve_genesis(genesis.get_genesis(scenario), scenario.stakes).proposer_seed
+        return choose_proposer(seed, weights, height, round_number)
+
+    def predict_weights(self, scenario: Scenario, height: int) -> Sequence[int]:
+        blocks = predict_run(scenario).blocks[: max(0, height - 1)]
+        return blocks[-1].powers if blocks else genesis.get_initial_weights(scenario)
+
+    def steer_proposers(
+        self, scenario: Scenario, weights: Sequence[int], choices: Sequence[ProposerChoice]
+    ) -> Scenario:
+        options = genesis.get_genesis(scenario)
+        seed = genesis.resolve_genesis(options, scenario.stakes).proposer_seed
+        if choices := choices[: max(0, _MAX_STEERED_COUNT - len(options.proposers))]:
+            seed = genesis.find_proposer_seed(seed, tuple(weights), (*options.proposers, *choices))
+        # Earlier choices refer to the initial weights, so they can move the seed once more.
+        seed = genesis.resolve_genesis(
+            structs.replace(options, proposer_seed=seed), scenario.stakes
+        ).proposer_seed
+        return structs.replace(scenario, genesis=structs.replace(options, proposer_seed=seed))
+
+    def add_stake_shift(self, random: Random, scenario: Scenario, height: int) -> Scenario:
+        return stake_shifts.add_stake_shift(random, scenario, height)
 
     def describe_equivocation(self, first: Message, second: Message) -> str | None:
         if {len(first.data), len(second.data)} != {codec.VOTE_SIZE}:
@@ -92,41 +109,25 @@ class Nerova(Protocol):
         scenario = structs.replace(scenario, rules=(*scenario.rules, *rules))
         return self._carry_forged_transactions(stake_shifts.add_stake_shift_at_random(random, scenario))
 
-    def generate_forgery(self, random: Random, scenario: Scenario) -> Scenario:
-        return forgeries.generate_forgery(random, scenario)
-
-    def generate_schedule(self, random: Random, scenario: Scenario) -> Scenario:
-        return schedule.generate_schedule(random, scenario) if scenario.byzantine else scenario
-
     def replace_schedules(self, random: Random, scenario: Scenario) -> Scenario:
         cleared = structs.replace(genesis.get_genesis(scenario), proposers=())
-        scenario = structs.replace(scenario, genesis=cleared)
-        return schedule.plan_heights(random, scenario, [scenario.heights]) if scenario.byzantine else scenario
+        return super().replace_schedules(random, structs.replace(scenario, genesis=cleared))
 
     def choose_leader(self, scenario: Scenario, height: int, round_number: int, nodes: Nodes) -> Scenario:
-        return forgeries.add_rules(scenario, [], [genesis.ProposerChoice(height, round_number, nodes)])
+        options = genesis.get_genesis(scenario)
+        proposers = (*options.proposers, ProposerChoice(height, round_number, nodes))
+        return structs.replace(scenario, genesis=structs.replace(options, proposers=proposers))
 
-    def generate_small_mutation(self, random: Random, at: Match, receivers: Nodes) -> list[Rule]:
-        return [Forge(at=at, receivers=receivers, forgery=forgeries.generate_small_mutation(random, at))]
-
-    def mutate_payloads(self, random: Random, scenario: Scenario) -> Scenario:
-        forge_rules = _list_forge_rules(scenario)
-        if random.random() * len(scenario.rules) < len(forge_rules):
-            index, rule = random.choice(forge_rules)
-            forgery = forgeries.mutate_forgery(random, rule.forgery)
-            return replace_rule(scenario, index, structs.replace(rule, forgery=forgery))
+    def mutate_workload(self, random: Random, scenario: Scenario) -> Scenario:
         return self._carry_forged_transactions(mutate_payloads(random, scenario))
 
     def simplify_payloads(self, scenario: Scenario) -> Iterator[Scenario]:
         yield from simplify_payloads(scenario)
-        yield from forgeries.simplify_forgeries(scenario)
+        yield from super().simplify_payloads(scenario)
 
     def describe_payloads(self, scenario: Scenario) -> PayloadFeatures:
         features = describe_payloads(scenario)
-        forged = {
-            index: forgeries.describe_forgery(rule.forgery) for index, rule in _list_forge_rules(scenario)
-        }
-        return features._replace(by_rule=features.by_rule | forged)
+        return features._replace(by_rule=features.by_rule | super().describe_payloads(scenario).by_rule)
 
     def renumber_payloads(self, scenario: Scenario, new_indexes: Sequence[int]) -> Scenario:
         return renumber_payloads(scenario, new_indexes)
@@ -148,5 +149,5 @@ class Nerova(Protocol):
         planned = {choice.height for choice in genesis.get_genesis(scenario).proposers}
         for height in transactions.get_forged_heights(scenario):
             if height not in planned:
-                scenario = forgeries.replace_proposal(scenario, height, BlockChoice(variant=1))
+                scenario = replace_proposal(self, scenario, height, BlockChoice(variant=1))
         return scenario

@@ -13,7 +13,7 @@ from msgspec import structs
 
 from forkhunt.model.groups import sort_nodes
 from forkhunt.model.protocol import Protocol
-from forkhunt.model.scenario import Nodes, Rule, Scenario, Submit
+from forkhunt.model.scenario import Inject, Nodes, Rule, Scenario, Submit
 
 _NODE_FIELDS = ("receivers", "nodes")
 
@@ -111,6 +111,8 @@ def merge_nodes(
         if isinstance(rule, Submit):
             changes["node"] = instances.get(rule.node, new_indexes[rule.node % len(new_indexes)])
             senders = (changes["node"],) if senders == () else senders
+        if isinstance(rule, Inject):
+            changes["sender"] = new_indexes[rule.sender]
         if senders == () or () in changes.values():
             return None
         return structs.replace(rule, at=structs.replace(rule.at, senders=senders), **changes)

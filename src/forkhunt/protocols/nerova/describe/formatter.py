@@ -5,12 +5,12 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from typing import Any, Final
 
-from forkhunt.model.formatter import Formatter, format_bytes, format_nodes
+from forkhunt.model.formatter import format_bytes, format_nodes
 from forkhunt.model.protocol import History, Protocol
 from forkhunt.model.scenario import Scenario
+from forkhunt.protocols.bft.formatter import BftFormatter
 from forkhunt.protocols.nerova.describe import evidence
 from forkhunt.protocols.nerova.inputs.addresses import MAX_ACCOUNT_INDEX, list_addresses
-from forkhunt.protocols.nerova.inputs.forgery import BlockChoice, ForgedProposal, ForgedVotes, VoteList
 from forkhunt.protocols.nerova.inputs.genesis import get_genesis, get_node_keys, resolve_genesis
 from forkhunt.protocols.nerova.ledger.model import Ledger
 from forkhunt.protocols.nerova.wire import codec
@@ -31,7 +31,7 @@ _ID_SIZE: Final = len(codec.NIL)
 _MAX_LISTED_COUNT: Final = 6
 
 
-class NerovaFormatter(Formatter):
+class NerovaFormatter(BftFormatter):
     """Blocks are named by the first 4 bytes of their ids, and addresses as in scenario files."""
 
     def __init__(self, protocol: Protocol, scenario: Scenario) -> None:
@@ -82,23 +82,6 @@ class NerovaFormatter(Formatter):
         fields += [f"memo of {len(transaction.memo)} bytes"] * bool(transaction.memo)
         steps = ", then ".join(map(self._format_step, transaction.steps))
         return f"[{self._format_address(transaction.sender)} {steps}; {', '.join(fields)}]"
-
-    def format_forgery(self, forgery: Any) -> str:
-        if isinstance(forgery, ForgedVotes):
-            text = f"{' and '.join(f'{name}s' for name in forgery.types)} for {_format_choice(forgery.block)}"
-            text += _format_padding("", VoteList(forgery.padding))
-        elif isinstance(forgery, ForgedProposal):
-            text = f"a proposal of {_format_choice(forgery.block)}"
-            text += f", valid round {forgery.valid_round}" * (forgery.valid_round is not None)
-            text += _format_padding("justification ", forgery.justification)
-            text += ", in the true proposer's name" * forgery.impersonates
-        else:
-            text = f"a catch-up batch with {_format_choice(forgery.block)}"
-            text += _format_padding("certificate ", forgery.certificate)
-            text += f", after {forgery.earlier_count} real commits" * bool(forgery.earlier_count)
-            text += f", before {forgery.later_count} descendants" * bool(forgery.later_count)
-        text += f", for round {forgery.round}" * (forgery.round is not None)
-        return text + f", at height {forgery.height_offset:+}" * bool(forgery.height_offset)
 
     def format_value(self, value: bytes) -> str:
         return f"{_format_block_id(value[:_ID_SIZE])}, state root {value[_ID_SIZE:][:4].hex()}"
@@ -231,23 +214,6 @@ def _format_number(value: int) -> str:
         if abs(distance := value - (1 << exponent)) < 1 << 16:
             return f"2^{exponent}" + f"{distance:+}" * bool(distance)
     return str(value)
-
-
-def _format_choice(choice: BlockChoice | None) -> str:
-    if choice is None:
-        return "nil"
-    text = "the round's block" if choice.round is None else f"the block of round {choice.round}"
-    text = f"variant {choice.variant} of {text}" if choice.variant else text
-    text += f", invalid ({choice.defect})" * (choice.defect != "none")
-    if choice.parent_votes is not None:
-        text += _format_padding("parent certificate ", choice.parent_votes) or ", another parent certificate"
-    return text
-
-
-def _format_padding(subject: str, votes: VoteList) -> str:
-    if votes.padding == "none":
-        return ""
-    return f", {subject}padded{' in front' * votes.padding_first} ({votes.padding.replace('_', ' ')})"
 
 
 def _join_first(items: Sequence[str]) -> str:

@@ -8,7 +8,8 @@ import numpy as np
 from msgspec import Meta
 
 from forkhunt.model.errors import InputError
-from forkhunt.model.scenario import EPOCH_MS, MAX_NODES, MAX_UINT64, Count, Nodes, Record, Scenario
+from forkhunt.model.scenario import EPOCH_MS, MAX_NODES, MAX_UINT64, Record, Scenario
+from forkhunt.protocols.bft.interface import ProposerChoice
 from forkhunt.protocols.nerova.inputs.addresses import AddressStyle, list_addresses, resolve_address
 from forkhunt.protocols.nerova.inputs.quantities import Quantity, evaluate_quantity
 from forkhunt.protocols.nerova.ledger.validators import choose_powers
@@ -36,19 +37,11 @@ class Account(Record, frozen=True):
     exists: bool = True
 
 
-class ProposerChoice(Record, frozen=True):
-    """Asks that the proposer of (`height`, `round`) be one of `nodes`, under the initial weights."""
-
-    height: Count
-    round: Count
-    nodes: Nodes
-
-
 class Genesis(Record, frozen=True):
     """Every node and the first `account_count` ordinary accounts are funded, unless `accounts` differs.
 
-    `proposer_seed` is where the search for `proposers` starts. Of two `accounts` entries for one
-    address, the first counts.
+    `proposer_seed` is where the search for `proposers`, under the initial weights, starts. Of two
+    `accounts` entries for one address, the first counts.
     """
 
     chain_id: Quantity = 0

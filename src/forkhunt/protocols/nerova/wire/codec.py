@@ -22,6 +22,7 @@ BLOCKS: Final = 6
 NIL: Final = bytes(16)
 NO_ROUND: Final = 0xFFFFFFFF
 
+SIGNATURE_SIZE: Final = 8
 VOTE_SIZE: Final = 38
 MAX_ADDRESS_SIZE: Final = 32
 MAX_MESSAGE_SIZE: Final = 65_536
@@ -224,12 +225,19 @@ def sign_message(unsigned: bytes, key: int) -> bytes:
 
 def has_valid_signature(message: bytes, key: int) -> bool:
     """Tell whether `message` ends with the signature of `key`."""
-    return sign_message(message[:-8], key) == message
+    return sign_message(message[:-SIGNATURE_SIZE], key) == message
+
+
+def encode_unsigned_vote(
+    vote_type: int, height: int, round_number: int, signer: int, block_id: bytes
+) -> bytes:
+    """Encode a vote without its signature."""
+    return _UNSIGNED_VOTE.pack(vote_type, height, round_number, signer, block_id)
 
 
 def encode_vote(vote: Vote, key: int) -> bytes:
     """Encode `vote`, signed with `key`."""
-    unsigned = _UNSIGNED_VOTE.pack(vote.type, vote.height, vote.round, vote.signer, vote.block_id)
+    unsigned = encode_unsigned_vote(vote.type, vote.height, vote.round, vote.signer, vote.block_id)
     return sign_message(unsigned, key)
 
 
@@ -279,16 +287,20 @@ def decode_block(data: bytes) -> Block:
     return decode_whole(_read_block, data)
 
 
-def encode_proposal(proposal: Proposal, key: int) -> bytes:
-    """Encode `proposal`, signed with `key`."""
-    return sign_message(
+def encode_unsigned_proposal(proposal: Proposal) -> bytes:
+    """Encode `proposal` without its signature."""
+    return (
         encode_header(PROPOSAL, proposal.height, proposal.round)
         + bytes([proposal.signer])
         + encode_uint32(proposal.valid_round)
         + encode_list(proposal.justification)
-        + encode_bytes(proposal.block),
-        key,
+        + encode_bytes(proposal.block)
     )
+
+
+def encode_proposal(proposal: Proposal, key: int) -> bytes:
+    """Encode `proposal`, signed with `key`."""
+    return sign_message(encode_unsigned_proposal(proposal), key)
 
 
 def _read_proposal(reader: Reader) -> Proposal:

@@ -9,47 +9,27 @@ from typing import Final
 from msgspec import structs
 
 from forkhunt.model.groups import get_honest_nodes, shuffle_nodes
-from forkhunt.model.scenario import Drop, Match, Rule, Scenario, Submit
-from forkhunt.protocols.nerova.attack.forgeries import add_rules
-from forkhunt.protocols.nerova.attack.round_planner import RoundKind, RoundPlanner
-from forkhunt.protocols.nerova.generate.stake_shifts import add_stake_shift
-from forkhunt.protocols.nerova.inputs.genesis import (
-    ProposerChoice,
-    find_proposer_seed,
-    get_genesis,
-    get_initial_weights,
-    resolve_genesis,
-)
-from forkhunt.protocols.nerova.ledger.prediction import predict_run
-from forkhunt.protocols.nerova.ledger.validators import choose_proposer
+from forkhunt.model.scenario import Drop, Match, Rule, Scenario, Submit, add_rules
+from forkhunt.protocols.bft.interface import BftInterface, ProposerChoice
+from forkhunt.protocols.bft.round_planner import RoundKind, RoundPlanner
 
-# A failed round lasts about this long, plus the same for each earlier round (spec section 8.2).
-_ROUND_MS: Final = 1000
-_ROUND_GROWTH_MS: Final = 400
 _MAX_IDLE_ROUNDS: Final = 2
-# One seed in 3 meets a choice of the Byzantine nodes, so more choices make the seed search slow.
-_MAX_CHOICES: Final = 7
 _STAKE_SHIFT_SHARE: Final = 0.3
 # A round costs the square of the node count, so a call plans up to this many nodes' worth of heights.
 _NODE_BUDGET: Final = 48
 
 
-def _predict_weights(scenario: Scenario, height: int) -> tuple[int, ...]:
-    blocks = predict_run(scenario).blocks[: max(0, height - 1)]
-    return blocks[-1].powers if blocks else get_initial_weights(scenario)
-
-
 def _generate_script(random: Random) -> list[RoundKind]:
     """Return rounds that leave locks behind, one that decides, and one that contests the decision."""
-    earlier: tuple[RoundKind, ...] = ("near", "near", "near", "near", "idle")
-    deciding: tuple[RoundKind, ...] = ("commit", "split", "near", "decoy")
+    earlier: tuple[RoundKind, ...] = ("below_quorum", "below_quorum", "below_quorum", "below_quorum", "idle")
+    deciding: tuple[RoundKind, ...] = ("commit", "split", "below_quorum", "equivocation")
     script = random.choices(earlier, k=random.choices((0, 1, 2), (5, 3, 2))[0])
     script += random.choices(deciding, (10, 5, 3, 1))
-    if script[-1] == "decoy":
+    if script[-1] == "equivocation":
         return script
     if script[-1] == "commit" and random.random() < 0.2:
         script.append("idle")
-    return [*script, "overturn"]
+    return [*script, "conflicting_proposal"]
 
 
 def _order_nodes(
@@ -67,25 +47,20 @@ def _order_nodes(
     return order
 
 
-def _fix_proposer_seed(
-    scenario: Scenario, scripts: Mapping[int, Sequence[RoundKind]]
-) -> tuple[Scenario, int]:
+def _steer_proposers(
+    protocol: BftInterface, scenario: Scenario, scripts: Mapping[int, Sequence[RoundKind]]
+) -> Scenario:
     """Choose a seed that gives the Byzantine nodes as many as possible of the rounds that need them."""
-    genesis = get_genesis(scenario)
-    weights = _predict_weights(scenario, next(iter(scripts)))
+    weights = protocol.predict_weights(scenario, next(iter(scripts)))
     choices = [
         ProposerChoice(height, round_number, scenario.byzantine)
         for height, script in scripts.items()
-        if _predict_weights(scenario, height) == weights
+        if protocol.predict_weights(scenario, height) == weights
         for round_number, kind in enumerate(script)
-        if kind in ("split", "decoy", "overturn") or (kind == "commit" and round_number > 1)
+        if kind in ("split", "equivocation", "conflicting_proposal")
+        or (kind == "commit" and round_number > 1)
     ]
-    seed = resolve_genesis(genesis, scenario.stakes).proposer_seed
-    if choices := choices[: max(0, _MAX_CHOICES - len(genesis.proposers))]:
-        seed = find_proposer_seed(seed, weights, (*genesis.proposers, *choices))
-    # Earlier choices refer to the initial weights, so they can move the seed once more.
-    seed = resolve_genesis(structs.replace(genesis, proposer_seed=seed), scenario.stakes).proposer_seed
-    return structs.replace(scenario, genesis=structs.replace(genesis, proposer_seed=seed)), seed
+    return protocol.steer_proposers(scenario, weights, choices)
 
 
 def _align_clients(scenario: Scenario, planner: RoundPlanner) -> Scenario:
@@ -102,33 +77,50 @@ def _align_clients(scenario: Scenario, planner: RoundPlanner) -> Scenario:
     )
 
 
-def plan_heights(random: Random, scenario: Scenario, heights: Sequence[int]) -> Scenario:
+def plan_heights(
+    random: Random, protocol: BftInterface, scenario: Scenario, heights: Sequence[int]
+) -> Scenario:
     """Add a schedule at each of `heights`. `scenario` has Byzantine nodes."""
     scripts = {height: _generate_script(random) for height in heights}
-    scenario, seed = _fix_proposer_seed(scenario, scripts)
+    scenario = _steer_proposers(protocol, scenario, scripts)
     rules: list[Rule] = []
     proposers: list[ProposerChoice] = []
     for height, script in scripts.items():
-        weights = _predict_weights(scenario, height)
-        earlier_weights = _predict_weights(scenario, height - 2)
+        weights = protocol.predict_weights(scenario, height)
+        earlier_weights = protocol.predict_weights(scenario, height - 2)
         has_shifted = weights != earlier_weights
         order = _order_nodes(random, scenario, weights, earlier_weights)
-        planner = RoundPlanner(random, scenario, height, weights, order, has_shifted=has_shifted)
+        planner = RoundPlanner(
+            random,
+            scenario,
+            height,
+            weights,
+            order,
+            quorum_weight=protocol.get_quorum(sum(weights)),
+            has_shifted=has_shifted,
+        )
         if height == heights[0] and random.random() < (0.6 if has_shifted else 0.15):
             scenario = _align_clients(scenario, planner)
         for kind in script:
             for _ in range(1 + _MAX_IDLE_ROUNDS):
-                if planner.plan_round(kind, choose_proposer(seed, weights, height, planner.round)):
+                if planner.plan_round(kind, protocol.get_proposer(scenario, weights, height, planner.round)):
                     break
-        duration_ms = sum(_ROUND_MS + _ROUND_GROWTH_MS * earlier for earlier in range(planner.round))
-        rules += (
-            Drop(at=Match(height, senders=scenario.byzantine), duration_ms=duration_ms - _ROUND_MS // 2),
-            Drop(at=Match(height, type="blocks"), duration_ms=duration_ms - _ROUND_MS),
-            *planner.rules,
+        duration_ms = sum(
+            protocol.round_ms + protocol.round_growth_ms * earlier for earlier in range(planner.round)
         )
+        rules += (
+            Drop(
+                at=Match(height, senders=scenario.byzantine), duration_ms=duration_ms - protocol.round_ms // 2
+            ),
+        )
+        if "blocks" in protocol.message_types:
+            rules.append(Drop(at=Match(height, type="blocks"), duration_ms=duration_ms - protocol.round_ms))
+        rules += planner.rules
         # The seed already meets them. They keep the proposers when minimization shrinks the cluster.
-        proposers += planner.proposers if weights == get_initial_weights(scenario) else ()
-    return add_rules(scenario, rules, proposers)
+        proposers += planner.proposers if weights == protocol.get_initial_weights(scenario) else ()
+    for choice in proposers:
+        scenario = protocol.choose_leader(scenario, choice.height, choice.round, choice.nodes)
+    return add_rules(scenario, rules)
 
 
 def _choose_height(random: Random, scenario: Scenario) -> int:
@@ -139,20 +131,24 @@ def _choose_height(random: Random, scenario: Scenario) -> int:
     return random.randint(1, scenario.heights)
 
 
-def generate_schedule(random: Random, scenario: Scenario) -> Scenario:
+def generate_schedule(random: Random, protocol: BftInterface, scenario: Scenario) -> Scenario:
     """Add schedules at some heights, sometimes right after a stake shift. `scenario` has Byzantine nodes."""
     candidates = [
         _choose_height(random, scenario) for _ in range(max(1, _NODE_BUDGET // len(scenario.stakes)))
     ]
     if scenario.heights > 2 and random.random() < _STAKE_SHIFT_SHARE:
         height = random.randint(1, scenario.heights - 2)
-        scenario = add_stake_shift(random, scenario, height)
+        scenario = protocol.add_stake_shift(random, scenario, height)
         candidates[0] = min(height + random.choice((1, 2, 2, 2, 2, 3)), scenario.heights)
     # The node that decides first starts the next height early, which would fire that height's rules.
-    used = {rule.at.height for rule in scenario.rules if isinstance(rule, Drop) and rule.at.type == "blocks"}
+    used = {
+        rule.at.height
+        for rule in scenario.rules
+        if isinstance(rule, Drop) and rule.at == Match(rule.at.height, senders=scenario.byzantine)
+    }
     heights = []
     for height in candidates:
         if used.isdisjoint((height - 1, height, height + 1)):
             used.add(height)
             heights.append(height)
-    return plan_heights(random, scenario, heights) if heights else scenario
+    return plan_heights(random, protocol, scenario, heights) if heights else scenario

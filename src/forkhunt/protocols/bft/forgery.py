@@ -4,11 +4,11 @@ A forgery applies at the height of the message that triggers it, plus `height_of
 None means that message's round.
 """
 
-from typing import Annotated, Literal
+from typing import Annotated, Final, Literal, get_args
 
 from msgspec import Meta
 
-from forkhunt.model.scenario import Record
+from forkhunt.model.scenario import Forge, Record, Scenario
 
 Round = Annotated[int, Meta(ge=0, le=0xFFFFFFFF)]
 VoteType = Literal["prevote", "precommit"]
@@ -85,3 +85,10 @@ class ForgedBlocks(BaseForgery, tag="blocks", kw_only=True):
 
 
 Forgery = ForgedVotes | ForgedProposal | ForgedBlocks
+
+PADDINGS: Final[tuple[Padding, ...]] = get_args(Padding)[1:]
+
+
+def list_forge_rules(scenario: Scenario) -> dict[int, Forge]:
+    """Return the rules that forge, by index."""
+    return {index: rule for index, rule in enumerate(scenario.rules) if isinstance(rule, Forge)}

@@ -1,14 +1,15 @@
-"""Generates, mutates, simplifies and describes single forgeries."""
+"""Generates and mutates single forgeries."""
 
-from collections.abc import Iterator
 from random import Random
 from typing import Any, Final, get_args
 
 from msgspec import structs
 
 from forkhunt.model.groups import get_honest_nodes, shuffle_nodes, sort_nodes
-from forkhunt.model.scenario import Drop, Forge, Match, Nodes, Record, Rule, Scenario, replace_rule
-from forkhunt.protocols.nerova.inputs.forgery import (
+from forkhunt.model.protocol import Schedules
+from forkhunt.model.scenario import Drop, Forge, Match, Nodes, Rule, Scenario, add_rules
+from forkhunt.protocols.bft.forgery import (
+    PADDINGS,
     BlockChoice,
     Defect,
     ForgedBlocks,
@@ -19,22 +20,12 @@ from forkhunt.protocols.nerova.inputs.forgery import (
     VoteList,
     VoteType,
 )
-from forkhunt.protocols.nerova.inputs.genesis import ProposerChoice, get_genesis
+from forkhunt.protocols.bft.interface import BftInterface
 
-PADDINGS: Final[tuple[Padding, ...]] = get_args(Padding)[1:]
 _DEFECTS: Final[tuple[Defect, ...]] = get_args(Defect)[1:]
 _VOTE_PADDINGS: Final[tuple[Padding, ...]] = ("none", "repeated", *PADDINGS)
 # Rounds that a small table or a narrow integer could confuse with round 0.
 _FAR_ROUNDS: Final = (1, 1, 1, 2, 4, 8, 16, 64, 256, 512, 1 << 16)
-# Simplifying a position would only move a forgery, and a block is simplified with all its users.
-_FIXED_FIELDS: Final = ("round", "types", "block")
-
-
-def add_rules(scenario: Scenario, rules: list[Rule], proposers: list[ProposerChoice]) -> Scenario:
-    """Return `scenario` with more rules, and with the proposers that they need."""
-    genesis = get_genesis(scenario)
-    genesis = structs.replace(genesis, proposers=(*genesis.proposers, *proposers))
-    return structs.replace(scenario, genesis=genesis, rules=(*scenario.rules, *rules))
 
 
 def generate_vote_list(random: Random) -> VoteList:
@@ -49,11 +40,11 @@ def generate_block(random: Random, round_number: int | None, defect_probability:
     return BlockChoice(round_number, random.choice((1, 2, 2)), parent_votes, defect)
 
 
-def replace_proposal(scenario: Scenario, height: int, block: BlockChoice) -> Scenario:
+def replace_proposal(protocol: Schedules, scenario: Scenario, height: int, block: BlockChoice) -> Scenario:
     """Make a Byzantine node the first proposer of `height`, and have it propose `block`."""
     at = Match(height, 0, "proposal", scenario.byzantine)
     rules: list[Rule] = [Drop(at=at, duration_ms=500), Forge(at=at, forgery=ForgedProposal(block=block))]
-    return add_rules(scenario, rules, [ProposerChoice(height, 0, scenario.byzantine)])
+    return add_rules(protocol.choose_leader(scenario, height, 0, scenario.byzantine), rules)
 
 
 def _choose_receivers(random: Random, scenario: Scenario) -> Nodes:
@@ -78,17 +69,16 @@ def _generate_flood(random: Random, block: BlockChoice, offset: int) -> list[For
     return [*between, votes] * 2
 
 
-def generate_forgery(random: Random, scenario: Scenario) -> Scenario:
+def generate_forgery(random: Random, protocol: BftInterface, scenario: Scenario) -> Scenario:
     """Add one self-contained forgery: a proposal, a catch-up batch, or a block with votes."""
     height = random.randint(1, scenario.heights)
     kind = random.random()
     if kind < 0.3:
-        return replace_proposal(scenario, height, generate_block(random, None, 0.8))
+        return replace_proposal(protocol, scenario, height, generate_block(random, None, 0.8))
     receivers = _choose_receivers(random, scenario)
     block = generate_block(random, 0, 0.15)
     rules: list[Rule] = []
-    proposers = []
-    if kind < 0.7:
+    if kind < 0.7 and "blocks" in protocol.message_types:
         at = Match(height, 0, random.choice(("proposal", "prevote", "precommit")))
         forgery = ForgedBlocks(
             block=block,
@@ -112,8 +102,8 @@ def generate_forgery(random: Random, scenario: Scenario) -> Scenario:
         flood = _generate_flood(random, block, offset) if random.random() < 0.4 else []
         rules += [Forge(at=at, receivers=receivers, forgery=forgery) for forgery in (proposal, votes, *flood)]
         if random.random() < 0.7:
-            proposers.append(ProposerChoice(height, 0, scenario.byzantine))
-    return add_rules(scenario, rules, proposers)
+            scenario = protocol.choose_leader(scenario, height, 0, scenario.byzantine)
+    return add_rules(scenario, rules)
 
 
 def mutate_forgery(random: Random, forgery: Forgery) -> Forgery:
@@ -136,42 +126,6 @@ def mutate_forgery(random: Random, forgery: Forgery) -> Forgery:
     return structs.replace(forgery, **{name: choices[name]})
 
 
-def _simplify_record(record: Record) -> Iterator[Any]:
-    """Yield variants of a forgery, or of a part of one, with one field nearer to its default."""
-    default = type(record)()
-    for name in record.__struct_fields__:
-        value = getattr(record, name)
-        if name in _FIXED_FIELDS or value == getattr(default, name):
-            continue
-        if isinstance(value, Record):
-            simpler = list(_simplify_record(value))
-            if name == "parent_votes":
-                simpler.insert(0, None)
-        else:
-            simpler = [getattr(default, name), *([1] if type(value) is int and value > 1 else [])]
-            # Several paddings can expose one bug, and the first that does is its normal form.
-            simpler += PADDINGS[: PADDINGS.index(value)] if name == "padding" else ()
-        yield from (structs.replace(record, **{name: variant}) for variant in simpler)
-
-
-def simplify_forgeries(scenario: Scenario) -> Iterator[Scenario]:
-    """Yield variants with one simpler forgery, or one simpler block in all the forgeries that share it."""
-    rules = {index: rule for index, rule in enumerate(scenario.rules) if isinstance(rule, Forge)}
-    for block in dict.fromkeys(rule.forgery.block for rule in rules.values() if rule.forgery.block):
-        # A padded certificate or a defect is often only a way to get a second block.
-        plain = [BlockChoice(block.round, 3)] if block.parent_votes or block.defect != "none" else []
-        for simpler in (*plain, *_simplify_record(block)):
-            variant = scenario
-            for index, rule in rules.items():
-                if rule.forgery.block == block:
-                    forgery = structs.replace(rule.forgery, block=simpler)
-                    variant = replace_rule(variant, index, structs.replace(rule, forgery=forgery))
-            yield variant
-    for index, rule in rules.items():
-        for forgery in _simplify_record(rule.forgery):
-            yield replace_rule(scenario, index, structs.replace(rule, forgery=forgery))
-
-
 def generate_small_mutation(random: Random, at: Match) -> Forgery:
     """Return the message `at` with its round or height off by one, or with another value."""
     round_number = at.round or 0
@@ -192,25 +146,3 @@ def generate_small_mutation(random: Random, at: Match) -> Forgery:
         )
     vote_type: VoteType = "prevote" if at.type == "prevote" else "precommit"
     return ForgedVotes(round=round_number, height_offset=height_offset, types=(vote_type,), block=block)
-
-
-def describe_forgery(forgery: Forgery) -> frozenset[str]:
-    """Return what is invalid in `forgery`. Equivocation and selective sending are only a schedule."""
-    vote_lists = {"parent certificate": forgery.block and forgery.block.parent_votes}
-    features = set()
-    match forgery:
-        case ForgedVotes():
-            vote_lists["votes"] = VoteList(forgery.padding)
-        case ForgedProposal():
-            vote_lists["justification"] = forgery.justification if forgery.valid_round is not None else None
-            features |= {"impersonated proposal"} if forgery.impersonates else set()
-            features |= {"forged valid round"} if forgery.valid_round is not None else set()
-        case ForgedBlocks():
-            vote_lists["catch-up certificate"] = forgery.certificate
-            features |= {"forged catch-up"}
-    for name, vote_list in vote_lists.items():
-        if vote_list and vote_list.padding != "none":
-            features |= {f"{name} padded", f"{name} padded: {vote_list.padding}"}
-    if forgery.block and forgery.block.defect != "none":
-        features.add(f"invalid block: {forgery.block.defect}")
-    return frozenset(features)

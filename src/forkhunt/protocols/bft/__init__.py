@@ -1,0 +1,1 @@
+"""What round-based BFT protocols share (docs/adding-a-protocol.md)."""
