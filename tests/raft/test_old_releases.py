@@ -4,8 +4,11 @@ import pytest
 
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
 from forkhunt.files.loading import load_scenario
-from forkhunt.model.scenario_codec import decode_scenario
+from forkhunt.model.scenario import Crash, Match, Scenario, Submit
+from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.model.work import ExploreRequest, RecheckRequest, SearchOptions
+from forkhunt.protocols.raft.commands import Change
+from forkhunt.protocols.raft.genesis import Genesis
 
 RELEASES = CLIENTS_DIRECTORY / "raft" / "releases"
 
@@ -55,3 +58,27 @@ def test_follower_that_applies_a_removal_again_forks_before_0_6_0(load_release, 
 
     assert bool(result.divergences) == is_diverging
     assert (result.ending, len(result.fired_rules)) == ("finished", 7)
+
+
+def test_node_that_follows_both_branches_of_a_fork_is_not_reported(load_release):
+    engine = load_release("raft-0.4.2")
+    scenario = Scenario(
+        version=1,
+        protocol="raft",
+        seed=3595739911039696360,
+        heights=8,
+        clients=("rust", "rust", "rust", "go", "rust"),
+        stakes=(1,) * 5,
+        genesis=Genesis(
+            voters=(0, 3), spares=(4,), first_candidate=3, snapshot_interval=1, window=2, max_inflight=1
+        ),
+        rules=(
+            Submit(at=Match(5, type="finalize"), node=3, transaction=Change(4, "voter")),
+            Crash(at=Match(8, type="finalize"), nodes=(0, 3), down_ms=800),
+        ),
+    )
+    assert "go" in [found.client for found in engine.simulator.run(scenario).contradictions]
+
+    result = engine.run_scenarios([encode_scenario(scenario)], ())
+    assert len(result.candidates) == 1
+    assert result.reports == ()

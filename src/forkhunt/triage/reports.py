@@ -55,7 +55,10 @@ def _list_evident_reports(result: RunResult) -> Iterator[tuple[KnownReport, Evid
     for failure in result.failures:
         first_line = failure.message.partition("\n")[0]
         yield KnownReport("client_failure", f"{failure.client}: {first_line}", failure.client), failure
-    for finalization in result.contradictions[:1]:
+    # After a fork, a correct node that restarts can follow the other branch. The finding names the cause.
+    fork_heights = [fork.height for fork in (*result.divergences, *result.over_budget_forks)]
+    unexplained = [each for each in result.contradictions if all(each.height < h for h in fork_heights)]
+    for finalization in unexplained[:1]:
         yield KnownReport("self_contradiction", finalization.client, finalization.client), finalization
     for equivocation in result.equivocations:
         yield KnownReport("equivocation", equivocation.client, equivocation.client), equivocation
