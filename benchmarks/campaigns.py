@@ -6,9 +6,10 @@ import sys
 from pathlib import Path
 
 
-def run_campaign(path: Path, directory: Path, *options: object) -> dict:
-    """Return the JSON report of `forkhunt run`, whatever its verdict."""
-    command = [sys.executable, "-m", "forkhunt", "run", path, "--data-dir", directory, *options, "--json"]
+def run_campaign(path: Path, directory: Path, *options: object, executable: Path | None = None) -> dict:
+    """Return the JSON report of `forkhunt run`, whatever its verdict. `executable` overrides ours."""
+    program = [executable] if executable else [sys.executable, "-m", "forkhunt"]
+    command = [*program, "run", path, "--data-dir", directory, *options, "--json"]
     process = subprocess.run(list(map(str, command)), capture_output=True, text=True, check=False)
     report = json.loads(process.stdout)
     if "verdict" not in report:

@@ -8,8 +8,8 @@ from typing import Final
 from msgspec import Struct
 from tree_sitter import Node, Parser
 
-from benchmarks.mutants.languages import LANGUAGES, REPOSITORY_ROOT
-from benchmarks.mutants.operators import OPERATORS, get_text
+from .languages import LANGUAGES, REPOSITORY_ROOT
+from .operators import OPERATORS, get_text
 
 _FUNCTION_TYPES: Final = (
     "function_definition",
@@ -54,6 +54,13 @@ def _walk_tree(node: Node, function: str | None) -> Iterator[tuple[Node, str | N
     yield node, function
     for child in node.children:
         yield from _walk_tree(child, function)
+
+
+def list_functions(client: str, source: bytes) -> Iterator[tuple[str, str]]:
+    """Yield the name and the text of each function in `source`."""
+    for node, _ in _walk_tree(Parser(LANGUAGES[client].grammar).parse(source).root_node, None):
+        if node.type in _FUNCTION_TYPES:
+            yield _get_function_name(node), get_text(node)
 
 
 def list_mutants(client: str, file: str, source: bytes) -> Iterator[Mutant]:

@@ -6,7 +6,7 @@ from typing import Final
 
 from tree_sitter import Node
 
-from benchmarks.mutants.languages import ClientLanguage
+from .languages import ClientLanguage
 
 # The node to replace, and its replacement.
 Edits = Iterator[tuple[Node, str]]
