@@ -65,7 +65,7 @@ The classes are model-labelled, from reading the code.
 
 So no listed line is reachable on correct builds, and that flatters the search. Against builds without optimization, on
 142 corpus entries, the optimized builds listed 26 of the 47 unexecuted core lines. 20 had no instruction of their own, and
-1 counted as executed. These of the 20 are reachable:
+1 counted as executed. At least these of the 20 are reachable (3 in C were not read):
 
 - c/core/catch_up.c 23: a BLOCKS message that would exceed 65,536 bytes.
 - c/core/catch_up.c 35: a commit whose block does not decode.
