@@ -21,6 +21,7 @@ _LISTENER_DESCRIPTOR: Final = 3
 MEMORY_LIMIT: Final = 2 << 30
 # MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE. RLIMIT_DATA does not count shared mappings.
 MAP_FLAGS: Final = 0x4012
+ARCH_SET_CPUID: Final = 0x1012
 
 _HANDLED_SIGNALS: Final = (
     signal.SIGSYS,
@@ -67,6 +68,7 @@ def _encode_filter() -> bytes:
             *(return_if(_JUMP_EQUAL, CALL_NUMBERS[name], _ALLOW) for name in allowed_names),
             allow_with_argument("mmap", 3, 0xFFFFFFFF ^ mmap.MAP_ANONYMOUS, MAP_FLAGS),
             allow_with_argument("madvise", 2, 0xFFFFFFFF, mmap.MADV_DONTNEED),
+            allow_with_argument("arch_prctl", 0, 0xFFFFFFFF, ARCH_SET_CPUID),
             emit(_RETURN, _KILL),
         ]
     )

@@ -1,5 +1,7 @@
 """Exception types that say who is at fault."""
 
+from forkhunt.model.errors import InputError
+
 
 class ClientError(Exception):
     """The client crashed, exited or exceeded a limit. The message is equal for equal causes."""
@@ -7,6 +9,10 @@ class ClientError(Exception):
 
 class DeniedCallError(Exception):
     """The current system call is unsupported with these arguments, which the message names."""
+
+
+class UnsupportedError(InputError):
+    """The build needs what the runtime or the host lacks. The run has no result, and no client has failed."""
 
 
 class SystemCallError(Exception):

@@ -1,5 +1,6 @@
 """A loaded build: the stub and the build's files in one sealed memory file that all instances map."""
 
+import errno
 import fcntl
 import mmap
 import os
@@ -7,8 +8,10 @@ import weakref
 from typing import NamedTuple
 
 from forkhunt.model.errors import InputError
+from forkhunt.runtimes.memory_files import MFD_ALLOW_SEALING, MFD_EXEC, create_memory_file
 from forkhunt.runtimes.native.archive import EXECUTABLE_PATH, unpack_build
 from forkhunt.runtimes.native.elf import ELF_MAGIC, Elf, parse_elf
+from forkhunt.runtimes.native.errors import SandboxError
 from forkhunt.runtimes.native.processor import replace_instructions
 from forkhunt.runtimes.native.stub import PAGE_SIZE, build_stub
 
@@ -21,11 +24,24 @@ class ImageFile(NamedTuple):
     elf: Elf | None
 
 
+def _create_executable_file() -> int:
+    try:
+        return create_memory_file("forkhunt-image", MFD_ALLOW_SEALING | MFD_EXEC)
+    except PermissionError as error:
+        raise SandboxError("native builds cannot run with the sysctl vm.memfd_noexec = 2") from error
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+        # Before Linux 6.3 the flag is unknown, and every such file is executable.
+        return create_memory_file("forkhunt-image", MFD_ALLOW_SEALING)
+
+
 class Image:
     """`files` is by path in the client's file system."""
 
     def __init__(self, build: bytes, name: str) -> None:
-        self.descriptor = os.memfd_create("forkhunt-image", os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
+        self.name = name
+        self.descriptor = _create_executable_file()
         weakref.finalize(self, os.close, self.descriptor)
         entries = {}
         with os.fdopen(self.descriptor, "wb", closefd=False) as file:

@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import mmap
 import os
 import signal
 import struct
@@ -12,7 +13,7 @@ from typing import Final
 
 from forkhunt.runtimes.native.archive import EXECUTABLE_PATH
 from forkhunt.runtimes.native.call_names import CALL_NAMES, CALL_NUMBERS
-from forkhunt.runtimes.native.errors import ClientError, DeniedCallError, SystemCallError
+from forkhunt.runtimes.native.errors import ClientError, DeniedCallError, SystemCallError, UnsupportedError
 from forkhunt.runtimes.native.image import Image
 from forkhunt.runtimes.native.linux.clocks import Clocks
 from forkhunt.runtimes.native.linux.descriptions import DescriptorTable
@@ -29,12 +30,19 @@ from forkhunt.runtimes.native.linux.streams import PipeEnd, Sink
 from forkhunt.runtimes.native.linux.system import CONSTANT_RESULTS, System
 from forkhunt.runtimes.native.linux.threads import YIELD_NS, Threads
 from forkhunt.runtimes.native.linux.transfers import Transfers
-from forkhunt.runtimes.native.processor import Trap, emulate_instruction
+from forkhunt.runtimes.native.processor import (
+    CPUID_CODE,
+    MAX_INSTRUCTION_SIZE,
+    Trap,
+    emulate_instruction,
+    get_missing_instruction,
+)
 from forkhunt.runtimes.native.sandbox import BUSY_LOOP_MESSAGE, Sandbox
 from forkhunt.runtimes.native.scheduler import MAX_TIME_SLICE, Scheduler, Thread
 from forkhunt.runtimes.native.stub import (
     CLOCK_NS,
     LOG_LENGTH,
+    PAGE_SIZE,
     RAX,
     REGISTERS_OFFSET,
     RIP,
@@ -150,9 +158,10 @@ class Process:
 
     def run(self, horizon_ns: int) -> None:
         """Run until every thread is blocked beyond `horizon_ns`."""
-        scheduler, registers = self.scheduler, self._sandbox.registers
+        scheduler, registers, words = self.scheduler, self._sandbox.registers, self._sandbox.words
         self._call_count, self._next_check_count = 0, _CHECK_INTERVAL
         self._sandbox.reset_cpu_time()
+        scheduler.follow_wall_clock()
         while (thread := scheduler.pick_thread(horizon_ns)) is not None:
             wait, result = thread.wait, None
             if wait is not None and (result := scheduler.finish_wait(thread, wait)) is None:
@@ -164,7 +173,9 @@ class Process:
                     registers[RIP] -= _SYSCALL_SIZE
                 else:
                     registers[RAX] = result
+            scheduler.run_start_ns = words[CLOCK_NS]
             self._run_thread(thread)
+            scheduler.charge_cpu_time()
         if self._memory.mappings.writable:
             self._memory.mappings.collect_stores()
 
@@ -197,7 +208,9 @@ class Process:
                     result = -error.code
                 except DeniedCallError as error:
                     name, detail = CALL_NAMES.get(number, number), f" ({error})" if error.args else ""
-                    raise ClientError(f"denied system call: {name}{detail}") from None
+                    raise UnsupportedError(
+                        f"{self._image.name} made a system call that the native runtime does not support: {name}{detail}"
+                    ) from None
                 if result is None:
                     return
                 sandbox.registers[RAX] = result
@@ -221,17 +234,39 @@ class Process:
         self._sandbox.check_cpu_time()
         self.scheduler.expire_deadlines()
 
+    def _read_code(self, size: int) -> bytes:
+        """Return up to `size` bytes at the instruction pointer."""
+        address = self._sandbox.registers[RIP]
+        for length in size, min(size, -address % PAGE_SIZE):
+            with contextlib.suppress(SystemCallError):
+                return self._sandbox.read_unchecked(address, length)
+        return b""
+
+    def _is_at_trapped_cpuid(self) -> bool:
+        address, size = self._sandbox.registers[RIP], len(CPUID_CODE)
+        return (
+            self._sandbox.pages.has_any(address, size, mmap.PROT_EXEC) and self._read_code(size) == CPUID_CODE
+        )
+
     def _handle_trap(self, thread: Thread) -> bool:
         """Emulate a replaced instruction or pass on a fault. Return whether the thread is spinning."""
         registers = self._sandbox.registers
+        signal_number = self._sandbox.frame[SIGNAL_INFO_OFFSET]
         trap = None
-        if self._sandbox.frame[SIGNAL_INFO_OFFSET] == signal.SIGTRAP:
-            with contextlib.suppress(SystemCallError):
-                trap = _TRAPS.get(self._sandbox.read(registers[RIP], 1))
+        if signal_number == signal.SIGTRAP and (trap := _TRAPS.get(self._read_code(1))) is not None:
+            registers[RIP] += 1
+        elif signal_number == signal.SIGSEGV and self._is_at_trapped_cpuid():
+            trap = Trap.CPUID
+            registers[RIP] += len(CPUID_CODE)
+        elif signal_number == signal.SIGILL and (
+            name := get_missing_instruction(self._read_code(MAX_INSTRUCTION_SIZE))
+        ):
+            raise UnsupportedError(
+                f"{self._image.name} ran the instruction {name}, which this processor lacks; build it for x86-64-v2"
+            )
         if trap is None:
             self._signals.deliver_fault(thread)
             return False
-        registers[RIP] += 1
         emulate_instruction(trap, registers, self.scheduler.get_time())
         if trap is Trap.PAUSE:
             self.scheduler.advance_time(YIELD_NS)

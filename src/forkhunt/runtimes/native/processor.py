@@ -7,9 +7,11 @@ trap them instead costs two VM exits at each context switch, and covers only two
 import re
 from collections.abc import Iterator
 from enum import IntEnum
+from functools import cache
+from pathlib import Path
 from typing import Final
 
-from iced_x86 import Decoder, Instruction, Mnemonic
+from iced_x86 import Decoder, Formatter, FormatterSyntax, Instruction, Mnemonic
 
 from forkhunt.runtimes.native.stub import RAX, RBX, RCX, RDX
 
@@ -49,6 +51,24 @@ _CPUID: Final = {
     0x80000005: (0, 0, 0x40020140, 0x40020140),
     0x80000006: (0, 0, 0x02008140, 0x00808140),
 }
+
+
+CPUID_CODE: Final = b"\x0f\xa2"
+MAX_INSTRUCTION_SIZE: Final = 15
+
+
+@cache
+def has_cpuid_faulting() -> bool:
+    """Return whether the host's kernel can make `cpuid` raise SIGSEGV."""
+    return "cpuid_fault" in Path("/proc/cpuinfo").read_text().split()
+
+
+def get_missing_instruction(code: bytes) -> str | None:
+    """Name the instruction at the start of `code`, which raised SIGILL, unless it does so on any host."""
+    instruction = Decoder(64, code).decode()
+    if instruction.mnemonic in (Mnemonic.INVALID, Mnemonic.UD0, Mnemonic.UD1, Mnemonic.UD2):
+        return None
+    return Formatter(FormatterSyntax.INTEL).format_mnemonic(instruction)
 
 
 def _find_instructions(code: bytes) -> Iterator[Instruction]:

@@ -10,8 +10,10 @@ import struct
 import subprocess
 import time
 import weakref
+from collections.abc import Callable
 from typing import Final
 
+from forkhunt.runtimes.memory_files import create_memory_file
 from forkhunt.runtimes.native import stub
 from forkhunt.runtimes.native.call_names import CALL_NUMBERS
 from forkhunt.runtimes.native.confinement import (
@@ -23,10 +25,12 @@ from forkhunt.runtimes.native.confinement import (
 )
 from forkhunt.runtimes.native.errors import ClientError, SandboxError, SystemCallError
 from forkhunt.runtimes.native.listener import Listener
+from forkhunt.runtimes.native.pages import READABLE, PageFlags
 from forkhunt.runtimes.native.stub import CLIENT_TURN
 
 STEP_CPU_SECONDS: Final = 5.0
 BUSY_LOOP_MESSAGE: Final = "busy loop: a step exceeded its limit of calls or CPU time"
+OUT_OF_MEMORY_MESSAGE: Final = f"out of memory: the limit is {MEMORY_LIMIT} bytes"
 _UNMETERED_SECONDS: Final = 0.05
 _MAX_PATH_LENGTH: Final = 4096
 
@@ -36,6 +40,7 @@ class Sandbox:
 
     def __init__(self, image_descriptor: int) -> None:
         self._host_calls: list[str] = []
+        self.pages = PageFlags()
         with contextlib.ExitStack() as resources:
             try:
                 self._spawn(image_descriptor, resources)
@@ -44,9 +49,7 @@ class Sandbox:
                 self._wait_for_notification()
                 self.resume()
             except (OSError, ClientError) as error:
-                raise SandboxError(
-                    f"cannot start a native sandbox, which needs Linux 5.9 or later on x86-64: {error}"
-                ) from error
+                raise SandboxError(f"cannot start a native sandbox: {error}") from error
             # Also runs if an exception makes the owner drop this object without `close`.
             self._release = weakref.finalize(self, resources.pop_all().close)
         # The kernel builds every signal frame at the same address.
@@ -56,7 +59,11 @@ class Sandbox:
 
     def _spawn(self, image_descriptor: int, resources: contextlib.ExitStack) -> None:
         own_socket, child_socket = socket.socketpair()
-        with own_socket, child_socket, os.fdopen(os.memfd_create("forkhunt-shared"), "rb", 0) as shared_file:
+        with (
+            own_socket,
+            child_socket,
+            os.fdopen(create_memory_file("forkhunt-shared"), "rb", 0) as shared_file,
+        ):
             os.ftruncate(shared_file.fileno(), stub.SHARED_SIZE)
             self.shared = mmap.mmap(shared_file.fileno(), stub.SHARED_SIZE)
             self.words = memoryview(self.shared).cast("q")
@@ -78,10 +85,16 @@ class Sandbox:
             _, descriptors, _, _ = socket.recv_fds(own_socket, 1, 1, socket.MSG_CMSG_CLOEXEC)
         if not descriptors:
             self._finish_host_calls()
-            raise ClientError("its stub did not start")
+            raise SandboxError("cannot start a native sandbox, which needs Linux 5.9 or later on x86-64")
         resources.callback(os.close, descriptors[0])
         self._listener = Listener(descriptors[0])
-        self._memory = os.open(f"/proc/{self._child.pid}/mem", os.O_RDWR)
+        try:
+            self._memory = os.open(f"/proc/{self._child.pid}/mem", os.O_RDWR)
+        except PermissionError as error:
+            raise SandboxError(
+                "cannot start a native sandbox: the host denies access to a child's /proc/PID/mem; "
+                "the sysctl kernel.yama.ptrace_scope must be 0 or 1"
+            ) from error
         resources.callback(os.close, self._memory)
 
     def resume(self) -> None:
@@ -148,11 +161,30 @@ class Sandbox:
             return
         code = -self.words[(stub.HOST_CALLS_OFFSET + index * stub.HOST_CALL.size) // 8]
         if code == errno.ENOMEM:
-            raise ClientError(f"out of memory: the limit is {MEMORY_LIMIT} bytes")
+            raise ClientError(OUT_OF_MEMORY_MESSAGE)
+        if names[index] == "seccomp":
+            cause = "forkhunt already runs under a seccomp listener, as in WSL2 with mirrored networking"
+            if code != errno.EBUSY:
+                cause = "the host needs Linux 5.9 or later with seccomp filters"
+            raise SandboxError(
+                f"cannot start a native sandbox: seccomp gave {errno.errorcode.get(code)}; {cause}"
+            )
         raise ClientError(f"the host refused {names[index]} with {errno.errorcode.get(code)}")
 
+    def change_pages(self, start: int, end: int, change: Callable[[int], int]) -> None:
+        """Apply `change` to the flags of a range of pages, and enforce the memory limit."""
+        self.pages.update(start, end, change)
+        if self.pages.charged_size > MEMORY_LIMIT:
+            raise ClientError(OUT_OF_MEMORY_MESSAGE)
+
     def read(self, address: int, size: int) -> bytes:
-        """Return client memory. The caller bounds `size`."""
+        """Return memory that the client can read. The caller bounds `size`."""
+        if not self.pages.has_any(address, size, READABLE):
+            raise SystemCallError(errno.EFAULT)
+        return self.read_unchecked(address, size)
+
+    def read_unchecked(self, address: int, size: int) -> bytes:
+        """Return mapped memory, whatever its protection is."""
         try:
             data = os.pread(self._memory, size, address)
         except OSError:
@@ -162,7 +194,13 @@ class Sandbox:
         return data
 
     def write(self, address: int, data: bytes | bytearray) -> None:
-        """Overwrite client memory."""
+        """Overwrite memory that the client can write."""
+        if not self.pages.has_any(address, len(data), mmap.PROT_WRITE):
+            raise SystemCallError(errno.EFAULT)
+        self.write_unchecked(address, data)
+
+    def write_unchecked(self, address: int, data: bytes | bytearray) -> None:
+        """Overwrite mapped memory, whatever its protection is."""
         try:
             written_size = os.pwrite(self._memory, data, address)
         except OSError:

@@ -6,6 +6,7 @@ from random import Random
 from typing import Final
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from forkhunt.runtimes.native.errors import SystemCallError
 from forkhunt.runtimes.native.sandbox import Sandbox
@@ -47,6 +48,8 @@ class Wait(Struct, frozen=True):
     deadline_ns: int | None
     timeout_result: int
     is_restartable: bool
+    # The deadline is a time of the wall clock, and moves when that jumps.
+    follows_wall_clock: bool
 
 
 class Thread:
@@ -62,6 +65,8 @@ class Thread:
         # Set by a waker that decides the outcome of `wait`.
         self.result: int | None = None
         self.clear_id_address = 0
+        self.robust_list_address = 0
+        self.cpu_time_ns = 0
         self.signal_mask = 0
         self.pending_signals = 0
         self.alternate_stack = (0, 0)
@@ -94,6 +99,33 @@ class Scheduler:
         self.threads = {PROCESS_ID: self.current}
         self.runnable = [self.current]
         self.deadlines: dict[Callable[[], None], int] = {}
+        # The callbacks, other than those of threads, whose deadline is a time of the wall clock.
+        self.wall_clock_callbacks: set[Callable[[], None]] = set()
+        self._wall_offset_ns = 0
+        # Since when the current thread runs without being charged, and the charges of all threads.
+        self.run_start_ns = 0
+        self.cpu_time_ns = 0
+
+    def charge_cpu_time(self) -> None:
+        """Add the time for which the current thread has run to the CPU-time clocks."""
+        duration_ns = self._words[CLOCK_NS] - self.run_start_ns
+        self.run_start_ns += duration_ns
+        self.current.cpu_time_ns += duration_ns
+        self.cpu_time_ns += duration_ns
+
+    def follow_wall_clock(self) -> None:
+        """Move the deadlines that are on the wall clock, if that has jumped since the last call."""
+        if not (jump_ns := self._words[WALL_OFFSET_NS] - self._wall_offset_ns):
+            return
+        self._wall_offset_ns += jump_ns
+        for callback in self.wall_clock_callbacks:
+            self.deadlines[callback] -= jump_ns
+        for thread in self.threads.values():
+            wait = thread.wait
+            if wait is not None and wait.follows_wall_clock and wait.deadline_ns is not None:
+                thread.wait = replace(wait, deadline_ns=wait.deadline_ns - jump_ns)
+                if thread.is_blocked:
+                    self.deadlines[thread.wake] -= jump_ns
 
     def get_time(self) -> int:
         """Return the monotonic clock in nanoseconds."""
@@ -118,9 +150,13 @@ class Scheduler:
         deadline_ns: int | None = None,
         timeout_result: int = 0,
         is_restartable: bool = False,
+        follows_wall_clock: bool = False,
     ) -> None:
         """Suspend the current thread until one of `queues` is woken, or until `deadline_ns`."""
-        self._suspend(self.current, Wait(attempt, queues, deadline_ns, timeout_result, is_restartable))
+        self._suspend(
+            self.current,
+            Wait(attempt, queues, deadline_ns, timeout_result, is_restartable, follows_wall_clock),
+        )
 
     def yield_thread(self, result: int) -> None:
         """Let another runnable thread go first. The current call then returns `result`."""

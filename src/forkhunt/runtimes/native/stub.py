@@ -72,6 +72,8 @@ CLOCK_READ_NS: Final = 50
 # CLOCK_REALTIME and CLOCK_REALTIME_COARSE.
 WALL_CLOCK_MASK: Final = 1 << 0 | 1 << 5
 CLOCK_COUNT: Final = 8
+# CLOCK_PROCESS_CPUTIME_ID and CLOCK_THREAD_CPUTIME_ID, which only the supervisor knows.
+_CPU_CLOCK_MASK: Final = 1 << 2 | 1 << 3
 
 
 def _word(index: int) -> str:
@@ -239,6 +241,9 @@ next_host_call:
 .org {VDSO_OFFSET}                  # int clock_gettime(clockid_t, struct timespec *)
     cmp edi, {CLOCK_COUNT}
     jae call_clock_gettime
+    mov ecx, {_CPU_CLOCK_MASK}
+    bt ecx, edi
+    jc call_clock_gettime
     cmp {_word(TIME_SLICE)}, 0      # so that a loop over the clock cannot starve other threads
     jle call_clock_gettime
     dec {_word(TIME_SLICE)}

@@ -9,6 +9,7 @@ from typing import Final
 
 import numpy as np
 
+from forkhunt.runtimes.memory_files import create_memory_file
 from forkhunt.runtimes.wasm.layout import WASM_PAGE_SIZE
 
 LIBC: Final = ctypes.CDLL(None, use_errno=True)
@@ -54,7 +55,7 @@ class SharedMemory:
     """Zeroed bytes that can be mapped at several addresses. `size` is a positive multiple of a page."""
 
     def __init__(self, size: int) -> None:
-        self._descriptor = os.memfd_create("forkhunt-shared")
+        self._descriptor = create_memory_file("forkhunt-shared")
         weakref.finalize(self, os.close, self._descriptor)
         os.ftruncate(self._descriptor, size)
         self.content = np.frombuffer(mmap.mmap(self._descriptor, size), np.uint8)
@@ -70,7 +71,7 @@ class Image:
 
     def __init__(self, address: int, size: int) -> None:
         self.size = size
-        self._descriptor = os.memfd_create("forkhunt-image")
+        self._descriptor = create_memory_file("forkhunt-image")
         weakref.finalize(self, os.close, self._descriptor)
         file_size = max(size, WASM_PAGE_SIZE)  # An empty file cannot be mapped.
         os.ftruncate(self._descriptor, file_size)

@@ -13,8 +13,19 @@ from forkhunt.runtimes.native.scheduler import SECOND_NS, Scheduler
 from forkhunt.runtimes.native.stub import CLOCK_COUNT, WALL_CLOCK_MASK
 
 _ABSOLUTE_TIME: Final = 1
+_PROCESS_CPU_CLOCK, _THREAD_CPU_CLOCK = 2, 3
+# CLOCK_TAI equals the wall clock, as on a host that has not been told the offset.
+_TAI_CLOCK: Final = 11
+# In the negative ids of clock_getcpuclockid and pthread_getcpuclockid, above which is the inverted owner.
+_PER_THREAD_BIT: Final = 4
+_CLOCK_TICKS_PER_SECOND: Final = 100
 # Linux's default. It also bounds how often a thread that sleeps in a loop runs.
 _TIMER_SLACK_NS: Final = 50_000
+
+
+def _is_wall_clock(clock: int) -> bool:
+    clock = to_int32(clock)
+    return clock == _TAI_CLOCK or (0 <= clock < CLOCK_COUNT and bool(WALL_CLOCK_MASK >> clock & 1))
 
 
 class _Counter(Description):
@@ -62,25 +73,32 @@ class _Timer(_Counter):
         deadline_ns = self._scheduler.deadlines.get(self._expire)
         return 0 if deadline_ns is None else max(1, deadline_ns - self._scheduler.get_time())
 
-    def start(self, deadline_ns: int) -> None:
+    def start(self, deadline_ns: int, follows_wall_clock: bool) -> None:
         self._scheduler.deadlines[self._expire] = deadline_ns
+        if follows_wall_clock:
+            self._scheduler.wall_clock_callbacks.add(self._expire)
 
     def close(self) -> None:
         self.count = 0
         self._scheduler.deadlines.pop(self._expire, None)
+        self._scheduler.wall_clock_callbacks.discard(self._expire)
 
     def _expire(self) -> None:
         deadline_ns = self._scheduler.deadlines.pop(self._expire)
         expiry_count = 1
         if self.interval_ns:
             expiry_count += (self._scheduler.get_time() - deadline_ns) // self.interval_ns
-            self.start(max(deadline_ns + expiry_count * self.interval_ns, deadline_ns + _TIMER_SLACK_NS))
+            self._scheduler.deadlines[self._expire] = deadline_ns + max(
+                expiry_count * self.interval_ns, _TIMER_SLACK_NS
+            )
+        else:
+            self._scheduler.wall_clock_callbacks.discard(self._expire)
         self.count += expiry_count
         self.notify()
 
 
 class Clocks:
-    """CPU-time clocks read as the monotonic clock. A wall-clock deadline is converted when it is set."""
+    """CPU time is the simulated time that passes while a thread runs."""
 
     def __init__(self, sandbox: Sandbox, scheduler: Scheduler, descriptors: DescriptorTable) -> None:
         self._sandbox = sandbox
@@ -89,10 +107,20 @@ class Clocks:
 
     def _read_clock(self, clock: int) -> int:
         clock = to_int32(clock)
-        if clock >= CLOCK_COUNT:
+        scheduler = self._scheduler
+        if _is_wall_clock(clock):
+            return scheduler.get_time() + scheduler.get_wall_offset()
+        if clock >= 0 and clock not in (_PROCESS_CPU_CLOCK, _THREAD_CPU_CLOCK):
+            if clock >= CLOCK_COUNT:
+                raise SystemCallError(errno.EINVAL)
+            return scheduler.get_time()
+        scheduler.charge_cpu_time()
+        if clock == _PROCESS_CPU_CLOCK or (clock < 0 and not clock & _PER_THREAD_BIT):
+            return scheduler.cpu_time_ns
+        thread = scheduler.threads.get(max(0, ~(clock >> 3)) or scheduler.current.id)
+        if thread is None:
             raise SystemCallError(errno.EINVAL)
-        is_wall_clock = clock >= 0 and WALL_CLOCK_MASK >> clock & 1
-        return self._scheduler.get_time() + (self._scheduler.get_wall_offset() if is_wall_clock else 0)
+        return thread.cpu_time_ns
 
     def _get_deadline(self, clock: int, flags: int, time_ns: int) -> int:
         return (
@@ -112,6 +140,11 @@ class Clocks:
         self._sandbox.write_words(zone_address, 0)
         return 0
 
+    def sys_times(self, address: int, *_: int) -> int:
+        tick_ns = SECOND_NS // _CLOCK_TICKS_PER_SECOND
+        self._sandbox.write_words(address, self._read_clock(_PROCESS_CPU_CLOCK) // tick_ns, 0, 0, 0)
+        return self._scheduler.get_time() // tick_ns
+
     def sys_time(self, address: int, *_: int) -> int:
         seconds = self._read_clock(0) // SECOND_NS
         self._sandbox.write_words(address, seconds)
@@ -127,7 +160,10 @@ class Clocks:
             if remaining_ns >= 0 and not flags & _ABSOLUTE_TIME:
                 self._sandbox.write_words(remaining_address, *divmod(remaining_ns, SECOND_NS))
 
-        self._scheduler.block(store_remaining_time, (), deadline_ns + _TIMER_SLACK_NS)
+        follows_wall_clock = bool(flags & _ABSOLUTE_TIME) and _is_wall_clock(clock)
+        self._scheduler.block(
+            store_remaining_time, (), deadline_ns + _TIMER_SLACK_NS, follows_wall_clock=follows_wall_clock
+        )
 
     def sys_nanosleep(self, address: int, remaining_address: int, *_: int) -> None:
         self.sys_clock_nanosleep(1, 0, address, remaining_address)
@@ -154,5 +190,6 @@ class Clocks:
         timer.close()
         timer.interval_ns = interval_ns
         if time_ns:
-            timer.start(self._get_deadline(timer.clock, flags, time_ns))
+            follows_wall_clock = bool(flags & _ABSOLUTE_TIME) and _is_wall_clock(timer.clock)
+            timer.start(self._get_deadline(timer.clock, flags, time_ns), follows_wall_clock)
         return 0

@@ -77,6 +77,7 @@ class DescriptorTable:
     def __init__(self, sandbox: Sandbox) -> None:
         self._sandbox = sandbox
         self.entries: dict[int, Description] = {}
+        self.close_on_exec_numbers: set[int] = set()
         # No number below this is free.
         self._lowest_free = 0
 
@@ -105,9 +106,19 @@ class DescriptorTable:
             self._lowest_free = number + 1
         self.entries[number] = description
         description.reference_count += 1
+        if description.flags & os.O_CLOEXEC:  # A creation flag, which belongs to the first descriptor.
+            description.flags &= ~os.O_CLOEXEC
+            self.close_on_exec_numbers.add(number)
         if description.slot is None and number < SLOT_COUNT:
             description.slot = Slot(self._sandbox.shared, number)
             description.update_slot()
+        return number
+
+    def set_close_on_exec(self, number: int, is_set: bool) -> int:
+        """Store the flag, which has no effect without exec, and return `number`."""
+        (self.close_on_exec_numbers.add if is_set else self.close_on_exec_numbers.discard)(
+            number & 0xFFFFFFFF
+        )
         return number
 
     def remove(self, number: int) -> None:
@@ -115,6 +126,7 @@ class DescriptorTable:
         description = self.get(number)
         number &= 0xFFFFFFFF
         del self.entries[number]
+        self.close_on_exec_numbers.discard(number)
         self._lowest_free = min(self._lowest_free, number)
         if description.slot is not None and description.slot.number == number:
             description.slot.update(None, may_write=False)
@@ -125,5 +137,5 @@ class DescriptorTable:
 
 
 def get_creation_flags(flags: int) -> int:
-    """Return the status flags for the SOCK_, EFD_ or TFD_ flags of a new descriptor."""
-    return os.O_RDWR | flags & os.O_NONBLOCK
+    """Return the flags for the SOCK_, EFD_ or TFD_ flags of a new descriptor."""
+    return os.O_RDWR | flags & (os.O_NONBLOCK | os.O_CLOEXEC)

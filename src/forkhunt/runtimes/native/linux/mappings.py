@@ -6,6 +6,7 @@ import numpy as np
 from msgspec import Struct
 
 from forkhunt.runtimes.native.disk_file import DiskFile
+from forkhunt.runtimes.native.pages import CHARGED
 from forkhunt.runtimes.native.sandbox import Sandbox
 from forkhunt.runtimes.native.stub import PAGE_SIZE
 
@@ -41,7 +42,10 @@ class Mapping(Struct, eq=False):
         start, end = max(address, self.start), min(address + len(data), self.end)
         if start < end:
             self.sandbox.flush_host_calls()
-            self.sandbox.write(start, data[start - address : end - address])
+            self.sandbox.change_pages(
+                start & -PAGE_SIZE, end + PAGE_SIZE - 1 & -PAGE_SIZE, lambda flags: flags | CHARGED
+            )
+            self.sandbox.write_unchecked(start, data[start - address : end - address])
 
     def load(self) -> None:
         """Fill memory that holds zeros."""
@@ -55,7 +59,7 @@ class Mapping(Struct, eq=False):
         end_offset = min(self.offset + self.end - self.start, self.file.get_size())
         for offset in range(self.offset, end_offset, _CHUNK_SIZE):
             expected = self.file.read(offset, min(_CHUNK_SIZE, end_offset - offset))
-            actual = self.sandbox.read(self.start + offset - self.offset, len(expected))
+            actual = self.sandbox.read_unchecked(self.start + offset - self.offset, len(expected))
             if actual != expected:
                 changed = np.flatnonzero(np.frombuffer(actual, np.uint8) != np.frombuffer(expected, np.uint8))
                 for indexes in np.split(changed, np.flatnonzero(np.diff(changed // PAGE_SIZE)) + 1):

@@ -6,12 +6,15 @@ import os
 from bisect import bisect_left, bisect_right
 from typing import Final
 
-from forkhunt.runtimes.native.confinement import IMAGE_DESCRIPTOR, MAP_FLAGS
+from forkhunt.runtimes.native.confinement import ARCH_SET_CPUID, IMAGE_DESCRIPTOR, MAP_FLAGS
 from forkhunt.runtimes.native.disk_file import DiskFile
 from forkhunt.runtimes.native.errors import ClientError, DeniedCallError
+from forkhunt.runtimes.native.linux.arguments import limit_size
 from forkhunt.runtimes.native.linux.descriptions import DescriptorTable
 from forkhunt.runtimes.native.linux.files import OpenFile
 from forkhunt.runtimes.native.linux.mappings import Mapping, Mappings
+from forkhunt.runtimes.native.pages import CHARGED, READABLE
+from forkhunt.runtimes.native.processor import has_cpuid_faulting
 from forkhunt.runtimes.native.sandbox import Sandbox
 from forkhunt.runtimes.native.stub import CLIENT_END, CLIENT_START, PAGE_SIZE
 
@@ -40,6 +43,7 @@ class Memory:
         # The sorted starts and ends of the mapped ranges: an odd insertion point is inside one.
         self._bounds: list[int] = []
         self._break = _HEAP_START
+        self._traps_cpuid = False
         self.mappings = Mappings(sandbox)
 
     def _mark(self, start: int, end: int, is_mapped: bool) -> None:
@@ -73,6 +77,15 @@ class Memory:
             source = (MAP_FLAGS, IMAGE_DESCRIPTOR, image_offset)
         self._sandbox.queue_host_call(("mmap", start, end - start, protection & _PROTECTION_MASK, *source))
         self._mark(start, end, is_mapped=True)
+        self._sandbox.change_pages(start, end, lambda _: protection & _PROTECTION_MASK)
+        if image_offset is None and protection & mmap.PROT_EXEC:
+            self._trap_cpuid()
+
+    def _trap_cpuid(self) -> None:
+        """Cover code that was not scanned. That slows each context switch, so it starts only when needed."""
+        if not self._traps_cpuid and has_cpuid_faulting():
+            self._traps_cpuid = True
+            self._sandbox.queue_host_call(("arch_prctl", ARCH_SET_CPUID, 0))
 
     def sys_mmap(self, address: int, size: int, protection: int, flags: int, number: int, offset: int) -> int:
         if not 0 < size < CLIENT_END or offset % PAGE_SIZE or offset < 0:
@@ -124,6 +137,17 @@ class Memory:
         self.mappings.remove_range(address, end)
         self._sandbox.queue_host_call(("munmap", address, size))
         self._mark(address, end, is_mapped=False)
+        self._sandbox.change_pages(address, end, lambda _: 0)
+        return 0
+
+    def sys_mremap(self, address: int, *_: int) -> int:
+        # Callers then copy. musl finds the end of the main stack by the change from ENOMEM to EFAULT.
+        return -errno.ENOMEM if self._sandbox.pages.has_any(address, 1, READABLE) else -errno.EFAULT
+
+    def sys_mincore(self, address: int, size: int, vector_address: int, *_: int) -> int:
+        if not self._is_uniform(address, address + round_up(size), is_mapped=True):
+            return -errno.ENOMEM
+        self._sandbox.write(vector_address, b"\1" * limit_size(round_up(size) // PAGE_SIZE))
         return 0
 
     def sys_mprotect(self, address: int, size: int, protection: int, *_: int) -> int:
@@ -136,6 +160,13 @@ class Memory:
                 self.mappings.allow_stores(mapping)
         if size:
             self._sandbox.queue_host_call(("mprotect", address, size, protection & _PROTECTION_MASK))
+            self._sandbox.change_pages(
+                address,
+                address + round_up(size),
+                lambda flags: flags & CHARGED | protection & _PROTECTION_MASK,
+            )
+            if protection & mmap.PROT_EXEC:
+                self._trap_cpuid()
         return 0
 
     def sys_madvise(self, address: int, size: int, advice: int, *_: int) -> int:
@@ -147,6 +178,7 @@ class Memory:
             if mappings:
                 self.mappings.collect_stores()
             self._sandbox.queue_host_call(("madvise", address, size, advice))
+            self._sandbox.change_pages(address, address + round_up(size), lambda flags: flags & ~CHARGED)
             for part in filter(
                 None, [mapping.cut(address, address + round_up(size)) for mapping in mappings]
             ):

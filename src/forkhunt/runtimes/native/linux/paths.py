@@ -143,7 +143,7 @@ class Paths:
                 return -errno.EISDIR if isinstance(file, Directory) else -errno.EROFS
             if flags & os.O_TRUNC and file.get_size():
                 file.truncate(0)
-        return self._descriptors.add(OpenFile(file, flags & _STATUS_FLAGS))
+        return self._descriptors.add(OpenFile(file, flags & (_STATUS_FLAGS | os.O_CLOEXEC)))
 
     def sys_open(self, address: int, flags: int, mode: int, *_: int) -> int:
         return self.sys_openat(_AT_FDCWD, address, flags, mode)

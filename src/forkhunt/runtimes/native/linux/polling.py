@@ -1,5 +1,6 @@
 """epoll, poll and select."""
 
+import contextlib
 import errno
 import os
 import struct
@@ -8,7 +9,7 @@ from functools import partial
 from select import EPOLLET, EPOLLONESHOT, POLLERR, POLLHUP, POLLIN, POLLNVAL, POLLOUT
 from typing import Final
 
-from forkhunt.runtimes.native.errors import DeniedCallError
+from forkhunt.runtimes.native.errors import DeniedCallError, SystemCallError
 from forkhunt.runtimes.native.linux.arguments import read_timespec, to_int32
 from forkhunt.runtimes.native.linux.descriptions import DESCRIPTOR_LIMIT, Description, DescriptorTable, Watch
 from forkhunt.runtimes.native.linux.files import OpenFile
@@ -17,6 +18,7 @@ from forkhunt.runtimes.native.scheduler import MILLISECOND_NS, SECOND_NS, Schedu
 
 _EPOLL_EVENT: Final = struct.Struct("<IQ")
 _POLL_ENTRY: Final = struct.Struct("<ihh")
+_MAX_TIMEOUT_NS: Final = (1 << 63) - 1
 _ADD, _DELETE, _MODIFY = 1, 2, 3
 _ALWAYS_REPORTED: Final = POLLERR | POLLHUP
 # What makes a descriptor ready in each of select's three sets.
@@ -26,8 +28,8 @@ _SELECT_EVENTS: Final = (POLLIN | _ALWAYS_REPORTED, POLLOUT | POLLERR, 0)
 class Epoll(Description):
     """`ready` is an ordered set of the watches that may have events."""
 
-    def __init__(self) -> None:
-        super().__init__(os.O_RDWR)
+    def __init__(self, flags: int) -> None:
+        super().__init__(os.O_RDWR | flags & os.O_CLOEXEC)
         self.members: dict[int, Watch] = {}
         self.ready: dict[Watch, None] = {}
 
@@ -77,10 +79,11 @@ class Polling:
     def _read_timeout(self, address: int) -> int | None:
         return read_timespec(self._sandbox, address) if address else None
 
-    def sys_epoll_create1(self, *_: int) -> int:
-        return self._descriptors.add(Epoll())
+    def sys_epoll_create1(self, flags: int, *_: int) -> int:
+        return self._descriptors.add(Epoll(flags))
 
-    sys_epoll_create = sys_epoll_create1
+    def sys_epoll_create(self, *_: int) -> int:
+        return self.sys_epoll_create1(0)
 
     def sys_epoll_ctl(self, epoll_number: int, operation: int, number: int, address: int, *_: int) -> int:
         epoll = self._descriptors.get_typed(epoll_number, Epoll, errno.EINVAL)
@@ -163,7 +166,16 @@ class Polling:
     def sys_ppoll(self, address: int, count: int, timeout: int, *_: int) -> int | None:
         return self._poll(address, count, self._read_timeout(timeout))
 
-    def _select(self, count: int, addresses: tuple[int, ...], timeout_ns: int | None) -> int | None:
+    def _select(
+        self, count: int, addresses: tuple[int, ...], timeout_address: int, unit_ns: int
+    ) -> int | None:
+        """The timeout is in seconds and units of `unit_ns`, and is replaced with the remaining time."""
+        timeout_ns, start_ns = None, self._scheduler.get_time()
+        if timeout_address:
+            seconds, fraction = self._sandbox.read_words(timeout_address, 2)
+            if seconds < 0 or fraction < 0 or (unit_ns == 1 and fraction >= SECOND_NS):
+                return -errno.EINVAL
+            timeout_ns = min(seconds * SECOND_NS + fraction * unit_ns, _MAX_TIMEOUT_NS)
         if not 0 <= count <= DESCRIPTOR_LIMIT:
             return -errno.EINVAL
         size = (count + 63) // 64 * 8
@@ -182,6 +194,12 @@ class Polling:
                 ready = [number for number, member in members.items() if member.get_events() & mask]
                 self._sandbox.write(address, sum(1 << number for number in ready).to_bytes(size, "little"))
                 ready_count += len(ready)
+            if timeout_ns:
+                seconds, remainder_ns = divmod(
+                    max(0, start_ns + timeout_ns - self._scheduler.get_time()), SECOND_NS
+                )
+                with contextlib.suppress(SystemCallError):  # The timeout can be in read-only memory.
+                    self._sandbox.write_words(timeout_address, seconds, remainder_ns // unit_ns)
             return ready_count or None
 
         queues = [member.waiters for *_, members in sets for member in members.values()]
@@ -190,13 +208,9 @@ class Polling:
     def sys_select(
         self, count: int, reads: int, writes: int, errors: int, timeout: int, _: int
     ) -> int | None:
-        timeout_ns = None
-        if timeout:
-            seconds, microseconds = self._sandbox.read_words(timeout, 2)
-            timeout_ns = seconds * SECOND_NS + microseconds * 1000
-        return self._select(to_int32(count), (reads, writes, errors), timeout_ns)
+        return self._select(to_int32(count), (reads, writes, errors), timeout, 1000)
 
     def sys_pselect6(
         self, count: int, reads: int, writes: int, errors: int, timeout: int, _: int
     ) -> int | None:
-        return self._select(to_int32(count), (reads, writes, errors), self._read_timeout(timeout))
+        return self._select(to_int32(count), (reads, writes, errors), timeout, 1)

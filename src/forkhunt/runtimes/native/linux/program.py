@@ -36,7 +36,7 @@ def _map_segments(sandbox: Sandbox, memory: Memory, image_offset: int, elf: Elf)
             start = round_up(file_end)
             if segment.memory_size > segment.file_size:
                 sandbox.flush_host_calls()
-                sandbox.write(file_end, bytes(start - file_end))
+                sandbox.write_unchecked(file_end, bytes(start - file_end))
         if end > start:
             memory.map_range(start, end, segment.protection)
     return base

@@ -20,16 +20,29 @@ CONSTANT_RESULTS: Final = {
     "getpid": PROCESS_ID,
     "getppid": 1,
     **dict.fromkeys(("getuid", "geteuid", "getgid", "getegid"), USER_ID),
+    **dict.fromkeys(("getpgid", "getpgrp", "getsid"), PROCESS_ID),
+    "getgroups": 0,
+    "getpriority": 20,  # A nice value of 0.
     # These have no observable effect on a single process with one CPU.
-    **dict.fromkeys(("set_robust_list", "sched_setaffinity", "setrlimit", "mlock", "munlock"), 0),
-    **dict.fromkeys(("fadvise64", "sched_getscheduler"), 0),
+    **dict.fromkeys(("sched_setaffinity", "setrlimit", "setpriority", "fadvise64"), 0),
+    **dict.fromkeys(("mlock", "mlock2", "munlock", "mlockall", "munlockall"), 0),
+    **dict.fromkeys(("sched_getscheduler", "sched_get_priority_min", "sched_get_priority_max"), 0),
     # Language runtimes probe for these, and fall back to calls that are supported.
     **dict.fromkeys(("clone3", "rseq", "statx", "membarrier", "faccessat2", "openat2"), -errno.ENOSYS),
-    "mremap": -errno.ENOMEM,
-    "prctl": -errno.EINVAL,
+    **dict.fromkeys(("close_range", "preadv2", "pwritev2", "io_uring_setup", "pidfd_open"), -errno.ENOSYS),
+    **dict.fromkeys(("get_mempolicy", "set_mempolicy", "mbind", "pkey_mprotect"), -errno.ENOSYS),
+    **dict.fromkeys(("prctl", "splice", "pkey_free"), -errno.EINVAL),
+    "pkey_alloc": -errno.ENOSPC,
+    **{
+        f"{variant}{operation}xattr": -errno.EOPNOTSUPP
+        for variant in ("", "l", "f")
+        for operation in ("get", "set", "list", "remove")
+    },
 }
 
 _LIMITS: Final = {resource.RLIMIT_STACK: STACK_SIZE, resource.RLIMIT_NOFILE: DESCRIPTOR_LIMIT}
+# The size of the capability sets, by version.
+_CAPABILITY_SIZES: Final = {0x19980330: 12, 0x20071026: 24, 0x20080522: 24}
 _NAMES: Final = (b"Linux", b"node", b"6.1.0", b"#1", b"x86_64", b"(none)")
 
 
@@ -54,6 +67,26 @@ class System:
     def sys_getcpu(self, cpu_address: int, node_address: int, *_: int) -> int:
         for address in filter(None, (cpu_address, node_address)):
             self._sandbox.write_uint32(address, 0)
+        return 0
+
+    def sys_sched_getparam(self, _thread_id: int, address: int, *_: int) -> int:
+        self._sandbox.write_uint32(address, 0)
+        return 0
+
+    def sys_getresuid(self, *addresses: int) -> int:
+        for address in addresses[:3]:
+            self._sandbox.write_uint32(address, USER_ID)
+        return 0
+
+    sys_getresgid = sys_getresuid
+
+    def sys_capget(self, header_address: int, address: int, *_: int) -> int:
+        size = _CAPABILITY_SIZES.get(self._sandbox.read_uint32(header_address))
+        if size is None:
+            self._sandbox.write_uint32(header_address, max(_CAPABILITY_SIZES))
+            return -errno.EINVAL if address else 0
+        if address:
+            self._sandbox.write(address, bytes(size))
         return 0
 
     def sys_getrlimit(self, kind: int, address: int, *_: int) -> int:

@@ -23,6 +23,8 @@ _ARCH_SET_FS, _ARCH_GET_FS = 0x1002, 0x1003
 _WAIT, _WAKE, _REQUEUE, _COMPARE_REQUEUE, _WAIT_BITSET, _WAKE_BITSET = 0, 1, 3, 4, 9, 10
 _FUTEX_CLOCK_REALTIME: Final = 0x100
 _ANY_BITS: Final = 0xFFFFFFFF
+_HAS_WAITERS, _OWNER_DIED, _OWNER_MASK = 1 << 31, 1 << 30, (1 << 30) - 1
+_ROBUST_LIST_LIMIT: Final = 2048
 
 # A thread that spins on sched_yield until a sleeping one wakes must let time pass.
 YIELD_NS: Final = 20_000
@@ -66,11 +68,40 @@ class Threads:
         thread = self._scheduler.threads.pop(self._scheduler.current.id)
         if not self._scheduler.threads:
             self.sys_exit_group(status)
+        with contextlib.suppress(SystemCallError):
+            self._release_robust_futexes(thread)
         if thread.clear_id_address:
             # musl unmaps a detached thread's stack, with this word in it, before the exit.
             with contextlib.suppress(SystemCallError):
                 self._sandbox.write_uint32(thread.clear_id_address, 0)
             self._wake(thread.clear_id_address, 1)
+
+    def _release_robust_futexes(self, thread: Thread) -> None:
+        """Tell the waiters for each mutex that `thread` holds that its owner has died."""
+        head = thread.robust_list_address
+        entry, offset, _ = self._sandbox.read_words(head, 3)
+        # The pending entry is set only within a lock or unlock call, in which no thread exits.
+        for _ in range(_ROBUST_LIST_LIMIT):
+            if (entry := entry & ~1) == head:
+                return
+            address = entry + offset
+            value = self._sandbox.read_uint32(address)
+            if value & _OWNER_MASK == thread.id:
+                self._sandbox.write_uint32(address, value & _HAS_WAITERS | _OWNER_DIED)
+                self._wake(address, 1)
+            (entry,) = self._sandbox.read_words(entry, 1)
+
+    def sys_set_robust_list(self, address: int, *_: int) -> int:
+        self._scheduler.current.robust_list_address = address
+        return 0
+
+    def sys_get_robust_list(self, thread_id: int, address: int, size_address: int, *_: int) -> int:
+        thread = self._scheduler.threads.get(to_int32(thread_id) or self._scheduler.current.id)
+        if thread is None:
+            return -errno.ESRCH
+        self._sandbox.write_words(address, thread.robust_list_address)
+        self._sandbox.write_words(size_address, 24)
+        return 0
 
     def sys_exit_group(self, status: int, *_: int) -> None:
         raise ClientError(f"exited with status {status & 0xFF}")
@@ -112,14 +143,17 @@ class Threads:
             raise DeniedCallError(f"operation {command}")
         if self._sandbox.read_uint32(address) != value & 0xFFFFFFFF:
             return -errno.EAGAIN
-        deadline_ns = None
+        deadline_ns, follows_wall_clock = None, False
         if timeout:
             deadline_ns = read_timespec(self._sandbox, timeout)
             if command == _WAIT:
                 deadline_ns += self._scheduler.get_time()
             elif operation & _FUTEX_CLOCK_REALTIME:
                 deadline_ns -= self._scheduler.get_wall_offset()
-        self._scheduler.block(None, (self._futexes[address],), deadline_ns, -errno.ETIMEDOUT, not timeout)
+                follows_wall_clock = True
+        self._scheduler.block(
+            None, (self._futexes[address],), deadline_ns, -errno.ETIMEDOUT, not timeout, follows_wall_clock
+        )
         return None
 
     def _wake(self, address: int, count: int) -> int:
