@@ -60,6 +60,8 @@ class Probe:
             seed
         )
         self.now_ms = 1
+        self.skew_ms = 0
+        self.end_ms = 60_000
         self.failure = None
         self._deadline_ms = None
         for number, content in files:
@@ -68,7 +70,7 @@ class Probe:
         self.step((abi.START, 0, command.encode()))
 
     def step(self, *inputs: Record) -> list[Record]:
-        """Deliver `inputs`, then let time pass until the client sets no timer within a minute."""
+        """Deliver `inputs`, then let time pass until the client sets no timer before `end_ms`."""
         self.records = []
         while True:
             for kind, argument, payload in self._call(
@@ -80,7 +82,7 @@ class Probe:
                     self._deadline_ms = None
                 else:
                     self.records.append((kind, argument, payload))
-            if self._deadline_ms is None or self._deadline_ms > 60_000 or self.failure:
+            if self._deadline_ms is None or self._deadline_ms > self.end_ms or self.failure:
                 return self.records
             self.now_ms, self._deadline_ms = self._deadline_ms, None
             inputs = ((abi.TIMER, abi.TIMER_COUNT - 1, b""),)
@@ -88,7 +90,7 @@ class Probe:
     def _call(self, inbox: bytes) -> list[Record]:
         instance, outbox = self.instance, ctypes.c_int64()
         ctypes.memmove(instance.inbox_address, inbox, len(inbox))
-        times_ns = self.now_ms * 10**6, (WALL_START_MS + self.now_ms) * 10**6
+        times_ns = self.now_ms * 10**6, (WALL_START_MS + self.skew_ms + self.now_ms) * 10**6
         length = call_function(
             instance.step_address, instance.context, len(inbox), *times_ns, ctypes.addressof(outbox)
         )

@@ -1,5 +1,6 @@
 """A native client fails by itself, with a reason, and reaches nothing of the host."""
 
+import contextlib
 import errno
 import os
 import signal
@@ -12,7 +13,7 @@ import pytest
 
 from forkhunt.model import abi
 from forkhunt.runtimes.native import sandbox
-from forkhunt.runtimes.native.errors import SandboxError
+from forkhunt.runtimes.native.errors import SandboxError, UnsupportedError
 
 
 def get_process_id(probe) -> int:
@@ -26,12 +27,6 @@ def count_descriptors() -> int:
 @pytest.mark.parametrize(
     ("command", "expected"),
     [
-        ("make_call 101", "denied system call: ptrace"),
-        ("make_call 59", "denied system call: execve"),
-        ("make_call 57", "denied system call: fork"),
-        ("make_call 56", "denied system call: clone (a new process)"),
-        ("make_call 425", "denied system call: io_uring_setup"),
-        ("make_call 1023", "denied system call: 1023"),
         ("make_call 231", "exited with status 0"),
         ("dereference_null", "terminated by SIGSEGV"),
         ("write_invalid_buffer", "terminated by the sandbox with SIGSEGV"),
@@ -49,6 +44,16 @@ def test_failure_names_its_cause(start_probe, command, expected):
     assert start_probe(command).failure == expected
 
 
+@pytest.mark.parametrize(
+    ("number", "name"),
+    [(101, "ptrace"), (59, "execve"), (57, "fork"), (56, "clone (a new process)"), (1023, "1023")],
+)
+def test_unsupported_call_is_named_and_is_no_client_failure(start_probe, static_probe, number, name):
+    with pytest.raises(UnsupportedError) as raised:
+        start_probe(f"make_call {number}")
+    assert str(raised.value) == f"build {static_probe} made an unsupported system call: {name}"
+
+
 def test_loop_without_calls_is_a_client_failure(start_probe, monkeypatch):
     monkeypatch.setattr(sandbox, "STEP_CPU_SECONDS", 0.2)
     assert start_probe("loop_forever").failure == sandbox.BUSY_LOOP_MESSAGE
@@ -59,9 +64,9 @@ def test_arbitrary_arguments_never_break_the_supervisor(start_probe, seed):
     handlers = start_probe("idle").instance._node._running.process._handlers
     numbers = Random(seed).sample(sorted(handlers), len(handlers))
     for start in range(0, len(numbers), 2):
-        # An exception of the supervisor propagates from here.
-        probe = start_probe(f"make_random_calls {numbers[start - 1]} {numbers[start]}", seed=seed)
-        probe.instance.stop()
+        # Any other exception of the supervisor propagates from here.
+        with contextlib.suppress(UnsupportedError):
+            start_probe(f"make_random_calls {numbers[start - 1]} {numbers[start]}", seed=seed).instance.stop()
 
 
 def test_host_files_ports_and_processes_do_not_exist(start_probe, static_probe, tmp_path):

@@ -4,6 +4,7 @@ import io
 import json
 import subprocess
 import sys
+import tracemalloc
 import zipfile
 
 import pytest
@@ -11,7 +12,7 @@ from probe_harness import LineDaemon, describe_build
 
 from forkhunt.model.errors import InputError
 from forkhunt.runtimes.loader import load_runtime
-from forkhunt.runtimes.native.archive import pack_executable
+from forkhunt.runtimes.native.archive import pack_executable, unpack_build
 from forkhunt.runtimes.native.processor import replace_instructions
 
 
@@ -27,9 +28,9 @@ def test_packed_dynamic_executable_runs(start_probe, dynamic_probe, tmp_path):
         assert start_probe(function, path).read_lines() == start_probe(function, path).read_lines()
 
 
-def create_archive(name: str) -> bytes:
+def create_archive(name: str, compression: int = zipfile.ZIP_STORED) -> bytes:
     output = io.BytesIO()
-    with zipfile.ZipFile(output, "w") as archive:
+    with zipfile.ZipFile(output, "w", compression) as archive:
         archive.writestr(name, b"text")
     return output.getvalue()
 
@@ -40,6 +41,8 @@ def create_archive(name: str) -> bytes:
         (lambda _content: b"text", "neither an ELF executable nor a valid ZIP archive"),
         (lambda _content: create_archive("other"), "has no entry 'client'"),
         (lambda _content: create_archive("client"), "is not a valid ELF file"),
+        (lambda _content: create_archive("client", zipfile.ZIP_BZIP2), "neither stored nor deflated"),
+        (lambda _content: create_archive("client", zipfile.ZIP_LZMA), "neither stored nor deflated"),
         (lambda content: content[:1000], "is not a valid ELF file"),
         (lambda content: content[:18] + b"\xb7" + content[19:], "is for EM_AARCH64"),
         (lambda content: content[:40] + bytes(8) + content[48:], "has no section headers"),
@@ -50,6 +53,20 @@ def test_invalid_build_is_an_input_error(static_probe, tmp_path, edit, expected)
     path.write_bytes(edit(static_probe.read_bytes()))
     with pytest.raises(InputError, match=expected):
         load_runtime(describe_build(path), daemon=LineDaemon())
+
+
+def test_entry_is_not_inflated_beyond_its_declared_size():
+    output = io.BytesIO()
+    with zipfile.ZipFile(output, "w", zipfile.ZIP_DEFLATED) as archive:
+        archive.writestr("client", bytes(50 << 20))
+        archive.getinfo("client").file_size = 100
+    tracemalloc.start()
+    try:
+        with pytest.raises(InputError, match="Bad CRC-32"):
+            unpack_build(output.getvalue(), "build")
+        assert tracemalloc.get_traced_memory()[1] < 10 << 20
+    finally:
+        tracemalloc.stop()
 
 
 def test_unpacked_dynamic_executable_is_an_input_error(dynamic_probe):

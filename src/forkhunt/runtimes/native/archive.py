@@ -117,7 +117,12 @@ def unpack_build(content: bytes, name: str) -> dict[str, bytes]:
             entries = [entry for entry in archive.infolist() if not entry.is_dir()]
             if (size := sum(entry.file_size for entry in entries)) > _MAX_UNPACKED_SIZE:
                 raise InputError(f"{name} unpacks to {size} bytes, expected at most {_MAX_UNPACKED_SIZE}")
-            files = {f"/{entry.filename}": archive.read(entry) for entry in entries}
+            # zipfile bounds the output of these methods only, and only in a read of a given size.
+            if any(
+                entry.compress_type not in (zipfile.ZIP_STORED, zipfile.ZIP_DEFLATED) for entry in entries
+            ):
+                raise InputError(f"{name} has a ZIP entry that is neither stored nor deflated")
+            files = {f"/{entry.filename}": archive.open(entry).read(entry.file_size + 1) for entry in entries}
     except (zipfile.BadZipFile, zlib.error, EOFError, RuntimeError) as error:
         raise InputError(f"{name} is neither an ELF executable nor a valid ZIP archive: {error}") from error
     if EXECUTABLE_PATH not in files:

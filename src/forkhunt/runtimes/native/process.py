@@ -209,7 +209,7 @@ class Process:
                 except DeniedCallError as error:
                     name, detail = CALL_NAMES.get(number, number), f" ({error})" if error.args else ""
                     raise UnsupportedError(
-                        f"{self._image.name} made a system call that the native runtime does not support: {name}{detail}"
+                        f"{self._image.name} made an unsupported system call: {name}{detail}"
                     ) from None
                 if result is None:
                     return
@@ -262,7 +262,8 @@ class Process:
             name := get_missing_instruction(self._read_code(MAX_INSTRUCTION_SIZE))
         ):
             raise UnsupportedError(
-                f"{self._image.name} ran the instruction {name}, which this processor lacks; build it for x86-64-v2"
+                f"{self._image.name} ran the instruction {name}, which this processor lacks; "
+                "build it for x86-64-v2"
             )
         if trap is None:
             self._signals.deliver_fault(thread)

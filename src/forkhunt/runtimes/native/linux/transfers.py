@@ -17,7 +17,6 @@ from forkhunt.runtimes.native.stub import LOG_CAPACITY, LOG_HEADER, LOG_LENGTH, 
 
 _unpack_log_header: Final = LOG_HEADER.unpack_from
 _CHANGEABLE_FLAGS: Final = os.O_NONBLOCK | os.O_APPEND
-_LOCK_COMMANDS: Final = (fcntl.F_SETLK, fcntl.F_SETLKW, fcntl.F_OFD_SETLK, fcntl.F_OFD_SETLKW)
 
 
 class Transfers:
@@ -127,8 +126,11 @@ class Transfers:
             self._descriptors.remove(target)
         return self._descriptors.add(description, target)
 
-    def sys_dup3(self, number: int, target: int, *_: int) -> int:
-        return -errno.EINVAL if target == number else self.sys_dup2(number, target)
+    def sys_dup3(self, number: int, target: int, flags: int, *_: int) -> int:
+        result = -errno.EINVAL if target == number else self.sys_dup2(number, target)
+        return (
+            result if result < 0 else self._descriptors.set_close_on_exec(result, bool(flags & os.O_CLOEXEC))
+        )
 
     def add_pair(self, address: int, first: Stream, second: Stream) -> int:
         """Connect two streams, and store their new descriptors at `address`."""
@@ -138,7 +140,7 @@ class Transfers:
         return 0
 
     def sys_pipe2(self, address: int, flags: int, *_: int) -> int:
-        flags &= os.O_NONBLOCK
+        flags &= os.O_NONBLOCK | os.O_CLOEXEC
         return self.add_pair(address, PipeEnd(os.O_RDONLY | flags), PipeEnd(os.O_WRONLY | flags))
 
     def sys_pipe(self, address: int, *_: int) -> int:
@@ -147,13 +149,16 @@ class Transfers:
     def sys_fcntl(self, number: int, command: int, argument: int, *_: int) -> int:
         description = self._descriptors.get(number)
         if command in (fcntl.F_DUPFD, fcntl.F_DUPFD_CLOEXEC):
-            return self._descriptors.add(description, argument)
+            copy = self._descriptors.add(description, argument)
+            return self._descriptors.set_close_on_exec(copy, command == fcntl.F_DUPFD_CLOEXEC)
         if command == fcntl.F_GETFL:
             return description.flags
         if command == fcntl.F_SETFL:
             return self._set_flags(description, _CHANGEABLE_FLAGS, argument)
-        # Without exec and other processes, close-on-exec flags and locks have no effect.
-        if command in (fcntl.F_GETFD, fcntl.F_SETFD, *_LOCK_COMMANDS):
+        if command == fcntl.F_GETFD:
+            return int(number & 0xFFFFFFFF in self._descriptors.close_on_exec_numbers)
+        if command == fcntl.F_SETFD:
+            self._descriptors.set_close_on_exec(number, bool(argument & fcntl.FD_CLOEXEC))
             return 0
         raise DeniedCallError(f"command {command}")
 
@@ -166,6 +171,7 @@ class Transfers:
             self._sandbox.write_uint32(address, len(description.unread))
             return 0
         if request in (termios.FIOCLEX, termios.FIONCLEX):
+            self._descriptors.set_close_on_exec(number, request == termios.FIOCLEX)
             return 0
         # Requests of type 'T' are those of terminals, and no descriptor is one.
         if request >> 8 & 0xFF == ord("T"):
