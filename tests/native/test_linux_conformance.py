@@ -31,17 +31,17 @@ def glibc_build(glibc_executable, tmp_path_factory):
     return path
 
 
-@pytest.mark.parametrize("function", ["check_clocks", "check_descriptor_flags", "check_protection"])
+@pytest.mark.parametrize(
+    "function", ["check_clocks", "check_descriptor_flags", "check_protection", "check_robust_mutex"]
+)
 def test_calls_behave_as_on_the_host_kernel(start_probe, musl_build, glibc_executable, glibc_build, function):
     for executable, build in (musl_build, musl_build), (glibc_executable, glibc_build):
         assert subprocess.check_output([executable, function]) == b"done\n"
         assert start_probe(function, build).read_lines() == ["done"]
 
 
-def test_main_stack_and_robust_mutexes(start_probe, musl_build, glibc_executable, glibc_build):
-    for executable, build in (musl_build, musl_build), (glibc_executable, glibc_build):
-        assert subprocess.check_output([executable, "check_threads"]) == b"done\n"
-        assert start_probe("check_threads", build).read_lines() == ["done"]
+def test_musl_finds_the_main_stack(start_probe, musl_build):
+    assert start_probe("find_main_stack", musl_build).read_lines() == ["done"]
 
 
 @pytest.mark.parametrize("jump_seconds", [-3600, 30])
@@ -81,7 +81,6 @@ def test_second_seccomp_listener_is_named(start_probe, monkeypatch):
     address = sandbox.stub.SHARED_ADDRESS + sandbox.stub.SETUP_DATA_OFFSET + len(confinement.SETUP_DATA)
     calls.insert(index, ("seccomp", 1, 8, address + 8))
     monkeypatch.setattr(sandbox, "SETUP_DATA", allow_all + (address << 64 | 1).to_bytes(16, "little"))
-    # The filter allows the stub's notification, which then fails and ends the process.
     monkeypatch.setattr(sandbox, "SETUP_CALLS", calls)
     with pytest.raises(SandboxError, match="EBUSY; forkhunt already runs under a seccomp listener"):
         start_probe("idle")

@@ -65,11 +65,14 @@ static void check_clocks(void) {
 
 static void *lock_and_exit(void *argument) { return pthread_mutex_lock(&mutex), usleep(2000), NULL; }
 
-static void check_threads(void) {
-    pthread_mutexattr_t mutex_attributes;
+static void find_main_stack(void) {
     pthread_attr_t attributes;
-    pthread_t thread;
     CHECK(pthread_getattr_np(pthread_self(), &attributes) == 0);
+}
+
+static void check_robust_mutex(void) {
+    pthread_mutexattr_t mutex_attributes;
+    pthread_t thread;
     pthread_mutexattr_init(&mutex_attributes);
     CHECK(pthread_mutexattr_setrobust(&mutex_attributes, PTHREAD_MUTEX_ROBUST) == 0);
     pthread_mutex_init(&mutex, &mutex_attributes);
@@ -121,7 +124,8 @@ static void use_missing_instruction(void) { __asm__ volatile(".byte 0x0f, 0x0e")
 int main(int argument_count, char **all_arguments) {
 #define RUN(function) if (!strcmp(all_arguments[1], #function)) function(), puts("done")
     arguments = all_arguments + 2;
-    RUN(wait_for_deadline); RUN(check_clocks); RUN(check_threads); RUN(check_descriptor_flags);
+    RUN(wait_for_deadline); RUN(check_clocks); RUN(find_main_stack); RUN(check_robust_mutex);
+    RUN(check_descriptor_flags);
     RUN(check_protection); RUN(protect_memory); RUN(print_generated_cpuid); RUN(use_missing_instruction);
     fflush(stdout);
     while (access("/client", F_OK) == 0) pause();
