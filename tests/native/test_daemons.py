@@ -15,7 +15,7 @@ from forkhunt.model.scenario import SCENARIO_VERSION, Crash, Match, Partition, S
 from forkhunt.protocols.nerova.wire.daemon import NerovaDaemon
 from forkhunt.simulator.simulator import create_simulator
 from forkhunt.triage.attribution import derive_plain_fork_cause
-from forkhunt.triage.substitution import is_culprit
+from forkhunt.triage.substitution import is_faulty_client
 
 CLIENTS = ("go", "rust", "c")
 PROTOCOL = load_protocol("nerova")
@@ -129,7 +129,7 @@ def test_timing_deviation_of_a_shadow_does_not_name_a_client(build_clients):
     directory = build_clients(["total-power-wraps"], runtime="native")
     patched = create_simulator(PROTOCOL, load_campaign(directory / "campaign.toml")[1])
     scenario = load_scenario(CLIENTS_DIRECTORY / "bugs/total-power-wraps/witness.toml")
-    assert not is_culprit(patched, scenario, "rust")
+    assert not is_faulty_client(patched, scenario, "rust")
     assert derive_plain_fork_cause(patched, scenario).clients == ("go",)
 
 

@@ -1,6 +1,7 @@
 """The JVM and Node.js, with their compilers and threads, boot and replay."""
 
 import subprocess
+from pathlib import Path
 
 import pytest
 from msgspec import structs
@@ -46,6 +47,9 @@ def pack_java(directory):
 
 def pack_node(_directory):
     data = [(PROGRAMS / "ring.js", "/ring.js")]
+    # Debian's build loads these parts of its library at run time.
+    for name in ("acorn", "acorn-walk", "cjs-module-lexer", "undici"):
+        data += [(path, str(path)) for path in Path("/usr/share/nodejs").glob(name)]
     return pack_executable(find_tool("node"), data=data), ["/ring.js"]
 
 
