@@ -1,5 +1,6 @@
 """One run: sets the kernel up, and serves the requests with which it returns to Python."""
 
+import math
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Final, NamedTuple
 
@@ -93,12 +94,14 @@ class Run:
         memory.update(zip(layout._fields[:-1], layout[:-1], strict=True))
         # The builds of one campaign have equal options. Only a check of a fix can mix campaigns.
         executions = [runtime.execution for runtime in self.runtimes.values()]
+        time_scale = max(options.time_scale for options in executions)
         scalars = {
             "seed": scenario.seed,
-            "latency_ms": scenario.network.latency_ms,
-            "jitter_ms": scenario.network.jitter_ms,
-            "batch_ms": scenario.network.batch_ms,
-            "time_scale": max(options.time_scale for options in executions),
+            # Long timeouts do not make a client's network slower.
+            "latency_ms": math.ceil(scenario.network.latency_ms / time_scale),
+            "jitter_ms": math.ceil(scenario.network.jitter_ms / time_scale),
+            "batch_ms": math.ceil(scenario.network.batch_ms / time_scale),
+            "time_scale": time_scale,
             "timer_slack_ms": max(options.timer_slack_ms for options in executions),
             "message_size": min(options.message_size for options in executions),
             "target_height": scenario.heights,
