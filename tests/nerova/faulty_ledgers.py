@@ -36,11 +36,8 @@ BUGS = {
     "nonce gap accepted": ("nonce != account_nonce or", "nonce < account_nonce or"),
     "whole balance as fee": ("if balance < fee:", "if balance <= fee and fee:"),
     "pool wraps": ("min(MAX_UINT64, self.pool + fee)", "(self.pool + fee) % 2**64"),
-    "queue survives rollback": ("accounts, self.queue, self.pool =", "accounts, _, self.pool ="),
-    "creation survives rollback": (
-        "self.restore_checkpoint(checkpoint)",
-        "self.restore_checkpoint((dict.fromkeys(self.accounts, (0, 0)) | checkpoint[0], *checkpoint[1:]))",
-    ),
+    "queue survives rollback": ("length, self.queue, self.pool =", "length, _, self.pool ="),
+    "creation survives rollback": ("accounts.pop(address, None)", "accounts[address] = 0, 0"),
     "transfer to self overflows": ("step.target != sender and self.get", "self.get"),
     "transfer overflow ignored": ("+ step.amount > MAX_UINT64", "+ step.amount > 2**65"),
     "transfer limit is exclusive": ("+ step.amount > MAX_UINT64", "+ step.amount >= MAX_UINT64"),

@@ -8,11 +8,22 @@ from msgspec import structs
 
 from forkhunt.fuzzer import tuning
 from forkhunt.model import scenario as model
+from forkhunt.model.dictionary import draw_size
 from forkhunt.model.groups import get_honest_nodes, shuffle_nodes, sort_nodes, take_until, take_within
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import OUTPUT_TYPES, Match, Nodes, Rule, Scenario
 
 _DISK_FAULTS: Final[tuple[model.DiskFault, ...]] = ("lose", "lose", "tear", "keep", "cache")
+
+
+def generate_disk_fault(random: Random, crash: model.Crash) -> model.Crash:
+    """Choose what `crash` leaves of the unsynced writes."""
+    disk = random.choice(_DISK_FAULTS)
+    torn_writes: tuple[model.TornWrite, ...] = ()
+    if disk == "tear" and random.random() < tuning.TORN_LENGTH_PROBABILITY:
+        length = random.choice((random.randint(1, 24), random.randint(1, 80), draw_size(random, 16, 1 << 14)))
+        torn_writes = tuple(model.TornWrite(file, length) for file in range(tuning.TORN_FILE_COUNT))
+    return structs.replace(crash, disk=disk, torn_writes=torn_writes)
 
 
 class FaultGenerator:
@@ -107,14 +118,14 @@ class FaultGenerator:
         rule = model.Crash(
             at=at, nodes=self.generate_group(), down_ms=random.choice((1, *tuning.DURATIONS_MS))
         )
-        rule = structs.replace(rule, disk=random.choice(_DISK_FAULTS))
+        rule = generate_disk_fault(random, rule)
         if self._upgrades and random.random() < 0.5:
             old, new = random.choice(self._upgrades)
             nodes = [node for node in shuffle_nodes(random, self._nodes) if clients[node] == old]
             # One node keeps the old build, so that every build stays represented.
             return structs.replace(rule, nodes=sort_nodes(nodes[1:] or nodes or rule.nodes), client=new)
         if self._scenario.byzantine and random.random() < tuning.WIPE_PROBABILITY:
-            return structs.replace(rule, nodes=self._scenario.byzantine, disk="wipe")
+            return structs.replace(rule, nodes=self._scenario.byzantine, disk="wipe", torn_writes=())
         return rule
 
     def generate_process_crash(self, power_loss: model.Crash) -> model.Crash:
@@ -136,7 +147,7 @@ class FaultGenerator:
             output_type = random.choice(OUTPUT_TYPES)
             skip = random.randrange(random.choice((1, 2, 6))) if output_type != "finalize" else 0
             at, down_ms = Match(height, type=output_type, skip=skip), random.choice((1, 1, 30))
-            crash = model.Crash(at=at, nodes=nodes, down_ms=down_ms, disk=random.choice(_DISK_FAULTS))
+            crash = generate_disk_fault(random, model.Crash(at=at, nodes=nodes, down_ms=down_ms))
             rules += self._add_process_crash(crash)
         return rules
 

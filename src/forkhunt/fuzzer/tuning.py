@@ -70,3 +70,36 @@ MUTANT_RULE_LIMIT: Final = 150
 
 # An added attack is a forgery or else a schedule, which finds more.
 MUTANT_FORGERY_PROBABILITY: Final = 0.4
+
+# A torn write's length matters near the start or the end of a record, which a random share rarely meets.
+TORN_LENGTH_PROBABILITY: Final = 0.5
+TORN_FILE_COUNT: Final = 4
+
+# Small clusters assist: a height of 5 nodes has a tenth of the messages of one of 16.
+SMALL_NODE_COUNTS: Final = (4, 5, 6, 7)
+SMALL_NODE_COUNT_WEIGHTS: Final = (3, 3, 1, 2)
+
+# The share of a cluster class's cost that goes to deep scenarios. Depth is cheapest in small clusters.
+SMALL_DEEP_SHARE: Final = 0.65
+LARGE_DEEP_SHARE: Final = 0.1
+
+# A deep scenario's heights times the square of its node count: at most about a third of a second.
+MAX_DEEP_LINK_HEIGHTS: Final = 70_000
+MIN_DEEP_HEIGHTS: Final = 12
+
+# Most deep scenarios have content, and a few are only long, which no bug in a transaction can disturb.
+HISTORY_PROBABILITY: Final = 0.9
+
+# Byzantine nodes with power would often leave too little of it for the others to lag.
+DEEP_BYZANTINE_PROBABILITY: Final = 0.25
+LIGHT_CLIENT_PROBABILITY: Final = 0.7
+
+# The number of restart series, lags and late rounds in a deep scenario.
+EPISODE_COUNTS: Final = (0, 1, 1, 1, 2, 2, 3)
+
+# Just beyond the range of a byte. Rounds get longer, so their cost grows with the square of their count.
+MAX_RESTART_COUNT: Final = 270
+MAX_ROUND_COUNT: Final = 270
+
+# Converts a lag in heights to a duration. With a slower protocol, the lag has fewer heights.
+FAULTLESS_HEIGHT_MS: Final = 220

@@ -142,6 +142,14 @@ class Workload(Generic[GenesisT, TransactionT]):
         """Return `scenario`, which has its genesis, with transactions."""
         return scenario
 
+    def generate_history_genesis(self, random: Random, scenario: Scenario) -> GenesisT | None:
+        """Return a genesis for a long run."""
+        return self.generate_genesis(random, scenario)
+
+    def generate_history(self, random: Random, scenario: Scenario, first_height: int) -> Scenario:
+        """Return `scenario` with many transactions from `first_height` on, which build up a deep state."""
+        return self.generate_transactions(random, scenario) if first_height == 1 else scenario
+
     def mutate_payloads(self, random: Random, scenario: Scenario) -> Scenario:
         """Return `scenario` with a small change to its genesis, transactions or forgeries."""
         return scenario

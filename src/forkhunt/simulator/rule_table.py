@@ -98,5 +98,5 @@ def compile_rules(scenario: Scenario, protocol: Protocol) -> RuleTable:
         # The plug-in encodes a transaction as empty if only its adversary carries it.
         if transaction or index not in transactions:
             rows.extend(_create_rows(rule, index, _get_effect(rule, transaction), type_codes))
-        rows.sort(key=itemgetter(0))
+    rows.sort(key=itemgetter(0))
     return RuleTable(rows, transactions)

@@ -17,7 +17,8 @@ from forkhunt.protocols.nerova.describe import evidence
 from forkhunt.protocols.nerova.describe.features import describe_payloads
 from forkhunt.protocols.nerova.describe.formatter import NerovaFormatter
 from forkhunt.protocols.nerova.generate import stake_shifts
-from forkhunt.protocols.nerova.generate.genesis import generate_genesis
+from forkhunt.protocols.nerova.generate.genesis import generate_genesis, generate_history_genesis
+from forkhunt.protocols.nerova.generate.histories import generate_history
 from forkhunt.protocols.nerova.generate.mutation import mutate_payloads, renumber_payloads
 from forkhunt.protocols.nerova.generate.transactions import generate_transactions
 from forkhunt.protocols.nerova.inputs import genesis
@@ -108,6 +109,13 @@ class Nerova(BftProtocol):
         rules = generate_transactions(random, scenario)
         scenario = structs.replace(scenario, rules=(*scenario.rules, *rules))
         return self._carry_forged_transactions(stake_shifts.add_stake_shift_at_random(random, scenario))
+
+    def generate_history_genesis(self, random: Random, scenario: Scenario) -> genesis.Genesis:
+        return generate_history_genesis(random, scenario)
+
+    def generate_history(self, random: Random, scenario: Scenario, first_height: int) -> Scenario:
+        rules = generate_history(random, scenario, first_height)
+        return structs.replace(scenario, rules=(*scenario.rules, *rules))
 
     def replace_schedules(self, random: Random, scenario: Scenario) -> Scenario:
         cleared = structs.replace(genesis.get_genesis(scenario), proposers=())

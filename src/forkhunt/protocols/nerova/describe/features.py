@@ -162,7 +162,7 @@ class _Describer:
             *self._describe_history("sender was closed", sender, self.close_heights),
             *self._describe_history("sender was created", sender, self.creation_heights),
         ]
-        if sender not in outcome.accounts:
+        if outcome.sender_account is None:
             features.append("unknown sender")
         if sender in self.node_addresses and all(step.kind != UNBOND for step in outcome.wire.steps):
             features.append("sender is a node")
@@ -226,7 +226,7 @@ class _Describer:
 def _describe_envelope(outcome: Outcome) -> list[str]:
     """Name every failed check, not only the first, because a client can get their order wrong."""
     wire = outcome.wire
-    balance, next_nonce = outcome.accounts.get(wire.sender, NEW_ACCOUNT)
+    balance, next_nonce = outcome.sender_account or NEW_ACCOUNT
     features = []
     if wire.nonce != next_nonce:
         features.append("nonce too low" if wire.nonce < next_nonce else "nonce too high")
@@ -235,7 +235,7 @@ def _describe_envelope(outcome: Outcome) -> list[str]:
         features.append("nonce exhausted")
     if wire.fee:
         features += "fee", *_describe_quantity("fee", outcome.transaction.fee, wire.fee)
-        if wire.sender in outcome.accounts and wire.fee >= balance:
+        if outcome.sender_account and wire.fee >= balance:
             features.append("fee unpaid" if wire.fee > balance else "fee: no balance left")
         if wire.fee <= balance and outcome.pool + wire.fee > MAX_UINT64:
             features.append("pool saturates")

@@ -10,7 +10,7 @@ from forkhunt.model.protocol import History, Protocol
 from forkhunt.model.scenario import Scenario
 from forkhunt.protocols.bft.formatter import BftFormatter
 from forkhunt.protocols.nerova.describe import evidence
-from forkhunt.protocols.nerova.inputs.addresses import MAX_ACCOUNT_INDEX, list_addresses
+from forkhunt.protocols.nerova.inputs.addresses import MAX_ACCOUNT_INDEX, MAX_NEW_INDEX, list_addresses
 from forkhunt.protocols.nerova.inputs.genesis import get_genesis, get_node_keys, resolve_genesis
 from forkhunt.protocols.nerova.ledger.model import Ledger
 from forkhunt.protocols.nerova.wire import codec
@@ -41,7 +41,7 @@ class NerovaFormatter(BftFormatter):
         counts = {
             "node": len(scenario.stakes),
             "account": MAX_ACCOUNT_INDEX + 1,
-            "new": MAX_ACCOUNT_INDEX + 1,
+            "new": MAX_NEW_INDEX + 1,
         }
         self._names = {
             address: f"{kind}:{number}"

@@ -6,7 +6,10 @@ from typing import Final
 
 from msgspec.structs import replace
 
+from forkhunt.model.dictionary import draw_size
 from forkhunt.model.scenario import Scenario
+from forkhunt.protocols.nerova.generate import tuning
+from forkhunt.protocols.nerova.wire.ledger_codec import MAX_GENESIS_ACCOUNTS
 from forkhunt.protocols.nerova.generate.sampling import (
     choose_item,
     choose_zipf_index,
@@ -106,10 +109,18 @@ def limit_byzantine_weight(scenario: Scenario, genesis: Genesis) -> Genesis:
     return genesis
 
 
-def generate_genesis(random: Random, scenario: Scenario) -> Genesis:
-    """Return a genesis for the nodes of `scenario`."""
+def generate_history_genesis(random: Random, scenario: Scenario) -> Genesis:
+    """Return a genesis with few traits, whose many accounts or rewards give a history more to change."""
+    genesis = generate_genesis(random, scenario, choose_item(random, tuning.HISTORY_TRAIT_SHARES))
+    if random.random() < tuning.MANY_ACCOUNTS_PROBABILITY:
+        genesis = replace(genesis, account_count=draw_size(random, 32, MAX_GENESIS_ACCOUNTS))
+    return _vary_reward(random, genesis, 0) if random.random() < tuning.HISTORY_REWARD_PROBABILITY else genesis
+
+
+def generate_genesis(random: Random, scenario: Scenario, trait_share: float = 1.0) -> Genesis:
+    """Return a genesis for the nodes of `scenario`. `trait_share` scales the probability of each trait."""
     genesis = Genesis(proposer_seed=random.getrandbits(16))
     for vary_trait, probability in TRAIT_PROBABILITIES.items():
-        if random.random() < probability:
+        if random.random() < probability * trait_share:
             genesis = vary_trait(random, genesis, len(scenario.stakes))
     return limit_byzantine_weight(scenario, genesis)

@@ -4,7 +4,9 @@ from collections.abc import Sequence
 from random import Random
 from typing import Final, TypeVar
 
+from forkhunt.model.dictionary import draw_constant
 from forkhunt.model.scenario import MAX_UINT64
+from forkhunt.protocols.nerova.generate import tuning
 from forkhunt.protocols.nerova.inputs.quantities import (
     Quantity,
     clamp_uint64,
@@ -30,6 +32,8 @@ Item = TypeVar("Item")
 _BOUNDARY_BITS: Final = (*range(7, 64, 7), 8, 15, 16, 24, 31, 31, 32, 32, 32, 53, 62, 63, 63, 64, 64, 64)
 _OFFSETS: Final = (-2, -1, -1, 0, 0, 0, 1, 1, 2)
 _BYTES: Final = (0x00, 0x00, 0x01, 0x20, 0x7F, 0x80, 0xC3, 0xFF, 0xFF)
+# Valid UTF-8 of each length, a byte-order mark, an overlong form, a surrogate, and characters with a syntax.
+_TEXTS: Final = (*(text.encode() for text in "é€😀\ufeff"), b"\xc0\x80", b"\xed\xa0\x80", b"\r\n", b'"\\', b"%s", b"0x")
 
 
 def choose_item(random: Random, items: Sequence[Item]) -> Item:
@@ -42,8 +46,15 @@ def choose_zipf_index(random: Random, count: int) -> int:
     return min(int((count + 1) ** random.random()), count) - 1
 
 
+def sample_dictionary(random: Random, low: int, high: int) -> int | None:
+    """Sometimes return a value from `low` to `high` that a build compares with."""
+    return draw_constant(random, low, high) if random.random() < tuning.DICTIONARY_PROBABILITY else None
+
+
 def sample_constant(random: Random) -> Quantity:
     """Return a `u64` of any magnitude: half of the time, one next to a boundary."""
+    if constant := sample_dictionary(random, 100, MAX_UINT64):
+        return format_constant(constant)
     draw = random.random()
     if draw < 0.5:
         value = (1 << choose_item(random, _BOUNDARY_BITS)) + choose_item(random, _OFFSETS)
@@ -59,8 +70,8 @@ def sample_constant(random: Random) -> Quantity:
 
 
 def sample_small_value(random: Random) -> int:
-    """Return a value from 1 to 1,000, each decade being equally likely."""
-    return int(1001 ** random.random())
+    """Return a value that a default balance covers: mostly from 1 to 1,000, each decade equally often."""
+    return sample_dictionary(random, 10, 100_000) or int(1001 ** random.random())
 
 
 def sample_relative(random: Random, bases: Sequence[str]) -> str:
@@ -70,14 +81,27 @@ def sample_relative(random: Random, bases: Sequence[str]) -> str:
 
 def sample_byte(random: Random) -> int:
     """Return a byte, often one that is special in text or as a signed number."""
+    if byte := sample_dictionary(random, 1, 0xFF):
+        return byte
     return choose_item(random, _BYTES) if random.random() < 0.7 else random.getrandbits(8)
 
 
 def sample_memo_size(random: Random) -> int:
     """Return a valid size."""
+    if size := sample_dictionary(random, 1, MAX_MEMO_SIZE):
+        return size
     if random.random() < 0.5:
         return random.randint(1, MAX_MEMO_SIZE)
     return min(MAX_MEMO_SIZE, (1 << choose_item(random, (1, 5, 6, 7, 7, 8, 8))) + random.randint(-1, 1))
+
+
+def sample_bytes(random: Random) -> bytes:
+    """Return 1 to 8 bytes: a constant as a client would load it from memory, or any others."""
+    if constant := sample_dictionary(random, 0x100, MAX_UINT64):
+        return constant.to_bytes((constant.bit_length() + 7) // 8, "little")
+    if random.random() < 0.3:
+        return choose_item(random, _TEXTS)
+    return bytes(sample_byte(random) for _ in range(choose_item(random, (1, 1, 2, 4, 8))))
 
 
 def sample_fault(random: Random) -> Fault:

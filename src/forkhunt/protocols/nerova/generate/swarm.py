@@ -1,12 +1,16 @@
 """A source of random transactions that uses a random subset of the ledger's features (swarm testing)."""
 
+from collections.abc import Sequence
 from random import Random
 from typing import Final
 
 from msgspec.structs import replace
 
 from forkhunt.model.scenario import Scenario
+from forkhunt.protocols.nerova.generate import tuning
 from forkhunt.protocols.nerova.generate.sampling import (
+    sample_bytes,
+    sample_dictionary,
     choose_item,
     choose_zipf_index,
     sample_byte,
@@ -69,10 +73,10 @@ _OUT_OF_RANGE_ADDRESSES: Final = ("0x", "0x" + "61" * (MAX_ADDRESS_SIZE + 1))
 class Swarm:
     """Draws transactions in execution order. Few addresses are in use, so transactions interact."""
 
-    def __init__(self, random: Random, scenario: Scenario, has_exact_timestamps: bool = False) -> None:
+    def __init__(self, random: Random, scenario: Scenario, has_exact_timestamps: bool = False, densities: Sequence[float] = tuning.FEATURE_DENSITIES) -> None:
         self.random = random
         self.has_exact_timestamps = has_exact_timestamps
-        density = choose_item(random, (0.2, 0.4, 0.4, 0.7))
+        density = choose_item(random, densities)
         self.rates = {
             feature: rate * (0.3 + 0.7 * random.random())
             for feature, rate in _FEATURE_RATES.items()
@@ -92,8 +96,11 @@ class Swarm:
         self.node_count = len(scenario.stakes)
         self.nodes = self._choose_nodes(scenario)
         self.unusual_holders = [account.address for account in genesis.accounts[:4]]
+        self._filler_byte = sample_byte(random)
         self.history: list[Transaction] = []
         self.recent_addresses: list[str] = []
+        # While it is set, most addresses come from it.
+        self.earlier_addresses: Sequence[str] = ()
         # Addresses without an account, if every step so far succeeds.
         self.absent = {
             "new:0",
@@ -144,6 +151,7 @@ class Swarm:
             sample_byte(random) if has_memo and random.random() < 0.5 else DEFAULT_TRANSACTION.memo_byte,
             tuple(steps),
             forged=forged,
+            memo_prefix=sample_bytes(random).hex() if has_memo and random.random() < 0.3 else "",
         )
         self.record_transaction(transaction)
         if forged and random.random() < 0.25:
@@ -171,6 +179,8 @@ class Swarm:
         # Each address of a transaction draws again, so that its sender and targets differ in kind.
         if self.recent_addresses and "recent address" in self.active and random.random() < 0.6:
             return choose_item(random, self.recent_addresses)
+        if self.earlier_addresses and random.random() < 0.7:
+            return choose_item(random, self.earlier_addresses)
         if "node holder" in self.active and random.random() < 0.6:
             return choose_item(random, self.nodes)
         if "new address" in self.active and random.random() < 0.6:
@@ -185,8 +195,12 @@ class Swarm:
         random = self.random
         if random.random() < 0.4:
             return f"{choose_item(random, (self.nodes[0], 'account:0'))}+{choose_item(random, ('00', 'ff'))}"
-        size = choose_item(random, (1, MAX_ADDRESS_SIZE, random.randint(1, MAX_ADDRESS_SIZE)))
-        return "0x" + f"{sample_byte(random):02x}" * size
+        size = choose_item(random, (1, 20, MAX_ADDRESS_SIZE, random.randint(1, MAX_ADDRESS_SIZE)))
+        size = sample_dictionary(random, 1, MAX_ADDRESS_SIZE) or size
+        # Addresses with one filler differ only at one end, which a truncated or hashed key can miss.
+        filler = bytes([self._filler_byte]) * size
+        part = sample_bytes(random)[:size] if random.random() < 0.7 else b""
+        return "0x" + choose_item(random, (part + filler[len(part) :], filler[len(part) :] + part)).hex()
 
     def choose_sender(self, needs_stake: bool) -> str:
         """Return an address that probably can send."""

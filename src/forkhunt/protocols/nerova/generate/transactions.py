@@ -1,13 +1,13 @@
 """Distributes random transactions over a scenario's blocks."""
 
-from itertools import pairwise
+from itertools import count
 from random import Random
-from typing import Final
 
 from msgspec.structs import replace
 
 from forkhunt.model.groups import get_honest_nodes
 from forkhunt.model.scenario import Match, Rule, Scenario, Skew, Submit
+from forkhunt.protocols.nerova.generate import tuning
 from forkhunt.protocols.nerova.generate.sampling import choose_item, choose_zipf_index, sample_relative
 from forkhunt.protocols.nerova.generate.swarm import Swarm
 from forkhunt.protocols.nerova.inputs.genesis import get_initial_weights
@@ -24,41 +24,74 @@ from forkhunt.protocols.nerova.ledger.validators import has_third
 from forkhunt.protocols.nerova.wire.codec import MAX_BLOCK_TRANSACTIONS, MAX_TIMESTAMP_STEP_MS
 from forkhunt.protocols.nerova.wire.ledger_codec import MAX_MEMO_SIZE, MAX_STEPS
 
-_CLAMPED_CLOCK_PROBABILITY: Final = 0.06
-_FORGED_PROBABILITY: Final = 0.35
-_BULK_PROBABILITY: Final = 0.1
-# Bounds the work for a long scenario, whose later blocks stay empty.
-_MAX_TARGET_HEIGHT: Final = 1000
-
 # Transactions by the height that they aim at.
 Batches = dict[int, list[Transaction]]
 
 
 def generate_transactions(random: Random, scenario: Scenario) -> list[Rule]:
-    """Return `Submit` rules for `scenario`, which has its genesis, and sometimes a `Skew` before them.
-
-    The `Skew` sets every clock so far off that timestamps are clamped. Only then can an expiry be
-    made to equal a block's timestamp.
-    """
-    rules: list[Rule] = []
-    if random.random() < _CLAMPED_CLOCK_PROBABILITY:
-        offset_ms = MAX_TIMESTAMP_STEP_MS * choose_item(random, (-1, -1, 1000))
-        rules.append(Skew(nodes=tuple(range(len(scenario.stakes))), offset_ms=offset_ms))
-    swarm = Swarm(random, scenario, has_exact_timestamps=bool(rules))
-    last_height = min(scenario.heights, _MAX_TARGET_HEIGHT)
+    """Return `Submit` rules for `scenario`, which has its genesis, and sometimes a `Skew` before them."""
+    clamp = generate_clamp(random, scenario)
+    swarm = Swarm(random, scenario, has_exact_timestamps=bool(clamp))
+    last_height = min(scenario.heights, tuning.MAX_TARGET_HEIGHT)
     heights = _choose_heights(random, last_height)
-    has_forgery = scenario.byzantine and random.random() < _FORGED_PROBABILITY
+    has_forgery = scenario.byzantine and random.random() < tuning.FORGED_PROBABILITY
     forged_heights = random.choices(heights, k=random.randint(1, 2)) if has_forgery else []
     batches: Batches = {}
     for height in heights:
         batches.setdefault(height, []).append(swarm.generate_transaction())
     for height in dict.fromkeys(forged_heights):
         batches[height] += [swarm.generate_transaction(forged=True) for _ in range(random.randint(1, 6))]
-    if random.random() < _BULK_PROBABILITY:
+    if random.random() < tuning.BULK_PROBABILITY:
         add_bulk = choose_item(random, (_fill_block, _fill_queue, _pay_many_accounts, _involve_every_node))
         add_bulk(swarm, batches, choose_item(random, heights))
-    rules += _create_submits(random, scenario, batches)
-    return list(limit_byzantine_power(replace(scenario, rules=tuple(rules))).rules)
+    add_retry(random, batches, last_height)
+    return create_rules(random, scenario, batches, clamp)
+
+
+def generate_clamp(random: Random, scenario: Scenario) -> list[Rule]:
+    """Sometimes return a `Skew` that sets every clock so far off that timestamps are clamped.
+
+    Only then can an expiry be made to equal a block's timestamp.
+    """
+    if random.random() >= tuning.CLAMPED_CLOCK_PROBABILITY:
+        return []
+    offset_ms = MAX_TIMESTAMP_STEP_MS * choose_item(random, (-1, -1, 1000))
+    return [Skew(nodes=tuple(range(len(scenario.stakes))), offset_ms=offset_ms)]
+
+
+def add_retry(random: Random, batches: Batches, last_height: int) -> None:
+    """Sometimes add a transaction that fails, remove the reason, and send the same bytes again later."""
+    if random.random() >= tuning.RETRY_PROBABILITY:
+        return
+    # No other transaction uses the sender, so its state is known.
+    sender, step = f"0x{random.getrandbits(64):016x}", Step(amount=2)
+    funding = Transaction(steps=(Step("transfer", sender, 100),))
+    retried = Transaction(sender, 0, steps=(step,))
+    before, between = choose_item(
+        random,
+        (
+            ([], [funding]),
+            ([Transaction(steps=(Step("transfer", sender, 0),))], [funding]),
+            ([funding], [Transaction(sender, memo_size=1)]),
+            ([funding], [Transaction(sender, steps=(Step("close"),)), replace(funding, memo_size=1)]),
+        ),
+    )
+    if between[0].memo_size:
+        retried = replace(retried, nonce=1)
+    elif before and between == [funding]:
+        retried = replace(retried, fee=1)
+    first = random.randint(min(batches), max(min(batches), last_height - 2))
+    # A mempool admits the bytes again only after a block has removed them, and judges by the last block.
+    second = random.randint(first, max(first, last_height - 1))
+    third = random.randint(second + 1, max(second + 1, last_height))
+    for height, transactions in ((first, [*before, retried]), (second, between), (third, [retried])):
+        batches.setdefault(height, []).extend(transactions)
+
+
+def create_rules(random: Random, scenario: Scenario, batches: Batches, clamp: list[Rule]) -> list[Rule]:
+    """Return `clamp` and the rules that submit `batches`, within the fault budget."""
+    rules = (*clamp, *_create_submits(random, scenario, batches))
+    return list(limit_byzantine_power(replace(scenario, rules=rules)).rules)
 
 
 def _choose_heights(random: Random, last_height: int) -> list[int]:
@@ -71,8 +104,8 @@ def _choose_heights(random: Random, last_height: int) -> list[int]:
 
 def _fill_block(swarm: Swarm, batches: Batches, height: int) -> None:
     batch = batches[height]
-    count = MAX_BLOCK_TRANSACTIONS + swarm.random.randint(-1, 4)
-    batch += [swarm.generate_transaction() for _ in range(count - len(batch))]
+    size = MAX_BLOCK_TRANSACTIONS + swarm.random.randint(-1, 4)
+    batch += [swarm.generate_transaction() for _ in range(size - len(batch))]
     if swarm.random.random() < 0.3:
         batch[:] = [replace(transaction, memo_size=MAX_MEMO_SIZE) for transaction in batch]
 
@@ -128,7 +161,7 @@ def list_entry_nodes(scenario: Scenario) -> list[int]:
 def _create_submits(random: Random, scenario: Scenario, batches: Batches) -> list[Submit]:
     # One node's transactions keep their order; several nodes exercise more mempools.
     entry_nodes = random.choices(list_entry_nodes(scenario), k=choose_item(random, (1, 1, 8)))
-    is_early = random.random() < 0.15
+    is_early = random.random() < tuning.EARLY_SUBMIT_PROBABILITY
     submits = []
     for height, batch in sorted(batches.items()):
         node = entry_nodes[choose_zipf_index(random, len(entry_nodes))]
@@ -142,7 +175,10 @@ def _create_submits(random: Random, scenario: Scenario, batches: Batches) -> lis
 
 def limit_byzantine_power(scenario: Scenario) -> Scenario:
     """Return `scenario` without the stake changes that would give the Byzantine nodes a third."""
-    while positions := _find_unsafe_stake_changes(scenario):
+    for attempt in count():
+        # Each attempt repeats the prediction, so a long history soon loses all of its later changes.
+        if not (positions := _find_unsafe_stake_changes(scenario, includes_later=attempt >= 2)):
+            break
         indexes = list(find_submits(scenario))
         unsafe = {indexes[position] for position in positions}
         rules = tuple(rule for index, rule in enumerate(scenario.rules) if index not in unsafe)
@@ -154,7 +190,7 @@ def _changes_stake(transaction: Transaction) -> bool:
     return any(step.kind in STAKE_KINDS for step in transaction.steps)
 
 
-def _find_unsafe_stake_changes(scenario: Scenario) -> list[int]:
+def _find_unsafe_stake_changes(scenario: Scenario, *, includes_later: bool) -> list[int]:
     """Return the positions of the stake changes in the first block that breaks the fault budget."""
     transactions = (rule.transaction for rule in scenario.rules if isinstance(rule, Submit))
     if not scenario.byzantine or not any(map(_changes_stake, transactions)):
@@ -162,7 +198,9 @@ def _find_unsafe_stake_changes(scenario: Scenario) -> list[int]:
     if has_third(get_initial_weights(scenario), scenario.byzantine):
         return []
     blocks = predict_run(scenario).blocks
-    for cause, effect in pairwise(blocks):
+    for index, effect in enumerate(blocks[1:]):
         if has_third(effect.powers, scenario.byzantine):
-            return [outcome.position for outcome in cause.outcomes if _changes_stake(outcome.transaction)]
+            causes = blocks[index : None if includes_later else index + 1]
+            outcomes = (outcome for block in causes for outcome in block.outcomes)
+            return [outcome.position for outcome in outcomes if _changes_stake(outcome.transaction)]
     return []

@@ -12,6 +12,7 @@ from forkhunt.protocols.nerova.wire.hashing import compute_hash
 AddressStyle = Literal["plain", "reversed", "shuffled", "high", "long", "mixed", "prefix"]
 ADDRESS_STYLES: Final[tuple[AddressStyle, ...]] = get_args(AddressStyle)
 MAX_ACCOUNT_INDEX: Final = 1023
+MAX_NEW_INDEX: Final = 8191
 
 _SYMBOL: Final = re.compile(
     r"(?:(?P<kind>node|account|new):(?P<number>[0-9]{1,4})(?:\+|$)|0x)(?P<suffix>(?:[0-9a-f]{2}){0,64})"
@@ -30,14 +31,15 @@ class Symbol(NamedTuple):
     suffix: bytes
 
 
-@lru_cache(maxsize=4096)
+@lru_cache(maxsize=16_384)
 def parse_address(address: str) -> Symbol:
     """Parse "node:I", "account:I" or "new:I", each with an optional "+HEX", or "0xHEX"."""
     match = _SYMBOL.fullmatch(address.replace(" ", "").lower())
-    if match is None or int(match["number"] or 0) > MAX_ACCOUNT_INDEX:
+    if match is None or int(match["number"] or 0) > (
+ MAX_NEW_INDEX if match["kind"] == "new" else MAX_ACCOUNT_INDEX):
         raise InputError(
-            f"invalid address {address!r}: expected node:I, account:I or new:I "
-            f"with I up to {MAX_ACCOUNT_INDEX}, or 0xHEX"
+            f"invalid address {address!r}: expected node:I or account:I with I up to {MAX_ACCOUNT_INDEX}, "
+            f"new:I with I up to {MAX_NEW_INDEX}, or 0xHEX"
         )
     return Symbol(match["kind"] or "", int(match["number"] or 0), bytes.fromhex(match["suffix"]))
 
@@ -66,7 +68,7 @@ def _render_address(style: AddressStyle, kind: str, number: int) -> bytes:
             return b"p%03d" % (999 - ordinal // 4) + _PREFIX_SUFFIXES[ordinal % 4]
 
 
-@lru_cache(maxsize=16_384)
+@lru_cache(maxsize=65_536)
 def resolve_address(address: str, style: AddressStyle, node_count: int) -> bytes:
     """Return the bytes of `address`. Distinct symbols without a suffix get distinct bytes."""
     kind, number, suffix = parse_address(address)

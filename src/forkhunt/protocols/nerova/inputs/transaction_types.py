@@ -48,6 +48,8 @@ class Transaction(Record, frozen=True):
     steps: Annotated[tuple[Step, ...], Meta(max_length=256)] = (Step(),)
     fault: Fault | None = None
     forged: bool = False
+    # Hexadecimal. It replaces the first bytes of the memo.
+    memo_prefix: Annotated[str, Meta(pattern="^([0-9a-fA-F]{2})*$", max_length=512)] = ""
 
 
 DEFAULT_STEP: Final = Step()

@@ -76,8 +76,19 @@ class Finalization(NamedTuple):
     detail: bytes
 
 
-# The part of the state that transactions change: accounts, queue and pool.
-Checkpoint = tuple[Accounts, tuple[StakeChange, ...], int]
+# The part of the state that transactions change: the length of the undo log, the queue and the pool.
+Checkpoint = tuple[int, tuple[StakeChange, ...], int]
+# Each write's address, and the balance and nonce that it replaced. None stands for no account.
+UndoLog = list[tuple[bytes, tuple[int, int] | None]]
+
+
+def undo_writes(accounts: Accounts, undo_log: UndoLog) -> None:
+    """Revert `accounts` to their state before the writes of `undo_log`, which are the latest."""
+    for address, account in reversed(undo_log):
+        if account is None:
+            accounts.pop(address, None)
+        else:
+            accounts[address] = account
 
 
 class Ledger:
@@ -90,6 +101,7 @@ class Ledger:
         self.genesis = genesis
         self.node_indexes = {address: index for index, address in enumerate(genesis.addresses)}
         self.accounts = dict(genesis.accounts)
+        self.undo_log: UndoLog = []
         self.stakes = genesis.stakes
         self.queue: tuple[StakeChange, ...] = ()
         self.powers = choose_powers(genesis.addresses, genesis.stakes, genesis.max_validators)
@@ -138,7 +150,7 @@ class Ledger:
             return Result.BAD_NONCE
         if balance < fee:
             return Result.FEE_UNPAID
-        self.accounts[sender] = (balance - fee, nonce + 1)
+        self._write_account(sender, balance - fee, nonce + 1)
         self.pool = min(MAX_UINT64, self.pool + fee)
         checkpoint = self.create_checkpoint()
         for step in steps:
@@ -159,13 +171,14 @@ class Ledger:
                 self.powers = choose_powers(self.genesis.addresses, self.stakes, self.genesis.max_validators)
 
     def create_checkpoint(self) -> Checkpoint:
-        """Copy the state that transactions change."""
-        return self.accounts.copy(), self.queue, self.pool
+        """Mark the state that transactions change."""
+        return len(self.undo_log), self.queue, self.pool
 
     def restore_checkpoint(self, checkpoint: Checkpoint) -> None:
         """Undo everything since `checkpoint`."""
-        accounts, self.queue, self.pool = checkpoint
-        self.accounts = accounts.copy()
+        length, self.queue, self.pool = checkpoint
+        undo_writes(self.accounts, self.undo_log[length:])
+        del self.undo_log[length:]
 
     def get_balance(self, address: bytes) -> int:
         """Return the balance, or 0 without an account."""
@@ -210,21 +223,26 @@ class Ledger:
     def _apply_step(self, sender: bytes, step: WireStep) -> None:
         balance, nonce = self.accounts[sender]
         if step.kind == TRANSFER:
-            self.accounts[sender] = (balance - step.amount, nonce)
+            self._write_account(sender, balance - step.amount, nonce)
             self._credit_account(step.target, step.amount)
         elif step.kind == BOND:
-            self.accounts[sender] = (balance - step.amount, nonce)
+            self._write_account(sender, balance - step.amount, nonce)
             self.queue += (StakeChange(self.height + 1, self.node_indexes[step.target], BOND, step.amount),)
         elif step.kind == UNBOND:
             self.queue += (StakeChange(self.height + 1, self.node_indexes[sender], UNBOND, step.amount),)
         else:
             self._credit_account(step.target, balance)
+            self.undo_log.append((sender, (balance, nonce)))
             del self.accounts[sender]
+
+    def _write_account(self, address: bytes, balance: int, nonce: int) -> None:
+        self.undo_log.append((address, self.accounts.get(address)))
+        self.accounts[address] = balance, nonce
 
     def _credit_account(self, address: bytes, amount: int) -> None:
         balance, nonce = self.accounts.get(address, NEW_ACCOUNT)
         balance += amount
-        self.accounts[address] = (balance if balance < MAX_UINT64 else MAX_UINT64, nonce)
+        self._write_account(address, balance if balance < MAX_UINT64 else MAX_UINT64, nonce)
 
     def _find_signers(self, block: Block) -> list[int]:
         keys = derive_keys(self.genesis.chain_id, self.genesis.addresses)

@@ -28,7 +28,7 @@ from forkhunt.protocols.nerova.inputs.transaction_types import (
     find_submits,
     get_target_height,
 )
-from forkhunt.protocols.nerova.ledger.model import NEW_ACCOUNT, Ledger, Result
+from forkhunt.protocols.nerova.ledger.model import NEW_ACCOUNT, Ledger, Result, UndoLog, undo_writes
 from forkhunt.protocols.nerova.ledger.validators import choose_proposer
 from forkhunt.protocols.nerova.wire.codec import MAX_BLOCK_TRANSACTIONS, MAX_TIMESTAMP_STEP_MS, MalformedError
 from forkhunt.protocols.nerova.wire.encoding_faults import apply_fault
@@ -73,8 +73,9 @@ class Outcome(Struct):
     transaction: Transaction
     wire: WireTransaction
     data: bytes
-    # The state before the transaction.
-    accounts: Accounts
+    # The state before the transaction: the sender's balance and nonce, if it has an account.
+    sender_account: tuple[int, int] | None
+    undo_log_length: int
     pool: int
     result: Result
     # One for each step that started.
@@ -106,6 +107,13 @@ class Prediction(Struct, frozen=True):
     # By position.
     outcomes: list[Outcome]
     final_accounts: Accounts
+    undo_log: UndoLog
+
+    def get_accounts_before(self, outcome: Outcome) -> Accounts:
+        """Return all accounts as the transaction of `outcome` meets them."""
+        accounts = self.final_accounts.copy()
+        undo_writes(accounts, self.undo_log[outcome.undo_log_length :])
+        return accounts
 
 
 def predict_run(scenario: Scenario) -> Prediction:
@@ -117,7 +125,7 @@ def predict_run(scenario: Scenario) -> Prediction:
     return _predict_blocks(genesis, scenario.stakes, scenario.heights, submits, skews)
 
 
-@lru_cache(maxsize=64)
+@lru_cache(maxsize=16)
 def _predict_blocks(
     genesis: Genesis,
     stakes: tuple[int, ...],
@@ -140,7 +148,8 @@ def _predict_blocks(
     while pending or predictor.ledger.queue or predictor.mempool:
         blocks.append(predictor.predict_block(pending.pop(len(blocks) + 1, [])))
     outcomes = [outcome for block in blocks for outcome in block.outcomes]
-    return Prediction(blocks, sorted(outcomes, key=attrgetter("position")), predictor.ledger.accounts)
+    outcomes.sort(key=attrgetter("position"))
+    return Prediction(blocks, outcomes, predictor.ledger.accounts, predictor.ledger.undo_log)
 
 
 class _Predictor:
@@ -169,7 +178,8 @@ class _Predictor:
 
     def _fill_block(self, arrivals: list[tuple[int, Transaction]], parent_timestamp: int) -> list[Outcome]:
         ledger = self.ledger
-        parent_accounts = ledger.accounts.copy()
+        # The accounts that this block has written, as the parent block left them.
+        parent_accounts: dict[bytes, tuple[int, int] | None] = {}
         outcomes: list[Outcome] = []
         included: list[bytes] = []
         self.mempool.extend(arrival for arrival in arrivals if not arrival[1].forged)
@@ -177,7 +187,7 @@ class _Predictor:
         while queue := (self.mempool if len(included) < MAX_BLOCK_TRANSACTIONS else None) or forged:
             position, transaction = queue.popleft()
             checkpoint = ledger.create_checkpoint()
-            outcome = self._resolve_transaction(position, transaction, checkpoint[0])
+            outcome = self._resolve_transaction(position, transaction)
             if transaction.fault or not is_within_ranges(outcome.wire):
                 try:
                     decoded = decode_wire_transaction(outcome.data)
@@ -187,20 +197,23 @@ class _Predictor:
                     ledger.restore_checkpoint(checkpoint)
                     self._reapply_transaction(outcome, decoded)
             if not transaction.forged:
-                outcome.is_included = _is_admitted(outcome, parent_accounts, parent_timestamp, included)
+                parent_account = parent_accounts.get(outcome.wire.sender, outcome.sender_account)
+                outcome.is_included = _is_admitted(outcome, parent_account, parent_timestamp, included)
             if outcome.is_included:
                 included.append(outcome.data)
             if outcome.malformation or not outcome.is_included:
                 ledger.restore_checkpoint(checkpoint)
+            for address, account in ledger.undo_log[outcome.undo_log_length :]:
+                parent_accounts.setdefault(address, account)
             outcomes.append(outcome)
         return outcomes
 
-    def _resolve_transaction(self, position: int, transaction: Transaction, accounts: Accounts) -> Outcome:
+    def _resolve_transaction(self, position: int, transaction: Transaction) -> Outcome:
         """Evaluate `transaction` while applying it, so that each step sees the effects of the last."""
         ledger = self.ledger
         sender = resolve_address(transaction.sender, self.style, self.node_count)
-        pool = ledger.pool
-        balance, nonce = accounts.get(sender, NEW_ACCOUNT)
+        account, undo_log_length, pool = ledger.accounts.get(sender), len(ledger.undo_log), ledger.pool
+        balance, nonce = account or NEW_ACCOUNT
         fee, expiry = 0, FUTURE_MS
         if transaction.nonce != "next":
             nonce = evaluate_quantity(transaction.nonce, "nonce", {"next": nonce}.get)
@@ -217,13 +230,16 @@ class _Predictor:
             sender, nonce, fee, expiry, self._trace_steps(sender, steps, traces)
         )
         memo = bytes((transaction.memo_byte,)) * transaction.memo_size
+        if transaction.memo_prefix:
+            memo = (bytes.fromhex(transaction.memo_prefix) + memo)[: len(memo)]
         wire = WireTransaction(sender, nonce, fee, expiry, memo, (*map(_get_step, traces), *steps))
         data = apply_fault(transaction.fault, wire) if transaction.fault else encode_wire_transaction(wire)
-        return Outcome(position, transaction, wire, data, accounts, pool, result, traces)
+        return Outcome(position, transaction, wire, data, account, undo_log_length, pool, result, traces)
 
     def _reapply_transaction(self, outcome: Outcome, wire: WireTransaction) -> None:
         """Apply the transaction that a fault has turned the intended one into."""
         outcome.wire, outcome.traces = wire, []
+        outcome.sender_account = self.ledger.accounts.get(wire.sender)
         steps = self._trace_steps(wire.sender, wire.steps, outcome.traces)
         outcome.result = self.ledger.apply_transaction(wire.sender, wire.nonce, wire.fee, wire.expiry, steps)
 
@@ -290,12 +306,12 @@ class _Predictor:
         return abs(others[rank - 1] - stake)
 
 
-def _is_admitted(outcome: Outcome, accounts: Accounts, parent_timestamp: int, mempool: list[bytes]) -> bool:
-    """Apply spec section 7, with the state after the parent block."""
+def _is_admitted(outcome: Outcome, account: tuple[int, int] | None, parent_timestamp: int, mempool: list[bytes]) -> bool:
+    """Apply spec section 7, with the sender's `account` after the parent block."""
     wire = outcome.wire
     return (
         not outcome.malformation
         and outcome.data not in mempool
         and wire.expiry >= parent_timestamp
-        and wire.nonce >= accounts.get(wire.sender, NEW_ACCOUNT)[1]
+        and wire.nonce >= (account or NEW_ACCOUNT)[1]
     )

@@ -103,6 +103,7 @@ def _rank_transaction(transaction: Transaction) -> int:
         + _rank_quantity(transaction.fee, PREFERRED_FEES)
         + _rank_quantity(transaction.expiry, PREFERRED_EXPIRIES)
         + transaction.memo_size
+        + len(transaction.memo_prefix)
         + (transaction.memo_byte != DEFAULT_TRANSACTION.memo_byte)
         + (sum(_rank_step(step, transaction.sender) for step in transaction.steps) or 10 * _STRUCTURE_WEIGHT)
         + _rank_fault(transaction.fault)

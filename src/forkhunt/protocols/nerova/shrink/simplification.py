@@ -62,7 +62,7 @@ from forkhunt.protocols.nerova.wire.ledger_codec import MAX_MEMO_SIZE
 Payload = TypeVar("Payload", bound=Struct)
 TransactionPass = Callable[[Outcome], Iterator[Transaction]]
 
-_ENVELOPE_FIELDS: Final = ("nonce", "fee", "expiry", "memo_size", "memo_byte", "fault")
+_ENVELOPE_FIELDS: Final = ("nonce", "fee", "expiry", "memo_size", "memo_byte", "memo_prefix", "fault")
 _PLAIN_ADDRESSES: Final = tuple(f"account:{number}" for number in range(DEFAULT_GENESIS.account_count))
 _FAILING_STEP: Final = Step(amount="balance+1")
 _SMALL_STAKE: Final = 10
@@ -217,7 +217,7 @@ def _fold_history_into_genesis(scenario: Scenario) -> Iterator[Scenario]:
     outcomes = [outcome for block in prediction.blocks for outcome in block.outcomes]
     for count in reversed(range(len(outcomes) + 1)):
         kept = outcomes[count:]
-        accounts = kept[0].accounts if kept else prediction.final_accounts
+        accounts = prediction.get_accounts_before(kept[0]) if kept else prediction.final_accounts
         # Without a transaction, only the block reward can expose the accounts.
         block_reward = 0 if kept else genesis.block_reward
         base = replace(

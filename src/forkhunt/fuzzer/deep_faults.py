@@ -1,0 +1,117 @@
+"""Faults that take many steps: series of restarts, long lags and late rounds. They know no protocol."""
+
+from collections.abc import Callable
+from random import Random
+from typing import Final
+
+from msgspec import structs
+
+from forkhunt.fuzzer import tuning
+from forkhunt.fuzzer.faults import generate_disk_fault
+from forkhunt.model import scenario as model
+from forkhunt.model.dictionary import draw_size
+from forkhunt.model.groups import get_honest_nodes, shuffle_nodes, sort_nodes, take_within
+from forkhunt.model.protocol import Protocol
+from forkhunt.model.scenario import OUTPUT_TYPES, Match, Nodes, Rule, Scenario
+
+# Longer than any round of that number, so that the run does not end as a stall while a round lasts.
+_ROUND_LIMIT_MS: Final = 4000
+
+
+class DeepFaultGenerator:
+    """Draws episodes of rules for the heights of `scenario` from `first_height` on."""
+
+    def __init__(self, random: Random, protocol: Protocol, scenario: Scenario, first_height: int = 1) -> None:
+        self._random, self._protocol, self._scenario = random, protocol, scenario
+        self._heights = range(first_height, scenario.heights + 1)
+        self._weights = protocol.get_initial_weights(scenario)
+        submits = [rule for rule in scenario.rules if isinstance(rule, model.Submit)]
+        self._busy_heights = [rule.at.height for rule in submits if (rule.at.height or 0) >= first_height]
+        # The lightest node of each client. One that takes transactions would lose them.
+        entry_nodes = {rule.node for rule in submits}
+        order = shuffle_nodes(random, get_honest_nodes(scenario))
+        order.sort(key=lambda node: (node not in entry_nodes, -self._weights[node]))
+        self._nodes = sort_nodes({scenario.clients[node]: node for node in order}.values())
+        self.kinds: tuple[Callable[[], list[Rule]], ...] = (
+            self.generate_restarts,
+            self.generate_restarts,
+            self.generate_lag,
+            self.generate_late_rounds,
+        )
+
+    def _choose_height(self) -> int:
+        """Prefer the last heights, where the state is deepest, and those that change the state."""
+        random, draw = self._random, self._random.random()
+        if draw < 0.35:
+            return random.choice(self._heights[-8:])
+        if draw < 0.7 and self._busy_heights:
+            return min((random.choice(self._busy_heights) or 0) + random.randint(1, 6), self._heights[-1])
+        return random.choice(self._heights)
+
+    def _choose_spare_nodes(self) -> Nodes:
+        total = sum(self._weights)
+        order = shuffle_nodes(self._random, self._nodes)
+        return sort_nodes(take_within(order, self._weights, total - self._protocol.get_quorum(total)) or order[:1])
+
+    def _generate_crash(self, height: int, skip: int, nodes: Nodes) -> model.Crash:
+        random = self._random
+        output_type = random.choice((*OUTPUT_TYPES, *OUTPUT_TYPES, *self._protocol.round_steps[1:]))
+        skip = skip + random.randrange(random.choice((1, 3, 8))) if output_type in OUTPUT_TYPES[1:] else 0
+        crash = model.Crash(at=Match(height, type=output_type, skip=skip), nodes=nodes, down_ms=1)
+        if random.random() < 0.15:
+            crash = structs.replace(crash, down_ms=random.choice(tuning.DURATIONS_MS))
+        return generate_disk_fault(random, crash)
+
+    def generate_restarts(self) -> list[Rule]:
+        """Restart the same nodes many times: within one height, every few heights, or anywhere."""
+        random = self._random
+        crash_count = draw_size(random, 2, tuning.MAX_RESTART_COUNT)
+        stride = random.choice((0, 0, 1, 1, 2, 3, 4, 5, None, None, None))
+        if stride is None:
+            return [self._generate_crash(self._choose_height(), 0, self._nodes) for _ in range(crash_count)]
+        last = self._choose_height()
+        if stride:
+            heights = range(last, self._heights.start - 1, -stride)[:crash_count]
+            return [self._generate_crash(height, 0, self._nodes) for height in reversed(heights)]
+        # Recovery writes and syncs too, so rising skips interrupt each recovery, or what follows it.
+        return [self._generate_crash(last, index, self._nodes) for index in range(crash_count)]
+
+    def generate_lag(self) -> list[Rule]:
+        """Keep nodes that a quorum can spare away for many heights. Some also restart while they catch up."""
+        random, nodes, end = self._random, self._choose_spare_nodes(), self._choose_height()
+        end = random.choice((end, self._heights[-1]))
+        lag = random.choice((draw_size(random, 2, len(self._heights)), len(self._heights)))
+        start = max(self._heights.start, end - lag - 2)
+        # The others must still be sending when the nodes return.
+        duration_ms = max(1, end - start - 2) * tuning.FAULTLESS_HEIGHT_MS
+        at = Match(start, type="finalize")
+        crash = generate_disk_fault(random, model.Crash(at=at, nodes=nodes, down_ms=duration_ms))
+        partition = model.Partition(at=at, nodes=nodes, duration_ms=duration_ms)
+        pause = model.Pause(at=at, nodes=nodes, duration_ms=duration_ms)
+        restarts = [
+            self._generate_crash(random.randint(start, end), 0, nodes) for _ in range(random.choice((0, 0, 1, 3)))
+        ]
+        return [random.choice((crash, partition, partition, pause)), *restarts]
+
+    def generate_late_rounds(self) -> list[Rule]:
+        """Fail the first rounds of some heights. In some of those rounds, a few nodes see a quorum."""
+        random, steps = self._random, self._protocol.round_steps
+        if not steps:
+            return self.generate_restarts()
+        rules: list[Rule] = []
+        everyone = range(len(self._weights))
+        round_count = draw_size(random, 1, tuning.MAX_ROUND_COUNT)
+        partial_rate, crash_rate = random.choice((0, 0, 0.3, 1)), random.choice((0, 0, 0.3))
+        height_count = random.choice((1, 1, 1 + tuning.MAX_ROUND_COUNT // (8 * round_count)))
+        for height in dict.fromkeys(self._choose_height() for _ in range(height_count)):
+            for round_number in range(round_count):
+                # The leader's own copy is not dropped, so a leader with a quorum decides anyway.
+                receivers = None
+                if random.random() < partial_rate:
+                    receivers = sort_nodes(random.sample(everyone, random.randint(1, len(everyone))))
+                at, duration_ms = Match(height, round_number, steps[0]), _ROUND_LIMIT_MS * (round_number + 1)
+                rules.append(model.Drop(at=at, receivers=receivers, duration_ms=duration_ms))
+                if random.random() < crash_rate:
+                    at = Match(height, round_number + 1, random.choice(steps[1:] or steps))
+                    rules.append(generate_disk_fault(random, model.Crash(at=at, nodes=self._nodes, down_ms=1)))
+        return rules
