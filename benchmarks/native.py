@@ -21,6 +21,7 @@ from random import Random
 
 from forkhunt.files.loading import load_campaign
 from forkhunt.files.plugins import load_protocol
+from forkhunt.fuzzer.corpus import Corpus
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.search import Search
 from forkhunt.model.scenario import SCENARIO_VERSION, Crash, Match, Partition, Pause, Reorder, Scenario, Skew
@@ -101,7 +102,8 @@ def check_pairs(path: Path, count: int, job_count: int) -> bool:
 
 
 def run_search(path: Path, count: int) -> Iterator[RunResult]:
-    search = Search(load_simulator(path), 0, SearchOptions(), ())
+    simulator = load_simulator(path)
+    search = Search(simulator, 0, SearchOptions(), Corpus(simulator))
     return (search.run_scenario(search.choose_scenario()) for _ in range(count))
 
 

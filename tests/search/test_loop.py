@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import pytest
 from msgspec import structs
 
+from forkhunt.fuzzer.corpus import Corpus
 from forkhunt.fuzzer.loop import ClusterStage, run_stages
 from forkhunt.fuzzer.run_counter import RunCounter
 from forkhunt.fuzzer.search import Search
@@ -38,10 +39,12 @@ def test_stages_share_the_budget_by_weight(clean_simulator):
 
 
 def test_search_mutates_its_corpus(clean_simulator):
-    parent = Search(clean_simulator, 1, OPTIONS, ()).choose_scenario()
+    parent = Search(clean_simulator, 1, OPTIONS, Corpus(clean_simulator)).choose_scenario()
     # The generator never draws this latency.
     parent = structs.replace(parent, network=structs.replace(parent.network, latency_ms=12_345))
-    search = Search(clean_simulator, 2, OPTIONS, [CorpusEntry(encode_scenario(parent), (1,))])
+    search = Search(
+        clean_simulator, 2, OPTIONS, Corpus(clean_simulator, [CorpusEntry(encode_scenario(parent), (1,))])
+    )
     scenarios = [search.choose_scenario() for _ in range(200)]
     mutants = [scenario for scenario in scenarios if scenario.network.latency_ms == 12_345]
     assert 0 < len(mutants) < len(scenarios)

@@ -8,6 +8,7 @@ from msgspec import structs
 from forkhunt.explain.replay import format_fix_reasons
 from forkhunt.explain.wording import add_report_message, format_nondeterminism, format_summary
 from forkhunt.files.plugins import load_protocol
+from forkhunt.fuzzer.assisting_stages import create_assisting_stages
 from forkhunt.fuzzer.loop import ClusterStage, measure_progress, run_stages
 from forkhunt.model import work
 from forkhunt.model.build import Build
@@ -50,11 +51,13 @@ class LocalEngine:
         simulator = SamplingSimulator(self.simulator, self.coverage, get_node_share)
         builder = UnitResultBuilder(simulator, request.known, request.known_reports)
         stage = ClusterStage(request, builder)
-        spent_share = run_stages({stage: 1.0}, request, builder)
+        spent_share = run_stages(
+            {stage: 1.0, **create_assisting_stages(request, builder, stage)}, request, builder
+        )
         for is_fork, probability in tuning.PROMOTION_PROBABILITIES:
             if stage.search.random.random() < probability * spent_share:
                 builder.promote_ambiguous_hit(stage.search.random, is_fork=is_fork)
-        corpus = tuple(stage.search.new_entries)
+        corpus = tuple(stage.search.corpus.new_entries)
         result = structs.replace(_create_result(builder), corpus=corpus, audit_samples=stage.audit_samples)
         return structs.replace(result, coverage=self.coverage.take_coverage())
 

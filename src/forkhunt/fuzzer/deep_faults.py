@@ -51,7 +51,9 @@ class DeepFaultGenerator:
     def _choose_spare_nodes(self) -> Nodes:
         total = sum(self._weights)
         order = shuffle_nodes(self._random, self._nodes)
-        return sort_nodes(take_within(order, self._weights, total - self._protocol.get_quorum(total)) or order[:1])
+        return sort_nodes(
+            take_within(order, self._weights, total - self._protocol.get_quorum(total)) or order[:1]
+        )
 
     def _generate_crash(self, height: int, skip: int, nodes: Nodes) -> model.Crash:
         random = self._random
@@ -89,7 +91,8 @@ class DeepFaultGenerator:
         partition = model.Partition(at=at, nodes=nodes, duration_ms=duration_ms)
         pause = model.Pause(at=at, nodes=nodes, duration_ms=duration_ms)
         restarts = [
-            self._generate_crash(random.randint(start, end), 0, nodes) for _ in range(random.choice((0, 0, 1, 3)))
+            self._generate_crash(random.randint(start, end), 0, nodes)
+            for _ in range(random.choice((0, 0, 1, 3)))
         ]
         return [random.choice((crash, partition, partition, pause)), *restarts]
 
@@ -113,5 +116,7 @@ class DeepFaultGenerator:
                 rules.append(model.Drop(at=at, receivers=receivers, duration_ms=duration_ms))
                 if random.random() < crash_rate:
                     at = Match(height, round_number + 1, random.choice(steps[1:] or steps))
-                    rules.append(generate_disk_fault(random, model.Crash(at=at, nodes=self._nodes, down_ms=1)))
+                    rules.append(
+                        generate_disk_fault(random, model.Crash(at=at, nodes=self._nodes, down_ms=1))
+                    )
         return rules

@@ -4,6 +4,7 @@ import math
 import typing
 from collections.abc import Mapping
 
+from forkhunt.fuzzer.corpus import Corpus
 from forkhunt.fuzzer.run_counter import RunCounter
 from forkhunt.fuzzer.search import Search
 from forkhunt.fuzzer.steering import Steering
@@ -22,8 +23,20 @@ class Stage(typing.Protocol):
 class ClusterStage:
     """Runs whole clusters on generated and mutated scenarios. Its first run is the audit sample."""
 
-    def __init__(self, request: ExploreRequest, counter: RunCounter) -> None:
-        self.search = Search(counter.simulator, request.seed, request.options, request.corpus, request.known)
+    def __init__(
+        self,
+        request: ExploreRequest,
+        counter: RunCounter,
+        search: Search | None = None,
+        *,
+        is_small: bool = False,
+    ) -> None:
+        """`is_small` says that `search` draws clusters below the campaign's sizes, counted apart."""
+        simulator = counter.simulator
+        self.search = search or Search(
+            simulator, request.seed, request.options, Corpus(simulator, request.corpus), request.known
+        )
+        self._is_small = is_small
         self.audit_samples: tuple[AuditSample, ...] = ()
         self._counter = counter
         self._steering = Steering(self.search.random, counter.simulator.protocol, request.known)
@@ -34,7 +47,7 @@ class ClusterStage:
         search, steering = self.search, self._steering
         scenario = self._retry or steering.choose_scenario(search.choose_scenario)
         result = search.run_scenario(scenario)
-        causes = self._counter.add_run(scenario, result, is_unique=True)
+        causes = self._counter.add_run(scenario, result, is_unique=True, is_small=self._is_small)
         for cause in causes:
             search.record_divergence(cause)
             if cause is not None:

@@ -13,6 +13,10 @@ from forkhunt.simulator.simulator import Simulator
 
 # What a run costs beyond its events. It also bounds a unit whose builds do nothing.
 _RUN_COST_EVENTS: Final = 1000
+# Generating, encoding and executing a transaction. Other rules are few.
+_RULE_COST_EVENTS: Final = 100
+# A large state costs time without events. It shows in the size of the snapshots and blocks written.
+_BYTES_PER_EVENT: Final = 500
 # A node that fails can consume a whole step's fuel first.
 _FAILURE_COST_EVENTS: Final = 20_000
 
@@ -25,18 +29,37 @@ class RunCounter:
         # By field of `Statistics`.
         self.counts: Counter[str] = Counter()
         self.new_hits: list[Hit] = []
+        self._overhead = 0
         self._node_counts: Counter[int] = Counter()
         self._fired_counts: Counter[str] = Counter()
         self._compared_counts: Counter[str] = Counter()
 
     def compute_cost(self) -> int:
         """Return the cost, in events, of all work since construction, experiments included."""
-        overhead = _RUN_COST_EVENTS * self.counts["scenario_count"]
+        overhead = self._overhead + _RUN_COST_EVENTS * (
+            self.counts["scenario_count"] + self.counts["small_scenario_count"]
+        )
         overhead += _FAILURE_COST_EVENTS * self.counts["client_failure_count"]
         return self.simulator.executed_event_count - self._first_event + overhead
 
-    def add_run(self, scenario: Scenario, result: RunResult, *, is_unique: bool) -> list[Cause | None]:
-        """Count one run. Return the known cause of each divergence, or None for a candidate."""
+    def add_run(
+        self, scenario: Scenario, result: RunResult, *, is_unique: bool, is_small: bool = False
+    ) -> list[Cause | None]:
+        """Count one run. Return the known cause of each divergence, or None for a candidate.
+
+        A run that `is_small` only assists: it adds nothing to the counters by which a gate judges a campaign.
+        """
+        self._overhead += _RULE_COST_EVENTS * len(scenario.rules) + result.output_size // _BYTES_PER_EVENT
+        self.counts["client_failure_count"] += len(result.failures)
+        self.counts["deviation_count"] += bool(result.deviations)
+        if is_small:
+            self.counts["small_scenario_count"] += 1
+            self.counts["small_event_count"] += result.event_count
+        else:
+            self._count_run(scenario, result, is_unique=is_unique)
+        return [self._add_hit(Hit(scenario, result, divergence)) for divergence in result.divergences]
+
+    def _count_run(self, scenario: Scenario, result: RunResult, *, is_unique: bool) -> None:
         counts = self.counts
         counts["scenario_count"] += 1
         counts["unique_scenario_count"] += is_unique
@@ -46,13 +69,10 @@ class RunCounter:
         self._node_counts[len(scenario.clients)] += 1
         self._fired_counts.update([get_action(scenario.rules[index]) for index in sorted(result.fired_rules)])
         self._compared_counts.update(result.compared_counts)
-        counts["client_failure_count"] += len(result.failures)
-        counts["deviation_count"] += bool(result.deviations)
         counts["over_budget_fork_count"] += bool(result.over_budget_forks)
         # After a fork, nodes are expected to stop.
         if result.ending in ("lag", "stall") and not result.divergences and not result.over_budget_forks:
             counts[f"{result.ending}_count"] += 1
-        return [self._add_hit(Hit(scenario, result, divergence)) for divergence in result.divergences]
 
     def create_statistics(self) -> Statistics:
         """Return everything counted so far."""

@@ -1,20 +1,21 @@
 """Chooses the next scenario, and keeps those that reached new coverage."""
 
-from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
-from functools import lru_cache, partial
-from random import Random
+from functools import partial
 from typing import Final
 
+from forkhunt.fuzzer import tuning
 from forkhunt.fuzzer.baselines import BASELINES
+from forkhunt.fuzzer.corpus import Corpus, Pool
 from forkhunt.fuzzer.escalation import BurstTarget, create_target, generate_burst
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.mutators import Mutator
 from forkhunt.model.behavior import Deviation
+from forkhunt.model.dictionary import DictionaryRandom
 from forkhunt.model.finding import Cause
 from forkhunt.model.scenario import Scenario
-from forkhunt.model.scenario_codec import decode_clients, decode_scenario, encode_scenario
-from forkhunt.model.work import CorpusEntry, SearchOptions
+from forkhunt.model.work import SearchOptions
+from forkhunt.observers.constants import load_dictionary
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator
@@ -31,29 +32,27 @@ _MAX_MASKED_COUNT: Final = 6
 # Bursts pause while they have more than this share of a unit's events.
 _MAX_BURST_EVENT_SHARE: Final = 0.5
 
-# Consecutive work units share nearly all of their corpus.
-_decode_clients = lru_cache(maxsize=1 << 14)(decode_clients)
-
 
 class Search:
-    """One work unit's search. It is a pure function of its arguments."""
+    """One stage's search. It is a pure function of its arguments."""
 
     def __init__(
         self,
         simulator: Simulator,
         seed: int,
         options: SearchOptions,
-        corpus: Sequence[CorpusEntry],
+        corpus: Corpus,
         known_causes: Sequence[Cause] = (),
+        pool: Pool = Pool.CLUSTERS,
     ) -> None:
         self._simulator, self._strategy = simulator, options.strategy
-        self.random = Random(seed)
+        self.corpus, self._pool = corpus, pool
+        self._is_guided = options.strategy == "guided"
+        self.random = DictionaryRandom(
+            seed, load_dictionary(simulator) if self._is_guided and corpus.is_started else ()
+        )
         self._generator = Generator(self.random, simulator.protocol, simulator.client_names, options)
         self._mutator = Mutator(self._generator)
-        self._is_guided = options.strategy == "guided"
-        self._parents: defaultdict[int, list[bytes]] = defaultdict(list)
-        self.new_entries: list[CorpusEntry] = []
-        self._seen_features: set[int] = set()
         # A burst for the behavior of such a cause could only find it again.
         self._unconditional_causes = [cause for cause in known_causes if not cause.trigger]
         self._target: BurstTarget | None = None
@@ -62,47 +61,50 @@ class Search:
         self._event_count = self._burst_event_count = 0
         names = simulator.client_names
         has_shadows = self._is_guided and simulator.protocol.has_comparable_outputs and len(names) > 1
-        self._shadow_node_count = max(len(names), min(options.node_counts)) if has_shadows else 0
-        if self._is_guided:
-            self._load_corpus(corpus)
-
-    def _load_corpus(self, corpus: Sequence[CorpusEntry]) -> None:
-        for entry in corpus:
-            clients = _decode_clients(entry.scenario)
-            # A corpus outlives its campaign, whose clients may have had other names.
-            if set(clients) == set(self._simulator.client_names):
-                self._parents[len(clients)].append(entry.scenario)
-                self._seen_features.update(entry.features)
+        shadow_node_count = max(len(names), min(options.node_counts), *tuning.SMALL_NODE_COUNTS)
+        self._shadow_node_count = shadow_node_count if has_shadows else 0
 
     def choose_scenario(self) -> Scenario:
         """Return the next scenario. The size is drawn before the parent, so the corpus cannot skew it."""
         if (scenario := next(self._burst, None)) is not None:
             return scenario
         self._target = None
-        node_count = self._generator.choose_node_count()
+        return self._draw_scenario(self._generator.choose_node_count())
+
+    def _draw_scenario(self, node_count: int) -> Scenario:
         if self._strategy in BASELINES:
             return BASELINES[self._strategy](self._generator, node_count)
-        parents = self._parents[node_count]
-        if parents and self.random.random() < _MUTATION_PROBABILITY:
-            return self._mutator.mutate(
-                decode_scenario(self.random.choice(parents), self._simulator.protocol)
-            )
+        is_mutant = self._is_guided and self.random.random() < _MUTATION_PROBABILITY
+        if is_mutant and (parent := self.corpus.choose_parent(self.random, self._pool, node_count)):
+            return self._mutator.mutate(parent)
         return self._generator.generate_scenario(node_count)
 
+    def _choose_shadows(self, scenario: Scenario) -> bool:
+        is_short = scenario.heights <= self._generator.options.heights
+        return is_short and self.random.random() < _SHADOW_PROBABILITY
+
+    def _run_with_feedback(self, scenario: Scenario, *, has_shadows: bool) -> RunResult:
+        """Run `scenario`, and add it to the corpus if it reached new coverage."""
+        run = partial(run_with_shadows, self._simulator) if has_shadows else self._simulator.run
+        result = run(scenario, collects_features=True)
+        self.corpus.add_scenario(scenario, self._pool.tag_features(result.features))
+        return result
+
     def run_scenario(self, scenario: Scenario) -> RunResult:
-        """Run `scenario`, add it to the corpus if it reached new coverage, and follow its deviations."""
+        """Run `scenario`, learn from it, and follow its deviations."""
+        has_feedback = self._is_guided and self._target is None
         # The first run of a unit is its audit sample, whose trace digest shadows would change.
         has_shadows = (
-            self._target is None
+            has_feedback
             and self._event_count > 0
             and len(scenario.clients) <= self._shadow_node_count
-            and scenario.heights <= self._generator.options.heights
-            and self.random.random() < _SHADOW_PROBABILITY
+            and self._choose_shadows(scenario)
         )
-        collects_features = self._is_guided and self._target is None
-        run = partial(run_with_shadows, self._simulator) if has_shadows else self._simulator.run
-        result = run(scenario, collects_features=collects_features)
-        features, deviations = result.features, result.deviations
+        if has_feedback:
+            result = self._run_with_feedback(scenario, has_shadows=has_shadows)
+        else:
+            result = self._simulator.run(scenario)
+        deviations = result.deviations
         if has_shadows and (
             result.divergences
             or result.contradictions
@@ -115,9 +117,6 @@ class Search:
         self._event_count += result.event_count
         if self._target is not None:
             self._burst_event_count += result.event_count
-        elif not self._seen_features.issuperset(features):
-            self._add_entry(scenario, features)
-            self._parents[len(scenario.clients)].append(self.new_entries[-1].scenario)
         if deviations and not result.divergences:
             self._start_burst(scenario, deviations)
         return result
@@ -128,19 +127,20 @@ class Search:
             return
         if cause is None or self._target.is_explained_by(cause):
             # Mark all of the target's bursts as spent, for later work units too.
-            self._add_entry(self._target.scenario, map(self._target.compute_feature, range(_MAX_BURSTS)))
+            self._record_bursts(self._target, range(_MAX_BURSTS))
             self._burst = iter(())
         self._masked_count += 1
         if self._masked_count >= _MAX_MASKED_COUNT:
             self._burst = iter(())
 
-    def _add_entry(self, scenario: Scenario, features: Iterable[int]) -> None:
-        if new_features := tuple(feature for feature in features if feature not in self._seen_features):
-            self._seen_features.update(new_features)
-            self.new_entries.append(CorpusEntry(encode_scenario(scenario), new_features))
+    def _record_bursts(self, target: BurstTarget, burst_indexes: Iterable[int]) -> None:
+        self.corpus.add_scenario(
+            target.scenario, self._pool.tag_features(map(target.compute_feature, burst_indexes))
+        )
 
     def _count_bursts(self, target: BurstTarget) -> int:
-        return sum(target.compute_feature(index) in self._seen_features for index in range(_MAX_BURSTS))
+        features = self._pool.tag_features(map(target.compute_feature, range(_MAX_BURSTS)))
+        return len(self.corpus.features.intersection(features))
 
     def _start_burst(self, scenario: Scenario, deviations: Sequence[Deviation]) -> None:
         """Escalate the kind of deviation that has had the fewest bursts."""
@@ -157,7 +157,7 @@ class Search:
         target = min(targets, key=self._count_bursts)
         burst_count = self._count_bursts(target)
         if burst_count < _MAX_BURSTS:
-            self._add_entry(scenario, [target.compute_feature(burst_count)])
+            self._record_bursts(target, [burst_count])
         elif self.random.random() >= _LATE_BURST_PROBABILITY:
             return
         self._masked_count = 0

@@ -79,9 +79,14 @@ TORN_FILE_COUNT: Final = 4
 SMALL_NODE_COUNTS: Final = (4, 5, 6, 7)
 SMALL_NODE_COUNT_WEIGHTS: Final = (3, 3, 1, 2)
 
-# The share of a cluster class's cost that goes to deep scenarios. Depth is cheapest in small clusters.
-SMALL_DEEP_SHARE: Final = 0.65
-LARGE_DEEP_SHARE: Final = 0.1
+# The cost of each assisting stage, relative to the campaign's ordinary scenarios. Depth is cheapest in small
+# clusters, but the campaign's own sizes must keep half of the search, whatever other stages there are.
+DEEP_WEIGHT: Final = 0.1
+SMALL_WEIGHT: Final = 0.17
+SMALL_DEEP_WEIGHT: Final = 0.4
+
+# Shadows triple the cost of a deep run.
+DEEP_SHADOW_PROBABILITY: Final = 0.12
 
 # A deep scenario's heights times the square of its node count: at most about a third of a second.
 MAX_DEEP_LINK_HEIGHTS: Final = 70_000

@@ -45,7 +45,8 @@ class Statistics(Record):
     `fired_counts` is by rule action. `compared_counts` gives, by client name, the heights at which
     its value was compared with that of another client. `over_budget_fork_count` counts the runs that
     forked after their Byzantine share had left the fault model. `rejected_scenario_count` counts the stored
-    scenarios that a rerun skipped because the installed plug-in rejects them.
+    scenarios that a rerun skipped because the installed plug-in rejects them. The `small_` counters are for
+    clusters below the campaign's sizes, whose runs add only failures and deviations to the others.
     """
 
     scenario_count: int = 0
@@ -59,6 +60,8 @@ class Statistics(Record):
     deviation_count: int = 0
     over_budget_fork_count: int = 0
     rejected_scenario_count: int = 0
+    small_scenario_count: int = 0
+    small_event_count: int = 0
     node_count_histogram: dict[int, int] = {}
     fired_counts: dict[str, int] = {}
     compared_counts: dict[str, int] = {}

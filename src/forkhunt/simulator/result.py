@@ -58,6 +58,8 @@ class RunResult(NamedTuple):
     # As `finalized_heights`, for the Byzantine and wiped nodes, which a run does not wait for.
     faulty_finalized_heights: Mapping[int, int] = MappingProxyType({})
     equivocations: tuple[Equivocation, ...] = ()
+    # The bytes of all nodes' outputs.
+    output_size: int = 0
     # Only observers (forkhunt.observers) set the fields below. `leaders` is by height, then by round.
     deviations: tuple[Deviation, ...] = ()
     leaders: Mapping[int, Mapping[int, int]] | None = None

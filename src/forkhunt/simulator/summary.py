@@ -116,6 +116,7 @@ def summarize_run(run: Run, reason: int) -> RunResult:
         step_digests=memory.step_digests[: memory["step_count"]].tobytes(),
         features=tuple(memory.new_features[: memory["feature_count"]].tolist()),
         equivocations=find_equivocations(run),
+        output_size=int(nodes["output_size"].sum()),
         over_budget_forks=judgement.over_budget_forks,
         faulty_finalized_heights={
             node: int(nodes["finalized_height"][node])

@@ -46,9 +46,11 @@ class UnitResultBuilder(RunCounter):
         finally:
             self.simulator = self.collector.simulator = previous
 
-    def add_run(self, scenario: Scenario, result: RunResult, *, is_unique: bool) -> list[Cause | None]:
+    def add_run(
+        self, scenario: Scenario, result: RunResult, *, is_unique: bool, is_small: bool = False
+    ) -> list[Cause | None]:
         self.collector.add_run(scenario, result)
-        return super().add_run(scenario, result, is_unique=is_unique)
+        return super().add_run(scenario, result, is_unique=is_unique, is_small=is_small)
 
     def add_duplicate(self, cause: Cause, hit: Hit) -> None:
         """Count `hit` under `cause`."""

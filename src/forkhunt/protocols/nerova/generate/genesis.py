@@ -9,7 +9,6 @@ from msgspec.structs import replace
 from forkhunt.model.dictionary import draw_size
 from forkhunt.model.scenario import Scenario
 from forkhunt.protocols.nerova.generate import tuning
-from forkhunt.protocols.nerova.wire.ledger_codec import MAX_GENESIS_ACCOUNTS
 from forkhunt.protocols.nerova.generate.sampling import (
     choose_item,
     choose_zipf_index,
@@ -20,6 +19,7 @@ from forkhunt.protocols.nerova.inputs.addresses import ADDRESS_STYLES
 from forkhunt.protocols.nerova.inputs.genesis import DEFAULT_GENESIS, Account, Genesis, get_initial_weights
 from forkhunt.protocols.nerova.inputs.quantities import Quantity, format_expression
 from forkhunt.protocols.nerova.ledger.validators import has_third
+from forkhunt.protocols.nerova.wire.ledger_codec import MAX_GENESIS_ACCOUNTS
 
 # Takes the random source, a genesis and the node count.
 Trait = Callable[[Random, Genesis, int], Genesis]
@@ -114,7 +114,9 @@ def generate_history_genesis(random: Random, scenario: Scenario) -> Genesis:
     genesis = generate_genesis(random, scenario, choose_item(random, tuning.HISTORY_TRAIT_SHARES))
     if random.random() < tuning.MANY_ACCOUNTS_PROBABILITY:
         genesis = replace(genesis, account_count=draw_size(random, 32, MAX_GENESIS_ACCOUNTS))
-    return _vary_reward(random, genesis, 0) if random.random() < tuning.HISTORY_REWARD_PROBABILITY else genesis
+    return (
+        _vary_reward(random, genesis, 0) if random.random() < tuning.HISTORY_REWARD_PROBABILITY else genesis
+    )
 
 
 def generate_genesis(random: Random, scenario: Scenario, trait_share: float = 1.0) -> Genesis:

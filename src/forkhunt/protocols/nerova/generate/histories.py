@@ -69,7 +69,9 @@ class _History:
         for index in count():
             address = addresses[index % len(addresses)]
             if action == 0:
-                targets = (addresses[(index * MAX_STEPS + offset) % len(addresses)] for offset in range(MAX_STEPS))
+                targets = (
+                    addresses[(index * MAX_STEPS + offset) % len(addresses)] for offset in range(MAX_STEPS)
+                )
                 yield Transaction(other, steps=tuple(Step(target=target) for target in targets))
             elif action == 1 and index // len(addresses) % 2:
                 yield Transaction(other, steps=(Step(target=address),))
@@ -106,7 +108,10 @@ class _History:
         """Make blocks, log records and catch-up batches as large as they can be."""
         random = self.random
         target = choose_item(random, ("account:1", "0x" + "7a" * MAX_ADDRESS_SIZE))
-        step_count, fee = choose_item(random, (1, MAX_STEPS)), choose_item(random, (0, sample_small_value(random)))
+        step_count, fee = (
+            choose_item(random, (1, MAX_STEPS)),
+            choose_item(random, (0, sample_small_value(random))),
+        )
         for sender in cycle(self._choose_payers()):
             steps = (Step(target=target, count=step_count),)
             yield Transaction(sender, fee=fee, memo_size=MAX_MEMO_SIZE, steps=steps)
@@ -132,7 +137,11 @@ class _History:
         random, swarm = self.random, self.swarm
         earlier = [transaction for _, transaction in self._revisited]
         swarm.earlier_addresses = [
-            *(address for each in earlier for address in (each.sender, *(step.target for step in each.steps[:1]))),
+            *(
+                address
+                for each in earlier
+                for address in (each.sender, *(step.target for step in each.steps[:1]))
+            ),
             *self.accounts[:2],
             *self.accounts[-2:],
             *random.sample(self.accounts, min(4, len(self.accounts))),

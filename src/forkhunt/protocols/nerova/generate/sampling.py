@@ -33,7 +33,15 @@ _BOUNDARY_BITS: Final = (*range(7, 64, 7), 8, 15, 16, 24, 31, 31, 32, 32, 32, 53
 _OFFSETS: Final = (-2, -1, -1, 0, 0, 0, 1, 1, 2)
 _BYTES: Final = (0x00, 0x00, 0x01, 0x20, 0x7F, 0x80, 0xC3, 0xFF, 0xFF)
 # Valid UTF-8 of each length, a byte-order mark, an overlong form, a surrogate, and characters with a syntax.
-_TEXTS: Final = (*(text.encode() for text in "é€😀\ufeff"), b"\xc0\x80", b"\xed\xa0\x80", b"\r\n", b'"\\', b"%s", b"0x")
+_TEXTS: Final = (
+    *(text.encode() for text in "é€😀\ufeff"),
+    b"\xc0\x80",
+    b"\xed\xa0\x80",
+    b"\r\n",
+    b'"\\',
+    b"%s",
+    b"0x",
+)
 
 
 def choose_item(random: Random, items: Sequence[Item]) -> Item:

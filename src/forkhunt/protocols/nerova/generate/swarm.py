@@ -9,12 +9,12 @@ from msgspec.structs import replace
 from forkhunt.model.scenario import Scenario
 from forkhunt.protocols.nerova.generate import tuning
 from forkhunt.protocols.nerova.generate.sampling import (
-    sample_bytes,
-    sample_dictionary,
     choose_item,
     choose_zipf_index,
     sample_byte,
+    sample_bytes,
     sample_constant,
+    sample_dictionary,
     sample_fault,
     sample_memo_size,
     sample_relative,
@@ -73,7 +73,13 @@ _OUT_OF_RANGE_ADDRESSES: Final = ("0x", "0x" + "61" * (MAX_ADDRESS_SIZE + 1))
 class Swarm:
     """Draws transactions in execution order. Few addresses are in use, so transactions interact."""
 
-    def __init__(self, random: Random, scenario: Scenario, has_exact_timestamps: bool = False, densities: Sequence[float] = tuning.FEATURE_DENSITIES) -> None:
+    def __init__(
+        self,
+        random: Random,
+        scenario: Scenario,
+        has_exact_timestamps: bool = False,
+        densities: Sequence[float] = tuning.FEATURE_DENSITIES,
+    ) -> None:
         self.random = random
         self.has_exact_timestamps = has_exact_timestamps
         density = choose_item(random, densities)

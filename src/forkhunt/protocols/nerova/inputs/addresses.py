@@ -36,7 +36,8 @@ def parse_address(address: str) -> Symbol:
     """Parse "node:I", "account:I" or "new:I", each with an optional "+HEX", or "0xHEX"."""
     match = _SYMBOL.fullmatch(address.replace(" ", "").lower())
     if match is None or int(match["number"] or 0) > (
- MAX_NEW_INDEX if match["kind"] == "new" else MAX_ACCOUNT_INDEX):
+        MAX_NEW_INDEX if match["kind"] == "new" else MAX_ACCOUNT_INDEX
+    ):
         raise InputError(
             f"invalid address {address!r}: expected node:I or account:I with I up to {MAX_ACCOUNT_INDEX}, "
             f"new:I with I up to {MAX_NEW_INDEX}, or 0xHEX"

@@ -306,7 +306,9 @@ class _Predictor:
         return abs(others[rank - 1] - stake)
 
 
-def _is_admitted(outcome: Outcome, account: tuple[int, int] | None, parent_timestamp: int, mempool: list[bytes]) -> bool:
+def _is_admitted(
+    outcome: Outcome, account: tuple[int, int] | None, parent_timestamp: int, mempool: list[bytes]
+) -> bool:
     """Apply spec section 7, with the sender's `account` after the parent block."""
     wire = outcome.wire
     return (

@@ -1,0 +1,38 @@
+"""The stages that run next to the campaign's own scenarios: small clusters, deep states and operands."""
+
+from msgspec import structs
+
+from forkhunt.fuzzer import tuning
+from forkhunt.fuzzer.baselines import BASELINES
+from forkhunt.fuzzer.corpus import Pool
+from forkhunt.fuzzer.deep_search import DeepSearch
+from forkhunt.fuzzer.loop import ClusterStage, Stage
+from forkhunt.fuzzer.run_counter import RunCounter
+from forkhunt.fuzzer.search import Search
+from forkhunt.model.work import ExploreRequest, SearchOptions
+
+
+def create_assisting_stages(
+    request: ExploreRequest, counter: RunCounter, main: ClusterStage
+) -> dict[Stage, float]:
+    """Return stages that share the corpus of `main`, with their weights relative to it."""
+    simulator, options = counter.simulator, request.options
+    # A native height is a hundred times slower, so a deep run would outlast its unit.
+    if options.strategy in BASELINES or any(each.budget_divisor > 1 for each in simulator.runtimes.values()):
+        return {}
+
+    def create_stage(search_type: type[Search], stage_options: SearchOptions, pool: Pool) -> ClusterStage:
+        seed = main.search.random.getrandbits(63)
+        search = search_type(simulator, seed, stage_options, main.search.corpus, request.known, pool)
+        return ClusterStage(request, counter, search, is_small=stage_options is not options)
+
+    stages: dict[Stage, float] = {create_stage(DeepSearch, options, Pool.DEEP_STATES): tuning.DEEP_WEIGHT}
+    # A small cluster has a node of every build, and one more that can be Byzantine.
+    node_counts = tuple(max(count, len(simulator.client_names) + 1) for count in tuning.SMALL_NODE_COUNTS)
+    if max(node_counts) < min(options.node_counts):
+        small = structs.replace(
+            options, node_counts=node_counts, node_count_weights=tuning.SMALL_NODE_COUNT_WEIGHTS
+        )
+        stages[create_stage(Search, small, Pool.SMALL_CLUSTERS)] = tuning.SMALL_WEIGHT
+        stages[create_stage(DeepSearch, small, Pool.DEEP_STATES)] = tuning.SMALL_DEEP_WEIGHT
+    return stages
