@@ -4,6 +4,7 @@ Usage: python benchmarks/bugs_alone.py --bugs schedule --strategies guided,ungui
 """
 
 import argparse
+import gc
 import itertools
 import json
 import multiprocessing
@@ -11,33 +12,68 @@ import os
 import statistics
 import time
 from collections import defaultdict
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from msgspec import structs
 from seeded_bugs import build_bugs, load_simulator, select_bugs
 
 from forkhunt.engine.local import LocalEngine
-from forkhunt.model.work import ExploreRequest, SearchOptions
+from forkhunt.fuzzer import tuning
+from forkhunt.model.work import ExploreRequest, ExploreResult, SearchOptions
 
-UNIT_EVENT_COUNT = 1_000_000
+UNIT_EVENT_COUNT = 3_000_000
 Times = dict[str, dict[str, list[float]]]
 
 
-def run_trial(trial: tuple[str, str, int, float]) -> tuple[str, str, float]:
+# Variants of `guided` without one mechanism: the tuning constants that they set.
+ABLATIONS = {
+    "no-dictionary": {"USES_DICTIONARY": False},
+    "no-operands": {"OPERAND_WEIGHT": 0},
+    "no-depth": {"DEEP_PROBE_PROBABILITY": 0},
+    "no-small": {"SMALL_WEIGHT": 0},
+}
+
+
+def select_variant(variant: str) -> SearchOptions:
+    """Return the options of a strategy, or apply to this process the ablations that `+` joins."""
+    if not variant.startswith("no-"):
+        return SearchOptions(variant)
+    for name in variant.split("+"):
+        vars(tuning).update(ABLATIONS[name])
+    return SearchOptions()
+
+
+def iterate_units(engine: LocalEngine, options: SearchOptions, seed: int) -> Iterator[ExploreResult]:
     """Search as one worker does, carrying the corpus from unit to unit."""
-    name, strategy, seed, cap = trial
-    engine = LocalEngine(load_simulator(name))
     # Loading compiled code is no part of a strategy's cost.
-    engine.explore(ExploreRequest(seed=0, event_budget=1))
-    corpus, started = (), time.process_time()
-    for unit in itertools.count():
-        options = SearchOptions(strategy)
-        result = engine.explore(ExploreRequest(seed << 32 | unit, UNIT_EVENT_COUNT, None, 1, options, corpus))
-        corpus += result.corpus
-        elapsed = time.process_time() - started
-        if result.candidates or elapsed >= cap:
-            break
-    return name, strategy, min(elapsed, cap)
+    warm_up = ExploreRequest(0, UNIT_EVENT_COUNT // 4, candidate_limit=100)
+    engine.explore(structs.replace(warm_up, corpus=engine.explore(warm_up).corpus))
+    gc.freeze()  # As in an executor.
+    gc.set_threshold(50_000)
+
+    def run_units() -> Iterator[ExploreResult]:
+        corpus = ()
+        for unit in itertools.count():
+            # The first unit has no corpus, and so no probes. A campaign's first units are short too.
+            budget = UNIT_EVENT_COUNT if unit else UNIT_EVENT_COUNT // 10
+            result = engine.explore(ExploreRequest(seed << 32 | unit, budget, None, 1, options, corpus))
+            corpus += result.corpus
+            yield result
+
+    return run_units()
+
+
+def run_trial(trial: tuple[str, str, int, float]) -> tuple[str, str, float]:
+    name, strategy, seed, cap = trial
+    constants = dict(vars(tuning))
+    units = iterate_units(LocalEngine(load_simulator(name)), select_variant(strategy), seed)
+    started = time.process_time()
+    while not next(units).candidates and time.process_time() - started < cap:
+        pass
+    vars(tuning).update(constants)
+    return name, strategy, min(time.process_time() - started, cap)
 
 
 def print_table(times: Times, cap: float) -> None:

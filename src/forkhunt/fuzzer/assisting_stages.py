@@ -1,5 +1,7 @@
 """The stages that run next to the campaign's own scenarios: small clusters, deep states and operands."""
 
+from typing import Final
+
 from msgspec import structs
 
 from forkhunt.fuzzer import tuning
@@ -11,6 +13,10 @@ from forkhunt.fuzzer.run_counter import RunCounter
 from forkhunt.fuzzer.search import Search
 from forkhunt.model.work import ExploreRequest, SearchOptions
 
+# One deep run would take most of a shorter unit.
+_MIN_EVENT_BUDGET: Final = 200_000
+_MIN_SCENARIO_LIMIT: Final = 4
+
 
 def create_assisting_stages(
     request: ExploreRequest, counter: RunCounter, main: ClusterStage
@@ -19,6 +25,8 @@ def create_assisting_stages(
     simulator, options = counter.simulator, request.options
     # A native height is a hundred times slower, so a deep run would outlast its unit.
     if options.strategy in BASELINES or any(each.budget_divisor > 1 for each in simulator.runtimes.values()):
+        return {}
+    if request.event_budget < _MIN_EVENT_BUDGET or 0 < (request.scenario_limit or 0) < _MIN_SCENARIO_LIMIT:
         return {}
 
     def create_stage(search_type: type[Search], stage_options: SearchOptions, pool: Pool) -> ClusterStage:
@@ -35,4 +43,4 @@ def create_assisting_stages(
         )
         stages[create_stage(Search, small, Pool.SMALL_CLUSTERS)] = tuning.SMALL_WEIGHT
         stages[create_stage(DeepSearch, small, Pool.DEEP_STATES)] = tuning.SMALL_DEEP_WEIGHT
-    return stages
+    return {stage: weight for stage, weight in stages.items() if weight}

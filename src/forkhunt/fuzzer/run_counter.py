@@ -13,10 +13,10 @@ from forkhunt.simulator.simulator import Simulator
 
 # What a run costs beyond its events. It also bounds a unit whose builds do nothing.
 _RUN_COST_EVENTS: Final = 1000
-# Generating, encoding and executing a transaction. Other rules are few.
-_RULE_COST_EVENTS: Final = 100
+# Python generates and encodes each rule, and serves each crash and forgery.
+_RULE_COST_EVENTS: Final = 150
 # A large state costs time without events. It shows in the size of the snapshots and blocks written.
-_BYTES_PER_EVENT: Final = 500
+_BYTES_PER_EVENT: Final = 200
 # A node that fails can consume a whole step's fuel first.
 _FAILURE_COST_EVENTS: Final = 20_000
 

@@ -48,9 +48,8 @@ class Search:
         self._simulator, self._strategy = simulator, options.strategy
         self.corpus, self._pool = corpus, pool
         self._is_guided = options.strategy == "guided"
-        self.random = DictionaryRandom(
-            seed, load_dictionary(simulator) if self._is_guided and corpus.is_started else ()
-        )
+        has_dictionary = self._is_guided and corpus.is_started and tuning.USES_DICTIONARY
+        self.random = DictionaryRandom(seed, load_dictionary(simulator) if has_dictionary else ())
         self._generator = Generator(self.random, simulator.protocol, simulator.client_names, options)
         self._mutator = Mutator(self._generator)
         # A burst for the behavior of such a cause could only find it again.

@@ -108,3 +108,6 @@ MAX_ROUND_COUNT: Final = 270
 
 # Converts a lag in heights to a duration. With a slower protocol, the lag has fewer heights.
 FAULTLESS_HEIGHT_MS: Final = 220
+
+# Only benchmarks switch it off, to measure its gain (journal/search.md).
+USES_DICTIONARY: Final = True

@@ -163,6 +163,7 @@ def serve_jobs(factory_path: str) -> None:
     with suppress(Exception):
         resolve_name(factory_path)
     gc.freeze()  # Full collections then skip the imported libraries.
+    gc.set_threshold(50_000)  # A long scenario allocates that many objects, and none is in a cycle.
     runner = JobRunner(factory_path)
     decoder = msgspec.msgpack.Decoder(Job, dec_hook=lambda _, path: Path(path))
     while header := sys.stdin.buffer.read(FRAME_HEADER.size):
