@@ -22,9 +22,10 @@ creation, and that of the directories above it. Syncing the directory's log for 
 and hide write-then-rename bugs. The creation record is therefore copied to a separate log that is always synced. The
 exception is a name that an unsynced rename vacated: the creation alone would replace the renamed file.
 
-Initial files and the plug-in's numbered files get no record until they need one. Four 6-node Nerova scenarios with crashes
-have the same digests before and after. An empty numbered file needs a record to survive, which would have changed
-those digests, so `Daemon.implied_files` says that Nerova's four files exist on any disk that is not empty.
+Initial files get no record until they change. An empty file needs a record to survive, which would have changed the
+Nerova digests, so `Daemon.implied_files` says that Nerova's four files exist on any disk that is not empty. Twelve
+12-node scenarios with crashes and skews have the same digests before and after. At first no numbered file had a record
+until it was synced while empty. A random test showed that a process crash then lost empty files.
 
 ## Preallocation
 

@@ -3,6 +3,7 @@
 import subprocess
 
 import pytest
+from probe_harness import LineDaemon
 from program_builds import PROGRAMS, build_program, compile_c, find_tool
 
 from forkhunt.model import abi
@@ -124,6 +125,13 @@ def test_torn_directory_record_does_not_damage_later_entries(run):
     disk = crash([*records, (kind, number, payload[:-1])], "keep")
     disk = crash(run("mkdir f sync .", disk).records, "lose", disk)
     assert read_tree(run, disk) == INITIAL_TREE | {"d/", "f/"}
+
+
+def test_implied_files_exist_on_any_disk_that_is_not_empty(run, monkeypatch):
+    monkeypatch.setattr(LineDaemon, "implied_files", (0, 1))
+    records = run("touch 0 touch 1 sync . write 1 x sync 1").records
+    assert {number for _, number, _ in records} == {1}
+    assert read_tree(run, crash(records, "lose")) == INITIAL_TREE | {"0 0 ", "1 1 x"}
 
 
 def test_permissions_survive_a_restart(run):

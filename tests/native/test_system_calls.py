@@ -5,7 +5,7 @@ import subprocess
 from collections import Counter
 
 import pytest
-from probe_harness import WALL_START_MS
+from probe_harness import WALL_START_MS, LineDaemon
 
 from forkhunt.model import abi
 
@@ -52,7 +52,8 @@ def test_calls_behave_as_on_the_host_kernel(start_probe, static_probe, function)
         assert start_probe(function, seed=seed).read_lines() == ["done"]
 
 
-def test_file_calls_become_records(start_probe):
+def test_file_calls_become_records(start_probe, monkeypatch):
+    monkeypatch.setattr(LineDaemon, "implied_files", (0, 1))
     probe = start_probe("use_files", files=[(1, b"abc"), (1, b"def")])
     assert sorted(probe.read_lines()) == [".", "..", "0", "1"]
     assert probe.records == [
@@ -79,9 +80,10 @@ def test_repeated_message_is_sent_twice(start_probe):
     assert records == [(abi.SEND, abi.BROADCAST, b"a")] * 2
 
 
-def test_send_keeps_its_position_relative_to_a_sync(start_probe):
+def test_send_keeps_its_position_relative_to_a_sync(start_probe, monkeypatch):
+    monkeypatch.setattr(LineDaemon, "implied_files", (0,))
     records = start_probe("relay_stream 100").step((abi.MESSAGE, 1, b"!"))
-    assert [records[0], *records[-2:]] == [(abi.SEND, 1, b"!"), (abi.SYNC, 0, b""), (abi.SEND, 2, b"!")]
+    assert records == [(abi.SEND, 1, b"!"), (abi.SYNC, 0, b""), (abi.SEND, 2, b"!")]
 
 
 def test_datagrams_keep_their_boundaries_and_sources(start_probe):

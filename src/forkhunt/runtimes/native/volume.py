@@ -224,8 +224,6 @@ class Volume:
 
     def commit_creation(self, file: File) -> None:
         """Make the creation of `file` and of the directories above it durable."""
-        if isinstance(file, DiskFile) and not file.content:
-            self.adopt(file)
         self._copy_creation(file)
         self._sync_log(self._journal)
 
@@ -233,10 +231,8 @@ class Volume:
         """Make every change of the entries durable."""
         self.commit_creation(directory)
         self._sync_log(directory)
-        for link in list(directory.entries.values()):
+        for link in directory.entries.values():
             link.creation = None
-            if link.file.number is not None and not link.file.content:
-                self.adopt(link.file)
 
     def sync_all(self) -> None:
         """Sync every file and directory."""
@@ -254,7 +250,7 @@ class Volume:
         is_fixed = number is not None and number < FIXED_NUMBER_LIMIT and number not in self._files
         file.number = file.inode = number if is_fixed and number is not None else self._allocate_number(file)
         self._files[file.inode] = file
-        if is_fixed and not self._has_moved_links:
+        if file.number in self._daemon.implied_files and not self._has_moved_links:
             # Its number implies its path, so the client's records equal those of a WebAssembly build.
             Link(file, directory, name).attach()
         else:
