@@ -91,12 +91,12 @@ def run_wrappers(tmp_path):
     )
     (tmp_path / "settings/base.py").write_text("BASE = 1")
 
-    def run_script():
+    def run_wrappers_script():
         command = [sys.executable, "-B", tmp_path / "script.py"]
         return subprocess.check_output(command, env=create_environment(tmp_path), text=True).strip()
 
-    assert run_script() == "2 1.5 2 2 4"
-    return run_script
+    assert run_wrappers_script() == "2 1.5 2 2 4"
+    return run_wrappers_script
 
 
 @pytest.mark.parametrize("suffix", ["nbi", "nbc"])
@@ -145,3 +145,70 @@ def test_concurrent_processes_compile_a_function_once(tmp_path):
         outputs = sorted(process.stdout.read() for process in processes)
 
     assert outputs == ["2 0\n"] * (PROCESS_COUNT - 1) + ["2 1\n"]
+
+
+LINKING_SCRIPT = """
+import numba
+from numba.core import event
+
+from forkhunt.runtimes.compilation import compile_entry, compile_function
+
+
+@compile_function
+def add_values(left, right):
+    return left + right
+
+
+@compile_entry(numba.uint64)
+def shift_value(value):
+    return value >> numba.uint64(62)
+
+
+@compile_function
+def add_constants(value):
+    return add_values(value, 1) + add_values(2, right=value) + numba.int64(shift_value(-1))
+
+
+with event.install_recorder("numba:compile") as recorder:
+    print(add_constants(1), len(add_values.signatures), end=" ")
+names = [item.data["dispatcher"].__name__ for _, item in recorder.buffer if item.is_start]
+print(names.count("add_values"), add_values(0.5, 1), shift_value(1 << 62), shift_value(1 << 63))
+"""
+ENTRY_MODULE = """
+from forkhunt.runtimes.compilation import compile_entry
+
+
+@compile_entry()
+def add_offset(value):
+    return value + {offset}
+"""
+PRECOMPILATION_SCRIPT = """
+import os
+
+from package import first
+
+first.add_offset(0)
+os.wait()
+from package import second
+
+print(second.add_offset(1), sum(second.add_offset.stats.cache_misses.values()))
+"""
+
+
+def run_script(directory, source):
+    (directory / "script.py").write_text(source)
+    command = [sys.executable, directory / "script.py"]
+    return subprocess.check_output(command, env=create_environment(directory), text=True).strip()
+
+
+def test_callee_is_translated_once_and_gets_no_machine_code(tmp_path):
+    assert run_script(tmp_path, LINKING_SCRIPT) == "8 0 1 1.5 1 2"
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="precompilation needs a spare core")
+def test_first_miss_compiles_the_entry_points_of_the_whole_package(tmp_path):
+    (tmp_path / "package").mkdir()
+    (tmp_path / "package/__init__.py").touch()
+    for offset, name in enumerate(["first", "second"]):
+        (tmp_path / f"package/{name}.py").write_text(ENTRY_MODULE.format(offset=offset))
+    assert run_script(tmp_path, PRECOMPILATION_SCRIPT) == "2 0"

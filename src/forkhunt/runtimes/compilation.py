@@ -15,13 +15,15 @@ from numba.core import caching
 
 from forkhunt.files.atomic_file import create_temporary_file
 from forkhunt.files.cache import get_cache_directory
+from forkhunt.runtimes import precompilation
+from forkhunt.runtimes.linking import EntryDispatcher
 from forkhunt.runtimes.pointers import Function
-from forkhunt.runtimes.source_digest import compute_source_digest
+from forkhunt.runtimes.source_digest import compute_source_digest, find_package_root
 
 Result = TypeVar("Result")
 
 _CHECKSUM_SIZE: Final = hashlib.sha256().digest_size
-# Takes the lock of the cache until the innermost `compile_exclusively` returns.
+# Takes the lock of a function until the innermost `compile_exclusively` returns.
 _lock_cache: Final[ContextVar[Callable[[], object]]] = ContextVar("lock_cache", default=lambda: None)
 
 
@@ -101,19 +103,50 @@ def compile_exclusively(
 ) -> Result:
     """Call `compile_code`, which compiles `function` or loads it from the cache.
 
-    After a miss, one process compiles while the others wait. Each would take half a minute.
+    After a miss, one process compiles `function` while the others wait.
     """
-    lock_path = _select_code_cache(function) / "lock"
+    directory = _select_code_cache(function)
+
+    def lock_function() -> None:
+        if function in precompilation.ENTRY_POINTS:
+            package_directory = find_package_root(Path(function.__code__.co_filename).parent)
+            precompilation.start_precompilation(package_directory, directory.parent / "precompilation.lock")
+        lock_path = directory / f"{Path(function.__code__.co_filename).stem}.{function.__name__}.lock"
+        stack.enter_context(FileLock(lock_path, is_singleton=True))
+
     with ExitStack() as stack:
-        token = _lock_cache.set(lambda: stack.enter_context(FileLock(lock_path, is_singleton=True)))
-        stack.callback(_lock_cache.reset, token)
+        stack.callback(_lock_cache.reset, _lock_cache.set(lock_function))
         return compile_code(*arguments)
 
 
 def compile_function(function: Function) -> Function:
-    """Compile `function` without reference counting, so it must not allocate arrays."""
+    """Compile `function` without reference counting, so it must not allocate arrays.
+
+    It becomes a part of each compiled caller. A call from Python compiles it for the argument types.
+    """
+    return function if numba.config.DISABLE_JIT else cast("Function", _create_dispatcher(function, None))
+
+
+def compile_entry(*leading_types: Any) -> Callable[[Function], Function]:
+    """Like `compile_function`, for fixed parameter types: `leading_types`, and then int64.
+
+    Use it for a function that Python calls in most runs. An empty cache gets all of these in parallel.
+    """
+
+    def create_entry(function: Function) -> Function:
+        if numba.config.DISABLE_JIT:
+            return function
+        padding = (numba.int64,) * (function.__code__.co_argcount - len(leading_types))
+        dispatcher = _create_dispatcher(function, leading_types + padding)
+        precompilation.ENTRY_POINTS[function] = partial(dispatcher.compile, leading_types + padding)
+        return cast("Function", dispatcher)
+
+    return create_entry
+
+
+def _create_dispatcher(function: Callable[..., Any], parameter_types: tuple[Any, ...] | None) -> Any:
     _select_code_cache(function)
-    dispatcher: Any = numba.njit(cache=True, error_model="numpy", _nrt=False)(function)
-    if not numba.config.DISABLE_JIT:
-        dispatcher.compile = partial(compile_exclusively, function, dispatcher.compile)
-    return cast("Function", dispatcher)
+    dispatcher: Any = EntryDispatcher(function, parameter_types)
+    dispatcher.enable_caching()
+    dispatcher.compile = partial(compile_exclusively, function, dispatcher.compile)
+    return dispatcher

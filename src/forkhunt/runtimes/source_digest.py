@@ -22,7 +22,7 @@ def compute_source_digest(directory: Path) -> str:
 
     Of a library other than forkhunt and the package of `directory`, only its installation time counts.
     """
-    own_roots = (_find_package_root(directory), _find_package_root(Path(__file__).parent))
+    own_roots = (find_package_root(directory), find_package_root(Path(__file__).parent))
     pending = sorted(directory.glob("*.py"))
     digests: dict[Path, bytes] = {}
     while pending:
@@ -37,8 +37,9 @@ def compute_source_digest(directory: Path) -> str:
     return hashlib.sha256(b"".join(digests[path] for path in sorted(digests))).hexdigest()
 
 
-def _find_package_root(directory: Path) -> Path:
-    return _find_package_root(directory.parent) if (directory.parent / "__init__.py").exists() else directory
+def find_package_root(directory: Path) -> Path:
+    """Return the directory of the top-level package that contains `directory`."""
+    return find_package_root(directory.parent) if (directory.parent / "__init__.py").exists() else directory
 
 
 @cache

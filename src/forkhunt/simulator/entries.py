@@ -5,14 +5,15 @@ protocol, which for this layout takes longer than most of these calls.
 """
 
 from forkhunt.model import abi
-from forkhunt.runtimes.compilation import compile_function
+from forkhunt.runtimes.compilation import compile_entry, compile_function
 from forkhunt.runtimes.pointers import copy_memory, store_int64
 from forkhunt.simulator import kernel, network, outputs
 from forkhunt.simulator.events import pack_header, schedule_event, store_record
+from forkhunt.simulator.memory import STATES_TYPE
 from forkhunt.simulator.state import TRIGGER, KernelState, KernelStates, StoredRecord
 
 
-@compile_function
+@compile_entry(STATES_TYPE)
 def start_run(states: KernelStates, genesis_address: int, genesis_length: int) -> None:
     """Store the genesis as the first record, and schedule the rules that a time triggers."""
     state = states[0]
@@ -21,13 +22,13 @@ def start_run(states: KernelStates, genesis_address: int, genesis_length: int) -
         schedule_event(state, state.rows[row_index].time_ms, TRIGGER, 0, row_index)
 
 
-@compile_function
+@compile_entry(STATES_TYPE)
 def run_kernel(states: KernelStates) -> int:
     """Call `kernel.run_kernel`."""
     return kernel.run_kernel(states[0])
 
 
-@compile_function
+@compile_entry(STATES_TYPE)
 def start_node(
     states: KernelStates, node_index: int, context: int, inbox_address: int, step_address: int
 ) -> None:
@@ -35,19 +36,19 @@ def start_node(
     kernel.start_node(states[0], node_index, context, inbox_address, step_address)
 
 
-@compile_function
+@compile_entry(STATES_TYPE)
 def fail_node(states: KernelStates, node_index: int, reason: int) -> None:
     """Call `outputs.fail_node`."""
     outputs.fail_node(states[0], node_index, reason)
 
 
-@compile_function
+@compile_entry(STATES_TYPE)
 def inject_message(states: KernelStates, row_index: int, sender: int, address: int, length: int) -> None:
     """Call `network.inject_message`."""
     network.inject_message(states[0], row_index, sender, address, length)
 
 
-@compile_function
+@compile_entry(STATES_TYPE)
 def load_file(states: KernelStates, node_index: int, file: int, address: int, length: int) -> bool:
     """Hand a file to a restarted instance, one chunk a step. Return whether the instance survived."""
     state = states[0]
@@ -74,7 +75,7 @@ def _select_record(state: KernelState, count: int, record: StoredRecord, detail:
     return count + 1
 
 
-@compile_function
+@compile_entry(STATES_TYPE)
 def select_messages(states: KernelStates, first_record: int, message_type: int, height: int) -> int:
     """List the nodes' messages of one type and height, with their rounds. Return their count."""
     state, count = states[0], 0
@@ -86,7 +87,7 @@ def select_messages(states: KernelStates, first_record: int, message_type: int, 
     return count
 
 
-@compile_function
+@compile_entry(STATES_TYPE)
 def select_disk_operations(states: KernelStates, first_record: int, node_index: int) -> int:
     """List a node's file operations, with their kinds. Return their count."""
     state, count = states[0], 0

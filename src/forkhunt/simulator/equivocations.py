@@ -5,10 +5,11 @@ from typing import Final
 import numpy as np
 
 from forkhunt.model import abi
-from forkhunt.runtimes.compilation import compile_function
+from forkhunt.runtimes.compilation import compile_entry, compile_function
 from forkhunt.runtimes.pointers import load_int64, store_int64
 from forkhunt.simulator.hashing import mix
 from forkhunt.simulator.history import read_message
+from forkhunt.simulator.memory import STATES_TYPE
 from forkhunt.simulator.result import Equivocation
 from forkhunt.simulator.run import Run
 from forkhunt.simulator.state import NONE, KernelState, KernelStates, StoredRecord
@@ -48,7 +49,7 @@ def _find_first_vote(state: KernelState, index: int, table_address: int, table_m
         slot = slot + 1 & table_mask
 
 
-@compile_function
+@compile_entry(STATES_TYPE)
 def _select_conflicts(states: KernelStates, table_address: int, table_mask: int) -> int:
     """List the indexes of each pair of a first vote and a later one for another value. Return their count."""
     state, count = states[0], 0

@@ -18,6 +18,8 @@ from forkhunt.simulator.state import (
 
 _MAP_NORESERVE: Final = 0x4000
 Table = NDArray[Any]
+# The compiled type of `KernelMemory.states`.
+STATES_TYPE: Final = numba.typeof(np.empty(0, STATE))
 
 
 def _reserve(size: int) -> NDArray[np.uint8]:

@@ -2,12 +2,15 @@
 
 import ctypes
 from collections.abc import Callable
-from functools import cache
+from functools import cache, partial
 from typing import Any
 
 import numba
 
 from forkhunt.runtimes.compilation import compile_exclusively
+from forkhunt.runtimes.linking import OPTIONS, EntryCompiler
+from forkhunt.runtimes.pointers import Function
+from forkhunt.runtimes.precompilation import ENTRY_POINTS
 
 
 @cache  # Also keeps the callback alive.
@@ -16,8 +19,14 @@ def _create_callback(function: Callable[..., int]) -> Any:
     if numba.config.DISABLE_JIT:
         return ctypes.CFUNCTYPE(*[ctypes.c_int64] * (parameter_count + 1))(function)
     signature = numba.int64(*[numba.int64] * parameter_count)
-    decorator = numba.cfunc(signature, cache=True, error_model="numpy", _nrt=False)
+    decorator = numba.cfunc(signature, cache=True, pipeline_class=EntryCompiler, **OPTIONS)
     return compile_exclusively(function, decorator, function).ctypes
+
+
+def register_callback(function: Function) -> Function:
+    """Mark an argument of `get_callback_address`, so that an empty cache gets it in parallel with others."""
+    ENTRY_POINTS[function] = partial(_create_callback, function)
+    return function
 
 
 def get_address(c_function: Any) -> int:

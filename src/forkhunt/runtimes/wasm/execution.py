@@ -4,10 +4,11 @@ from typing import Final
 
 from forkhunt.model.abi import OUTBOX_CAPACITY
 from forkhunt.model.scenario import EPOCH_MS
-from forkhunt.runtimes.compilation import compile_function
+from forkhunt.runtimes.compilation import compile_entry, compile_function
 from forkhunt.runtimes.interface import STEP_FAILED
 from forkhunt.runtimes.pointers import call_function, load_int64, load_uint32, store_int64
 from forkhunt.runtimes.wasm import layout
+from forkhunt.runtimes.wasm.callbacks import register_callback
 
 # The clocks during `_initialize`. Go aborts on a monotonic time of 0.
 _BOOT_MONOTONIC_NS: Final = 1
@@ -42,7 +43,7 @@ def _enter_client(context: int, function_field: int, monotonic_ns: int, wall_ns:
     return call_export(context, function_field)
 
 
-@compile_function
+@compile_entry()
 def boot_client(context: int) -> None:
     """Run the client's initialization, and record its inbox."""
     if _enter_client(context, layout.BOOT_FUNCTION, _BOOT_MONOTONIC_NS, _BOOT_WALL_NS):
@@ -52,6 +53,7 @@ def boot_client(context: int) -> None:
             store_int64(context + layout.FAILURE, layout.INVALID_INBOX)
 
 
+@register_callback
 def run_step(context: int, inbox_length: int, monotonic_ns: int, wall_ns: int, outbox: int) -> int:
     """Implement the function at `Instance.step_address`."""
     if load_int64(context + layout.FAILURE) != 0:

@@ -6,7 +6,7 @@ offset in the linear memory, or the complement of an offset in the control memor
 
 from typing import Final
 
-from forkhunt.runtimes.compilation import compile_function
+from forkhunt.runtimes.compilation import compile_entry, compile_function
 from forkhunt.runtimes.pointers import copy_memory, load_int64, store_int64
 from forkhunt.runtimes.wasm import layout
 from forkhunt.runtimes.wasm.execution import call_export
@@ -46,7 +46,7 @@ def _get_log_length(context: int) -> int:
     return min(-(-load_int64(context + layout.LOG_WRITE_COUNT) // LINE_SIZE) * LINE_SIZE, layout.LOG_CAPACITY)
 
 
-@compile_function
+@compile_entry()
 def capture_patch(context: int, pagemap_descriptor: int, patch: int, capacity: int) -> int:
     """Return the length of the patch. The buffer at `patch` is complete only if that is within `capacity`."""
     if load_int64(context + layout.FAILURE) == 0:
@@ -74,7 +74,7 @@ def capture_patch(context: int, pagemap_descriptor: int, patch: int, capacity: i
     return length
 
 
-@compile_function
+@compile_entry()
 def apply_patch(context: int, pagemap_descriptor: int, patch: int, length: int, random_key: int) -> bool:
     """Replace the slot's state, and return False if the operating system refused the memory for it.
 

@@ -19,6 +19,7 @@ from forkhunt.runtimes.pointers import (
 )
 from forkhunt.runtimes.wasm import layout
 from forkhunt.runtimes.wasm.binary import I32, I64, FunctionType
+from forkhunt.runtimes.wasm.callbacks import register_callback
 from forkhunt.runtimes.wasm.memory import resize_memory
 
 MODULE_NAME: Final = "wasi_snapshot_preview1"
@@ -262,6 +263,7 @@ def _dispatch_call(context: int, handler: int, values: int) -> int:
     return _SUCCESS
 
 
+@register_callback
 def answer_call(environment: int, _caller: int, values: int, _value_count: int) -> int:
     """Implement wasmtime_func_unchecked_callback_t: return 0, or a trap that ends the step."""
     handler = load_int64(environment) & _HANDLER_MASK

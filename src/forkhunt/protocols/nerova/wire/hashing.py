@@ -8,43 +8,37 @@ import numba
 import numpy as np
 from numpy.typing import NDArray
 
-from forkhunt.runtimes.compilation import compile_exclusively
-from forkhunt.runtimes.pointers import Function
+from forkhunt.runtimes.compilation import compile_entry, compile_function
 
 # Compiled code wraps because its operands are uint64; plain Python wraps because of the masks.
 _to_word = cast("Callable[[Any], int]", int if numba.config.DISABLE_JIT else np.uint64)
 _MASK: Final = _to_word((1 << 64) - 1)
+# numba would infer int64 for a Python int, and reject 2**63 and up.
 _UINT64 = numba.types.uint64
 _BYTES = numba.typeof(b"")
 _pack_id = struct.Struct("<QQ").pack
 
 
-def _compile_for(*parameter_types: Any) -> Callable[[Function], Function]:
-    """Compile for fixed types: numba would infer int64 for a Python int, and reject 2**63 and up."""
-    decorator: Any = numba.njit(parameter_types, cache=True)
-    return lambda function: compile_exclusively(function, decorator, function)
-
-
-@_compile_for(_UINT64)
+@compile_function
 def _mix_word(word: int) -> int:
     word = (word ^ word >> 30) * _to_word(0xBF58476D1CE4E5B9) & _MASK
     word = (word ^ word >> 27) * _to_word(0x94D049BB133111EB) & _MASK
     return word ^ word >> 31
 
 
-@_compile_for(_UINT64, _UINT64)
+@compile_function
 def _start_state(key: int, length: int) -> tuple[int, int]:
     return key ^ _to_word(0x9E3779B97F4A7C15), length ^ _to_word(0xC2B2AE3D27D4EB4F)
 
 
-@_compile_for(_UINT64, _UINT64, _UINT64)
+@compile_function
 def _absorb_word(a: int, b: int, word: int) -> tuple[int, int]:
     a = (a ^ word) * _to_word(0xFF51AFD7ED558CCD) & _MASK
     a ^= a >> 32
     return a, ((b << 27 | b >> 37) + a) * _to_word(0xC4CEB9FE1A85EC53) & _MASK
 
 
-@_compile_for(_UINT64, _BYTES)
+@compile_entry(_UINT64, _BYTES)
 def _hash_words(key: int, data: bytes) -> tuple[int, int]:
     length = len(data)
     a, b = _start_state(key, _to_word(length))
@@ -67,7 +61,7 @@ def compute_hash64(key: int, data: bytes) -> int:
     return _hash_words(key, data)[0]
 
 
-@_compile_for(_UINT64, _UINT64, _UINT64)
+@compile_entry(_UINT64, _UINT64, _UINT64)
 def draw_proposer_ticket(proposer_seed: int, height: int, round_number: int) -> int:
     """Return `hash64(proposer_seed, u64(height) || u32(round_number))`."""
     a, b = _start_state(proposer_seed, _to_word(12))
@@ -76,7 +70,7 @@ def draw_proposer_ticket(proposer_seed: int, height: int, round_number: int) -> 
     return _mix_word(a + b & _MASK)
 
 
-@_compile_for(_UINT64[::1], _UINT64[:, ::1], _UINT64, numba.types.int64)
+@compile_entry(_UINT64[::1], _UINT64[:, ::1], _UINT64, numba.types.int64)
 def search_proposer_seed(
     power_sums: NDArray[np.uint64], choices: NDArray[np.uint64], first_seed: int, seed_count: int
 ) -> int:
