@@ -2,8 +2,10 @@ PYTHON ?= python3
 BIN := .venv/bin
 INSTALLED := .venv/.installed
 CLIENTS := go rust c
+ADAPTERS := cometbft malachite
 
-LINT_CHECKS := lint-ruff lint-mypy lint-imports $(CLIENTS:%=lint-client-%)
+CLIENT_LINT_CHECKS := $(CLIENTS:%=lint-client-%) $(ADAPTERS:%=lint-client-%)
+LINT_CHECKS := lint-ruff lint-mypy lint-imports $(CLIENT_LINT_CHECKS)
 TEST_CHECKS := $(CLIENTS:%=test-client-%) test-python
 PARALLEL_MAKE = $(MAKE) --no-print-directory --jobs --keep-going --output-sync=target
 
@@ -44,7 +46,7 @@ lint-mypy: $(INSTALLED)
 lint-imports: $(INSTALLED)
 	$(BIN)/lint-imports
 
-$(CLIENTS:%=lint-client-%): lint-client-%: $(INSTALLED)
+$(CLIENT_LINT_CHECKS): lint-client-%: $(INSTALLED)
 	$(BIN)/python scripts/check_client.py $* lint
 
 $(CLIENTS:%=test-client-%): test-client-%: $(INSTALLED)

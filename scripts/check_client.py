@@ -1,6 +1,7 @@
 """Run one command of a client's recipe in the checkout, with the pinned toolchain.
 
-Usage: check_client.py CLIENT lint|test. It runs for that client of every protocol that has the command.
+Usage: check_client.py CLIENT fetch|lint|test. It runs for that client of every protocol that has the
+command, after any `fetch` command.
 """
 
 import sys
@@ -16,7 +17,8 @@ def check_client(client_name: str, command_name: str) -> int:
         sys.exit(f"no recipe has the client {client_name!r}")
     for client in (client for client in clients if command_name in client.commands):
         directory = CLIENTS_DIRECTORY.parent / client.directory
-        result = run_with_toolchain(client.toolchain, client.commands[command_name], directory, {}, print)
+        script = "\n".join(client.commands.get(name, "") for name in dict.fromkeys(("fetch", command_name)))
+        result = run_with_toolchain(client.toolchain, script, directory, {}, print)
         print(result.stdout, end="")
         if result.returncode != 0:
             return 1

@@ -23,7 +23,7 @@ from forkhunt.model.toml_writer import format_key, format_pairs
 
 DEFAULT_DURATION: Final = "2m"
 
-_ARTIFACT_PATTERNS: Final = ("target", ".zig-cache", "*.wasm")
+_ARTIFACT_PATTERNS: Final = ("target", "vendor", ".zig-cache", "*.wasm")
 _MAX_LOG_LENGTH: Final = 6000
 
 
@@ -57,6 +57,9 @@ def build_clients(
         shutil.copytree(
             CLIENTS_DIRECTORY, root / "clients", ignore=shutil.ignore_patterns(*_ARTIFACT_PATTERNS)
         )
+        for name, client in recipe.clients.items():
+            if "fetch" in client.commands:
+                _run_command(name, client, "fetch", root, {}, report_progress)
         for path in [*bug_patches.values(), *patches]:
             apply_patch(path, root, recipe, report_progress)
         with ThreadPoolExecutor(len(recipe.clients)) as executor:
@@ -89,13 +92,23 @@ def _build_client(
         if not cached_path.exists():
             report_progress(f"building {name} ({runtime})")
             output_path = root / f"{name}.output"
-            result = run_with_toolchain(
-                client.toolchain, script, directory, {"OUTPUT": str(output_path)}, report_progress
-            )
-            if result.returncode != 0:
-                raise InputError(f"client {name!r} does not build:\n{result.stdout[-_MAX_LOG_LENGTH:]}")
+            _run_command(name, client, runtime, root, {"OUTPUT": str(output_path)}, report_progress)
             write_atomically(cached_path, output_path.read_bytes())
     return cached_path.read_bytes()
+
+
+def _run_command(
+    name: str,
+    client: ClientRecipe,
+    command: str,
+    root: Path,
+    variables: dict[str, str],
+    report_progress: ProgressCallback,
+) -> None:
+    script, directory = client.commands[command], root / client.directory
+    result = run_with_toolchain(client.toolchain, script, directory, variables, report_progress)
+    if result.returncode != 0:
+        raise InputError(f"client {name!r} does not build:\n{result.stdout[-_MAX_LOG_LENGTH:]}")
 
 
 def _compute_input_digest(directory: Path, script: str, toolchain: str) -> str:

@@ -25,7 +25,10 @@ class Toolchain(Record):
 
 
 class ClientRecipe(Record):
-    """`directory` is relative to the repository root. `commands` has one shell script for each runtime."""
+    """`directory` is relative to the repository root. `commands` has one shell script for each runtime.
+
+    An optional `fetch` script adds third-party sources to the directory, so that patches can change them.
+    """
 
     directory: str
     toolchain: str

@@ -1,0 +1,177 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	proto "github.com/cometbft/cometbft/api/cometbft/types/v1"
+	"github.com/cometbft/cometbft/proxy"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+)
+
+const chainID = "f"
+
+// Defect codes of a value. Any other code but 0 makes the block's time too late.
+const (
+	defectHeight = iota + 1
+	defectParent
+	defectEarly
+)
+
+// getVoteTime returns the timestamp of every vote of height, since the wire has none.
+func getVoteTime(height int64) time.Time { return time.Unix(1e9+height, 0).UTC() }
+
+// createState returns the state after the block that lastCommit is for, or the genesis state.
+func createState(parameters genesis, lastCommit *types.Commit) sm.State {
+	document := &types.GenesisDoc{ChainID: chainID, GenesisTime: getVoteTime(0)}
+	for index, power := range parameters.powers {
+		if power > 0 {
+			document.Validators = append(document.Validators, types.GenesisValidator{PubKey: publicKeys[index], Power: power})
+		}
+	}
+	state, err := sm.MakeGenesisState(document)
+	panicOnError(err)
+	for range int64(parameters.rotationOffset) + lastCommit.Height {
+		state.Validators.IncrementProposerPriority(1)
+	}
+	state.NextValidators = state.Validators.CopyIncrementProposerPriority(1)
+	if lastCommit.Height > 0 {
+		state.LastBlockHeight, state.LastBlockID = lastCommit.Height, lastCommit.BlockID
+		state.LastBlockTime, state.LastValidators = getVoteTime(lastCommit.Height-1), state.Validators.Copy()
+		state.LastResultsHash = sm.TxResultsHash(transactionResults)
+	}
+	return state
+}
+
+// localBlock is a value as a CometBFT block. It contains this node's commit of the previous height,
+// so its hash differs between nodes and never reaches the wire.
+type localBlock struct {
+	block *types.Block
+	part  *types.Part
+	id    types.BlockID
+}
+
+func createBlock(state *sm.State, lastCommit *types.Commit, content value) *localBlock {
+	transactions := []types.Tx{littleEndian.AppendUint64(nil, uint64(content))}
+	block := state.MakeBlock(state.LastBlockHeight+1, transactions, lastCommit, nil, getAddress(content.getProposer()))
+	switch content.getDefect() {
+	case 0:
+	case defectHeight:
+		block.Height++
+	case defectParent:
+		block.LastBlockID.Hash = block.ValidatorsHash
+	case defectEarly:
+		block.Time = block.Time.Add(-time.Hour)
+	default:
+		block.Time = block.Time.Add(time.Hour)
+	}
+	parts, err := block.MakePartSet(types.BlockPartSizeBytes)
+	panicOnError(err)
+	return &localBlock{block, parts.GetPart(0), types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}}
+}
+
+type decision struct {
+	value  value
+	commit *types.Commit
+}
+
+// blockStore keeps each decided value with its commit. Methods that consensus never calls are absent.
+type blockStore struct {
+	sm.BlockStore
+	file      *frameFile
+	decisions []decision
+	// By block hash, for the current height.
+	values map[string]value
+}
+
+func openBlockStore() *blockStore {
+	file, frames := openFile(chainFile)
+	store := &blockStore{file: file, values: map[string]value{}}
+	for _, frame := range frames {
+		var encoded proto.Commit
+		panicOnError(encoded.Unmarshal(frame[8:]))
+		seenCommit, err := types.CommitFromProto(&encoded)
+		panicOnError(err)
+		store.decisions = append(store.decisions, decision{value(littleEndian.Uint64(frame)), seenCommit})
+		reportDecision(store.Height(), frame[:8])
+	}
+	return store
+}
+
+func (store *blockStore) getValue(hash []byte) value {
+	if content, isKnown := store.values[string(hash)]; isKnown || len(hash) == 0 {
+		return content
+	}
+	if height := store.Height(); height > 0 && string(store.LoadSeenCommit(height).BlockID.Hash) == string(hash) {
+		return store.decisions[height-1].value
+	}
+	panic(fmt.Sprintf("block hash %X belongs to no value", hash))
+}
+
+func (store *blockStore) Height() int64                  { return int64(len(store.decisions)) }
+func (*blockStore) LoadBlockMeta(int64) *types.BlockMeta { return nil }
+
+func (store *blockStore) LoadSeenCommit(height int64) *types.Commit {
+	if height == 0 {
+		return &types.Commit{}
+	}
+	return store.decisions[height-1].commit
+}
+
+func (store *blockStore) SaveBlock(block *types.Block, _ *types.PartSet, seenCommit *types.Commit) {
+	encoded, err := seenCommit.ToProto().Marshal()
+	panicOnError(err)
+	store.file.appendFrame(block.Txs[0], encoded)
+	store.file.sync()
+	store.decisions = append(store.decisions, decision{value(littleEndian.Uint64(block.Txs[0])), seenCommit})
+}
+
+// stateStore saves nothing, because createState derives the state from the last commit.
+type stateStore struct {
+	sm.Store
+	validators *types.ValidatorSet
+}
+
+func (store stateStore) LoadValidators(int64) (*types.ValidatorSet, error) {
+	return store.validators, nil
+}
+func (stateStore) Save(sm.State) error                                                { return nil }
+func (stateStore) SaveFinalizeBlockResponse(int64, *abci.FinalizeBlockResponse) error { return nil }
+
+var transactionResults = []*abci.ExecTxResult{{}}
+
+// application puts one value in each block, as its only transaction.
+type application struct {
+	proxy.AppConnConsensus
+	createValue func() value
+}
+
+func (app application) PrepareProposal(
+	context.Context, *abci.PrepareProposalRequest,
+) (*abci.PrepareProposalResponse, error) {
+	return &abci.PrepareProposalResponse{Txs: [][]byte{littleEndian.AppendUint64(nil, uint64(app.createValue()))}}, nil
+}
+
+func (application) ProcessProposal(
+	context.Context, *abci.ProcessProposalRequest,
+) (*abci.ProcessProposalResponse, error) {
+	return &abci.ProcessProposalResponse{Status: abci.PROCESS_PROPOSAL_STATUS_ACCEPT}, nil
+}
+
+func (application) FinalizeBlock(
+	_ context.Context, request *abci.FinalizeBlockRequest,
+) (*abci.FinalizeBlockResponse, error) {
+	reportDecision(request.Height, request.Txs[0])
+	return &abci.FinalizeBlockResponse{TxResults: transactionResults}, nil
+}
+
+func (application) Commit(context.Context) (*abci.CommitResponse, error) {
+	return &abci.CommitResponse{}, nil
+}
+
+func reportDecision(height int64, content []byte) {
+	emitRecord(kindFinalize, 0, content, uint64(height), uint64(len(content)))
+}

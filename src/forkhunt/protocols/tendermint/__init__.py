@@ -1,0 +1,1 @@
+"""The consensus cores of CometBFT and Malachite in one cluster (docs/tendermint.md)."""
