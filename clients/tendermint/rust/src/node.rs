@@ -155,14 +155,19 @@ impl Node {
         }
     }
 
+    /// Drops a vote in the node's own name, as does `handle_proposal`. Malachite would log it as its own,
+    /// and if the adversary signed it, refuse to recover.
     fn handle_vote(&mut self, data: &[u8]) {
-        if let Some(vote) = wire::decode_vote(data) {
+        if let Some(vote) = wire::decode_vote(data).filter(|vote| vote.signer != self.host.address) {
             self.handle_input(Input::Vote(vote));
         }
     }
 
     fn handle_proposal(&mut self, data: &[u8]) {
         let Some((proposal, justification)) = wire::decode_proposal(data) else { return };
+        if proposal.signer == self.host.address {
+            return;
+        }
         if proposal.valid_round.is_defined() && !justification.is_empty() {
             let polka = wire::create_polka(proposal.height, proposal.valid_round, proposal.value, justification);
             self.handle_input(Input::PolkaCertificate(polka));
