@@ -129,12 +129,15 @@ def run_benchmark(directory: Path, arguments: argparse.Namespace) -> None:
         write_store(directory / "storage-0", arguments)
         for index in (1, 2):
             shutil.copytree(directory / "storage-0", directory / f"storage-{index}")
-    large_builds = [random.randbytes(arguments.build_mb * 1_000_000) for _ in range(LARGE_BUILD_COUNT)]
+    large_builds = [random.randbytes(int(arguments.build_mb * 1e6)) for _ in range(LARGE_BUILD_COUNT)]
     builds = write_builds(directory, large_builds if arguments.build_mb else SMALL_BUILDS)
     del large_builds
+    originals = {build.digest: build.path for build in builds.values()}
     local = LocalCluster(directory, is_detached=False)
     fleet = [
-        multiprocessing.Process(target=run_agents, args=(directory, indexes, arguments.agents), daemon=True)
+        multiprocessing.Process(
+            target=run_agents, args=(directory, indexes, originals, arguments), daemon=True
+        )
         for start in range(AGENT_PROCESS_COUNT)
         for indexes in [range(start, arguments.agents, AGENT_PROCESS_COUNT)]
     ]
@@ -168,7 +171,9 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--agents", type=int, default=1000)
     parser.add_argument("--seconds", type=float, default=60, help="of measurement")
-    parser.add_argument("--build-mb", type=int, default=0, help="use five builds of this size")
+    parser.add_argument("--build-mb", type=float, default=0, help="use five builds of this size")
+    parser.add_argument("--transfer-seconds", type=float, default=0, help="add this to each download")
+    parser.add_argument("--no-peers", action="store_true", help="no agent serves builds")
     parser.add_argument("--directory", type=Path, help="for the cluster; by default a temporary one")
     add_store_options(parser)
     arguments = parser.parse_args()

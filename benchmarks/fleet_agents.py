@@ -1,9 +1,11 @@
 """Simulated workers: the real agent and protocol, with executors that sleep. Many share one process."""
 
+import argparse
 import asyncio
 import hashlib
 import logging
 import random
+import socket
 import time
 from collections.abc import AsyncIterable
 from contextlib import AsyncExitStack
@@ -19,6 +21,7 @@ from forkhunt.cluster.host import processes
 from forkhunt.cluster.transport import peers, serving
 from forkhunt.cluster.transport.blobs import BlobStore
 from forkhunt.cluster.worker.agent import Agent
+from forkhunt.cluster.worker.builds import WorkerBuilds
 from forkhunt.cluster.worker.jobs import Job
 from forkhunt.cluster.worker.link import CoordinatorLink
 from forkhunt.cluster.worker.pool import ExecutorPool, FeedVersion
@@ -57,35 +60,48 @@ class SleepingPool(ExecutorPool):
         return tasks.Explored(work.ExploreResult(STATISTICS, entries)), seconds
 
 
-class DiscardingStore(BlobStore):
-    """Verifies a download and keeps none of it, because a whole fleet's builds do not fit on one disk."""
+class LinkingStore(BlobStore):
+    """Verifies a download and links to its original, because a fleet's builds do not fit on one disk."""
+
+    def __init__(self, directory: Path, originals: dict[str, Path], transfer_seconds: float):
+        super().__init__(directory)
+        self._originals, self._transfer_seconds = originals, transfer_seconds
 
     async def write_blob(self, digest: str, chunks: AsyncIterable[bytes]) -> None:
         hasher = hashlib.sha256()
         async for chunk in chunks:
             hasher.update(chunk)
         assert hasher.hexdigest() == digest
-        (self._directory / digest).touch()
+        await asyncio.sleep(self._transfer_seconds)
+        (self._directory / digest).hardlink_to(self._originals[digest])
         self.digests.add(digest)
 
     async def verify_blob(self, digest: str) -> Path | None:
         return self._directory / digest if digest in self.digests else None
 
 
-def run_agents(directory: Path, indexes: range, agent_count: int) -> None:
+def run_agents(
+    directory: Path, indexes: range, originals: dict[str, Path], arguments: argparse.Namespace
+) -> None:
     async def run_all(output: BinaryIO) -> None:
         cluster = Cluster(directory)
+        tls = cluster.create_tls_context("worker", is_server=True)
         async with AsyncExitStack() as stack:
             agents = []
             for index in indexes:
                 session = await stack.enter_async_context(peers.create_session(cluster, "worker"))
                 name = f"machine-{index}/0"
                 cache_directory = directory / "agents" / str(index)
-                link = CoordinatorLink(peers.connect_coordinators(session, cluster), cache_directory, name)
-                link._store = DiscardingStore(cache_directory / "builds")
-                agents.append(
-                    Agent(name, link, SleepingPool(index, agent_count, output), None, cache_directory)
+                link = CoordinatorLink(peers.connect_coordinators(session, cluster), name)
+                store = LinkingStore(cache_directory / "builds", originals, arguments.transfer_seconds)
+                listener = socket.create_server(("127.0.0.1", 0))
+                port = None if arguments.no_peers else listener.getsockname()[1]
+                builds = WorkerBuilds(name, link, session, store, port)
+                await stack.enter_async_context(
+                    serving.serve_routes([builds.get_route()], listener, tls, msgspec.json, 1)
                 )
+                pool = SleepingPool(index, arguments.agents, output)
+                agents.append(Agent(name, link, builds, pool, None, cache_directory))
             await asyncio.gather(*(agent.run_tasks() for agent in agents))
 
     processes.raise_open_file_limit()

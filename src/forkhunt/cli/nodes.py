@@ -119,6 +119,14 @@ def run_worker(
     metrics_listen: Annotated[
         str | None, typer.Option("--metrics-listen", metavar="HOST:PORT", help="Serve /metrics to readers.")
     ] = None,
+    peer_listen: Annotated[
+        str | None,
+        typer.Option(
+            "--peer-listen",
+            metavar="HOST:PORT",
+            help="Serve builds to other workers, or `none`. [default: a free port, if not local]",
+        ),
+    ] = None,
     engine: options.EngineOption = DEFAULT_ENGINE,
 ) -> None:
     """Run a worker. Its directory holds only a cache of builds."""
@@ -133,4 +141,16 @@ def run_worker(
     pool = ExecutorPool(job_count or processes.get_core_count(), engine)
     with node.run_node(f"worker-{host_name}"):
         listener = None if metrics_listen is None else create_listener(parse_address(metrics_listen))
-        run_until_stopped(serve_worker(cluster, node.directory, pool, host_name, campaign, listener))
+        peer_listener = _open_peer_listener(peer_listen, cluster)
+        run_until_stopped(
+            serve_worker(cluster, node.directory, pool, host_name, campaign, listener, peer_listener)
+        )
+
+
+def _open_peer_listener(text: str | None, cluster: Cluster) -> socket.socket | None:
+    if text is not None:
+        return None if text.strip().lower() == "none" else create_listener(parse_address(text))
+    if all(address.host in ("127.0.0.1", "::1", "localhost") for address in cluster.coordinators):
+        return None
+    # Others connect to the address that the coordinators see.
+    return create_listener(Address("::" if ":" in cluster.coordinators[0].host else "0.0.0.0", 0))

@@ -297,6 +297,12 @@ class DecisionRequest(Record):
     created_at: Annotated[float, Meta(ge=0, le=1e11)] | None = None
 
 
+class BuildStatus(Struct):
+    """`is_saved`: two storage nodes hold an intact copy, so an upload is not needed."""
+
+    is_saved: bool
+
+
 class Health(Struct):
     """A coordinator that has just read from a majority. `lengths` is the prefix that it has applied."""
 

@@ -14,6 +14,7 @@ STORAGE_COUNT: Final = 3
 
 Role = Literal["reader", "worker", "admin", "coordinator", "storage"]
 READERS: Final[tuple[Role, ...]] = ("reader", "admin")
+WORKERS: Final[tuple[Role, ...]] = ("worker",)
 
 
 class Address(NamedTuple):

@@ -21,8 +21,13 @@ from forkhunt.model.work import (
 )
 
 MAX_EXECUTORS: Final = 4096
+MAX_LISTED_BUILDS: Final = 64
+MAX_SOURCE_WAIT_S: Final = 10.0
 
 WorkerName = Annotated[str, Meta(min_length=1, max_length=320)]
+BuildDigests = Annotated[
+    list[Annotated[str, Meta(pattern="^[0-9a-f]{64}$")]], Meta(max_length=MAX_LISTED_BUILDS)
+]
 CpuSeconds = Annotated[float, Meta(ge=0, le=1e12)]
 # The payload of a batch of kept scenarios: see `decode_batch`.
 BatchKind = Literal["hits", "reproduction", "submitted", "report", "minimized_report"]
@@ -182,6 +187,34 @@ class FeedRequest(Struct):
 
     snapshot: FeedSnapshot
     start: Lengths
+
+
+class SourceRequest(Struct):
+    """Offers `held` on `port`, ends `finished_lease`, and asks for a source of one in `needed`."""
+
+    worker: WorkerName
+    port: Annotated[int, Meta(ge=1, le=65535)] | None
+    held: BuildDigests
+    needed: BuildDigests
+    accepts_peers: bool = True
+    finished_lease: str = ""
+    has_failed: bool = False
+
+
+class PeerEndpoint(Struct, frozen=True):
+    """A worker that serves builds, and the name in its certificate."""
+
+    host: str
+    port: int
+    server_name: str
+
+
+class SourceLease(Struct):
+    """Permits one download of `digest` from `peer`, or from the coordinator if that is None."""
+
+    id: str
+    digest: str
+    peer: PeerEndpoint | None
 
 
 class Explored(Record, tag=True):

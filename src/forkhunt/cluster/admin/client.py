@@ -22,6 +22,7 @@ T = TypeVar("T")
 # (socket timeout, hedge delay) in seconds.
 READ_TIMING: Final = (5.0, 0.15)
 WRITE_TIMING: Final = (15.0, 0.5)
+VERIFICATION_TIMING: Final = (40.0, 2.0)
 TRANSFER_TIMING: Final = (150.0, 5.0)
 
 
@@ -84,9 +85,12 @@ class ClusterClient:
         path.write_bytes(self._send_hedged("GET", f"/v1/builds/{digest}", None, TRANSFER_TIMING))
 
     def start_campaign(self, spec: api.CampaignSpec, builds: Mapping[str, Build]) -> api.CampaignStatus:
-        """Upload `builds` and start the campaign, unless it exists."""
+        """Upload those of `builds` that are not saved, and start the campaign, unless it exists."""
         for build in builds.values():
-            self._send_hedged("PUT", f"/v1/builds/{build.digest}", build.path.read_bytes(), TRANSFER_TIMING)
+            path = f"/v1/builds/{build.digest}"
+            status = self._send_hedged("GET", f"{path}/status", None, VERIFICATION_TIMING)
+            if not msgspec.json.decode(status, type=api.BuildStatus).is_saved:
+                self._send_hedged("PUT", path, build.path.read_bytes(), TRANSFER_TIMING)
         return self._post("/v1/campaigns", spec, api.CampaignStatus)
 
     def stop_campaign(self, campaign: str) -> api.CampaignStatus:

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import time
 from collections.abc import AsyncIterable, Callable, Sequence
+from contextlib import suppress
 from functools import cache, partial
 from pathlib import Path
 
@@ -13,7 +14,13 @@ from aiohttp.abc import AbstractStreamWriter
 from forkhunt.cluster.coordinator import quorum, tuning
 from forkhunt.cluster.storage.messages import Acknowledgement, PullReply, PullRequest
 from forkhunt.cluster.transport.blobs import BlobStore
-from forkhunt.cluster.transport.peers import TRANSFER_TIMEOUT_S, Peer, call_hedged, discard_outcome
+from forkhunt.cluster.transport.peers import (
+    TRANSFER_TIMEOUT_S,
+    Peer,
+    call_hedged,
+    cancel_futures,
+    discard_outcome,
+)
 from forkhunt.model.errors import UnavailableError
 
 _logger = logging.getLogger(__name__)
@@ -94,6 +101,21 @@ class BuildCache:
         )
         return await self._store.fetch_blob(digest, download)
 
+    async def is_saved(self, digest: str) -> bool:
+        """Return True once two storage nodes have verified their copies, or False if one lacks it before."""
+        votes = [asyncio.create_task(_request_vote(node, digest)) for node in self._nodes]
+        vote_count = 0
+        try:
+            for vote in asyncio.as_completed(votes):
+                with suppress(UnavailableError):
+                    if await vote is None:
+                        return False
+                    if (vote_count := vote_count + 1) == 2:
+                        return True
+        finally:
+            cancel_futures(votes)
+        return False
+
     async def receive_build(self, digest: str, chunks: AsyncIterable[bytes]) -> None:
         """Cache an uploaded build and save it."""
         await self._store.write_blob(digest, chunks)
@@ -110,11 +132,14 @@ class BuildCache:
             raise UnavailableError(f"no majority of storage nodes stored build {digest}") from None
 
 
-async def _store_build(node: Peer, digest: str, path: Path) -> Acknowledgement:
-    url = f"/v1/builds/{digest}"
+async def _request_vote(node: Peer, digest: str) -> Acknowledgement | None:
     reply_type: type[Acknowledgement | None] = Acknowledgement | None  # type: ignore[assignment]
-    while (vote := await node.post(f"{url}/acknowledge", None, reply_type, TRANSFER_TIMEOUT_S)) is None:
+    return await node.post(f"/v1/builds/{digest}/acknowledge", None, reply_type, TRANSFER_TIMEOUT_S)
+
+
+async def _store_build(node: Peer, digest: str, path: Path) -> Acknowledgement:
+    while (vote := await _request_vote(node, digest)) is None:
         with await asyncio.to_thread(path.open, "rb") as file:
-            async with node.open_request("PUT", url, file):
+            async with node.open_request("PUT", f"/v1/builds/{digest}", file):
                 pass
     return vote

@@ -14,7 +14,7 @@ import zstandard
 from aiohttp import web
 
 from forkhunt.cluster import api, records
-from forkhunt.cluster.config import READERS, Cluster, Role
+from forkhunt.cluster.config import READERS, WORKERS, Cluster, Role
 from forkhunt.cluster.coordinator import checkpoint, decisions, gate, tuning, views
 from forkhunt.cluster.coordinator.builds import BuildCache
 from forkhunt.cluster.coordinator.log import ReplicatedLog
@@ -24,9 +24,17 @@ from forkhunt.cluster.coordinator.reducer import apply_record
 from forkhunt.cluster.coordinator.results import ResultRecorder
 from forkhunt.cluster.coordinator.scheduler import Scheduler
 from forkhunt.cluster.coordinator.state import CampaignState, CoordinatorState
+from forkhunt.cluster.coordinator.tracker import BuildTracker
 from forkhunt.cluster.storage.messages import PAGE_SIZE
 from forkhunt.cluster.streams import Position, covers_lengths
-from forkhunt.cluster.tasks import FeedRequest, PollRequest, ScenarioTask, Submission
+from forkhunt.cluster.tasks import (
+    FeedRequest,
+    PollRequest,
+    ScenarioTask,
+    SourceLease,
+    SourceRequest,
+    Submission,
+)
 from forkhunt.cluster.transport.blobs import DIGEST_ROUTE
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.peers import Peer, connect_storage, create_session
@@ -34,7 +42,6 @@ from forkhunt.cluster.transport.serving import Call, Route, serve_routes
 from forkhunt.model.campaign import CAMPAIGN_VERSION, convert_campaign
 from forkhunt.model.finding import Report, Reproduction
 
-WORKERS: Final[tuple[Role, ...]] = ("worker",)
 ADMINS: Final[tuple[Role, ...]] = ("admin",)
 MAX_POSITIONS: Final = 256
 
@@ -78,6 +85,7 @@ class Coordinator:
         self.scheduler = Scheduler(self.log, state)
         self._recorder = ResultRecorder(self.log, state)
         self._builds = BuildCache(directory / "builds", nodes)
+        self._tracker = BuildTracker()
         self._feed_slots = asyncio.Semaphore(tuning.MAX_CONCURRENT_FEED_PAGES)
 
     def get_routes(self) -> list[Route]:
@@ -94,6 +102,7 @@ class Coordinator:
             Route("GET", "/v1/findings/{finding}", READERS, self._get_finding),
             Route("GET", f"/v1/builds/{DIGEST_ROUTE}", READERS + WORKERS, self._get_build),
             Route("PUT", f"/v1/builds/{DIGEST_ROUTE}", ADMINS, self._put_build),
+            Route("GET", f"/v1/builds/{DIGEST_ROUTE}/status", ADMINS, self._get_build_status),
             Route("POST", "/v1/campaigns", ADMINS, self._start_campaign),
             Route("POST", "/v1/campaigns/{campaign}/stop", ADMINS, self._stop_campaign),
             Route("POST", "/v1/campaigns/{campaign}/scenarios", ADMINS, self._submit_scenarios),
@@ -102,6 +111,7 @@ class Coordinator:
             Route("POST", "/v1/work/results", WORKERS, self._record_submission),
             Route("POST", "/v1/work/payloads", WORKERS, self._read_payloads),
             Route("POST", "/v1/work/feeds", WORKERS, self._read_feed),
+            Route("POST", "/v1/work/sources", WORKERS, self._lease_source),
         ]
 
     async def _read_campaign(self, call: Call) -> CampaignState:
@@ -174,6 +184,15 @@ class Coordinator:
         if call.identity.role == "worker":
             return await self._builds.start_transfer(digest)
         return web.FileResponse(await self._builds.fetch_build(digest))
+
+    async def _get_build_status(self, call: Call) -> api.BuildStatus:
+        await self.log.synchronize()
+        return api.BuildStatus(await self._builds.is_saved(call.request.match_info["digest"]))
+
+    async def _lease_source(self, call: Call) -> SourceLease | None:
+        request = await call.read_body(SourceRequest)
+        assert call.request.remote is not None
+        return await self._tracker.lease_source(request, call.request.remote, call.identity.name)
 
     async def _put_build(self, call: Call) -> dict[str, str]:
         digest = call.request.match_info["digest"]

@@ -26,6 +26,8 @@ BUILD_HEDGE_DELAY_S: Final = 2.0
 MAX_WORKER_TRANSFERS: Final = 4
 # A worker waits for a slot this long at most. A slow or paused worker holds one for no longer.
 TRANSFER_SLOT_TIMEOUT_S: Final = 10.0
+# A worker is offered as a source for this long after its last download. Later, it may be gone.
+SOURCE_LIFETIME_S: Final = 600.0
 # A worker verifies what it receives, so the cached file is not hashed again for each one.
 VERIFICATION_INTERVAL_S: Final = 10.0
 

@@ -38,6 +38,10 @@ class BlobStore:
         self.damaged: set[str] = set()
         self._verified_stamps: dict[str, tuple[int, ...] | None] = {}
 
+    def get_path(self, digest: str) -> Path | None:
+        """Return the path of a blob without verifying it, for a receiver that does."""
+        return self._directory / digest if digest in self.digests else None
+
     async def write_blob(self, digest: str, chunks: AsyncIterable[bytes]) -> None:
         """Store `chunks` durably, or raise `RequestError` if they do not hash to `digest`."""
         hasher, size = hashlib.sha256(), 0

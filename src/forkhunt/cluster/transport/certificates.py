@@ -122,7 +122,7 @@ def _write_identity(
     key = ec.generate_private_key(ec.SECP256R1())
     builder = _create_builder(subject, key, authority_key, is_authority=False)
     purposes = [ExtendedKeyUsageOID.CLIENT_AUTH]
-    if role in ("coordinator", "storage", "worker"):  # A worker serves its metrics.
+    if role in ("coordinator", "storage", "worker"):  # A worker serves its metrics and builds.
         # Clients check this name in place of the host name, so a node can move to another machine.
         builder = builder.add_extension(x509.SubjectAlternativeName([x509.DNSName(name)]), False)
         purposes.append(ExtendedKeyUsageOID.SERVER_AUTH)

@@ -23,7 +23,7 @@ def create_error(status: int, body: bytes, source: object) -> Exception:
     """Return the exception for a reply from `source` with an error `status`."""
     try:
         message = msgspec.json.decode(body, type=ErrorReply).error
-    except msgspec.DecodeError:
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
         message = f"HTTP status {status}"
     if status >= 500 or status == 429:
         return UnavailableError(f"{source}: {message}")

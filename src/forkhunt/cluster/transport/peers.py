@@ -24,6 +24,7 @@ KEEPALIVE_S: Final = 1800.0
 # One for a waiting poll and one for the rest. Without a limit, a slow server gets more and more handshakes.
 WORKER_CONNECTIONS_PER_SERVER: Final = 2
 MAX_SILENCE_S: Final = 60.0
+MAX_ERROR_SIZE: Final = 1 << 20
 FIRST_RETRY_DELAY_S: Final = 0.02
 
 
@@ -49,9 +50,10 @@ class Peer:
                 data=data,
                 server_hostname=self._server_name,
                 timeout=timeout,
+                allow_redirects=False,
             ) as response:
                 if response.status != 200:
-                    raise create_error(response.status, await response.read(), self._address)
+                    raise create_error(response.status, await _read_error(response), self._address)
                 yield response
         except (aiohttp.ClientError, TimeoutError) as error:
             raise UnavailableError(f"{self._address}: {str(error) or 'timed out'}") from None
@@ -69,6 +71,13 @@ class Peer:
         """Copy a build from this server into `store`."""
         async with self.open_request("GET", f"/v1/builds/{digest}") as response:
             await store.write_blob(digest, response.content.iter_any())
+
+
+async def _read_error(response: aiohttp.ClientResponse) -> bytes:
+    try:
+        return await response.content.readexactly(MAX_ERROR_SIZE)
+    except asyncio.IncompleteReadError as error:
+        return error.partial
 
 
 def create_session(cluster: Cluster, identity: str) -> aiohttp.ClientSession:

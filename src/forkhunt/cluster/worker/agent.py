@@ -20,10 +20,12 @@ from forkhunt.cluster.api import MAX_BODY_SIZE
 from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import Assignment, Explored, ExploreTask, Failed, Outcome
+from forkhunt.cluster.transport.blobs import BlobStore
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.metrics import create_metric, create_metrics_route
 from forkhunt.cluster.transport.peers import call_with_retries, connect_coordinators, create_session
 from forkhunt.cluster.transport.serving import serve_routes
+from forkhunt.cluster.worker.builds import WorkerBuilds
 from forkhunt.cluster.worker.jobs import Job, find_full_disk
 from forkhunt.cluster.worker.link import CoordinatorLink
 from forkhunt.cluster.worker.pool import ExecutorPool
@@ -56,16 +58,20 @@ async def serve_worker(
     host_name: str,
     campaign: str | None = None,
     metrics_listener: socket.socket | None = None,
+    peer_listener: socket.socket | None = None,
 ) -> None:
     """Run a worker with its cache in `directory`, which the caller has locked, until cancelled."""
     name = f"{host_name}/{secrets.token_hex(4)}"
     async with create_session(cluster, "worker") as session, pool.run_executors(), AsyncExitStack() as stack:
-        link = CoordinatorLink(connect_coordinators(session, cluster), directory, name)
-        agent = Agent(name, link, pool, campaign, directory)
-        if metrics_listener is not None:
-            routes = [create_metrics_route(agent.collect_metrics)]
-            tls = cluster.create_tls_context("worker", is_server=True)
-            await stack.enter_async_context(serve_routes(routes, metrics_listener, tls, msgspec.json, 1))
+        link = CoordinatorLink(connect_coordinators(session, cluster), name)
+        port = None if peer_listener is None else peer_listener.getsockname()[1]
+        builds = WorkerBuilds(name, link, session, BlobStore(directory / "builds"), port)
+        agent = Agent(name, link, builds, pool, campaign, directory)
+        metrics_route = create_metrics_route(agent.collect_metrics)
+        for listener, route in (metrics_listener, metrics_route), (peer_listener, builds.get_route()):
+            if listener is not None:
+                tls = cluster.create_tls_context("worker", is_server=True)
+                await stack.enter_async_context(serve_routes([route], listener, tls, msgspec.json, 1))
         await agent.run_tasks()
 
 
@@ -73,11 +79,18 @@ class Agent:
     """With a `campaign`, it runs only triage and the tasks that the campaign's verdict needs."""
 
     def __init__(
-        self, name: str, link: CoordinatorLink, pool: ExecutorPool, campaign: str | None, directory: Path
+        self,
+        name: str,
+        link: CoordinatorLink,
+        builds: WorkerBuilds,
+        pool: ExecutorPool,
+        campaign: str | None,
+        directory: Path,
     ):
         self._directory = directory
         self._name = name
         self._link = link
+        self._builds = builds
         self._pool = pool
         self._campaign = campaign
         # The executors that each held task still needs.
@@ -153,7 +166,7 @@ class Agent:
         self._cpu_seconds += cpu_seconds
         if isinstance(outcome, Failed):
             _logger.error("task failed", extra={"task": task.id, "error": outcome.message})
-            self._link.clear_verified_builds()
+            self._builds.clear_verified_builds()
             await self._back_off()
         else:
             self._consecutive_failure_count = 0
@@ -178,12 +191,12 @@ class Agent:
 
     async def _run_job(self, assignment: Assignment, part: int) -> tuple[Outcome, float]:
         task, build_set = assignment.task, assignment.build_set
-        builds = await self._link.fetch_builds(build_set)
+        builds = await self._builds.fetch_builds(build_set)
         job = Job(task, build_set.protocol, builds, await self._link.fetch_payloads(_get_inputs(task)), part)
         if origin := assignment.origin:
             job.old_digests = {name: build.digest for name, build in origin.builds.items()}
             job.old_builds = (
-                await self._link.fetch_builds(origin) if isinstance(task, tasks.RecheckTask) else {}
+                await self._builds.fetch_builds(origin) if isinstance(task, tasks.RecheckTask) else {}
             )
         corpus = await self._link.fetch_feed(task.corpus) if isinstance(task, ExploreTask) else None
         needs_known = isinstance(task, ExploreTask | tasks.ScenarioTask | tasks.AnalyzeTask | tasks.RerunTask)

@@ -6,15 +6,22 @@ import random
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import lru_cache, partial
-from pathlib import Path
 from typing import Any, Final, TypeVar
 
 import msgspec
 import zstandard
 
-from forkhunt.cluster.api import BuildSet
 from forkhunt.cluster.streams import Position, covers_lengths
-from forkhunt.cluster.tasks import FeedRequest, FeedSnapshot, PollReply, PollRequest, Submission
+from forkhunt.cluster.tasks import (
+    MAX_SOURCE_WAIT_S,
+    FeedRequest,
+    FeedSnapshot,
+    PollReply,
+    PollRequest,
+    SourceLease,
+    SourceRequest,
+    Submission,
+)
 from forkhunt.cluster.transport.blobs import BlobStore
 from forkhunt.cluster.transport.peers import (
     TRANSFER_TIMEOUT_S,
@@ -25,7 +32,6 @@ from forkhunt.cluster.transport.peers import (
     discard_outcome,
 )
 from forkhunt.cluster.worker.pool import FeedVersion
-from forkhunt.model.build import Build
 from forkhunt.model.errors import UnavailableError
 
 T = TypeVar("T")
@@ -57,7 +63,7 @@ class _CachedFeed:
 class CoordinatorLink:
     """Polls the first coordinator that works, so that workers normally agree on one scheduler."""
 
-    def __init__(self, coordinators: Sequence[Peer], directory: Path, worker: str):
+    def __init__(self, coordinators: Sequence[Peer], worker: str):
         self.poll_interval_s = 1.0
         self._coordinators = coordinators
         self._index = 0
@@ -65,9 +71,7 @@ class CoordinatorLink:
         self._failure_count = MAX_TIMEOUT_FACTOR
         # Immutable data is read from any coordinator, which spreads the bulk of the traffic.
         self._read_index = hash(worker) % len(coordinators)
-        self._store = BlobStore(directory / "builds")
         self._requests: set[asyncio.Task[Any]] = set()
-        self._build_paths: dict[str, Path] = {}
         self._get_feed = lru_cache(CACHED_FEED_COUNT)(_CachedFeed)
 
     async def send_poll(self, poll: PollRequest) -> PollReply:
@@ -136,23 +140,16 @@ class CoordinatorLink:
                     feed.items.setdefault(stream, []).extend(items)
         return FeedVersion(snapshot, feed.items)
 
-    async def fetch_builds(self, build_set: BuildSet) -> dict[str, Build]:
-        """Return the local builds by client name. A cached file is verified at its first use."""
-        paths = self._build_paths
-        for build in build_set.builds.values():
-            if build.digest not in paths:
-                path = await self._store.fetch_blob(build.digest, partial(self._download_build, build.digest))
-                path.chmod(0o700)  # A native build is executed.
-                paths[build.digest] = path.resolve()
-        return build_set.locate_builds(paths)
+    async def lease_source(self, request: SourceRequest) -> SourceLease | None:
+        """Return where to download a build. Each coordinator tracks the workers that read from it."""
+        reply_type: type[SourceLease | None] = SourceLease | None  # type: ignore[assignment]
+        hedge_delay_s = 2 * self.poll_interval_s + (MAX_SOURCE_WAIT_S if request.needed else 0)
+        return await self._post(self._read_index, "/v1/work/sources", request, reply_type, hedge_delay_s)
 
-    def clear_verified_builds(self) -> None:
-        """Verify each cached build again at its next use."""
-        self._build_paths = {}
-
-    async def _download_build(self, digest: str) -> None:
+    async def download_build(self, digest: str, store: BlobStore) -> None:
+        """Copy a build from a coordinator into `store`."""
         await self._call(
-            self._read_index, lambda peer: peer.download_blob(digest, self._store), DOWNLOAD_HEDGE_DELAY_S
+            self._read_index, lambda peer: peer.download_blob(digest, store), DOWNLOAD_HEDGE_DELAY_S
         )
 
     async def _post(

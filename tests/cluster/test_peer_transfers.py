@@ -1,0 +1,196 @@
+"""Workers download builds from each other. A faulty peer costs only time."""
+
+import asyncio
+import hashlib
+import socket
+from contextlib import AsyncExitStack
+
+import msgspec
+import pytest
+from aiohttp import web
+from cluster_harness import TIMEOUT_S, ThreadCluster, create_spec
+
+from forkhunt.cluster.admin.campaigns import create_build_set
+from forkhunt.cluster.config import Address, Cluster
+from forkhunt.cluster.coordinator import tracker, tuning
+from forkhunt.cluster.coordinator.builds import BuildCache
+from forkhunt.cluster.tasks import SourceRequest
+from forkhunt.cluster.transport.blobs import BlobStore
+from forkhunt.cluster.transport.errors import RequestError
+from forkhunt.cluster.transport.peers import Peer, connect_coordinators, create_session
+from forkhunt.cluster.transport.serving import Route, serve_routes
+from forkhunt.cluster.worker import builds as worker_builds
+from forkhunt.cluster.worker.link import CoordinatorLink
+from forkhunt.model.build import Build
+
+CONTENT = b"build" * 100_000
+DIGEST = hashlib.sha256(CONTENT).hexdigest()
+PATH = f"/v1/builds/{DIGEST}"
+
+
+class Workers(AsyncExitStack):
+    """The build caches of several workers, all of which use the first coordinator."""
+
+    def __init__(self, cluster: ThreadCluster):
+        super().__init__()
+        cluster.send_request("coordinator-0", "admin", "PUT", PATH, CONTENT)
+        self.config = Cluster(cluster.directory, coordinators=[str(cluster.addresses["coordinator-0"])])
+        self.build_set = create_build_set("fake", 1, {"go": Build(DIGEST, "wasm", cluster.directory)})
+        self.ports = {}
+
+    async def fetch_build(self, name, handler=None, identity="worker"):
+        """Start a worker, and return its copy. With a `handler`, that replaces the worker's own."""
+        session = await self.enter_async_context(create_session(self.config, "worker"))
+        listener = socket.create_server(("127.0.0.1", 0))
+        self.ports[name] = listener.getsockname()[1]
+        link = CoordinatorLink(connect_coordinators(session, self.config), name)
+        store = BlobStore(self.config.directory / name)
+        builds = worker_builds.WorkerBuilds(name, link, session, store, self.ports[name])
+        route = builds.get_route() if handler is None else Route("GET", PATH, ("worker",), handler)
+        tls = self.config.create_tls_context(identity, is_server=True)
+        await self.enter_async_context(serve_routes([route], listener, tls, msgspec.json, 1))
+        async with asyncio.timeout(TIMEOUT_S):
+            return (await builds.fetch_builds(self.build_set))["go"].path.read_bytes()
+
+
+def record_calls(monkeypatch, method_name):
+    digests, method = [], getattr(BuildCache, method_name)
+
+    async def record_call(self, digest, *arguments):
+        digests.append(digest)
+        return await method(self, digest, *arguments)
+
+    monkeypatch.setattr(BuildCache, method_name, record_call)
+    return digests
+
+
+def test_workers_serve_builds_to_workers_only(cluster, monkeypatch):
+    transfers = record_calls(monkeypatch, "start_transfer")
+
+    async def run_workers():
+        async with Workers(cluster) as workers:
+            assert [await workers.fetch_build(name) for name in "abc"] == [CONTENT] * 3
+            assert transfers == [DIGEST]
+            assert await asyncio.gather(*map(workers.fetch_build, "defghijklmno")) == [CONTENT] * 12
+            for identity, path, status in (
+                ("admin", PATH, 403),
+                ("reader", PATH, 403),
+                ("worker", f"/v1/builds/{'0' * 64}", 404),
+                ("worker", "/metrics", 404),
+            ):
+                session = await workers.enter_async_context(create_session(workers.config, identity))
+                peer = Peer(session, Address("127.0.0.1", workers.ports["a"]), "worker", msgspec.json)
+                with pytest.raises(RequestError) as error:
+                    await workers.enter_async_context(peer.open_request("GET", path))
+                assert error.value.status == status
+
+    asyncio.run(run_workers())
+
+
+async def send_other_content(call):
+    return web.Response(body=CONTENT[::-1])
+
+
+async def send_nothing(call):
+    await asyncio.sleep(2 * TIMEOUT_S)
+
+
+async def send_slowly(call, status=200):
+    response = web.StreamResponse(status=status)
+    await response.prepare(call.request)
+    for offset in range(len(CONTENT)):
+        await response.write(CONTENT[offset : offset + 1])
+        await asyncio.sleep(0.01)
+
+
+async def send_error_slowly(call):
+    await send_slowly(call, 404)
+
+
+async def close_connection(call):
+    call.request.transport.abort()
+
+
+async def send_redirect(call):
+    headers = {} if call.request.query else {"Location": f"{PATH}?again"}
+    return web.Response(status=307 if headers else 200, headers=headers, body=CONTENT)
+
+
+@pytest.mark.parametrize(
+    ("handler", "identity"),
+    [
+        (send_other_content, "worker"),
+        (send_nothing, "worker"),
+        (send_slowly, "worker"),
+        (send_error_slowly, "worker"),
+        (close_connection, "worker"),
+        (send_redirect, "worker"),
+        (None, "reader"),  # A certificate that is not valid for a server.
+    ],
+)
+def test_faulty_peer_is_replaced_by_the_coordinator(cluster, monkeypatch, handler, identity):
+    monkeypatch.setattr(worker_builds, "PEER_TIMEOUT_S", 0.3)
+    transfers = record_calls(monkeypatch, "start_transfer")
+
+    async def run_workers():
+        async with Workers(cluster) as workers:
+            await workers.fetch_build("faulty", handler, identity)
+            assert await workers.fetch_build("correct") == CONTENT
+
+    asyncio.run(run_workers())
+    assert transfers == [DIGEST] * 2
+
+
+def test_worker_stops_trying_peers_after_repeated_failures(cluster):
+    requests = []
+
+    async def refuse_request(call):
+        requests.append(call)
+        raise RequestError(404, "not stored")
+
+    async def run_workers():
+        async with Workers(cluster) as workers:
+            await workers.fetch_build("faulty", refuse_request)
+            for index in range(10):
+                offer = SourceRequest(f"alias-{index}", workers.ports["faulty"], [DIGEST], [])
+                body = msgspec.json.encode(offer)
+                cluster.send_request("coordinator-0", "worker", "POST", "/v1/work/sources", body)
+            assert await workers.fetch_build("correct") == CONTENT
+
+    asyncio.run(run_workers())
+    assert len(requests) == worker_builds.MAX_PEER_FAILURES
+
+
+def test_tracker_limits_transfers_and_expires_leases(monkeypatch):
+    monkeypatch.setattr(tuning, "MAX_WORKER_TRANSFERS", 1)
+    monkeypatch.setattr(tuning, "TRANSFER_SLOT_TIMEOUT_S", 0.05)
+
+    async def request_leases():
+        build_tracker = tracker.BuildTracker()
+        for host in "127.0.0.1", "192.0.2.1":
+            await build_tracker.lease_source(SourceRequest(host, 1, [DIGEST], []), host, "worker")
+        request = SourceRequest("remote", None, [], [DIGEST])
+        tasks = [
+            asyncio.create_task(build_tracker.lease_source(request, "192.0.2.2", "worker")) for _ in "123"
+        ]
+        await asyncio.sleep(0)
+        waiter_count = len(build_tracker._waiters)
+        return waiter_count, [lease.peer and lease.peer.host for lease in await asyncio.gather(*tasks)]
+
+    assert asyncio.run(request_leases()) == (1, ["192.0.2.1", None, "192.0.2.1"])
+
+
+def test_saved_build_is_not_uploaded_again(cluster, monkeypatch, tmp_path):
+    uploads = record_calls(monkeypatch, "receive_build")
+    (tmp_path / "build").write_bytes(CONTENT)
+    (tmp_path / "empty").touch()
+    other = Build(hashlib.sha256().hexdigest(), "wasm", tmp_path / "empty")
+    builds = {"go": Build(DIGEST, "wasm", tmp_path / "build"), "rust": other}
+    cluster.stop_nodes("storage-2")  # Its copy could lag.
+    for seed in range(2):
+        cluster.admin.start_campaign(create_spec(builds, seed=seed), builds)
+    assert uploads == [DIGEST, other.digest]
+    for index in range(2):
+        (cluster.directory / f"storage-{index}/builds/{DIGEST}").write_bytes(b"damaged")
+    cluster.admin.start_campaign(create_spec(builds, seed=0), builds)
+    assert uploads == [DIGEST, other.digest, DIGEST]
