@@ -31,6 +31,8 @@ class Occurrence(Record):
     atom_count: int
     minimized_atom_count: int
     finder: str
+    # The tasks among which its replays are divided.
+    confirmation_count: int = 2
 
 
 class BaseRecord(Record, tag=True):

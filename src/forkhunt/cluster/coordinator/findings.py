@@ -1,16 +1,26 @@
 """The part of the reducer that takes an occurrence to a saved finding, and that to its rechecks."""
 
 import bisect
+import math
+from collections.abc import Iterable
 
 from forkhunt.cluster import records
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.state import BuildState, CoordinatorState, PendingOccurrence, Recheck
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import ConfirmTask, RecheckTask
+from forkhunt.model.finding import Reproduction
 
 
-def _get_confirmation_ids(occurrence_id: str) -> list[str]:
-    return [f"confirm-{index}-{occurrence_id}" for index in range(tuning.CONFIRMATION_COUNT)]
+def count_confirmations(forms: Iterable[Reproduction]) -> int:
+    """Return the number of tasks that divide the replays of `forms`."""
+    event_count = tuning.REPLAY_COUNT * sum(form.event_count for form in set(forms))
+    task_count = math.ceil(event_count / tuning.EVENTS_PER_CONFIRMATION)
+    return min(max(task_count, tuning.MIN_CONFIRMATION_COUNT), tuning.REPLAY_COUNT)
+
+
+def _get_confirmation_ids(occurrence: records.Occurrence) -> list[str]:
+    return [f"confirm-{index}-{occurrence.id}" for index in range(occurrence.confirmation_count)]
 
 
 def add_occurrence(state: CoordinatorState, occurrence: records.Occurrence) -> None:
@@ -20,24 +30,24 @@ def add_occurrence(state: CoordinatorState, occurrence: records.Occurrence) -> N
         return
     state.added_ids.add(occurrence.id)
     builds.pending_occurrences[occurrence.id] = PendingOccurrence(occurrence)
-    for task_id in _get_confirmation_ids(occurrence.id):
+    for index, task_id in enumerate(_get_confirmation_ids(occurrence)):
         task = ConfirmTask(
             id=task_id,
             build_set=builds.id,
-            avoided_workers=(occurrence.finder,),
+            avoided_workers=(occurrence.finder,) if index < tuning.MIN_CONFIRMATION_COUNT else (),
             occurrence=occurrence.id,
             finding=occurrence.finding,
             forms=tuple(dict.fromkeys([occurrence.original, occurrence.minimized])),
-            replay_count=tuning.REPLAYS_PER_CONFIRMATION,
+            replay_count=len(range(index, tuning.REPLAY_COUNT, occurrence.confirmation_count)),
         )
         builds.add_task(task)
 
 
 def remove_occurrence(builds: BuildState, occurrence_id: str) -> None:
     """Remove a pending occurrence and its confirmation tasks."""
-    builds.pending_occurrences.pop(occurrence_id, None)
-    for task_id in _get_confirmation_ids(occurrence_id):
-        builds.remove_task(task_id)
+    if pending := builds.pending_occurrences.pop(occurrence_id, None):
+        for task_id in _get_confirmation_ids(pending.occurrence):
+            builds.remove_task(task_id)
 
 
 def save_occurrence(state: CoordinatorState, record: records.OccurrenceSaved) -> None:

@@ -10,6 +10,7 @@ from forkhunt.cluster import records
 from forkhunt.cluster.api import compute_id
 from forkhunt.cluster.coordinator import reruns, tuning
 from forkhunt.cluster.coordinator.coverage import find_new_coverage
+from forkhunt.cluster.coordinator.findings import count_confirmations
 from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.state import CampaignState, CoordinatorState
 from forkhunt.cluster.streams import Position
@@ -245,6 +246,7 @@ class _SubmissionWriter:
             atom_count=original.atom_count,
             minimized_atom_count=minimized.atom_count,
             finder=finder,
+            confirmation_count=count_confirmations([original, minimized]),
         )
         self._log.append_record(records.OccurrenceAdded(occurrence))
 

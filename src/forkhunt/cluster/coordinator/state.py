@@ -3,7 +3,6 @@
 from msgspec import Struct, field
 
 from forkhunt.cluster.api import BuildSet, CampaignSpec, Decision, compute_id
-from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.coverage import CoverageHistory
 from forkhunt.cluster.records import (
     BackupRestored,
@@ -155,7 +154,7 @@ class BuildState(Struct):
         return [
             pending
             for pending in self.pending_occurrences.values()
-            if len(pending.confirmed_by) >= tuning.CONFIRMATION_COUNT
+            if len(pending.confirmed_by) >= pending.occurrence.confirmation_count
         ]
 
 

@@ -70,9 +70,12 @@ MAX_CORPUS_SIZE: Final = 256 << 20
 AUDITS_PER_SECOND: Final = 1.0
 AUDIT_BURST: Final = 100
 
-# A finding is saved after this many processes have each replayed each of its forms this often.
-CONFIRMATION_COUNT: Final = 2
-REPLAYS_PER_CONFIRMATION: Final = 50
+# A finding is saved after this many replays of each of its forms, which fresh processes divide.
+REPLAY_COUNT: Final = 100
+# This many of the processes avoid the finder's machine. Further ones may use its cores too.
+MIN_CONFIRMATION_COUNT: Final = 2
+# About 15 core-seconds, beside which the start of a process is small.
+EVENTS_PER_CONFIRMATION: Final = 30_000_000
 # Bounds the forms of a finding that share a recheck's budget. The other hits are only rerun.
 MAX_KEPT_REPRODUCTIONS: Final = 8
 # Two base budgets, for the search around a finding on other builds.

@@ -1,0 +1,38 @@
+"""The replays of a long run are divided among more tasks, all of which must pass."""
+
+import pytest
+from cluster_harness import ScriptedWorker, ThreadCluster, wait_until
+from fake_engine import Behavior, create_cause, create_reproduction
+from msgspec import structs
+
+from forkhunt.cluster import tasks
+from forkhunt.model.work import Analysis, Confirmation
+
+
+@pytest.mark.parametrize(
+    ("event_count", "task_count", "is_reproduced"),
+    [(1000, 2, True), (4_000_000, 14, True), (4_000_000, 14, False), (10**9, 100, True)],
+)
+def test_finding_is_saved_after_all_100_replays(
+    cluster: ThreadCluster, event_count: int, task_count: int, is_reproduced: bool
+) -> None:
+    campaign = cluster.start_campaign(Behavior(bugs={"bug": 1}), scenario_limit=4)
+    worker = ScriptedWorker(cluster)
+    worker.complete_unit(worker.take_task(tasks.ExploreTask), "bug")
+    minimized = structs.replace(create_reproduction(b"minimized", "bug", 2), event_count=event_count)
+    analysis = tasks.Analyzed(Analysis(create_cause("bug"), minimized))
+    worker.submit_outcome(worker.take_task(tasks.AnalyzeTask), analysis)
+
+    confirmations = wait_until(lambda: worker.poll_tasks(200))
+    assert len(confirmations) == task_count
+    assert sum(task.replay_count for task in confirmations) == 100
+    assert all(len(task.forms) == 2 for task in confirmations)
+    assert sum(task.avoided_workers == ("machine/1",) for task in confirmations) == 2
+    *other_tasks, last_task = confirmations
+    for task in other_tasks:
+        worker.complete_confirmation(task)
+    assert not cluster.list_finding_ids()
+    result = Confirmation(last_task.replay_count, last_task.replay_count - (not is_reproduced))
+    worker.submit_outcome(last_task, tasks.Confirmed((result, result)))
+    assert len(cluster.list_finding_ids()) == is_reproduced
+    assert "confirm" not in cluster.admin.get_campaign(campaign).task_counts
