@@ -4,6 +4,7 @@ import mmap
 import os
 import random
 import struct
+import weakref
 from pathlib import Path
 
 import pytest
@@ -236,3 +237,17 @@ def test_pages_past_the_size_of_later_runs_return_to_the_operating_system(load_c
     assert get_resident_size() - baseline > 3 << 20
     run_instances(32, 4)
     assert get_resident_size() - baseline < 1 << 20
+
+
+def test_pool_frees_the_slots_that_only_its_largest_run_needed(load_client, monkeypatch):
+    monkeypatch.setattr(runtime_module, "POOL_TRIM_INTERVAL", 50)
+    runtime = load_client(SCRIBBLE, SCRIBBLE_FUNCTIONS)
+    slots = weakref.WeakSet()
+    for instance_count in [30] + [3] * 50:
+        instances = [runtime.start(0) for _ in range(instance_count)]
+        slots.update(instance._slot for instance in instances)
+        for instance in instances:
+            step_with_model(instance, random.Random(instance_count), (45000, INITIAL_PAGE_COUNT))
+            instance.stop()
+        assert len(slots) >= 3
+    assert len(slots) == 3

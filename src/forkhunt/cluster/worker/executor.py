@@ -3,6 +3,7 @@
 Usage: python -m forkhunt.cluster.worker.executor MODULE:FACTORY PARENT_ID
 """
 
+import ctypes
 import gc
 import hashlib
 import os
@@ -164,7 +165,7 @@ def serve_jobs(factory_path: str) -> None:
         resolve_name(factory_path)
     gc.freeze()  # Full collections then skip the imported libraries.
     gc.set_threshold(50_000)  # A long scenario allocates that many objects, and none is in a cycle.
-    runner = JobRunner(factory_path)
+    runner, libc = JobRunner(factory_path), ctypes.CDLL(None)
     decoder = msgspec.msgpack.Decoder(Job, dec_hook=lambda _, path: Path(path))
     while header := sys.stdin.buffer.read(FRAME_HEADER.size):
         job = decoder.decode(sys.stdin.buffer.read(*FRAME_HEADER.unpack(header)))
@@ -175,6 +176,8 @@ def serve_jobs(factory_path: str) -> None:
             frame = encode_frame(tasks.Failed(f"the engine's result cannot be encoded: {error!a}"))
         replies.write(frame)
         replies.flush()
+        # glibc keeps freed pages inside its heaps: 200 MiB after compiling the builds, and then each peak.
+        libc.malloc_trim(0)
 
 
 if __name__ == "__main__":

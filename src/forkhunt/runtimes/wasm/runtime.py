@@ -26,6 +26,8 @@ from forkhunt.runtimes.wasm.state import KEEP_RANDOMNESS, apply_patch, capture_p
 # so that seeds with equal low bits differ.
 BOOT_VARIANT_COUNT: Final = 1021
 _BOOT_CACHE_LIMIT: Final = 64 << 20
+# Slots that this many starts did not need are freed. Otherwise a pool keeps the size of its largest run ever.
+POOL_TRIM_INTERVAL: Final = 16_384
 _PATCH_BUFFER_SIZE: Final = 2 << 20
 # Negative, unlike any seed, so that no instance draws the bytes of its own boot again.
 _FIRST_BOOT_KEY: Final = -(1 << 63)
@@ -113,6 +115,9 @@ class WasmRuntime:
             initial_slot.set_reference(self._image)
             self._initial_state = self.capture_snapshot(initial_slot, "", NO_PAGEMAP)
         self._free_slots = [booted_slot]
+        self._acquisition_count = 0
+        # The length of the prefix of `_free_slots` that was not used since the last trim.
+        self._unused_slot_count = 0
 
     @cached_property
     def _backtrace_map(self) -> SourceMap | None:
@@ -165,7 +170,12 @@ class WasmRuntime:
         return Slot(self._compiled, self.execution)
 
     def _acquire_slot(self) -> Slot:
+        self._acquisition_count += 1
+        if self._acquisition_count % POOL_TRIM_INTERVAL == 0:
+            del self._free_slots[: self._unused_slot_count]
+            self._unused_slot_count = len(self._free_slots)
         if self._free_slots:
+            self._unused_slot_count = min(self._unused_slot_count, len(self._free_slots) - 1)
             return self._free_slots.pop()
         slot = self._create_slot()
         slot.map_image(self._image)
