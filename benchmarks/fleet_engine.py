@@ -82,6 +82,7 @@ class TimedEngine:
             REQUEST_PATH.with_suffix(".tmp").replace(REQUEST_PATH)
         start = get_time()
         result = self._engine.explore(request)
+        self.stage_cpu_seconds = self._engine.stage_cpu_seconds
         record_search("small" if is_small else "explore", start, request, result)
         return result
 

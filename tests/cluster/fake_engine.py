@@ -98,6 +98,7 @@ class FakeEngine:
     def __init__(self, behavior: Behavior):
         self._behavior = behavior
         self._is_fresh = True
+        self.stage_cpu_seconds: dict[str, float] = {}
 
     def explore(self, request: work.ExploreRequest) -> work.ExploreResult:
         if self._behavior.defect == "crashes":

@@ -27,6 +27,7 @@ def test_stages_share_the_budget_by_weight(clean_simulator):
     class CountingStage:
         step_size: int
         run_count: int = 0
+        is_small: bool = False
 
         def run_iteration(self):
             counter.counts["scenario_count"] += self.step_size
@@ -36,6 +37,29 @@ def test_stages_share_the_budget_by_weight(clean_simulator):
     stages = [CountingStage(step_size) for step_size in (1, 10)]
     run_stages({stages[0]: 3, stages[1]: 1}, ExploreRequest(1, 1_000_000), counter)
     assert [stage.run_count for stage in stages] == pytest.approx([750, 250], abs=10)
+
+
+def test_large_clusters_make_up_for_a_long_small_iteration(clean_simulator):
+    @dataclass(eq=False)
+    class FixedStage:
+        cost: int
+        is_small: bool
+
+        def run_iteration(self):
+            counter.add_cost(self.cost)
+
+    counter = RunCounter(clean_simulator)
+    run_stages({FixedStage(10, False): 1, FixedStage(500, True): 1}, ExploreRequest(1, 100), counter)
+    assert counter.compute_cost() == 1000
+
+
+@pytest.mark.parametrize("strategy", ["guided", "unguided"])
+def test_scripts_are_counted_apart_and_only_guided(load_engine, clean_builds, strategy):
+    engine, options = load_engine(clean_builds), structs.replace(OPTIONS, strategy=strategy)
+    statistics = engine.explore(ExploreRequest(1, 400_000, options=options)).statistics
+    assert statistics.node_count_histogram == {7: statistics.scenario_count}
+    assert (statistics.script_count > 0) == (strategy == "guided")
+    assert (engine.stage_cpu_seconds.get("single_node", 0) > 0) == (strategy == "guided")
 
 
 def test_search_mutates_its_corpus(clean_simulator):

@@ -99,6 +99,7 @@ class TaskCompleted(BaseRecord):
     `hits` counts divergences by finding id. `candidates` are the ids of the analyses that it added.
     `rechecked` are the reproductions that a recheck ran. Its `inconclusive_reasons` are None if it could
     not tell a fix from a crash or a halt, as in the first release. A rerun ran its chunk up to `rerun_end`.
+    `stage_cpu_seconds` has the parts of `cpu_seconds` that the stages of a search took.
     """
 
     build_set: str
@@ -113,6 +114,7 @@ class TaskCompleted(BaseRecord):
     rerun_end: int = 0
     dropped_hit_count: int = 0
     work_seconds: float = 0.0
+    stage_cpu_seconds: dict[str, float] = {}
 
 
 class TaskFailed(BaseRecord):

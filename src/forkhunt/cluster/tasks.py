@@ -223,6 +223,7 @@ class Explored(Record, tag=True):
     result: ExploreResult
     is_final: bool = True
     dropped_hit_count: int = 0
+    stage_cpu_seconds: dict[str, float] = {}
 
 
 class Analyzed(Record, tag=True):

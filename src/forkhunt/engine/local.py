@@ -10,6 +10,7 @@ from forkhunt.explain.wording import add_report_message, format_nondeterminism, 
 from forkhunt.files.plugins import load_protocol
 from forkhunt.fuzzer.assisting_stages import create_assisting_stages
 from forkhunt.fuzzer.loop import ClusterStage, measure_progress, run_stages
+from forkhunt.fuzzer.script_stages import add_script_stages, create_script_stages
 from forkhunt.model import work
 from forkhunt.model.build import Build
 from forkhunt.model.finding import Cause, Report, Reproduction
@@ -38,6 +39,7 @@ class LocalEngine:
         self.simulator = simulator
         # A search stage that has its own probed runtimes calls `coverage.add_runtime`.
         self.coverage = CoverageCollector(simulator)
+        self.stage_cpu_seconds: dict[str, float] = {}
 
     def explore(self, request: work.ExploreRequest) -> work.ExploreResult:
         """Generate and run scenarios."""
@@ -51,13 +53,15 @@ class LocalEngine:
         simulator = SamplingSimulator(self.simulator, self.coverage, get_node_share)
         builder = UnitResultBuilder(simulator, request.known, request.known_reports)
         stage = ClusterStage(request, builder)
-        spent_share = run_stages(
-            {stage: 1.0, **create_assisting_stages(request, builder, stage)}, request, builder
-        )
+        stages = {stage: 1.0, **create_assisting_stages(request, builder, stage)}
+        if scripts := create_script_stages(request, builder):
+            add_script_stages(stages, scripts)
+        spent_share = run_stages(stages, request, builder)
+        self.stage_cpu_seconds = scripts.cpu_seconds if scripts else {}
         for is_fork, probability in tuning.PROMOTION_PROBABILITIES:
             if stage.search.random.random() < probability * spent_share:
                 builder.promote_ambiguous_hit(stage.search.random, is_fork=is_fork)
-        corpus = tuple(stage.search.corpus.new_entries)
+        corpus = (*stage.search.corpus.new_entries, *(scripts.store.new_entries if scripts else ()))
         result = structs.replace(_create_result(builder), corpus=corpus, audit_samples=stage.audit_samples)
         return structs.replace(result, coverage=self.coverage.take_coverage())
 

@@ -60,7 +60,7 @@ class Corpus:
         self.new_entries: list[CorpusEntry] = []
         self._parents: defaultdict[tuple[int, int | None], list[bytes]] = defaultdict(list)
         names = frozenset(simulator.client_names)
-        for entry in entries:
+        for entry in (entry for entry in entries if entry.lead is None):
             clients, node_count = _read_clients(pool := _get_pool(entry), entry.scenario)
             # A corpus outlives its campaign, whose clients may have had other names.
             if clients == names:

@@ -2,12 +2,13 @@
 
 import math
 import typing
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping, Sequence
 
 from forkhunt.fuzzer.corpus import Corpus
 from forkhunt.fuzzer.run_counter import RunCounter
 from forkhunt.fuzzer.search import Search
 from forkhunt.fuzzer.steering import Steering
+from forkhunt.model.behavior import Deviation
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.work import AuditSample, ExploreRequest
@@ -15,6 +16,9 @@ from forkhunt.model.work import AuditSample, ExploreRequest
 
 class Stage(typing.Protocol):
     """One way to search. It adds its runs to the unit's `RunCounter`."""
+
+    # Whether it runs anything other than clusters of the campaign's sizes.
+    is_small: bool
 
     def run_iteration(self) -> None:
         """Do the smallest useful amount of work, which must raise the counter's cost."""
@@ -36,7 +40,8 @@ class ClusterStage:
         self.search = search or Search(
             simulator, request.seed, request.options, Corpus(simulator, request.corpus), request.known
         )
-        self._is_small = is_small
+        self.is_small = is_small
+        self.on_deviations: Callable[[Sequence[Deviation]], None] = lambda _deviations: None
         self.audit_samples: tuple[AuditSample, ...] = ()
         self._counter = counter
         self._steering = Steering(self.search.random, counter.simulator.protocol, request.known)
@@ -47,7 +52,8 @@ class ClusterStage:
         search, steering = self.search, self._steering
         scenario = self._retry or steering.choose_scenario(search.choose_scenario)
         result = search.run_scenario(scenario)
-        causes = self._counter.add_run(scenario, result, is_unique=True, is_small=self._is_small)
+        causes = self._counter.add_run(scenario, result, is_unique=True, is_small=self.is_small)
+        self.on_deviations(result.deviations)
         for cause in causes:
             search.record_divergence(cause)
             if cause is not None:
@@ -73,15 +79,20 @@ def measure_progress(request: ExploreRequest, counter: RunCounter) -> float:
 
 
 def run_stages(weights: Mapping[Stage, float], request: ExploreRequest, counter: RunCounter) -> float:
-    """Divide the budget of `request` between stages by their `weights`. Return the share that they spent."""
+    """Divide the budget of `request` between stages by their `weights`. Return the share that they spent.
+
+    An iteration of a small stage can overrun the budget. The others then go on until they have had half.
+    """
     event_budget = _scale_budget(request, counter)
-    costs = dict.fromkeys(weights, 0)
+    costs, small_excess = dict.fromkeys(weights, 0), 0
     while (
-        (cost := counter.compute_cost()) < event_budget
+        ((cost := counter.compute_cost()) < event_budget or small_excess > 0)
         and (request.scenario_limit is None or counter.counts["scenario_count"] < request.scenario_limit)
         and len(counter.new_hits) < request.candidate_limit
     ):
-        stage = min(costs, key=lambda stage: costs[stage] / weights[stage])
+        eligible = (stage for stage in costs if cost < event_budget or not stage.is_small)
+        stage = min(eligible, key=lambda stage: costs[stage] / weights[stage])
         stage.run_iteration()
-        costs[stage] += counter.compute_cost() - cost
+        costs[stage] += (spent := counter.compute_cost() - cost)
+        small_excess += spent if stage.is_small else -spent
     return cost / max(1, event_budget)

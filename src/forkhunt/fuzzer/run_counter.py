@@ -42,6 +42,10 @@ class RunCounter:
         overhead += _FAILURE_COST_EVENTS * self.counts["client_failure_count"]
         return self.simulator.executed_event_count - self._first_event + overhead
 
+    def add_cost(self, event_count: int) -> None:
+        """Charge work outside the simulator that takes as long as `event_count` events."""
+        self._overhead += event_count
+
     def add_run(
         self, scenario: Scenario, result: RunResult, *, is_unique: bool, is_small: bool = False
     ) -> list[Cause | None]:

@@ -32,11 +32,13 @@ class SearchOptions(Record):
 class CorpusEntry(Record):
     """A scenario, and the coverage features (63-bit hashes) that were new when it ran.
 
-    A merged corpus keeps an entry only if one of its `features` is not yet covered.
+    A merged corpus keeps an entry only if one of its `features` is not yet covered. With `lead`, the entry
+    has no scenario, and belongs to the single-node and lifting stages (fuzzer/single_node/leads.py).
     """
 
     scenario: bytes
     features: tuple[int, ...]
+    lead: bytes | None = None
 
 
 class Statistics(Record):
@@ -47,6 +49,7 @@ class Statistics(Record):
     forked after their Byzantine share had left the fault model. `rejected_scenario_count` counts the stored
     scenarios that a rerun skipped because the installed plug-in rejects them. The `small_` counters are for
     clusters below the campaign's sizes, whose runs add only failures and deviations to the others.
+    `script_count` counts the executions of the single-node stage.
     """
 
     scenario_count: int = 0
@@ -62,6 +65,7 @@ class Statistics(Record):
     rejected_scenario_count: int = 0
     small_scenario_count: int = 0
     small_event_count: int = 0
+    script_count: int = 0
     node_count_histogram: dict[int, int] = {}
     fired_counts: dict[str, int] = {}
     compared_counts: dict[str, int] = {}
@@ -187,6 +191,10 @@ class RerunRequest(Record):
 
 class Engine(typing.Protocol):
     """Runs work on one set of builds, in the calling process, on one core."""
+
+    # The measured CPU time of the last `explore` in the stages that are listed apart. Results are pure,
+    # so it is no part of one.
+    stage_cpu_seconds: dict[str, float]
 
     def explore(self, request: ExploreRequest) -> ExploreResult:
         """Generate and run scenarios."""

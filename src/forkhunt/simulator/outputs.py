@@ -34,7 +34,8 @@ def get_record_size(header: int) -> int:
 
 
 @compile_function
-def _is_valid_record(header: int, address: int, message_size: int) -> bool:
+def is_valid_record(header: int, address: int, message_size: int) -> bool:
+    """Test an outbox record, whose payload is at `address`."""
     kind, argument, length = header & 0xFFFF, header >> 16 & 0xFFFF, header >> 32
     if kind == abi.SEND:
         return length <= message_size
@@ -71,7 +72,7 @@ def validate_outbox(state: KernelState, node_index: int) -> bool:
         if (
             header < 0
             or address + 8 + (header >> 32) > end
-            or not _is_valid_record(header, address + 8, state.message_size)
+            or not is_valid_record(header, address + 8, state.message_size)
         ):
             fail_node(state, node_index, MALFORMED_OUTPUT)
             return False

@@ -48,6 +48,13 @@ class AdversaryCall(NamedTuple):
     messages: list[tuple[int, bytes]]
 
 
+def derive_seed(scenario_seed: int, node: int, crash_count: int) -> int:
+    """Return the seed of the instance that `node` starts after `crash_count` crashes."""
+    key = (node + 1) << 32 | crash_count
+    mixed = (scenario_seed ^ key * _SEED_MULTIPLIER) * _SEED_MULTIPLIER & MAX_UINT64
+    return (mixed ^ mixed >> 32) >> 1
+
+
 def get_faulty_nodes(scenario: Scenario) -> frozenset[int]:
     """Return the nodes that can count against the fault budget: Byzantine ones, and those to be wiped."""
     wiped = (rule.nodes for rule in scenario.rules if isinstance(rule, Crash) and rule.disk == "wipe")
@@ -200,14 +207,9 @@ class Run:
         first_shadow = self.memory.nodes["first_shadow"][node]
         return range(first_shadow, first_shadow + self.memory.nodes["shadow_count"][node])
 
-    def _derive_seed(self, node: int) -> int:
-        key = (node + 1) << 32 | self.disks.get(node, _NO_CRASH).crash_count
-        mixed = (self.scenario.seed ^ key * _SEED_MULTIPLIER) * _SEED_MULTIPLIER & MAX_UINT64
-        return (mixed ^ mixed >> 32) >> 1
-
     def _start_instance(self, node: int, client: int) -> None:
         instance = self.instances[node] = self.runtimes[self.client_names[client]].start(
-            self._derive_seed(node)
+            derive_seed(self.scenario.seed, node, self.disks.get(node, _NO_CRASH).crash_count)
         )
         entries.start_node(
             self.memory.states, node, instance.context, instance.inbox_address, instance.step_address

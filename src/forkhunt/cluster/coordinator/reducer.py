@@ -196,7 +196,9 @@ def _complete_task(state: CoordinatorState, record: records.TaskCompleted) -> No
         return
     if task is None:
         return
-    builds.cpu_seconds[get_kind(task)] = builds.cpu_seconds.get(get_kind(task), 0.0) + record.cpu_seconds
+    own_seconds = max(0.0, record.cpu_seconds - sum(record.stage_cpu_seconds.values()))
+    for kind, seconds in {get_kind(task): own_seconds, **record.stage_cpu_seconds}.items():
+        builds.cpu_seconds[kind] = builds.cpu_seconds.get(kind, 0.0) + seconds
     builds.over_budget_fork_count += record.statistics.over_budget_fork_count
     builds.dropped_hit_count += record.dropped_hit_count
     # The hits of an earlier campaign must not use up the time that was planned for the search.

@@ -160,6 +160,7 @@ class _SubmissionWriter:
         candidate_ids = tuple(self._add_candidate(item, cpu_seconds) for item in candidates)
         if isinstance(submission.outcome, Explored):
             details["dropped_hit_count"] = submission.outcome.dropped_hit_count
+            details["stage_cpu_seconds"] = submission.outcome.stage_cpu_seconds
         if not isinstance(submission.outcome, Explored) or submission.outcome.is_final:
             self._log.append_record(
                 records.TaskCompleted(

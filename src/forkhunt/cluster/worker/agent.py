@@ -181,7 +181,7 @@ class Agent:
             outcome, cpu_seconds = find_full_disk(error, lambda: self._directory) or failure, 0.0
         work_seconds = min(time.monotonic() - started_at, MAX_SLOWDOWN * cpu_seconds + WORK_MARGIN_S)
         if assignment.drops_tied_hits and isinstance(outcome, Explored):
-            outcome = _drop_tied_hits(outcome.result)
+            outcome = _drop_tied_hits(outcome)
         if _count_parts(task) > 1 and isinstance(outcome, Explored):
             outcome = await self._submit_discoveries(task, outcome)
         if self._demands[task.id] > 1:
@@ -277,10 +277,13 @@ def _get_inputs(task: tasks.Task) -> Sequence[Position]:
             return [task.report]
 
 
-def _drop_tied_hits(result: ExploreResult) -> Explored:
+def _drop_tied_hits(outcome: Explored) -> Explored:
+    result = outcome.result
     duplicates = tuple(structs.replace(item, tied_scenarios=()) for item in result.duplicates)
     dropped_count = sum(len(item.tied_scenarios) for item in result.duplicates)
-    return Explored(structs.replace(result, duplicates=duplicates), dropped_hit_count=dropped_count)
+    return structs.replace(
+        outcome, result=structs.replace(result, duplicates=duplicates), dropped_hit_count=dropped_count
+    )
 
 
 def _merge_parts(outcomes: Sequence[Explored]) -> Explored:
@@ -298,6 +301,9 @@ def _merge_parts(outcomes: Sequence[Explored]) -> Explored:
     reports = {
         (item.kind, item.key, item.is_attributed): item for result in results for item in result.reports
     }
+    stage_cpu_seconds: dict[str, float] = {}
+    for stage, seconds in (item for outcome in outcomes for item in outcome.stage_cpu_seconds.items()):
+        stage_cpu_seconds[stage] = stage_cpu_seconds.get(stage, 0.0) + seconds
     return Explored(
         ExploreResult(
             statistics=tasks.add_statistics(result.statistics for result in results),
@@ -307,4 +313,5 @@ def _merge_parts(outcomes: Sequence[Explored]) -> Explored:
             coverage=merge_coverage(result.coverage for result in results),
         ),
         dropped_hit_count=sum(outcome.dropped_hit_count for outcome in outcomes),
+        stage_cpu_seconds=stage_cpu_seconds,
     )

@@ -124,7 +124,8 @@ def _call_engine(
                 known=known,
                 known_reports=known_reports,
             )
-            return tasks.Explored(engine.explore(request))
+            result = engine.explore(request)
+            return tasks.Explored(result, stage_cpu_seconds=engine.stage_cpu_seconds)
         case tasks.ScenarioTask():
             return tasks.Explored(engine.run_scenarios(decode_payloads(list[bytes])[0], known))
         case tasks.AnalyzeTask():

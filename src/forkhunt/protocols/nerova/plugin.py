@@ -25,6 +25,7 @@ from forkhunt.protocols.nerova.inputs import genesis
 from forkhunt.protocols.nerova.ledger import transactions
 from forkhunt.protocols.nerova.ledger.prediction import predict_run
 from forkhunt.protocols.nerova.ledger.validators import choose_proposer
+from forkhunt.protocols.nerova.scripts.role import NerovaScripting
 from forkhunt.protocols.nerova.shrink.simplification import simplify_payloads
 from forkhunt.protocols.nerova.wire import codec
 from forkhunt.protocols.nerova.wire.daemon import NerovaDaemon
@@ -33,7 +34,7 @@ from forkhunt.protocols.nerova.wire.daemon import NerovaDaemon
 _MAX_STEERED_COUNT: Final = 7
 
 
-class Nerova(BftProtocol):
+class Nerova(BftProtocol, NerovaScripting):
     """The stand-in protocol of spec/protocol.md."""
 
     name = "nerova"

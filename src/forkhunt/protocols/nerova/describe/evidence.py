@@ -39,9 +39,14 @@ def describe_value_difference(expected: tuple[bytes, bytes], actual: tuple[bytes
     return "a different state root"
 
 
+def get_result_codes(detail: bytes) -> bytes:
+    """Return the result code of each transaction in the `detail` of a finalization."""
+    return detail[_RESULTS_OFFSET:]
+
+
 def get_result_name(detail: bytes, index: int) -> str:
     """Name the result of transaction `index` in the `detail` of a finalization."""
-    codes = detail[_RESULTS_OFFSET:]
+    codes = get_result_codes(detail)
     return _RESULT_NAMES.get(codes[index], "unknown") if index < len(codes) else "no result"
 
 

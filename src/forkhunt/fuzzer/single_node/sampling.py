@@ -1,0 +1,168 @@
+"""Draws and mutates items from a plug-in's grammar."""
+
+from collections.abc import Container, Iterator, Sequence
+from random import Random
+from typing import Final, NamedTuple
+
+from msgspec import structs
+
+from forkhunt.model.scenario import MAX_UINT64
+from forkhunt.model.scripts import Field, Grammar, Item
+
+# The share of the optional fields that a script enables is log-uniform between these.
+_DENSITY_RANGE: Final = (0.01, 0.3)
+# The shares of its items on which a script sets an enabled field.
+_RATES: Final = (0.15, 0.4, 0.4, 1.0)
+# A field that most scripts enable is set on at least this share of the items.
+_COMMON_WEIGHT, _COMMON_RATE = 20, 0.6
+# Scales the weight of a field that a known difference needs, so that it does not hide the others.
+_AVOIDED_WEIGHT: Final = 0.3
+_MAX_CHILD_COUNT: Final = 6
+_BOUNDARY_BITS: Final = (*range(7, 64, 7), 8, 15, 16, 24, 31, 32, 32, 53, 62, 63, 63, 64, 64)
+
+Path = tuple[int, ...]
+
+
+class Dictionary(NamedTuple):
+    """The constants that the builds compare with. `exclusive` has those that only one build has."""
+
+    shared: Sequence[int] = ()
+    exclusive: Sequence[int] = ()
+
+
+class ItemSampler:
+    """Implements `Sampler`. `avoided` has the names KIND.FIELD and KIND.CHILD that it enables less often."""
+
+    def __init__(
+        self, random: Random, grammar: Grammar, dictionary: Dictionary, avoided: Container[str] = ()
+    ) -> None:
+        self.random, self._grammar, self._dictionary, self.avoided = random, grammar, dictionary, avoided
+        self.reset_swarm()
+
+    def reset_swarm(self, density: float | None = None) -> None:
+        """Enable another subset of the fields and children."""
+        low, high = _DENSITY_RANGE
+        self._density = low * (high / low) ** self.random.random() if density is None else density
+        self._enabled: dict[str, tuple[list[tuple[str, Field, float]], list[tuple[str, float]]]] = {}
+
+    def create_item(self, kind: str, *children: Item, **fields: int) -> Item:
+        draw = self.random.random
+        enabled_fields, enabled_children = self._enabled.get(kind) or self._enable_options(kind)
+        values = {name: value for name, value in fields.items() if value}
+        for name, field, rate in enabled_fields:
+            if draw() < rate and (value := self.draw_value(field)):
+                values[name] = value
+        for child_kind, rate in enabled_children:
+            while draw() < rate and len(children) < _MAX_CHILD_COUNT:
+                children, rate = (*children, self.create_item(child_kind)), min(rate, 0.4)
+        return Item(kind, values, children)
+
+    def draw_value(self, field: Field) -> int:
+        random = self.random
+        match field.domain:
+            case "choice" | "index":
+                return 1 + int(random.random() * field.limit)
+            case "count":
+                return min(self._draw_count(field.limit), field.limit)
+            case "offset":
+                if random.random() < 0.85:
+                    return random.choice((1, 1, 1, 1, -1, -1, -1, 2, 2, -2, 3, -3))
+                return self._draw_integer() if random.random() < 0.5 else self._draw_count(1 << 11)
+            case "integer":
+                return self._draw_integer()
+        return random.getrandbits(32)
+
+    def mutate_item(self, item: Item) -> Item:
+        """Return `item` with one field redrawn or removed, or one more child."""
+        random, (fields, children) = self.random, self._grammar[item.kind]
+        if children and (not fields or random.random() < 0.15):
+            return structs.replace(
+                item, children=(*item.children, self.create_item(random.choice([*children])))
+            )
+        if not fields:
+            return item
+        name = random.choice([*(item.fields if item.fields and random.random() < 0.6 else fields)])
+        values = {key: value for key, value in item.fields.items() if key != name}
+        if name in fields and (name not in item.fields or random.random() < 0.8):
+            values[name] = self.draw_value(fields[name])
+        return structs.replace(item, fields=values)
+
+    def _enable_options(self, kind: str) -> tuple[list[tuple[str, Field, float]], list[tuple[str, float]]]:
+        random, (fields, children) = self.random, self._grammar[kind]
+
+        def is_enabled(name: str, weight: float) -> bool:
+            draw = random.random() / self._density if self._density else weight
+            return draw < weight and (draw < _AVOIDED_WEIGHT * weight or f"{kind}.{name}" not in self.avoided)
+
+        self._enabled[kind] = (
+            [
+                (name, field, max(random.choice(_RATES), _COMMON_RATE * (field.weight >= _COMMON_WEIGHT)))
+                for name, field in fields.items()
+                if is_enabled(name, field.weight)
+            ],
+            [(name, random.choice(_RATES)) for name, weight in children.items() if is_enabled(name, weight)],
+        )
+        return self._enabled[kind]
+
+    def _draw_constant(self) -> int:
+        random, (shared, exclusive) = self.random, self._dictionary
+        constants = exclusive if exclusive and (not shared or random.random() < 0.7) else shared
+        return random.choice(constants or (0,)) + random.choice((0, 0, 0, 1, -1))
+
+    def _draw_count(self, limit: int) -> int:
+        draw = self.random.random()
+        if draw < 0.3:
+            return self.random.randint(2, 5)
+        if draw < 0.45 and 2 <= (constant := self._draw_constant()) <= limit:
+            return constant
+        if draw < 0.75:
+            return (1 << self.random.randint(2, max(2, limit.bit_length() - 1))) + self.random.randint(-1, 2)
+        return int(2 * (limit / 2) ** self.random.random())
+
+    def _draw_integer(self) -> int:
+        random = self.random
+        draw = random.random()
+        if draw < 0.35:
+            return self._draw_constant() & MAX_UINT64
+        if draw < 0.6:
+            return random.getrandbits(random.randint(1, 8))
+        if draw < 0.8:
+            return (1 << random.choice(_BOUNDARY_BITS)) + random.randint(-2, 1) & MAX_UINT64
+        if draw < 0.85:
+            return MAX_UINT64 - random.getrandbits(random.randint(1, 24))
+        return random.getrandbits(random.randint(1, 64))
+
+
+def list_paths(items: Sequence[Item], prefix: Path = ()) -> Iterator[tuple[Path, Item]]:
+    """Yield every item of the trees `items` with its child indexes, parents first."""
+    for index, item in enumerate(items):
+        yield (*prefix, index), item
+        yield from list_paths(item.children, (*prefix, index))
+
+
+def replace_item(items: tuple[Item, ...], path: Path, *replacements: Item) -> tuple[Item, ...]:
+    """Return the trees `items` with `replacements` instead of the item at `path`."""
+    index = path[0]
+    if len(path) > 1:
+        children = replace_item(items[index].children, path[1:], *replacements)
+        replacements = (structs.replace(items[index], children=children),)
+    return (*items[:index], *replacements, *items[index + 1 :])
+
+
+def mutate_items(sampler: ItemSampler, items: tuple[Item, ...]) -> tuple[Item, ...]:
+    """Return `items` with one item, at any depth, changed, removed, repeated or moved."""
+    if not items:
+        return items
+    random = sampler.random
+    path, item = random.choice(list(list_paths(items)))
+    draw = random.random()
+    if draw < 0.45:
+        return replace_item(items, path, sampler.mutate_item(item))
+    if draw < 0.6:
+        return replace_item(items, path)
+    if draw < 0.75:
+        return replace_item(items, path, item, sampler.mutate_item(item) if draw < 0.7 else item)
+    remaining = list(items)
+    moved = remaining.pop(path[0]) if draw < 0.9 else remaining[path[0]]
+    remaining.insert(random.randint(0, len(remaining)), moved)
+    return tuple(remaining)

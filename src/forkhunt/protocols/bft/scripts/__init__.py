@@ -1,0 +1,1 @@
+"""The `Scripting` role for protocols with a proposal, a prevote and a precommit in each round."""

@@ -1,0 +1,92 @@
+"""Nerova's `Scripting` role."""
+
+from collections.abc import Sequence
+from typing import Final
+
+from forkhunt.model.scenario import MAX_NODES, MAX_UINT64
+from forkhunt.model.scripts import Cast, Field, Item, Kind
+from forkhunt.protocols.bft.interface import ProposerChoice
+from forkhunt.protocols.bft.scripts.grammar import ROUND_GRAMMAR, Share
+from forkhunt.protocols.bft.scripts.layouts import STAKE_FIELDS
+from forkhunt.protocols.bft.scripts.role import LeaderChoice, RoundScripting
+from forkhunt.protocols.nerova.inputs.addresses import ADDRESS_STYLES
+from forkhunt.protocols.nerova.inputs.genesis import DEFAULT_BALANCE, Account, Genesis
+from forkhunt.protocols.nerova.scripts.chain import NerovaChain
+from forkhunt.protocols.nerova.scripts.transactions import ADDRESS_COUNT, TRANSACTION_GRAMMAR
+from forkhunt.protocols.nerova.wire.ledger_codec import MAX_GENESIS_ACCOUNTS
+
+_ACCOUNT_COUNT: Final = 4
+_SETUP: Final = Kind(
+    STAKE_FIELDS
+    | {
+        "seed": Field("index", 1 << 30, 0),
+        "chain_id": Field("integer", weight=0.5),
+        "reward": Field("integer", weight=6),
+        "max_validators": Field("count", MAX_NODES, 3),
+        "address_style": Field("choice", len(ADDRESS_STYLES) - 1, 4),
+        "node_balance": Field("integer", weight=2),
+        "account_count": Field("count", MAX_GENESIS_ACCOUNTS, 1.5),
+        "is_rich": Field("choice", weight=5),
+    },
+    {"account": 4},
+)
+_ACCOUNT: Final = Kind(
+    {
+        "address": Field("index", 2 * _ACCOUNT_COUNT - 1, 50),
+        "balance": Field("integer", weight=15),
+        "nonce": Field("integer", weight=4),
+        "is_absent": Field("choice", weight=3),
+    }
+)
+_BLOCK: Final = Kind(
+    {
+        "time": Field("choice", 4),
+        "delay": Field("integer", weight=0.5),
+        "height": Field("offset", weight=0.3),
+        "parent": Field("edit", weight=0.3),
+        "proposer": Field("choice", ADDRESS_COUNT - 1),
+        "is_overfull": Field("choice", weight=0.5),
+        "edit": Field("edit", weight=0.5),
+        # These two, and the entries, shape the parent's certificate.
+        "round": Field("offset", weight=0.5),
+        "share": Field("choice", max(Share), 4),
+    },
+    {"entries": 2, "transaction": 4},
+)
+
+
+def _create_account(item: Item, node_count: int) -> Account:
+    is_node, number = divmod(item.fields.get("address", 0), _ACCOUNT_COUNT)
+    address = f"node:{number % node_count}" if is_node else f"account:{number}"
+    balance, nonce = item.fields.get("balance", DEFAULT_BALANCE), item.fields.get("nonce", 0)
+    return Account(address, balance, nonce, exists="is_absent" not in item.fields)
+
+
+class NerovaScripting(RoundScripting):
+    """Adds the ledger's options to the round-based grammar."""
+
+    script_grammar = (
+        ROUND_GRAMMAR | TRANSACTION_GRAMMAR | {"setup": _SETUP, "account": _ACCOUNT, "block": _BLOCK}
+    )
+
+    def create_script_genesis(self, setup: Item, node_count: int, leaders: Sequence[LeaderChoice]) -> Genesis:
+        fields = setup.fields
+        accounts = [_create_account(item, node_count) for item in setup.children]
+        # Large amounts are otherwise refused before any arithmetic on them.
+        accounts += [Account("account:0", MAX_UINT64)] * ("is_rich" in fields)
+        return Genesis(
+            chain_id=fields.get("chain_id", 0),
+            proposer_seed=fields.get("seed", 0),
+            proposers=tuple(ProposerChoice(*leader) for leader in leaders),
+            block_reward=fields.get("reward", 0),
+            max_validators=fields.get("max_validators", MAX_NODES),
+            address_style=ADDRESS_STYLES[fields.get("address_style", 0)],
+            node_balance=fields.get(
+                "node_balance", MAX_UINT64 >> 2 if "is_rich" in fields else DEFAULT_BALANCE
+            ),
+            account_count=max(_ACCOUNT_COUNT, fields.get("account_count", 0)),
+            accounts=tuple(accounts),
+        )
+
+    def create_chain(self, cast: Cast) -> NerovaChain:
+        return NerovaChain(cast)
