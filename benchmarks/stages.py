@@ -16,11 +16,11 @@ from typing import NamedTuple
 
 from forkhunt.engine.local import LocalEngine, create_engine
 from forkhunt.files.loading import load_campaign
-from forkhunt.fuzzer.script_stages import create_script_stages
-from forkhunt.triage.unit_result import UnitResultBuilder
 from forkhunt.fuzzer.lifting.stake_share import compute_stake_share
+from forkhunt.fuzzer.script_stages import create_script_stages
 from forkhunt.model.scenario_codec import decode_scenario
 from forkhunt.model.work import ExploreRequest, ExploreResult
+from forkhunt.triage.unit_result import UnitResultBuilder
 
 UNIT_EVENT_COUNT = 1_000_000
 

@@ -138,8 +138,15 @@ def test_voting_bug_gives_a_report_and_a_fork(build_clients, load_engine, clean_
     scenario = stages.lift_leads()
     assert simulator.run(scenario).divergences
     assert not clean_simulator.run(scenario).divergences
-    assert compute_stake_share(simulator.protocol, scenario, [client]) < 0.05
     assert stages.builder.create_statistics().scenario_count == 0
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_lifted_fork_needs_little_stake(build_clients, load_engine, seed):
+    stages = Stages(load_engine(build_clients(["lock-round-zero"])).simulator, seed)
+    stages.add_script(item("proposal"), item("votes"), item("next_round"), item("proposal", slot=1))
+    assert stages.run_until(stages.lifting, lambda: stages.builder.new_hits, 2_000_000)
+    assert compute_stake_share(stages.simulator.protocol, stages.builder.new_hits[0].scenario, ["go"]) == 0.01
 
 
 def test_compared_constant_is_found_and_transplanted(build_clients, load_engine):

@@ -58,7 +58,7 @@ def create_script_stages(request: ExploreRequest, counter: RunCounter) -> Script
     """Return the stages, if the strategy, the plug-in and the builds allow them."""
     is_allowed = request.options.strategy == "guided" and request.event_budget >= _MIN_EVENT_BUDGET
     scripting = get_scripting(counter.simulator) if is_allowed else None
-    return scripting and ScriptStages(request, counter, scripting)
+    return ScriptStages(request, counter, scripting) if scripting else None
 
 
 def add_script_stages(weights: dict[Stage, float], scripts: ScriptStages) -> None:

@@ -204,6 +204,10 @@ class LiftingStage:
         minimize_script(grammar, best.script, lambda script: try_script(script, placement))
         minimal, placement = best.script, placement._replace(helper=placement.reference)
         for _ in range(_STAKE_VARIANT_COUNT * (measure_share(best) > _MINIMAL_STAKE_SHARE)):
-            if try_script(self._scripting.adapt_script(self._sampler, minimal, is_minimal_stake=True), placement):
+            # Minimization can have removed operations that only other stakes need.
+            parent = self._random.choice((minimal, trial.script))
+            if try_script(
+                self._scripting.adapt_script(self._sampler, parent, is_minimal_stake=True), placement
+            ):
                 break
         return best
