@@ -207,7 +207,7 @@ def measure_analysis(workload: Workload) -> Measurement:
     minimal = decode_scenario(analysis.minimized.scenario, simulator.protocol)
     atoms = list(list_atoms(minimal))
     result = simulator.run(workload.witness)
-    expected = analyze_hit(simulator, Hit(workload.witness, result, result.divergences[0]), ())[0].cause
+    expected = analyze_hit(simulator, Hit(workload.witness, result, result.divergences[0]), ()).cause
     checks = {
         "height": is_diverging(simulator, minimal, atoms) and analysis.minimized.height == HEIGHT,
         # Only one bug is planted, so the cause is the same if clean builds agree.

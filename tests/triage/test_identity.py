@@ -63,11 +63,11 @@ def test_feed_item_of_version_1_is_migrated(key, is_fork, behavior):
 @pytest.mark.parametrize("path", VERSION_1_BUNDLES, ids=lambda path: path.stem)
 def test_cause_of_version_1_matches_new_hits_and_keeps_its_json(path):
     bundle = read_bundle(path)
-    result = create_engine("nerova", bundle.builds).run_scenarios([bundle.minimized.scenario], [bundle.cause])
-    assert ([item.signature for item in result.duplicates], result.candidates) == (
-        [bundle.cause.signature],
-        (),
-    )
+    engine = create_engine("nerova", bundle.builds)
+    # A trigger is ambiguous evidence, so the hit is analyzed, and the finding gains evidence under its id.
+    (candidate,) = engine.run_scenarios([bundle.minimized.scenario], [bundle.cause]).candidates
+    cause = engine.analyze(candidate, [bundle.cause]).cause
+    assert (cause.signature, cause.is_exact) == (bundle.cause.signature, True)
     with zipfile.ZipFile(path) as archive:
         stored = json.loads(archive.read("manifest.json"))["cause"]
     assert stored.items() <= json.loads(json.dumps(wording.convert_cause(bundle.cause))).items()
@@ -76,9 +76,11 @@ def test_cause_of_version_1_matches_new_hits_and_keeps_its_json(path):
 @pytest.mark.parametrize("path", VERSION_1_BUNDLES, ids=lambda path: path.stem)
 def test_rewording_changes_the_summary_but_not_the_signature(path, monkeypatch):
     bundle = read_bundle(path)
+    engine = create_engine("nerova", bundle.builds)
+    expected_signature = engine.analyze(bundle.original, ()).cause.signature
     for name in ("format_behavior", "format_labels"):
         monkeypatch.setattr(wording, name, lambda _: "reworded")
     monkeypatch.setattr(wording, "format_trigger", lambda _: ["reworded"])
-    cause = create_engine("nerova", bundle.builds).analyze(bundle.original, ()).cause
+    cause = engine.analyze(bundle.original, ()).cause
     assert "reworded" in cause.summary
-    assert cause.signature == bundle.cause.signature
+    assert cause.signature == expected_signature

@@ -13,7 +13,7 @@ from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.admin.export import open_exporter
 from forkhunt.cluster.admin.text import format_finding, format_report
 from forkhunt.cluster.api import BuildSet, Decision, DecisionRequest
-from forkhunt.explain.wording import convert_cause
+from forkhunt.explain.wording import convert_cause, format_evidence
 from forkhunt.files.bundle import BUNDLE_SUFFIX
 
 app = typer.Typer()
@@ -57,6 +57,7 @@ def show_finding(
     split = zip(detail.minimized.values, detail.minimized.clients, strict=False)
     lines = [
         format_finding(detail.finding),
+        *(f"  {line}" for line in format_evidence(detail.cause)),
         f"signature: {detail.cause.signature}",
         f"deviation: {cause['deviation']}",
         f"trigger: {', '.join(cause['trigger']) or 'none'}",
@@ -65,7 +66,11 @@ def show_finding(
         f"replayed by: {', '.join(detail.confirmed_by)}",
         *map(_format_decision, detail.decisions),
     ]
-    output.print_result(msgspec.to_builtins(detail) | {"cause": cause}, "\n".join(lines), as_json)
+    output.print_result(
+        msgspec.to_builtins(detail) | {"cause": cause, "locations": detail.finding.locations},
+        "\n".join(lines),
+        as_json,
+    )
 
 
 @app.command("export")

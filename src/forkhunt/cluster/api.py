@@ -12,6 +12,7 @@ from forkhunt.cluster.timeline import Bucket
 from forkhunt.model.build import Build, RuntimeName
 from forkhunt.model.campaign import MAX_DURATION_S, MAX_SEED, GateOptions
 from forkhunt.model.coverage import CodeSet
+from forkhunt.model.evidence import CauseLocation
 from forkhunt.model.finding import Cause, Report, ReportKind, Reproduction
 from forkhunt.model.scenario import Record
 from forkhunt.model.work import SearchOptions, Statistics
@@ -213,6 +214,8 @@ class Finding(Struct):
     merged_into: str | None
     status: FindingStatus | None
     first_hit_cpu_seconds: float | None
+    locations: tuple[CauseLocation, ...] = ()
+    stake_share: float | None = None
 
 
 class FindingPage(Struct):

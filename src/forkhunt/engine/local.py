@@ -6,7 +6,7 @@ from typing import Final
 from msgspec import structs
 
 from forkhunt.explain.replay import format_fix_reasons
-from forkhunt.explain.wording import add_report_message, format_nondeterminism, format_summary
+from forkhunt.explain.wording import add_report_message, add_summary, format_nondeterminism
 from forkhunt.files.plugins import load_protocol
 from forkhunt.fuzzer.assisting_stages import create_assisting_stages
 from forkhunt.fuzzer.loop import ClusterStage, measure_progress, run_stages
@@ -21,8 +21,7 @@ from forkhunt.observers.leaders import observe_leaders
 from forkhunt.simulator.result import Hit
 from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator, create_simulator
 from forkhunt.triage import reproduction as replays
-from forkhunt.triage import tuning
-from forkhunt.triage.analysis import analyze_hit
+from forkhunt.triage.analysis import analyze_hit, localize_cause
 from forkhunt.triage.fix_verification import FixVerifier
 from forkhunt.triage.inputs.replay import apply_recorded_inputs
 from forkhunt.triage.minimize.reports import minimize_report
@@ -58,9 +57,7 @@ class LocalEngine:
             add_script_stages(stages, scripts)
         spent_share = run_stages(stages, request, builder)
         self.stage_cpu_seconds = scripts.cpu_seconds if scripts else {}
-        for is_fork, probability in tuning.PROMOTION_PROBABILITIES:
-            if stage.search.random.random() < probability * spent_share:
-                builder.promote_ambiguous_hit(stage.search.random, is_fork=is_fork)
+        builder.promote_ambiguous_sample(stage.search.random, spent_share)
         corpus = (*stage.search.corpus.new_entries, *(scripts.store.new_entries if scripts else ()))
         result = structs.replace(_create_result(builder), corpus=corpus, audit_samples=stage.audit_samples)
         return structs.replace(result, coverage=self.coverage.take_coverage())
@@ -83,11 +80,8 @@ class LocalEngine:
         divergence = replays.find_divergence(result, candidate)
         if divergence is None or not replays.is_reproduced(result, candidate):
             return work.Analysis(report=_report_nondeterminism(simulator, scenario))
-        analysis, primary_cause = analyze_hit(simulator, Hit(scenario, result, divergence), known_causes)
-        summary = primary_cause.summary or format_summary(primary_cause)
-        return structs.replace(
-            analysis, cause=analysis.cause and structs.replace(analysis.cause, summary=summary)
-        )
+        analysis = analyze_hit(simulator, Hit(scenario, result, divergence), known_causes)
+        return structs.replace(analysis, cause=analysis.cause and add_summary(analysis.cause))
 
     def confirm(self, reproduction: Reproduction, replay_count: int) -> work.Confirmation:
         """Replay `reproduction`, from its recorded inputs. The caller provides the fresh process."""
@@ -122,8 +116,13 @@ class LocalEngine:
             replays.attach_inputs(self.simulator, result.duplicates[0].sample) if result.duplicates else None
         )
         reasons = () if reproduction else tuple(format_fix_reasons(check))
+        cause = check.cause
+        if cause and reproduction:
+            # Switch indexes and lines change with a rebuild. The signature stays.
+            simulator, _ = apply_recorded_inputs(self.simulator, reproduction.scenario, reproduction.inputs)
+            cause = localize_cause(simulator, check.builder.duplicate_hits[cause.signature][0], cause)
         return work.RecheckResult(
-            result.statistics, reproduction, result.candidates, result.reports, check.cause, reasons
+            result.statistics, reproduction, result.candidates, result.reports, cause, reasons
         )
 
     def rerun(self, request: work.RerunRequest) -> work.ExploreResult:

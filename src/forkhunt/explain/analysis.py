@@ -12,7 +12,7 @@ from forkhunt.explain.outcome import convert_result, format_divergence, format_r
 from forkhunt.explain.rules import format_cluster, format_rules
 from forkhunt.explain.steps import RecordDecoder
 from forkhunt.explain.timeline import Event, TimelineRecorder
-from forkhunt.explain.wording import convert_cause, convert_deviation, format_behavior
+from forkhunt.explain.wording import convert_cause, convert_deviation, format_behavior, format_evidence
 from forkhunt.model import abi
 from forkhunt.model.formatter import format_nodes
 from forkhunt.model.scenario_codec import format_scenario
@@ -139,6 +139,7 @@ def convert_explanation(opened: OpenBundle, explanation: Explanation) -> dict[st
     return convert_result(explanation.result, explanation.divergence) | {
         "finding_id": bundle.finding_id,
         "cause": bundle.cause and convert_cause(bundle.cause),
+        "locations": bundle.cause.locations if bundle.cause else (),
         "report": report and {"kind": report.kind, "client": report.client, "message": report.message},
         "minimized": opened.is_minimized,
         "scenario": format_scenario(opened.scenario),
@@ -229,7 +230,10 @@ def _format_heading(opened: OpenBundle) -> Section:
         return Section(
             "This bundle is not minimized; `forkhunt minimize` shrinks it and names its cause.", []
         )
-    return Section(f"{bundle.finding_id or bundle.cause.signature}: {bundle.cause.summary}", [])
+    return Section(
+        f"{bundle.finding_id or bundle.cause.signature}: {bundle.cause.summary}",
+        format_evidence(bundle.cause),
+    )
 
 
 def _format_difference(difference: Difference) -> Section:

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from itertools import zip_longest
 from typing import Any, Final
 
-from forkhunt.explain.wording import format_equivocation, format_labels
+from forkhunt.explain.wording import format_equivocation, format_evidence, format_labels
 from forkhunt.files.bundle import Bundle
 from forkhunt.model.formatter import format_indexes, format_nodes
 from forkhunt.model.protocol import Protocol
@@ -125,6 +125,7 @@ def describe_minimization(bundle: Bundle, protocol: Protocol) -> tuple[dict[str,
             f"{summary}\nHeight {minimized.height}: {original.atom_count} atoms and {original.event_count} "
         )
         text += f"events, minimized to {minimized.atom_count} and {minimized.event_count}."
+        text += "".join(f"\n  {line}" for line in format_evidence(cause))
     else:
         assert report and report.minimized_scenario  # `minimize_bundle` guarantees it.
         summary, scenarios = report.message.partition("\n")[0], (report.scenario, report.minimized_scenario)
@@ -134,5 +135,7 @@ def describe_minimization(bundle: Bundle, protocol: Protocol) -> tuple[dict[str,
         "height": minimized and minimized.height,
         "signature": cause and cause.signature,
         "summary": summary,
+        "locations": cause.locations if cause else (),
+        "stake_share": cause and cause.stake_share,
     }
     return output | {"atom_count": atom_counts[0], "minimized_atom_count": atom_counts[1]}, text

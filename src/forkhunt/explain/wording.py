@@ -8,6 +8,7 @@ import msgspec
 from msgspec import structs
 
 from forkhunt.model.behavior import Behavior, BehaviorKind, Deviation
+from forkhunt.model.evidence import CauseLocation
 from forkhunt.model.finding import Cause, Report
 from forkhunt.model.triggers import Trigger
 from forkhunt.simulator.oracle import Finalization
@@ -17,6 +18,7 @@ if TYPE_CHECKING:
     from forkhunt.simulator.trace import TraceStep
     from forkhunt.triage.reports import ObservedReport
 
+MAX_SUMMARY_LENGTH: Final = 100
 _PREDICATES: Final[dict[BehaviorKind, str]] = {
     "different_value": "finalizes {}",
     "unjustified_value": "finalizes without evidence on {}",
@@ -44,18 +46,51 @@ def format_trigger(trigger: Trigger) -> list[str]:
 
 
 def format_summary(cause: Cause) -> str:
-    """Describe `cause` in one line."""
+    """Describe `cause` in one line of at most `MAX_SUMMARY_LENGTH` characters."""
     predicate = (
         format_behavior(cause.behavior) if cause.is_fork else f"computes {format_labels(cause.behavior)}"
     )
-    conditions = f", given: {'; '.join(format_trigger(cause.trigger))}" if cause.trigger else ""
-    return f"{' and '.join(cause.clients) or 'every build'} {predicate}{conditions}"
+    if cause.evidence and cause.evidence.kind == "storage":
+        predicate = (
+            f"writes its files differently, and {'forks' if cause.is_fork else predicate} after a restart"
+        )
+    detail = cause.locations[0].function if cause.locations else "; ".join(format_trigger(cause.trigger))
+    suffix = f" ({_shorten_text(detail, MAX_SUMMARY_LENGTH // 2)})" if detail else ""
+    statement = f"{' and '.join(cause.clients) or 'every build'}: {predicate}"
+    return _shorten_text(statement, MAX_SUMMARY_LENGTH - len(suffix)) + suffix
+
+
+def _shorten_text(text: str, length: int) -> str:
+    return text if len(text) <= length else f"{text[: length - 3]}..."
+
+
+def add_summary(cause: Cause) -> Cause:
+    """Return `cause` with a summary, unless it has that of a known cause."""
+    return structs.replace(cause, summary=cause.summary or format_summary(cause))
+
+
+def format_location(location: CauseLocation) -> str:
+    """Describe `location` and how sure it is."""
+    position = ":".join(str(part) for part in (location.file, location.line) if part)
+    note = "does what the suspect does not; " * location.is_reference + f"{location.confidence} confidence"
+    return f"{location.client}: {location.function}{f' at {position}' if position else ''} ({note})"
+
+
+def format_evidence(cause: Cause) -> list[str]:
+    """Return a line for each location of `cause`, and for a fork one on the stake that it needed."""
+    lines = list(map(format_location, cause.locations))
+    if cause.stake_share is not None:
+        names = " and ".join(cause.clients)
+        lines.append(
+            f"Honest nodes of {names} hold {cause.stake_share:.0%} of the stake in the minimized fork."
+        )
+    return lines
 
 
 def convert_cause(cause: Cause) -> dict[str, Any]:
     """Return the JSON object for `cause`, whose `deviation` and `trigger` are text."""
     deviation = format_behavior(cause.behavior) if cause.is_fork else format_labels(cause.behavior)
-    fields: dict[str, Any] = msgspec.to_builtins(cause)
+    fields: dict[str, Any] = msgspec.to_builtins(structs.replace(cause, evidence=None))
     return fields | {"deviation": deviation, "trigger": format_trigger(cause.trigger)}
 
 

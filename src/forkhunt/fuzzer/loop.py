@@ -7,7 +7,7 @@ from collections.abc import Callable, Mapping, Sequence
 from forkhunt.fuzzer.corpus import Corpus
 from forkhunt.fuzzer.run_counter import RunCounter
 from forkhunt.fuzzer.search import Search
-from forkhunt.fuzzer.steering import Steering
+from forkhunt.fuzzer.steering import choose_retry
 from forkhunt.model.behavior import Deviation
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import encode_scenario
@@ -44,22 +44,19 @@ class ClusterStage:
         self.on_deviations: Callable[[Sequence[Deviation]], None] = lambda _deviations: None
         self.audit_samples: tuple[AuditSample, ...] = ()
         self._counter = counter
-        self._steering = Steering(self.search.random, counter.simulator.protocol, request.known)
         self._retry: Scenario | None = None
 
     def run_iteration(self) -> None:
         """Run one scenario."""
-        search, steering = self.search, self._steering
-        scenario = self._retry or steering.choose_scenario(search.choose_scenario)
+        search = self.search
+        scenario = self._retry or search.choose_scenario()
         result = search.run_scenario(scenario)
         causes = self._counter.add_run(scenario, result, is_unique=True, is_small=self.is_small)
         self.on_deviations(result.deviations)
         for cause in causes:
             search.record_divergence(cause)
-            if cause is not None:
-                steering.record_hit(cause)
         self._retry = (
-            steering.choose_retry(scenario, causes[0], result.divergences[0].height) if causes else None
+            choose_retry(search.random, scenario, causes[0], result.divergences[0].height) if causes else None
         )
         if not self.audit_samples:
             self.audit_samples = (

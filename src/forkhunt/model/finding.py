@@ -1,10 +1,11 @@
 """What a run, and the triage of it, can establish."""
 
-from typing import Final, Literal
+from typing import Literal
 
 from msgspec import field, structs
 
 from forkhunt.model.behavior import Behavior
+from forkhunt.model.evidence import CauseLocation, Evidence
 from forkhunt.model.identity import decode_behavior, decode_trigger
 from forkhunt.model.scenario import Record
 from forkhunt.model.triggers import Trigger
@@ -12,8 +13,6 @@ from forkhunt.model.triggers import Trigger
 ReportKind = Literal[
     "stall", "lag", "client_failure", "self_contradiction", "nondeterminism", "deviation", "equivocation"
 ]
-# A trigger that needs no coincidence can still miss some probes, which also vary its payloads.
-SUFFICIENT_HIT_RATE: Final = 0.7
 
 
 class Reproduction(Record):
@@ -38,11 +37,11 @@ class Reproduction(Record):
 class Cause(Record):
     """Why a divergence happens. Findings with equal `signature` are one finding.
 
-    `clients` are the suspected client names (empty: unattributed), `behavior` is how they first
-    behaved differently on equal inputs, and `trigger` lists the scenario features that it needs.
-    In a fork the nodes decided differently; otherwise they executed one decision differently.
-    `hit_rate` is the share of varied contexts in which the trigger diverges. One signature can have
-    several triggers. `summary` is only for display, and is empty until the engine adds it.
+    `clients` are the suspected client names (empty: unattributed), `behavior` is how they behaved
+    differently on equal inputs, and `trigger` lists the features of the minimized scenario. In a fork the
+    nodes decided differently, and `clients` held `stake_share` of the stake; otherwise they executed one
+    decision differently. One signature can have several causes, each with the `evidence` of one analysis.
+    `locations` has the best first. `summary` is only for display, and is empty until the engine adds it.
     """
 
     signature: str
@@ -51,6 +50,10 @@ class Cause(Record):
     behavior: Behavior = Behavior("fork")
     trigger: Trigger = field(default=Trigger(), name="conditions")
     is_fork: bool = False
+    evidence: Evidence | None = None
+    locations: tuple[CauseLocation, ...] = ()
+    stake_share: float | None = None
+    # Only stored causes have this, and nothing reads it.
     hit_rate: float = 0.0
     # How version 1 stored `behavior` and `trigger`. Both are None after construction.
     behavior_key: str | None = field(default=None, name="deviation")
@@ -65,9 +68,9 @@ class Cause(Record):
         structs.force_setattr(self, "trigger_keys", None)
 
     @property
-    def is_sufficient(self) -> bool:
-        """Whether the trigger alone makes the clients execute differently, with no coincidence."""
-        return not self.is_fork and self.hit_rate > SUFFICIENT_HIT_RATE
+    def is_exact(self) -> bool:
+        """Whether an intervention removes the fault and changes next to nothing else."""
+        return self.evidence is not None and self.evidence.is_exact
 
 
 class Report(Record):

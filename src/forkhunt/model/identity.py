@@ -56,7 +56,11 @@ def decode_trigger(keys: Sequence[str]) -> Trigger:
     return Trigger(tuple(header), tuple(sorted(rules)))
 
 
-def compute_signature(clients: tuple[str, ...], behavior: Behavior, trigger: Trigger, is_fork: bool) -> str:
-    """Return the signature of a cause."""
-    keys = clients, encode_behavior(behavior, is_execution=not is_fork), encode_trigger(trigger)
+def hash_keys(*keys: object) -> str:
+    """Return the signature of `keys`, which are strings and tuples of strings."""
     return hashlib.sha256(repr(keys).encode()).hexdigest()[:16]
+
+
+def compute_signature(clients: tuple[str, ...], behavior: Behavior, trigger: Trigger, is_fork: bool) -> str:
+    """Return the signature of a cause without evidence from inside the builds."""
+    return hash_keys(clients, encode_behavior(behavior, is_execution=not is_fork), encode_trigger(trigger))

@@ -1,4 +1,4 @@
-"""Triggers: the scenario features that a cause needs, and their removal."""
+"""Triggers: the features of a minimized scenario. They identify causes that have no evidence."""
 
 from collections.abc import Sequence
 from typing import Final
@@ -64,50 +64,6 @@ def match_trigger(trigger: Trigger, features: PayloadFeatures) -> list[int] | No
             return None
         fewest = indexes if not fewest or len(indexes) < len(fewest) else fewest
     return fewest
-
-
-def is_part_of(trigger: Trigger, other: Trigger) -> bool:
-    """Test whether every scenario that has the trigger `other` also has `trigger`."""
-    features = PayloadFeatures(frozenset(other.header), dict(enumerate(map(frozenset, other.rules))))
-    return match_trigger(trigger, features) is not None
-
-
-def widen_trigger(trigger: Trigger, features: PayloadFeatures) -> Trigger:
-    """Return what `trigger` has in common with the `features` of another scenario of the same cause.
-
-    The minimizer replaces payloads by simpler ones, so its trigger need not match the hit that it came
-    from. The result is `trigger` itself unless some rule keeps at least half of its features.
-    """
-    kept = []
-    for needed in map(frozenset, trigger.rules):
-        common = max((needed & present for present in features.by_rule.values()), key=len, default=needed)
-        if 2 * len(common) >= len(needed) and common - _TRANSACTION:
-            kept.append(common)
-    header = features.header.intersection(trigger.header)
-    return create_trigger(PayloadFeatures(header, dict(enumerate(kept)))) if kept else trigger
-
-
-def compute_overlap(trigger: Trigger, features: PayloadFeatures) -> float:
-    """Return the share of the features of `trigger` that a scenario has, in any rules."""
-    needed = set(trigger.header).union(*trigger.rules) - _TRANSACTION
-    present = features.header.union(*features.by_rule.values())
-    return len(needed & present) / len(needed) if needed else 1.0
-
-
-def is_distinctive(trigger: Trigger) -> bool:
-    """Test whether `trigger` names more than a crash, which many unrelated bugs need."""
-    return bool(trigger.header) or not all(map(_CRASH.issuperset, trigger.rules))
-
-
-def is_self_contained(trigger: Trigger) -> bool:
-    """Test whether `trigger` names an input that can diverge alone: the moment of a crash is unnamed."""
-    return bool(trigger.rules) and all(map(_CRASH.isdisjoint, trigger.rules))
-
-
-def list_unrelated_rules(trigger: Trigger, features: PayloadFeatures) -> list[int]:
-    """Return the rules that have features, but none of those of `trigger`."""
-    needed = frozenset[str]().union(*trigger.rules)
-    return [index for index, present in features.by_rule.items() if present and needed.isdisjoint(present)]
 
 
 def remove_rules(scenario: Scenario, indexes: Sequence[int]) -> Scenario:

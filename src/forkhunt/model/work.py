@@ -130,8 +130,8 @@ class Analysis(Record):
     - `cause` alone: a duplicate of that known cause.
     - `report` alone: the candidate did not reproduce.
 
-    `candidates` are other divergences that the analysis uncovered. `has_new_trigger` says that no
-    known cause recognizes hits of this form yet.
+    `candidates` are other divergences that the analysis uncovered. With `has_new_trigger`, `cause`
+    has evidence or a trigger that no known cause has.
     """
 
     cause: Cause | None = None

@@ -51,6 +51,8 @@ class Simulator:
         self.runtimes = dict(sorted(runtimes.items()))
         self.client_names = tuple(self.runtimes)
         self._workspace = _Workspace()
+        # Copies keep this, so it is the one with the plug-in itself and the plain runtimes.
+        self.origin: Simulator = self
 
     @property
     def executed_event_count(self) -> int:
@@ -61,6 +63,12 @@ class Simulator:
         """Return a simulator for `protocol` on the same builds. The two must not run at the same time."""
         simulator = copy(self)
         simulator.protocol = protocol
+        return simulator
+
+    def copy_with_runtimes(self, runtimes: Mapping[str, Runtime]) -> Self:
+        """Return a simulator in which `runtimes` replace those of their names, as `copy_with_protocol`."""
+        simulator = copy(self)
+        simulator.runtimes = {**self.runtimes, **runtimes}
         return simulator
 
     def run(

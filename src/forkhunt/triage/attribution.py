@@ -1,10 +1,10 @@
-"""Names the cause of a divergence: which clients deviate, how, and on what trigger.
+"""Names the cause of a divergence from outside the builds: which clients deviate, and how.
 
 Nodes that executed one decision differently are their own evidence. In a fork both sides can be
 correct while a third client voted wrongly, so shadow replay finds the faulty client.
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 
 from msgspec import structs
 
@@ -13,13 +13,19 @@ from forkhunt.model.finding import Cause
 from forkhunt.model.identity import compute_signature
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario
-from forkhunt.model.triggers import create_trigger, describe_scenario
+from forkhunt.model.triggers import Trigger, create_trigger, describe_scenario
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.observers.symptoms import Symptom, find_symptom, list_symptoms
 from forkhunt.simulator.oracle import Divergence, Side
+from forkhunt.simulator.result import Hit
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
-from forkhunt.triage.substitution import find_forking_clients, has_exact_shadows, replace_client
+from forkhunt.triage.substitution import (
+    find_forking_clients,
+    has_exact_shadows,
+    is_faulty_client,
+    replace_client,
+)
 
 
 def truncate_scenario(scenario: Scenario, height: int) -> Scenario:
@@ -42,17 +48,6 @@ def group_deviations(deviations: Iterable[Deviation], height: int) -> list[list[
     return list(groups.values())
 
 
-def is_new_deviation(deviation: Deviation, known_causes: Iterable[Cause]) -> bool:
-    """Test whether `deviation` is a vote or decision of a minority that none of `known_causes` describes."""
-    behaviors = {cause.behavior for cause in known_causes if cause.clients == (deviation.client,)}
-    return deviation.is_minority and deviation.is_decisive and behaviors.isdisjoint(list_behaviors(deviation))
-
-
-def list_behaviors(deviation: Deviation) -> tuple[Behavior, Behavior]:
-    """Return the behaviors of the causes that can explain `deviation`: a restart may be incidental."""
-    return deviation.behavior, deviation.behavior.clear_restart()
-
-
 def is_causal(
     simulator: Simulator, scenario: Scenario, height: int, symptom: Symptom, group: list[Deviation]
 ) -> bool:
@@ -66,19 +61,15 @@ def is_causal(
 
 
 def find_causal_deviation(
-    simulator: Simulator, scenario: Scenario, divergence: Divergence, known_causes: Collection[Cause] = ()
+    simulator: Simulator, scenario: Scenario, divergence: Divergence
 ) -> Deviation | None:
-    """Replay `scenario` with shadows, and return the deviation that substitution shows to matter.
-
-    Where a fork has several, one that `known_causes` lack comes first, or it would never be reported.
-    """
+    """Replay `scenario` with shadows, and return the deviation that substitution shows to matter."""
     scenario = truncate_scenario(scenario, divergence.height)
     symptom = list_symptoms(simulator.protocol, divergence)[0]
     groups = group_deviations(run_with_shadows(simulator, scenario).deviations, divergence.height)
     if symptom.is_fork:
         # Any change to an earlier or harmless output shifts the timing, which makes it look causal.
         groups = [group for group in groups if group[0].is_decisive] or groups
-        groups.sort(key=lambda group: not is_new_deviation(group[0], known_causes))
     else:
         groups.sort(key=lambda group: symptom.difference != group[0].behavior)
     if len(groups) > 1:
@@ -138,12 +129,6 @@ def create_cause(
     )
 
 
-def derive_execution_cause(simulator: Simulator, scenario: Scenario, divergence: Divergence) -> Cause:
-    """Return the cause of a difference in execution in the minimized `scenario`."""
-    symptom, names = _attribute_execution(simulator, scenario, divergence)
-    return create_cause(simulator.protocol, scenario, tuple(sorted(names)), symptom.difference, is_fork=False)
-
-
 def derive_plain_fork_cause(simulator: Simulator, scenario: Scenario) -> Cause:
     """Return the cause of a fork in which shadows show no deviation that matters."""
     # A shadow is not compared after its first differing vote, so one client can still be at fault.
@@ -153,3 +138,48 @@ def derive_plain_fork_cause(simulator: Simulator, scenario: Scenario) -> Cause:
         return create_cause(simulator.protocol, scenario, (), Behavior("fork"), is_fork=True)
     behavior = Behavior("fork" if clients else "mixed_fork")
     return create_cause(simulator.protocol, scenario, clients, behavior, is_fork=True)
+
+
+def derive_outside_cause(simulator: Simulator, minimal: Hit) -> Cause:
+    """Return the cause of `minimal` without evidence from inside the builds.
+
+    A trigger describes the input, and one bug has many. So it is kept only where there is no behavior.
+    """
+    scenario, _, divergence = minimal
+    is_fork = list_symptoms(simulator.protocol, divergence)[0].is_fork
+    if not is_fork:
+        symptom, names = _attribute_execution(simulator, scenario, divergence)
+        clients, behavior = tuple(sorted(names)), symptom.difference
+    elif (
+        (deviation := find_causal_deviation(simulator, scenario, divergence))
+        and len(deviation.clients) <= len(deviation.other_clients)
+        and is_faulty_client(simulator, scenario, deviation.client)
+    ):
+        clients, behavior = (deviation.client,), deviation.behavior.clear_restart()
+    else:
+        return derive_plain_fork_cause(simulator, scenario)
+    return Cause(
+        compute_signature(clients, behavior, Trigger(), is_fork), "", clients, behavior, is_fork=is_fork
+    )
+
+
+def find_behavior(simulator: Simulator, minimal: Hit, client: str) -> Behavior:
+    """Return how `client`, which is at fault in `minimal`, behaves differently."""
+    symptoms = list_symptoms(simulator.protocol, minimal.divergence)
+    if not symptoms[0].is_fork:
+        return next((each for each in symptoms if client in each.side.clients), symptoms[0]).difference
+    deviations = run_with_shadows(simulator, minimal.scenario).deviations
+    own = (each for each in deviations if each.client == client and each.is_consensus)
+    groups = group_deviations(own, minimal.divergence.height)
+    return groups[0][0].behavior if groups else Behavior("fork")
+
+
+def add_stake_share(simulator: Simulator, minimal: Hit, cause: Cause) -> Cause:
+    """Return `cause`, if it is a fork's, with the share of the initial stake that its honest nodes hold."""
+    if not cause.is_fork or not cause.clients:
+        return cause
+    scenario = minimal.scenario
+    weights = simulator.protocol.get_initial_weights(scenario)
+    honest = (node for node in range(len(weights)) if node not in scenario.byzantine)
+    stake = sum(weights[node] for node in honest if scenario.clients[node] in cause.clients)
+    return structs.replace(cause, stake_share=round(stake / max(1, sum(weights)), 4))

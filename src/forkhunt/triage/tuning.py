@@ -2,31 +2,48 @@
 
 from typing import Final
 
-# Hit rates.
-# Enough probes to tell a trigger that always diverges from one that diverges half of the time.
-PROBE_COUNT: Final = 30
-# A mutation can remove the trigger, and such a variant is no probe.
-MAX_PROBE_ATTEMPTS: Final = 150
-# Probes keep the minimal scenario's crashes and nodes, so they overrate a trigger that depends on those.
-# This cap is below `SUFFICIENT_HIT_RATE`.
-MAX_INCOMPLETE_HIT_RATE: Final = 0.5
-# A widened trigger is an estimate, so it never counts as sufficient.
-WIDENED_HIT_RATE: Final = 0.15
-# A trigger that diverges less often than this needs a coincidence, which a simplification rarely creates.
-MAX_COINCIDENCE_RATE: Final = 0.2
-# A hit with more than this share of a trigger's features may have that cause, so it may gain the rest.
-MAX_UNRELATED_OVERLAP: Final = 0.5
+# Passing tapes, on which interventions are validated. These scenarios give about 900, in 3 core-seconds.
+BASELINE_SCENARIO_COUNT: Final = 250
+TAPES_PER_SCENARIO: Final = 2
+MAX_PASSING_STEP_COUNT: Final = 400
+# Enough to tell the outputs that the builds share from those that are free.
+CALIBRATION_SCENARIO_COUNT: Final = 6
+
+# Interventions. The fuel of a step lies between these limits, which end the endless loops that they cause.
+MIN_STEP_FUEL: Final = 1 << 19
+MAX_STEP_FUEL: Final = 1 << 26
+# One that changes more passing tapes forces a decision that many bugs can get wrong.
+MAX_BROKEN_COUNT: Final = 70
+# Each costs a replay for every hit of an unknown cause.
+MAX_KEPT_INTERVENTIONS: Final = 8
+
+# Features: the sites that a minimized hit reaches. One that no passing tape reaches has the highest weight.
+MAX_FEATURE_WEIGHT: Final = 100
+MIN_FEATURE_WEIGHT: Final = 3
+MAX_FEATURE_COUNT: Final = 64
+# Runs that lack one rule of a minimized scenario show which sites the bug does not need.
+MAX_NEAR_RUN_COUNT: Final = 8
+# A hit that reaches this share of a cause's features is its ambiguous duplicate.
+MIN_CONTAINED_SHARE: Final = 0.9
+# Minimizing any other hit must not add more than this share, or it can slip to that cause.
+MAX_GAINED_SHARE: Final = 0.1
+# A minimized hit that is this similar to a cause without an exact intervention gets no search of its own.
+MIN_UNSEARCHED_SIMILARITY: Final = 0.5
+
+# Locations.
+MAX_LOCATION_COUNT: Final = 5
+MAX_COUNTERPART_COUNT: Final = 4
 
 # Attribution and duplicates. Each test of a deviation takes a run for each other client.
 MAX_SUBSTITUTIONS: Final = 6
-MAX_TESTED_DEVIATIONS: Final = 2
 # Another client draws other timeouts and thread schedules, so one run without a divergence shows little.
 SUBSTITUTION_SEED_COUNT: Final = 32
-# Nodes of one client on one side mostly behave alike, so only this many get shadows.
+# Nodes of one client on one side mostly behave alike, so only this many are compared.
 SAMPLED_NODE_COUNT: Final = 2
-# (is_fork, probability that a full unit sends one such ambiguous duplicate to analysis). A fork's analysis
-# costs about a fifth of a unit, and that of a difference in execution a twentieth.
-PROMOTION_PROBABILITIES: Final = ((True, 0.6), (False, 1.0), (False, 0.5))
+# A full unit sends an ambiguous duplicate of a cause with n analyses to another with probability
+# (SCALE / (SCALE + n)) ** EXPONENT. So analyses never end, but their share of the CPU falls.
+PROMOTION_SCALE: Final = 4
+PROMOTION_EXPONENT: Final = 3
 # A work unit tests each kind of deviation this often, since most that fail once fail for the same reason.
 MAX_CONFIRMATION_ATTEMPTS: Final = 3
 # A search around a finding starts with runs that change only the seed, since a rebuild can just move a race.

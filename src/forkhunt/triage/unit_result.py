@@ -1,5 +1,6 @@
 """Accumulates the runs of one work unit into its result."""
 
+from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from random import Random
@@ -11,7 +12,8 @@ from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.work import DuplicateHits
 from forkhunt.simulator.result import Hit, RunResult
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.triage.duplicates import match_known_cause
+from forkhunt.triage import tuning
+from forkhunt.triage.duplicates import DuplicateFinder
 from forkhunt.triage.reports import ReportCollector, add_deviations
 from forkhunt.triage.reproduction import attach_inputs, create_reproduction
 
@@ -23,7 +25,8 @@ class UnitResultBuilder(RunCounter):
         self, simulator: Simulator, known_causes: Sequence[Cause], known_reports: Iterable[KnownReport] = ()
     ) -> None:
         super().__init__(simulator)
-        self._known_causes = known_causes
+        self._finder = DuplicateFinder(simulator, known_causes)
+        self._analysis_counts = Counter(cause.signature for cause in known_causes)
         self.collector = ReportCollector(simulator, known_reports)
         # The records of `new_hits`.
         self.candidates: list[Reproduction] = []
@@ -56,17 +59,17 @@ class UnitResultBuilder(RunCounter):
         """Count `hit` under `cause`."""
         self.duplicate_hits.setdefault(cause.signature, []).append(hit)
 
-    def promote_ambiguous_hit(self, random: Random, *, is_fork: bool) -> None:
-        """Make one duplicate a candidate instead: its evidence could also fit another, rarer bug."""
-        ambiguous = [(cause, hit) for cause, hit in self._ambiguous_hits if cause.is_fork == is_fork]
-        if not ambiguous:
-            return
-        # Each cause is equally likely, however many hits it has, and short runs are cheap to analyze.
-        weights = [
-            1 / (len(self.duplicate_hits[cause.signature]) * hit.result.event_count)
-            for cause, hit in ambiguous
-        ]
-        self._promote_hit(*random.choices(ambiguous, weights)[0])
+    def promote_ambiguous_sample(self, random: Random, unit_share: float) -> None:
+        """Make some ambiguous duplicates candidates instead: their evidence could also fit a rarer bug."""
+        for signature in dict.fromkeys(cause.signature for cause, _ in list(self._ambiguous_hits)):
+            rate = tuning.PROMOTION_SCALE / (tuning.PROMOTION_SCALE + self._analysis_counts[signature])
+            if random.random() < unit_share * rate**tuning.PROMOTION_EXPONENT:
+                ambiguous = [
+                    (cause, hit) for cause, hit in self._ambiguous_hits if cause.signature == signature
+                ]
+                # Short runs are cheap to analyze.
+                weights = [1 / hit.result.event_count for _, hit in ambiguous]
+                self._promote_hit(*random.choices(ambiguous, weights)[0])
 
     def promote_ambiguous_hits(self) -> None:
         """Make every ambiguous duplicate a candidate instead."""
@@ -88,16 +91,13 @@ class UnitResultBuilder(RunCounter):
         )
 
     def _add_hit(self, hit: Hit) -> Cause | None:
-        cause, _, is_ambiguous = match_known_cause(
-            self.simulator, hit.scenario, hit.divergence, self._known_causes, self.duplicate_hits
-        )
-        if cause is None:
+        if (match := self._finder.match_hit(self.simulator, hit)) is None:
             self._add_candidate(hit)
-        else:
-            self.add_duplicate(cause, hit)
-            if is_ambiguous:
-                self._ambiguous_hits.append((cause, hit))
-        return cause
+            return None
+        self.add_duplicate(match.cause, hit)
+        if match.is_ambiguous:
+            self._ambiguous_hits.append((match.cause, hit))
+        return match.cause
 
     def _add_candidate(self, hit: Hit) -> None:
         self.new_hits.append(hit)

@@ -29,12 +29,7 @@ def _validate_merge(state: CoordinatorState, source: str, target: str) -> str:
         views.get_finding(state, finding, None)
     if current := views.get_merge_target(state, source):
         raise RequestError(409, f"{source} is already merged into {current}")
-    ancestors: list[str] = []
-    ancestor: str | None = target
-    while ancestor and ancestor not in ancestors:
-        ancestors.append(ancestor)
-        ancestor = views.get_merge_target(state, ancestor)
-    if source in ancestors:
+    if source in views.list_merge_chain(state, target):
         raise RequestError(409, f"merging {source} into {target} would form a cycle")
     return target
 

@@ -8,7 +8,7 @@ from msgspec import structs
 
 from forkhunt.cluster import records
 from forkhunt.cluster.api import compute_id
-from forkhunt.cluster.coordinator import reruns, tuning
+from forkhunt.cluster.coordinator import grouping, reruns, tuning
 from forkhunt.cluster.coordinator.coverage import find_new_coverage
 from forkhunt.cluster.coordinator.findings import count_confirmations
 from forkhunt.cluster.coordinator.log import ReplicatedLog
@@ -37,6 +37,7 @@ from forkhunt.cluster.tasks import (
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.serving import TokenBucket
 from forkhunt.model.finding import Cause, Report, Reproduction
+from forkhunt.model.grouping import assign_signature
 from forkhunt.model.work import (
     Analysis,
     AuditSample,
@@ -75,6 +76,12 @@ class ResultRecorder:
         await self._log.save_records()
         if isinstance(task, ConfirmTask) and save_confirmed_occurrences(self._log, self._state):
             await self._log.save_records()
+        if isinstance(task, ConfirmTask | AnalyzeTask):
+            merges = grouping.list_new_merges(self._state, self._state.builds[task.build_set])
+            for merge in merges:
+                self._log.append_record(records.DecisionMade(merge))
+            if merges:
+                await self._log.save_records()
 
 
 def save_confirmed_occurrences(log: ReplicatedLog, state: CoordinatorState) -> bool:
@@ -215,12 +222,11 @@ class _SubmissionWriter:
             )
             return
         if analysis.minimized:
-            if (
-                analysis.has_new_trigger
-                and self._count_hits(analysis.cause.signature, 0) in self._builds.saved
-            ):
-                self._log.append_record(records.TriggerLearned(self._builds.id, analysis.cause))
-            self._add_occurrence(analysis.cause, candidate, task.candidate, analysis.minimized, task.finder)
+            # Another worker can have analyzed the same bug meanwhile.
+            cause = assign_signature(analysis.cause, grouping.list_causes(self._state, self._builds))
+            if analysis.has_new_trigger and self._count_hits(cause.signature, 0) in self._builds.saved:
+                self._log.append_record(records.TriggerLearned(self._builds.id, cause))
+            self._add_occurrence(cause, candidate, task.candidate, analysis.minimized, task.finder)
             if task.rerun_of is None and analysis.minimized.scenario != candidate.scenario:
                 self._keep_hits([analysis.minimized.scenario])
         else:
@@ -273,7 +279,7 @@ class _SubmissionWriter:
         return task_id
 
     def _count_hits(self, signature: str, count: int) -> str:
-        finding = compute_id("finding", self._builds.build_set.protocol, signature)
+        finding = grouping.compute_finding_id(self._builds, signature)
         self._hits[finding] = self._hits.get(finding, 0) + count
         return finding
 

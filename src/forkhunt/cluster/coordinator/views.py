@@ -108,6 +108,8 @@ def describe_finding(
     """Return the list entry of a finding."""
     occurrence, finding = saved.occurrence, saved.occurrence.finding
     builds = state.builds[campaign.build_set if campaign else occurrence.build_set]
+    # Lines move with a rebuild, so those of the campaign's own builds come first.
+    cause = builds.causes.get(finding, occurrence.cause)
     return Finding(
         id=finding,
         signature=occurrence.cause.signature,
@@ -120,6 +122,8 @@ def describe_finding(
         merged_into=get_merge_target(state, finding),
         status=get_finding_status(state, builds, finding) if campaign else None,
         first_hit_cpu_seconds=builds.first_hit_cpu_seconds.get(finding),
+        locations=cause.locations,
+        stake_share=occurrence.cause.stake_share,
     )
 
 
@@ -127,6 +131,14 @@ def get_merge_target(state: CoordinatorState, finding: str) -> str | None:
     """Return the finding that `finding` is merged into. Of concurrent merges, the lowest id counts."""
     merges = state.merges.get(finding)
     return merges[min(merges)] if merges else None
+
+
+def list_merge_chain(state: CoordinatorState, finding: str) -> list[str]:
+    """Return `finding`, the finding that it is merged into, and so on."""
+    chain = [finding]
+    while (target := get_merge_target(state, chain[-1])) and target not in chain:
+        chain.append(target)
+    return chain
 
 
 def list_decisions(state: CoordinatorState, finding: str) -> list[Decision]:

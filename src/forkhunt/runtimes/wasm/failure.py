@@ -46,7 +46,7 @@ def _make_printable(text: str) -> str:
     return "".join(character if character.isprintable() else "?" for character in text[:_LINE_LIMIT])
 
 
-def _take_trap(slot: Slot) -> wasmtime.Trap | None:
+def take_trap(slot: Slot) -> wasmtime.Trap | None:
     """Take ownership of what the failed call returned."""
     trap, error = slot.get_field(layout.TRAP), slot.get_field(layout.ERROR)
     slot.set_field(layout.TRAP, 0)
@@ -95,7 +95,7 @@ def _describe_cause(slot: Slot, trap_code: wasmtime.TrapCode | None, frames: lis
 
 def take_failure(slot: Slot, load_source_map: Callable[[], SourceMap | None]) -> str:
     """Describe the slot's failure and free its trap, so a slot's failure can be taken only once."""
-    trap = _take_trap(slot)
+    trap = take_trap(slot)
     frames = _list_frames(trap) if trap else []
     lines = [_describe_cause(slot, trap.trap_code if trap else None, frames)]
     log = slot.read_log(slot.get_field(layout.LOG_STEP_START)).decode(errors="replace")

@@ -13,7 +13,7 @@ from forkhunt.runtimes.wasm import layout
 from forkhunt.runtimes.wasm.callbacks import get_callback_address
 from forkhunt.runtimes.wasm.compiler import CompiledModule, load_module
 from forkhunt.runtimes.wasm.execution import boot_client, run_step
-from forkhunt.runtimes.wasm.failure import take_failure
+from forkhunt.runtimes.wasm.failure import take_failure, take_trap
 from forkhunt.runtimes.wasm.locations import SourceMap, load_rewritten_source_map
 from forkhunt.runtimes.wasm.mapping import NO_PAGEMAP, Image, get_pagemap_descriptor
 from forkhunt.runtimes.wasm.memory import RETAINED_GROWTH
@@ -78,6 +78,16 @@ class WasmInstance:
         self.get_failure()  # Frees the trap.
         self._runtime.release_slot(self._slot)
         del self._slot  # A second stop() must not put the slot in the pool twice.
+
+    def set_fuel_limit(self, fuel_limit: int) -> None:
+        """Limit each step to `fuel_limit`. It also holds for the later instances in this one's slot."""
+        self._slot.set_field(layout.STEP_FUEL, fuel_limit)
+
+    def discard(self) -> None:
+        """Stop without describing a failure, which takes milliseconds."""
+        take_trap(self._slot)
+        self._failure = "discarded"
+        self.stop()
 
 
 class WasmRuntime:

@@ -1,17 +1,13 @@
 """What a minimizer must preserve."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Collection
+from collections.abc import Callable
 
 from forkhunt.model.behavior import Deviation
-from forkhunt.model.finding import Cause
-from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario
-from forkhunt.model.triggers import compute_overlap, describe_scenario, match_trigger
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.observers.leaders import observe_leaders
 from forkhunt.observers.symptoms import find_symptom, list_symptoms
-from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.result import Hit, RunResult
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
@@ -26,27 +22,6 @@ def find_same_deviation(result: RunResult, expected: Deviation) -> Deviation | N
         if is_same and set(deviation.other_clients) >= set(expected.other_clients):
             return deviation
     return None
-
-
-def _introduces_cause(
-    protocol: Protocol, old: Scenario, new: Scenario, divergence: Divergence, known_causes: Collection[Cause]
-) -> bool:
-    """Test whether `new` may have `divergence` because of a known trigger that `old` mostly lacked."""
-    triggers = [
-        cause.trigger
-        for cause in known_causes
-        if not cause.is_fork
-        and cause.hit_rate > tuning.MAX_COINCIDENCE_RATE
-        and any(set(side.clients) <= set(cause.clients) for side in divergence.sides)
-    ]
-    if not triggers:
-        return False
-    old_features, new_features = describe_scenario(protocol, old), describe_scenario(protocol, new)
-    return any(
-        match_trigger(trigger, new_features) is not None
-        and compute_overlap(trigger, old_features) <= tuning.MAX_UNRELATED_OVERLAP
-        for trigger in triggers
-    )
 
 
 class Goal(ABC):
@@ -71,24 +46,38 @@ class Goal(ABC):
 
 
 class DivergenceGoal(Goal):
-    """The same symptom at the same height. All forks look alike, so one must keep its deviation too."""
+    """The same symptom at the same height, and the same fault.
 
-    def __init__(self, simulator: Simulator, hit: Hit, known_causes: Collection[Cause] = ()) -> None:
+    `has_fault` tests that from inside the builds. Without it, a fork must keep its deviation.
+    """
+
+    def __init__(
+        self,
+        simulator: Simulator,
+        hit: Hit,
+        has_fault: Callable[[Hit], bool] | None = None,
+        suspect: str | None = None,
+    ) -> None:
         super().__init__(simulator, hit.scenario, hit.result, hit.divergence.height)
-        self.divergence, self._known_causes = hit.divergence, known_causes
-        self._symptom = list_symptoms(simulator.protocol, hit.divergence)[0]
+        self.divergence, self._has_fault = hit.divergence, has_fault
+        symptoms = list_symptoms(simulator.protocol, hit.divergence)
+        own = (
+            each for each in symptoms if suspect in each.side.clients and each.is_fork == symptoms[0].is_fork
+        )
+        self._symptom = next(own, symptoms[0])
         self._deviation: Deviation | None = None
-        self._needs_deviation = self._symptom.is_fork
-        self.seed_count = tuning.FORK_SEED_COUNT if self._symptom.is_fork else 1
+        self._needs_deviation = self._symptom.is_fork and has_fault is None
+        if self._symptom.is_fork:
+            self.seed_count, self.suspect = tuning.FORK_SEED_COUNT, suspect
         # The last, and so the smallest, divergence of each other kind that a rejected scenario had.
         self.other_hits: dict[tuple[bool, tuple[str, ...]], Hit] = {}
 
-    def _keep_other_hits(self, scenario: Scenario, result: RunResult) -> None:
+    def _keep_other_hits(self, scenario: Scenario, result: RunResult, *, has_other_fault: bool) -> None:
         own = self._symptom
         for divergence in result.divergences:
             symptom = list_symptoms(self.simulator.protocol, divergence)[0]
             has_same_client = not set(symptom.side.clients).isdisjoint(own.side.clients)
-            if symptom.is_fork != own.is_fork or not (own.is_fork or has_same_client):
+            if has_other_fault or symptom.is_fork != own.is_fork or not (own.is_fork or has_same_client):
                 kind = symptom.is_fork, () if symptom.is_fork else symptom.side.clients
                 self.other_hits[kind] = Hit(scenario, result, divergence)
 
@@ -96,7 +85,7 @@ class DivergenceGoal(Goal):
         simulator = self.simulator
         if self._needs_deviation and not self.is_large:
             self._needs_deviation = False
-            deviation = find_causal_deviation(simulator, self.scenario, self.divergence, self._known_causes)
+            deviation = find_causal_deviation(simulator, self.scenario, self.divergence)
             if deviation is not None and deviation.is_decisive:
                 self._deviation, self.suspect = deviation, deviation.client
         if self.is_large and len(scenario.clients) == len(self.scenario.clients):
@@ -105,12 +94,12 @@ class DivergenceGoal(Goal):
         else:
             result = simulator.run(scenario, observers=[observe_leaders])
         divergence = find_symptom(simulator.protocol, result, self.height, self._symptom)
-        if divergence is None:
-            self._keep_other_hits(scenario, result)
+        # The test runs the scenario again, which would discard the checkpoints of a large one.
+        is_tested = result.event_count < tuning.LARGE_EVENT_COUNT
         if divergence is None or (
-            not self._symptom.is_fork
-            and _introduces_cause(simulator.protocol, self.scenario, scenario, divergence, self._known_causes)
+            is_tested and self._has_fault and not self._has_fault(Hit(scenario, result, divergence))
         ):
+            self._keep_other_hits(scenario, result, has_other_fault=divergence is not None)
             return False
         if self._deviation and not find_same_deviation(
             run_with_shadows(simulator, scenario), self._deviation
@@ -118,40 +107,3 @@ class DivergenceGoal(Goal):
             return False
         self.scenario, self.result, self.divergence = scenario, result, divergence
         return True
-
-
-class ExecutionGoal(Goal):
-    """Any difference in execution between the same clients, at any height."""
-
-    def __init__(self, simulator: Simulator, hit: Hit, known_causes: Collection[Cause]) -> None:
-        super().__init__(simulator, hit.scenario, hit.result, hit.divergence.height)
-        self.divergence, self._known_causes = hit.divergence, known_causes
-
-    def adopt_scenario(self, scenario: Scenario) -> bool:
-        protocol, result = self.simulator.protocol, self.simulator.run(scenario, observers=[observe_leaders])
-        for divergence in result.divergences[:1]:
-            splits = [{side.clients for side in each.sides} for each in (divergence, self.divergence)]
-            if splits[0] == splits[1] and not (
-                list_symptoms(protocol, divergence)[0].is_fork
-                or _introduces_cause(protocol, self.scenario, scenario, divergence, self._known_causes)
-            ):
-                self.scenario, self.result, self.divergence = scenario, result, divergence
-                return True
-        return False
-
-
-class DeviationGoal(Goal):
-    """The same deviation, whether or not it leads to a fork. It needs far less than a fork does."""
-
-    seed_count = tuning.FORK_SEED_COUNT
-
-    def __init__(self, simulator: Simulator, hit: Hit, deviation: Deviation) -> None:
-        super().__init__(simulator, hit.scenario, hit.result, hit.divergence.height)
-        self.deviation, self.suspect = deviation, deviation.client
-
-    def adopt_scenario(self, scenario: Scenario) -> bool:
-        result = run_with_shadows(self.simulator, scenario, observers=[observe_leaders])
-        deviation = find_same_deviation(result, self.deviation)
-        if deviation is not None:
-            self.scenario, self.result, self.deviation = scenario, result, deviation
-        return deviation is not None

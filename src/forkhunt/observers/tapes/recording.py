@@ -1,0 +1,134 @@
+"""Records the inputs of every instance in a run. The run and its trace digest stay the same."""
+
+from typing import Final, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from forkhunt.model import abi
+from forkhunt.model.scenario import Scenario
+from forkhunt.runtimes.interface import Instance, Runtime
+from forkhunt.runtimes.pointers import call_function, copy_memory, load_int64, store_int64
+from forkhunt.runtimes.wasm.callbacks import get_callback_address
+from forkhunt.simulator.result import RunResult
+from forkhunt.simulator.simulator import Simulator
+
+# The columns of `Tape.steps`.
+INSTANCE, OFFSET, LENGTH, MONOTONIC_NS, WALL_NS = range(5)
+_ROW_SIZE: Final = 40
+# Recording stops at either limit, so the tapes of a longer run are prefixes.
+_STEP_CAPACITY: Final = 1 << 23
+_DATA_CAPACITY: Final = 1 << 29
+# The byte offsets of the fields of the log, and of a recorded instance's context.
+_STEP_COUNT, _DATA_SIZE, _STEPS_ADDRESS, _DATA_ADDRESS = range(0, 32, 8)
+_CONTEXT, _STEP_ADDRESS, _INBOX_ADDRESS, _LOG_ADDRESS, _INSTANCE_INDEX = range(0, 40, 8)
+
+
+class Tape(NamedTuple):
+    """The inputs of one instance of `client`, from its start with `seed` to its crash or the end of the run.
+
+    Each row of `steps` locates one inbox in `data`. After a restart, the first ones hold the node's files.
+    """
+
+    node: int
+    client: str
+    seed: int
+    is_restart: bool
+    steps: NDArray[np.int64]
+    data: NDArray[np.uint8]
+
+    def read_inputs(self, step: int) -> list[tuple[int, int, bytes]]:
+        """Return the records of one inbox."""
+        offset, length = self.steps[step, [OFFSET, LENGTH]]
+        return abi.decode_records(self.data[offset : offset + length].tobytes())
+
+    def truncate(self, step_count: int) -> "Tape":
+        """Return the tape of the first `step_count` steps."""
+        return self._replace(steps=self.steps[:step_count])
+
+
+def _record_step(context: int, length: int, monotonic_ns: int, wall_ns: int, outbox: int) -> int:
+    log = load_int64(context + _LOG_ADDRESS)
+    step_count, size = load_int64(log + _STEP_COUNT), load_int64(log + _DATA_SIZE)
+    if step_count < _STEP_CAPACITY and size + length <= _DATA_CAPACITY:
+        row = load_int64(log + _STEPS_ADDRESS) + _ROW_SIZE * step_count
+        store_int64(row + 8 * INSTANCE, load_int64(context + _INSTANCE_INDEX))
+        store_int64(row + 8 * OFFSET, size)
+        store_int64(row + 8 * LENGTH, length)
+        store_int64(row + 8 * MONOTONIC_NS, monotonic_ns)
+        store_int64(row + 8 * WALL_NS, wall_ns)
+        copy_memory(load_int64(log + _DATA_ADDRESS) + size, load_int64(context + _INBOX_ADDRESS), length)
+        store_int64(log + _STEP_COUNT, step_count + 1)
+        store_int64(log + _DATA_SIZE, size + length)
+    step_address = load_int64(context + _STEP_ADDRESS)
+    return call_function(step_address, load_int64(context + _CONTEXT), length, monotonic_ns, wall_ns, outbox)
+
+
+class _RecordedInstance:
+    """Implements `Instance`."""
+
+    def __init__(self, instance: Instance, log_address: int, index: int) -> None:
+        fields = instance.context, instance.step_address, instance.inbox_address, log_address, index
+        self._instance, self._fields = instance, np.array(fields, np.int64)
+        self.context, self.inbox_address = self._fields.ctypes.data, instance.inbox_address
+        self.step_address = get_callback_address(_record_step)
+
+    def get_failure(self) -> str:
+        return self._instance.get_failure()
+
+    def read_log(self) -> bytes:
+        return self._instance.read_log()
+
+    def save(self) -> object:
+        raise NotImplementedError("a recorded instance has no snapshots")
+
+    def stop(self) -> None:
+        self._instance.stop()
+
+
+class _RecordedRuntime:
+    """Implements `Runtime`. It appends the client and seed of each instance to `starts`."""
+
+    supports_snapshots = False
+
+    def __init__(self, client: str, runtime: Runtime, log_address: int, starts: list[tuple[str, int]]):
+        self._client, self._runtime, self._log_address, self._starts = client, runtime, log_address, starts
+        self.execution = runtime.execution
+        self.has_protocol_timers, self.budget_divisor = runtime.has_protocol_timers, runtime.budget_divisor
+
+    def start(self, seed: int) -> Instance:
+        self._starts.append((self._client, seed))
+        return _RecordedInstance(self._runtime.start(seed), self._log_address, len(self._starts) - 1)
+
+    def restore(self, snapshot: object) -> Instance:
+        raise NotImplementedError("a recorded instance has no snapshots")
+
+
+class TapeRecorder:
+    """Holds the buffers for recording, whose pages are allocated on first use."""
+
+    def __init__(self) -> None:
+        self._steps = np.empty((_STEP_CAPACITY, _ROW_SIZE // 8), np.int64)
+        self._data = np.empty(_DATA_CAPACITY, np.uint8)
+
+    def record_run(self, simulator: Simulator, scenario: Scenario) -> tuple[RunResult, list[Tape]]:
+        """Run `scenario`, and also return a tape for each instance, in the order of their starts."""
+        log = np.array([0, 0, self._steps.ctypes.data, self._data.ctypes.data], np.int64)
+        starts: list[tuple[str, int]] = []
+        runtimes = {
+            name: _RecordedRuntime(name, runtime, log.ctypes.data, starts)
+            for name, runtime in simulator.runtimes.items()
+        }
+        result = simulator.copy_with_runtimes(runtimes).run(scenario)
+        steps, data = self._steps[: log[0]], self._data[: log[1]].copy()
+        steps = steps[np.argsort(steps[:, INSTANCE].astype(np.int32), kind="stable")]
+        bounds = np.searchsorted(steps[:, INSTANCE], range(len(starts) + 1))
+        first_restart = len(scenario.clients) + len(scenario.twins)
+        tapes = []
+        for index, (client, seed) in enumerate(starts):
+            own = steps[bounds[index] : bounds[index + 1]]
+            headers = (abi.RECORD_HEADER.unpack_from(data.data, offset) for offset in own[:, OFFSET])
+            node = next((argument for kind, argument, _ in headers if kind == abi.START), None)
+            if node is not None:
+                tapes.append(Tape(node, client, seed, index >= first_restart, own, data))
+        return result, tapes

@@ -1,0 +1,1 @@
+"""Finds the cause of a divergence from evidence inside the builds (docs/triage.md)."""

@@ -1,0 +1,121 @@
+"""Passing tapes, on which interventions are validated. They are a pure function of the builds."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from random import Random
+from typing import Final, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from forkhunt.fuzzer.generator import Generator
+from forkhunt.model.evidence import MAX_EXACT_BROKEN_COUNT
+from forkhunt.model.work import SearchOptions
+from forkhunt.observers.tapes.recording import Tape, TapeRecorder
+from forkhunt.observers.tapes.replay import CHANNEL_COUNT, FAILED, OBSERVED, Digests
+from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage import tuning
+from forkhunt.triage.causes.replays import BuildReplayer, Switches
+
+_OPTIONS: Final = SearchOptions(node_counts=(4, 7, 16, 40), node_count_weights=(50, 35, 13, 2), heights=6)
+
+
+def record_tapes(simulator: Simulator, recorder: TapeRecorder, scenario_count: int) -> list[Tape]:
+    """Return a few tapes of each of `scenario_count` generated scenarios, the shortest first."""
+    random = Random(0)
+    generator = Generator(random, simulator.protocol, simulator.client_names, _OPTIONS)
+    selected: list[Tape] = []
+    for _ in range(scenario_count):
+        tapes = recorder.record_run(simulator, generator.generate_scenario(generator.choose_node_count()))[1]
+        for group in ([tape for tape in tapes if tape.is_restart == flag] for flag in (False, True)):
+            selected += random.sample(group, min(len(group), tuning.TAPES_PER_SCENARIO))
+    return sorted(
+        (tape.truncate(tuning.MAX_PASSING_STEP_COUNT) for tape in selected), key=lambda tape: len(tape.steps)
+    )
+
+
+def select_channels(replayers: Sequence[BuildReplayer], tapes: Sequence[Tape]) -> int:
+    """Return the channels in which the builds usually agree: a protocol need not prescribe them."""
+
+    def count_agreements(channels: int) -> int:
+        for replayer in replayers:
+            replayer.channels = channels
+        return sum(
+            len({replayer.replay_tape(tape)[:, OBSERVED].tobytes() for replayer in replayers})
+            < max(2, len(replayers))
+            for tape in tapes
+        )
+
+    channels, limit = 0, count_agreements(0)
+    if 2 * count_agreements((1 << CHANNEL_COUNT) - 1) > limit:
+        return (1 << CHANNEL_COUNT) - 1
+    for channel in range(CHANNEL_COUNT):
+        channels |= (2 * count_agreements(channels | 1 << channel) > limit) << channel
+    return channels
+
+
+class _PassingTape(NamedTuple):
+    """`lengths` has, for each pair of builds, the number of steps in which they agree."""
+
+    tape: Tape
+    digests: dict[str, Digests]
+    lengths: dict[tuple[str, str], int]
+
+    def get_length(self, client: str, suspect: str) -> int:
+        """Return for how many steps `client` agrees with `suspect`, or if that is itself, with any build."""
+        pairs = (pair for pair in self.lengths if pair[0] == client and suspect in pair)
+        return max(map(self.lengths.__getitem__, pairs), default=0)
+
+
+def _count_equal_steps(left: Digests, right: Digests) -> int:
+    ends = np.flatnonzero((left[:, OBSERVED] != right[:, OBSERVED]) | (left[:, OBSERVED] == FAILED))
+    return int(ends[0]) if len(ends) else len(left)
+
+
+class Baseline:
+    """A tape passes up to the step at which the builds first differ, so that faulty builds have some too."""
+
+    def __init__(self, replayers: Mapping[str, BuildReplayer], tapes: Iterable[Tape]) -> None:
+        self._replayers, self._tapes = replayers, []
+        for tape in tapes:
+            digests = {name: replayer.replay_tape(tape) for name, replayer in replayers.items()}
+            pairs = ((left, right) for left in digests for right in digests if left != right)
+            lengths = {pair: _count_equal_steps(*map(digests.__getitem__, pair)) for pair in pairs}
+            self._tapes.append(_PassingTape(tape, digests, lengths))
+        self._counts: dict[tuple[str, str], NDArray[np.uint8]] = {}
+        self._broken_counts: dict[tuple[str, str, Switches], int] = {}
+
+    def get_counts(self, client: str, suspect: str) -> NDArray[np.uint8]:
+        """Return, by switch of `client` and by tape, how often its site ran while `suspect` passed."""
+        if (client, suspect) not in self._counts:
+            count_executions = self._replayers[client].count_executions
+            counts = (
+                count_executions(each.tape, [each.get_length(client, suspect)])[0] for each in self._tapes
+            )
+            self._counts[client, suspect] = np.stack(
+                [np.minimum(each, 255).astype(np.uint8) for each in counts], 1
+            )
+        return self._counts[client, suspect]
+
+    def _list_reaching_tapes(self, client: str, suspect: str, switches: Switches) -> NDArray[np.intp]:
+        return np.flatnonzero(self.get_counts(client, suspect)[list(switches)].any(axis=0))
+
+    def count_reaching_tapes(self, client: str, suspect: str, switches: Switches) -> int:
+        """Return how many passing tapes reach one of `switches` in `client`."""
+        return len(self._list_reaching_tapes(client, suspect, switches))
+
+    def count_broken_tapes(self, client: str, suspect: str, switches: Switches) -> int:
+        """Return how many passing tapes `switches` change in `client`. Beyond a few, it is an estimate."""
+        if (client, suspect, switches) not in self._broken_counts:
+            indexes = self._list_reaching_tapes(client, suspect, switches)
+            broken_count = tried_count = 0
+            for index in np.random.default_rng(0).permutation(indexes):
+                passing, tried_count = self._tapes[index], tried_count + 1
+                with self._replayers[client].open_tape(passing.tape, switches) as player:
+                    digests = passing.digests[client]
+                    broken_count += not player.advance(passing.get_length(client, suspect), digests, digests)
+                if broken_count > MAX_EXACT_BROKEN_COUNT:
+                    break
+            self._broken_counts[client, suspect, switches] = (
+                broken_count * len(indexes) // max(1, tried_count)
+            )
+        return self._broken_counts[client, suspect, switches]

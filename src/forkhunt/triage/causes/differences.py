@@ -1,0 +1,213 @@
+"""Finds the steps at which one build acts as no other does on the tapes of a divergence."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from forkhunt.model import abi
+from forkhunt.model.evidence import DifferenceKind
+from forkhunt.model.scenario import Scenario
+from forkhunt.observers.tapes.recording import Tape
+from forkhunt.observers.tapes.replay import FAILED, FINALIZED, HEIGHT, OBSERVED, PUBLISHED, WRITTEN, Digests
+from forkhunt.simulator.oracle import Divergence
+from forkhunt.triage import tuning
+from forkhunt.triage.causes.replays import BuildReplayer, Switches
+
+_KINDS: Final[dict[int, DifferenceKind]] = {FINALIZED: "execution", OBSERVED: "consensus", WRITTEN: "storage"}
+
+
+class Difference(NamedTuple):
+    """At `step` of `tape`, the digest of `client` in `column` is that of none of the `references`.
+
+    It is the first such step from `start` on. `digests` is by client name, and those of `client` are from a
+    replay with `switches`. With `is_decisive`, the node publishes something that no reference ever does.
+    """
+
+    tape: Tape
+    client: str
+    references: tuple[str, ...]
+    column: int
+    digests: Mapping[str, Digests]
+    start: int
+    step: int = 0
+    switches: Switches = ()
+    is_decisive: bool = True
+
+    @property
+    def kind(self) -> DifferenceKind:
+        is_start = self.tape.is_restart and self.tape.read_inputs(self.step)[0][0] == abi.START
+        return "recovery" if self.column == OBSERVED and is_start else _KINDS[self.column]
+
+    @property
+    def margin(self) -> int:
+        """The size of the largest group of references that agree. With 1, either side can be wrong."""
+        return max(Counter(map(self.get_digest, self.references)).values())
+
+    def get_digest(self, client: str) -> int:
+        return int(self.digests[client][self.step, self.column])
+
+    def find_step(self, column: int) -> int | None:
+        """Return the first step from `start` on whose digest in `column` differs."""
+        own = self.digests[self.client][self.start :, column]
+        differs = [own != self.digests[name][self.start :, column] for name in self.references]
+        steps = np.flatnonzero(np.all(differs, axis=0) if differs else False)
+        return self.start + int(steps[0]) if len(steps) else None
+
+    def locate(self) -> "Difference | None":
+        """Return this with its `step`, or None if the builds agree."""
+        step = self.find_step(self.column)
+        return None if step is None else self._replace(step=step)
+
+    def apply_switches(self, replayer: BuildReplayer, switches: Switches) -> "Difference | None":
+        """Return the difference that remains with `switches` set in the suspect."""
+        digests = {**self.digests, self.client: replayer.replay_tape(self.tape, switches)}
+        return self._replace(digests=digests, switches=switches).locate()
+
+    def list_readings(self) -> list["Difference"]:
+        """Return this, and in a tie also the same disagreement with each reference as the suspect."""
+        names = self.references if self.margin == 1 else ()
+        return [self, *(self._replace(client=name, references=(self.client,), switches=()) for name in names)]
+
+
+def _is_synchronized(own: Digests, other: Digests, step: int) -> bool:
+    """Test whether both builds had finalized the same values before `step`, at whichever steps."""
+    return step == 0 or bool(
+        other[step - 1, HEIGHT] != FAILED and own[:step, FINALIZED].sum() == other[:step, FINALIZED].sum()
+    )
+
+
+class _TapeComparison:
+    """All builds' replays of one tape, up to the height after `height`."""
+
+    def __init__(self, replayers: Mapping[str, BuildReplayer], tape: Tape, height: int) -> None:
+        own = replayers[tape.client].replay_tape(tape)
+        heights = own[own[:, HEIGHT] != FAILED, HEIGHT]
+        start, end, limit = np.searchsorted(heights, [height - 1, height, height + 1]).tolist()
+        # The steps of `height` follow the one that finalized the height before, unless that is a restart.
+        self._start = start + (height > 1 and not (tape.is_restart and not heights[:start].any()))
+        self._end, self._height = min(end + 1, len(heights)), height
+        self._tape = tape.truncate(min(limit + 1, len(heights)) if self._start < self._end else self._end)
+        self._digests = {
+            name: own if name == tape.client else replayer.replay_tape(self._tape)
+            for name, replayer in replayers.items()
+        }
+
+    def _compare(self, client: str, column: int, start: int, end: int) -> Difference:
+        digests = {name: each[:end] for name, each in self._digests.items()}
+        others = (name for name in digests if name != client)
+        references = tuple(name for name in others if _is_synchronized(digests[client], digests[name], start))
+        return Difference(self._tape.truncate(end), client, references, column, digests, start)
+
+    def find_execution(self, client: str) -> Difference | None:
+        """Return the difference in the value that `client` finalizes."""
+        step = self._end - 1
+        if step < 0 or self._digests[client][step, FINALIZED] <= 0:
+            return None
+        difference = self._compare(client, FINALIZED, step, self._end)
+        references = (name for name in difference.references if self._digests[name][step, FINALIZED] > 0)
+        return difference._replace(references=tuple(references)).locate()
+
+    def find_consensus(self) -> Difference | None:
+        """Return the earliest difference at the height, if a message or a decision differs too."""
+        difference = self._compare(self._tape.client, OBSERVED, min(self._start, self._end), self._end)
+        if difference.find_step(PUBLISHED) is None:
+            return None
+        own = set(difference.digests[difference.client][difference.start :, PUBLISHED].tolist())
+        expected = (self._digests[name][:, PUBLISHED].tolist() for name in difference.references)
+        return difference._replace(is_decisive=bool(own.difference([0], *expected))).locate()
+
+    def find_write(self) -> Difference | None:
+        """Return the first difference in file operations alone."""
+        whole = self._compare(self._tape.client, WRITTEN, 0, self._end)
+        while found := whole.locate():
+            candidate = self._compare(whole.client, WRITTEN, found.step, found.step + 1)
+            if candidate.find_step(PUBLISHED) is None and (located := candidate.locate()):
+                return located
+            whole = whole._replace(start=found.step + 1)
+        return None
+
+    def find_earlier(self) -> Difference | None:
+        """Return the first difference at any height."""
+        difference = self._compare(self._tape.client, OBSERVED, 0, self._end).locate()
+        return difference and self._compare(difference.client, OBSERVED, 0, difference.step + 1).locate()
+
+
+def _list_execution_differences(
+    replayers: Mapping[str, BuildReplayer], tapes: Sequence[Tape], divergence: Divergence
+) -> Iterator[Difference]:
+    """Yield one difference for each client and side that has one."""
+    comparisons: dict[int, _TapeComparison] = {}
+
+    def find_first(indexes: Iterable[int], client: str) -> Difference | None:
+        for index in indexes:
+            if index not in comparisons:
+                comparisons[index] = _TapeComparison(replayers, tapes[index], divergence.height)
+            if difference := comparisons[index].find_execution(client):
+                return difference
+        return None
+
+    unexplained = set()
+    for side in divergence.sides:
+        for client in side.clients:
+            own = [
+                index for index, tape in enumerate(tapes) if tape.node in side.nodes and tape.client == client
+            ]
+            nodes = list(dict.fromkeys(tapes[index].node for index in own))
+            # A side with several clients is seldom the wrong one.
+            nodes = nodes[: tuning.SAMPLED_NODE_COUNT if len(side.clients) == 1 else 1]
+            if difference := find_first((index for index in own if tapes[index].node in nodes), client):
+                yield difference
+            elif len(side.clients) == 1:
+                unexplained.add(client)
+    # On a node's own tape, the references can have proposed another block, and so never execute this one.
+    for client in sorted(unexplained):
+        foreign = [index for index in comparisons if tapes[index].client != client]
+        if difference := find_first(foreign, client):
+            yield difference
+
+
+def _select_sample(differences: Iterable[Difference | None]) -> list[Difference]:
+    """Return a few for each client, the best supported first. Harmless ones count only if all are."""
+    ranked = sorted(
+        filter(None, differences), key=lambda each: (not each.is_decisive, -each.margin, each.step)
+    )
+    counts: Counter[str] = Counter()
+    sample = []
+    for difference in ranked:
+        counts[difference.client] += 1
+        if (
+            counts[difference.client] <= tuning.SAMPLED_NODE_COUNT
+            and difference.is_decisive == ranked[0].is_decisive
+        ):
+            sample.append(difference)
+    return sample
+
+
+def list_differences(
+    replayers: Mapping[str, BuildReplayer],
+    scenario: Scenario,
+    tapes: Sequence[Tape],
+    divergence: Divergence,
+    *,
+    is_fork: bool,
+) -> list[Difference]:
+    """Return what can have caused `divergence`, the best supported first."""
+    height = divergence.height
+    if not is_fork and (found := _select_sample(_list_execution_differences(replayers, tapes, divergence))):
+        return found
+    honest = [tape for tape in tapes if not is_fork or tape.node not in scenario.byzantine]
+    comparisons = [_TapeComparison(replayers, tape, height) for tape in honest]
+    found = _select_sample(each.find_consensus() for each in comparisons) if is_fork else []
+    if found and found[0].is_decisive:
+        return found
+    # A restarted node's tape holds its files, so a wrong write shows only on the tape before the crash.
+    last_tapes = {tape.node: tape for tape in tapes if tape.is_restart}
+    crashed = (
+        each
+        for each, tape in zip(comparisons, honest, strict=True)
+        if tape is not last_tapes.get(tape.node, tape)
+    )
+    writes = _select_sample(each.find_write() for each in crashed)
+    return writes or found or _select_sample(each.find_earlier() for each in comparisons)

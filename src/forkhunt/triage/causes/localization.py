@@ -1,0 +1,165 @@
+"""Ranks the functions that can hold the fault behind a difference."""
+
+import re
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+from difflib import SequenceMatcher
+from functools import lru_cache
+from itertools import pairwise
+from typing import Final, Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+from forkhunt.model.evidence import CauseLocation, Intervention
+from forkhunt.runtimes.wasm.locations import Location
+from forkhunt.triage import tuning
+from forkhunt.triage.causes.baseline import Baseline
+from forkhunt.triage.causes.replays import BuildReplayer
+
+# Weights, which were chosen on labelled hits (journal/signatures.md). An exact intervention weighs 1.
+_BROKEN_COUNT_SCALE: Final = 8
+_LOCAL_WEIGHT: Final = 0.05
+_CALLER_WEIGHT: Final = 0.7
+_FEATURE_WEIGHT: Final = 0.15
+# A function's further evidence adds this share of its weight, so that size alone does not win.
+_REPETITION_WEIGHT: Final = 0.1
+
+_Scores = Iterator[tuple[Location, float]]
+
+
+@lru_cache(maxsize=8)
+def _count_callers(replayer: BuildReplayer) -> dict[str, int]:
+    """Return the number of source lines at which each function is inlined."""
+    callers = defaultdict(set)
+    for frames in set(replayer.frames):
+        for callee, caller in pairwise(frames):
+            callers[callee.function].add(caller)
+    return {function: len(lines) for function, lines in callers.items()}
+
+
+def _score_frames(replayer: BuildReplayer, switches: Sequence[int], weight: float) -> _Scores:
+    """One copy of a widely used function points to its caller: the other copies behave."""
+    chains = {replayer.frames[switch] for switch in switches}
+    if len(chains) > 1:
+        yield replayer.frames[switches[0]][0], weight
+        return
+    for frame in chains.pop():
+        caller_count = _count_callers(replayer).get(frame.function, 1)
+        yield frame, weight / caller_count**0.5
+        weight *= _CALLER_WEIGHT ** (1 / caller_count)
+
+
+def _weigh_intervention(intervention: Intervention) -> float:
+    weight = 1 / (1 + intervention.broken_count / _BROKEN_COUNT_SCALE)
+    return max(weight, _LOCAL_WEIGHT) / 2 if intervention.is_local else weight
+
+
+def _measure_name_similarity(left: str, right: str) -> float:
+    first, second = (re.split(r"::|\.", name)[-1].replace("_", "").lower() for name in (left, right))
+    return SequenceMatcher(None, first, second).ratio()
+
+
+def _score_counterparts(
+    replayers: Mapping[str, BuildReplayer],
+    baseline: Baseline,
+    suspect: str,
+    intervention: Intervention,
+    executed: NDArray[np.intp],
+) -> _Scores:
+    """Score the suspect's code that runs as often, on each passing tape, and is named as in the reference."""
+    reference, switch = replayers[intervention.client], intervention.switches[0]
+    # The frame that matters can be a caller of the innermost one.
+    frame = max(_score_frames(reference, intervention.switches, 1), key=lambda pair: pair[1])[0]
+    site_switches = [index for index, site in enumerate(reference.sites) if site is reference.sites[switch]]
+    expected = baseline.get_counts(reference.client, suspect)[site_switches].sum(axis=0, dtype=np.int32)
+    counts = baseline.get_counts(suspect, suspect)[executed].astype(np.int32)
+    agreements = 1 - np.abs(counts - expected).sum(axis=1) / (counts.sum(axis=1) + expected.sum() + 1)
+    best: dict[str, tuple[float, Location]] = {}
+    for index in np.argsort(agreements):
+        for own in replayers[suspect].frames[executed[index]][:2]:
+            best[own.function] = agreements[index], own
+    for agreement, own in best.values():
+        similarity = (agreement + _measure_name_similarity(own.function, frame.function)) / 2
+        yield own._replace(line=None), _weigh_intervention(intervention) * similarity**2
+
+
+def _rank_functions(*sources: _Scores) -> list[tuple[float, Location]]:
+    """Add up the scores that each of `sources` gives a function. Its line is that of the highest."""
+    totals: defaultdict[str, float] = defaultdict(float)
+    best: dict[str, tuple[float, Location]] = {}
+    for source in sources:
+        by_function = defaultdict(list)
+        for frame, score in dict(sorted(source, key=lambda pair: pair[1])).items():
+            by_function[frame.function].append(score)
+            if score > best.get(frame.function, (0.0,))[0]:
+                best[frame.function] = score, frame
+        for function, scores in by_function.items():
+            first, *others = sorted(scores, reverse=True)
+            totals[function] += first + _REPETITION_WEIGHT * sum(others[:3])
+    return sorted(
+        ((totals[name], frame) for name, (_, frame) in best.items()),
+        key=lambda pair: (-pair[0], pair[1].function),
+    )
+
+
+def _get_confidence(
+    interventions: Sequence[Intervention], replayer: BuildReplayer, function: str
+) -> Literal["high", "medium", "low"]:
+    inside = [
+        each
+        for each in interventions
+        if any(frame.function == function for frame in replayer.frames[each.switches[0]])
+    ]
+    if any(each.is_exact for each in inside):
+        return "high"
+    return (
+        "medium"
+        if any(not each.is_local and each.broken_count <= tuning.MAX_BROKEN_COUNT for each in inside)
+        else "low"
+    )
+
+
+def rank_locations(
+    replayers: Mapping[str, BuildReplayer],
+    baseline: Baseline,
+    suspect: str,
+    interventions: Sequence[Intervention],
+    features: Sequence[tuple[int, int]],
+    executed: NDArray[np.intp],
+) -> tuple[CauseLocation, ...]:
+    """Return the suspect's likeliest functions. If a reference has the best intervention, it comes third."""
+
+    def score_interventions(client: str) -> _Scores:
+        for each in interventions:
+            if each.client == client:
+                yield from _score_frames(replayers[client], each.switches, _weigh_intervention(each))
+
+    def score_features() -> _Scores:
+        for switch, weight in features:
+            yield from _score_frames(
+                replayers[suspect], (switch,), _FEATURE_WEIGHT * weight / tuning.MAX_FEATURE_WEIGHT
+            )
+
+    def create_location(client: str, frame: Location) -> CauseLocation:
+        own = [each for each in interventions if each.client == client]
+        confidence = _get_confidence(own, replayers[client], frame.function)
+        return CauseLocation(client, frame.function, frame.file, frame.line, confidence, client != suspect)
+
+    sources = [score_interventions(suspect), score_features()]
+    references = [each for each in interventions if each.client != suspect][: tuning.MAX_COUNTERPART_COUNT]
+    sources.append(
+        pair
+        for each in references
+        for pair in _score_counterparts(replayers, baseline, suspect, each, executed)
+    )
+    ranked = _rank_functions(*sources)[: tuning.MAX_LOCATION_COUNT]
+    locations = [create_location(suspect, frame) for _, frame in ranked]
+    if (
+        references
+        and references[0] is interventions[0]
+        and references[0].broken_count <= tuning.MAX_BROKEN_COUNT
+    ):
+        client = references[0].client
+        locations.insert(2, create_location(client, _rank_functions(score_interventions(client))[0][1]))
+    return tuple(locations)

@@ -1,0 +1,142 @@
+"""Replays tapes on the ordinary and the probed form of one build."""
+
+from collections import defaultdict
+from collections.abc import Hashable, Iterable, Iterator
+from contextlib import closing, contextmanager
+from functools import cached_property
+
+import numpy as np
+from numpy.typing import NDArray
+
+from forkhunt.observers.tapes.recording import Tape
+from forkhunt.observers.tapes.replay import Digests, TapePlayer
+from forkhunt.runtimes.wasm.locations import Location, load_source_map
+from forkhunt.runtimes.wasm.probes import ComparisonSite, Operator, ProbedRuntime, Probes, Relation, Site
+from forkhunt.runtimes.wasm.runtime import WasmRuntime
+from forkhunt.triage import tuning
+
+# Indexes of switches that are set together.
+Switches = tuple[int, ...]
+
+
+def _get_outcome(site: ComparisonSite, relation: int) -> bool:
+    """Return the result of the ordering comparison `site` for `relation`, or its negation."""
+    if relation == Relation.EQUAL:
+        return site.operator in (Operator.GT_S, Operator.GT_U, Operator.LE_S, Operator.LE_U)
+    is_signed = site.operator % 2 == 0
+    return bool(relation & (Relation.LESS_IF_SIGNED if is_signed else Relation.LESS_IF_UNSIGNED))
+
+
+class BuildReplayer:
+    """There is a switch for each relation of each comparison, then one for each store and each call.
+
+    A switch's index is also that of the counter of what it would change. Digests cover `channels`.
+    """
+
+    def __init__(self, client: str, runtime: WasmRuntime) -> None:
+        self.client, self.channels, self._runtime = client, 0, runtime
+
+    @cached_property
+    def _probed(self) -> ProbedRuntime:
+        return ProbedRuntime(self._runtime.build, Probes.COMPARISONS | Probes.STORES | Probes.CALLS)
+
+    @cached_property
+    def sites(self) -> list[Site]:
+        """The site of each switch."""
+        sites = self._probed.sites
+        return [*(site for site in sites.comparisons for _ in Relation), *sites.stores, *sites.calls]
+
+    @cached_property
+    def comparison_switch_count(self) -> int:
+        return len(self._probed.sites.comparisons) * len(Relation)
+
+    @cached_property
+    def frames(self) -> list[tuple[Location, ...]]:
+        """The client's own frames at each switch, innermost first, or else the outermost one."""
+        list_frames = load_source_map(self._runtime.build).list_frames
+        chains = {site: list_frames(site.offset) for site in dict.fromkeys(self.sites)}
+        own = {
+            site: tuple(each for each in chain if not each.is_library) or chain[-1:]
+            for site, chain in chains.items()
+        }
+        return [own[site] for site in self.sites]
+
+    @cached_property
+    def _switch_offsets(self) -> NDArray[np.int64]:
+        tables, base = self._probed.tables, self._probed.switch_bytes.ctypes.data
+        arrays = tables.comparison_switches, tables.store_switches, tables.call_switches
+        return np.concatenate([array.ctypes.data - base + np.arange(array.size) for array in arrays])
+
+    def _get_line_key(self, switch: int) -> Hashable:
+        site, frame = self.sites[switch], self.frames[switch][0]
+        if frame.line is None:
+            return switch
+        if isinstance(site, ComparisonSite):
+            return frame, site.operator, site.constants, switch % len(Relation)
+        return frame, type(site)
+
+    @cached_property
+    def _line_groups(self) -> dict[Hashable, Switches]:
+        groups = defaultdict(list)
+        for switch in range(len(self.sites)):
+            groups[self._get_line_key(switch)].append(switch)
+        return {key: tuple(group) for key, group in groups.items()}
+
+    def get_size(self) -> int:
+        """Return the size of the build's code."""
+        return load_source_map(self._runtime.build).end
+
+    def list_groups(self, switch: int) -> Iterator[Switches]:
+        """Yield `switch` alone, with the relations of equal outcome, and with the copies of its line."""
+        yield (switch,)
+        site, relation = self.sites[switch], switch % len(Relation)
+        if isinstance(site, ComparisonSite) and site.operator > Operator.NE:
+            same = (each for each in Relation if _get_outcome(site, each) == _get_outcome(site, relation))
+            yield tuple(switch - relation + each for each in same)
+        yield self._line_groups[self._get_line_key(switch)]
+
+    @contextmanager
+    def set_switches(self, switches: Switches) -> Iterator[None]:
+        """Set `switches` in the probed build within the block."""
+        offsets, switch_bytes = self._switch_offsets[list(switches)], self._probed.switch_bytes
+        previous, switch_bytes[offsets] = switch_bytes[offsets], 1
+        try:
+            yield
+        finally:
+            switch_bytes[offsets] = previous
+
+    @contextmanager
+    def open_tape(
+        self, tape: Tape, switches: Switches, fuel_limit: int = tuning.MAX_STEP_FUEL
+    ) -> Iterator[TapePlayer]:
+        """Yield a player for `tape` on the probed build, with `switches` set."""
+        with (
+            closing(TapePlayer(self._probed, tape, self.client, self.channels)) as player,
+            self.set_switches(switches),
+        ):
+            player.instance.set_fuel_limit(fuel_limit)
+            yield player
+
+    def replay_tape(self, tape: Tape, switches: Switches = ()) -> Digests:
+        """Return the digests of all steps. Without `switches`, it needs no probes."""
+        opened = (
+            self.open_tape(tape, switches)
+            if switches
+            else closing(TapePlayer(self._runtime, tape, self.client, self.channels))
+        )
+        with opened as player:
+            player.advance(len(tape.steps))
+            return player.digests
+
+    def count_executions(
+        self, tape: Tape, ends: Iterable[int], switches: Switches = ()
+    ) -> list[NDArray[np.uint32]]:
+        """Return, by switch, how often its site ran in each range of steps. The ranges end at `ends`."""
+        counts, tables = [], self._probed.tables
+        with self.open_tape(tape, switches) as player:
+            for end in ends:
+                self._probed.clear_counters()
+                player.advance(end)
+                arrays = tables.comparison_counts.ravel(), tables.store_counts, tables.call_counts
+                counts.append(np.concatenate(arrays))
+        return counts
