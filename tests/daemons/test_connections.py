@@ -71,7 +71,7 @@ def test_a_reset_breaks_the_connections_of_one_link(cluster, action):
 
 
 def test_a_restart_resets_the_connections_of_the_former_process(cluster):
-    assert_finished(cluster.run(Crash(at=AT, nodes=(0, 1)[1:], down_ms=500)))
+    assert_finished(cluster.run(Crash(at=AT, nodes=(1,), down_ms=500)))
     assert len(cluster.find_lines(0, "error: ")) == 4
 
 
@@ -93,3 +93,9 @@ def test_twins_keep_their_streams_apart(cluster):
 def test_a_run_with_faults_repeats(cluster):
     result = cluster.run(Reorder(at=AT, delay_ms=500), Crash(at=Match(height=3), nodes=(0,)), node_count=3)
     assert cluster.simulator.run(cluster.scenario).trace_digest == result.trace_digest
+
+
+def test_an_idle_connection_fails_when_its_peer_has_restarted(cluster):
+    cluster.write_campaign("-chunk=10", "-read-delay=5s")
+    assert_finished(cluster.run(Crash(at=Match(time_ms=1000), nodes=(1,)), heights=1))
+    assert len(cluster.find_lines(0, "error: ")) == 4

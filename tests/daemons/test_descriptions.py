@@ -67,16 +67,13 @@ def test_nodes_take_turns_in_the_generated_workload(cluster):
             LOG_PATTERN.replace("finalized (", "datagram (").replace(" as", " from"),
             "malformed report: the height",
         ),
-        ('query = { port = 80, path = "/value?height=$height%zz", field = "a" }', None),
+        (QUERY.replace("/value", "/text"), "malformed report: the response to the query is not JSON"),
     ],
 )
 def test_failures_are_reported(cluster, daemon, message):
     cluster.write_campaign("-chunk=10", daemon=daemon)
     result = cluster.run(heights=10)
-    if message is None:
-        assert (result.ending, result.failures) == ("stall", ())
-    else:
-        assert result.failures[0].message.startswith(message)
+    assert result.failures[0].message.startswith(message)
 
 
 def test_a_second_vote_is_a_blocking_report_and_no_divergence(cluster):
@@ -135,3 +132,14 @@ def test_an_invalid_description_names_its_key(cluster, options, message):
     cluster.write_campaign(**options)
     with pytest.raises(InputError, match=message):
         cluster.run()
+
+
+def test_a_power_loss_tears_a_write_between_sectors(cluster):
+    cluster.write_campaign("-tear", "-chunk=10")
+    sizes = set()
+    for seed in range(12):
+        cluster.run(Crash(at=Match(time_ms=50), nodes=(0,), disk="tear"), heights=1, seed=seed)
+        sizes.add(int(cluster.find_lines(0, "size ")[1]))
+    torn_sizes = sizes - {100, 5000}
+    assert len(torn_sizes) > 1
+    assert all(size % 512 == 0 for size in torn_sizes)

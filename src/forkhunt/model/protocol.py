@@ -41,6 +41,13 @@ class HeaderLayout(NamedTuple):
         return max(self.type_offset + 1, self.height_offset + 8, self.round_offset + 4)
 
 
+class SectorLayout(NamedTuple):
+    """A power loss tears a write only at file positions that are `offset` plus a multiple of `size`."""
+
+    size: int = 1
+    offset: int = 0
+
+
 class Message(NamedTuple):
     """A message on the simulated network. `sender` is a node index."""
 
@@ -91,6 +98,7 @@ class Wire(ABC):
     round_steps: tuple[str, ...] = ()
     # None if the protocol has no native clients.
     daemon: Daemon | None = None
+    sector_layout: SectorLayout = SectorLayout()
     # Whether its messages are the segments of TCP connections, which a rule can reset.
     has_connections: bool = False
     # Whether correct clients produce equal bytes from equal inputs, which randomized timeouts rule out.

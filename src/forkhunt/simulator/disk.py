@@ -7,9 +7,11 @@ from random import Random
 from typing import Final, NamedTuple
 
 from forkhunt.model import abi
+from forkhunt.model.protocol import SectorLayout
 from forkhunt.model.scenario import Crash
 
 _POSITION_SIZE: Final = 8
+_BYTES: Final = SectorLayout()
 # (kind, file, payload), as in the ABI.
 Operation = tuple[int, int, bytes | memoryview]
 
@@ -35,27 +37,34 @@ def _get_size(operation: Operation) -> int:
     return len(operation[2]) - _POSITION_SIZE if operation[0] == abi.WRITE else 1
 
 
-def _tear_operations(operations: list[Operation], length: int) -> Iterator[Operation]:
+def _tear_operations(operations: list[Operation], length: int, sectors: SectorLayout) -> Iterator[Operation]:
     """Yield the first `length` bytes of `operations`, however the bytes are split into writes."""
     for operation in operations:
         if length <= 0:
             return
         kind, file, payload = operation
+        if length < _get_size(operation):
+            end = int.from_bytes(payload[:_POSITION_SIZE], "little") + length
+            length -= (end - sectors.offset) % sectors.size
+            if length <= 0:
+                return
         yield kind, file, payload[: _POSITION_SIZE + length]
         length -= _get_size(operation)
 
 
 def _list_surviving_operations(
-    unsynced: Mapping[int, list[Operation]], rule: Crash, seed: int
+    unsynced: Mapping[int, list[Operation]], rule: Crash, seed: int, sectors: SectorLayout
 ) -> Iterator[Operation]:
     lengths = {torn.file: torn.length for torn in rule.torn_writes}
     for file, operations in unsynced.items():
         if file in lengths:
-            yield from _tear_operations(operations, lengths[file])
+            yield from _tear_operations(operations, lengths[file], sectors)
         elif rule.disk == "tear":
             # Nothing and everything each survive a quarter of the time.
             share = 2 * Random(seed << 16 | file).random() - 0.5
-            yield from _tear_operations(operations, int(sum(map(_get_size, operations)) * share + 0.5))
+            yield from _tear_operations(
+                operations, int(sum(map(_get_size, operations)) * share + 0.5), sectors
+            )
         elif rule.disk == "keep":
             yield from operations
 
@@ -80,7 +89,12 @@ def _apply_operations(
 
 
 def crash_disk(
-    disk: Disk, operations: Iterable[Operation], rule: Crash, seed: int, get_free_space: Callable[[], int]
+    disk: Disk,
+    operations: Iterable[Operation],
+    rule: Crash,
+    seed: int,
+    get_free_space: Callable[[], int],
+    sectors: SectorLayout = _BYTES,
 ) -> Disk:
     """Return what `rule` leaves of `disk` and the later `operations` on it.
 
@@ -95,7 +109,7 @@ def crash_disk(
             synced += unsynced.pop(operation[1], ())
         else:
             unsynced[operation[1]].append(operation)
-    durable = chain(synced, _list_surviving_operations(unsynced, rule, seed))
+    durable = chain(synced, _list_surviving_operations(unsynced, rule, seed, sectors))
     durable_files = _apply_operations(disk.durable_files, durable, get_free_space)
     if rule.disk != "cache" or not unsynced:
         return Disk(durable_files, durable_files)

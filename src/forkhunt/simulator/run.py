@@ -230,7 +230,9 @@ class Run:
         # Equal for a node and its shadows, so that their files tear alike.
         seed = self.scenario.seed + memory["now"]
         try:
-            disk = crash_disk(previous.disk, operations, rule, seed, self._get_free_disk_space)
+            disk = crash_disk(
+                previous.disk, operations, rule, seed, self._get_free_disk_space, self.protocol.sector_layout
+            )
         except OverflowError:
             entries.fail_node(memory.states, node, state.OVERSIZED_FILES)
             return

@@ -25,6 +25,7 @@ var (
 	readDelay = flag.Duration("read-delay", 0, "how long an accepted connection is not read")
 	prefix    = flag.String("prefix", "value", "of finalized values")
 	vote      = flag.Bool("vote", false, "log a random vote at start-up")
+	tear      = flag.Bool("tear", false, "log the size of a file, and append to it without a sync")
 	height    atomic.Int64
 )
 
@@ -86,6 +87,7 @@ func serveHTTP() {
 			fmt.Fprintf(writer, `{"result": [{"value": "%s%d"}], "time": "%s"}`, *prefix, number, time.Now())
 		}
 	})
+	http.HandleFunc("/text", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "text") })
 	http.HandleFunc("POST /submit", func(_ http.ResponseWriter, request *http.Request) {
 		body, _ := io.ReadAll(request.Body)
 		log.Printf("transaction %s", body)
@@ -129,6 +131,14 @@ func main() {
 	log.Printf("file: %s; variable: %s", content, os.Getenv("ECHO_NAME"))
 	if *vote {
 		log.Printf("voted for %s in round 1", rand.Text())
+	}
+	if *tear {
+		file, _ := os.OpenFile("/tmp/log", os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+		size, _ := file.Seek(0, io.SeekEnd)
+		log.Printf("size %d", size)
+		file.Write(bytes.Repeat([]byte{1}, 100))
+		file.Sync()
+		file.Write(bytes.Repeat([]byte{1}, 4900))
 	}
 	hosts := strings.Split(*peers, ",")
 	go serveEcho("7001")

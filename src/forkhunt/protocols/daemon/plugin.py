@@ -9,13 +9,15 @@ from msgspec import structs
 
 from forkhunt.model import segment
 from forkhunt.model.formatter import Formatter
-from forkhunt.model.protocol import HeaderLayout, History, Message, Protocol
+from forkhunt.model.protocol import HeaderLayout, History, Message, Protocol, SectorLayout
 from forkhunt.model.scenario import Match, Scenario, Submit
 from forkhunt.protocols.daemon.formatter import DaemonFormatter, format_text
 
 # Few keys, so that transactions overwrite each other and their order matters.
 _KEY_COUNT: Final = 4
 _MAX_TRANSACTION_COUNT: Final = 8
+# The native runtime stores this many bytes before a file's content.
+_FILE_HEADER_SIZE: Final = 17
 # Stakes can be up to 2^64-1, and real software accepts much less.
 _MAX_TOTAL_WEIGHT: Final = 1 << 48
 
@@ -32,6 +34,8 @@ class DescribedProtocol(Protocol):
         segment.BODY_OFFSET,
         segment.VOTE_TYPES,
     )
+    # Production software relies on atomic sectors, and calls a partly written one corruption.
+    sector_layout = SectorLayout(512, _FILE_HEADER_SIZE)
     has_connections = True
     transaction_type = str
 

@@ -4,6 +4,7 @@ It is on the node's own host, so no network rule affects it, and it pauses and r
 """
 
 import base64
+import errno
 import http.client
 import io
 from collections import deque
@@ -33,7 +34,7 @@ class _Call(Link):
 
     def __init__(self, listener: Socket, request: bytes, on_end: Callable[["_Call"], None]) -> None:
         self._response, self._on_end = bytearray(), on_end
-        self.socket = socket = Socket(sink=self._take_bytes)
+        self._socket = socket = Socket(sink=self._take_bytes)
         socket.link, socket.remote_address = self, _CLIENT_ADDRESS
         socket.local_address = Address(_CLIENT_ADDRESS.host, listener.local_address.port)
         socket.unread += request
@@ -45,10 +46,15 @@ class _Call(Link):
             raise ClientError(f"malformed report: an HTTP response exceeds {_MAX_RESPONSE_SIZE} bytes")
 
     def close_output(self) -> None:
-        self.socket.is_input_closed = True
+        self._socket.is_input_closed = True
         self._on_end(self)
 
     close = close_output
+
+    def cancel(self) -> None:
+        """Reset the connection, with any part of the request that the daemon has not read."""
+        self._socket.unread.clear()
+        self._socket.fail(errno.ECONNRESET)
 
     def makefile(self, _mode: str) -> io.BytesIO:
         """Return the response, as the socket that `HTTPResponse` reads."""
@@ -96,7 +102,7 @@ class RpcClient:
         self._submission = daemon.description.submit
         self._transactions: deque[bytes] = deque()
         self._call: _Call | None = None
-        self._has_generated = False
+        self._generated_call: _Call | None = None
         if daemon.description.query is not None:
             self._query: Query = daemon.description.query
             self._deadlines[self._send_query] = 0
@@ -122,7 +128,7 @@ class RpcClient:
     def _send_query(self) -> None:
         if (call := self._call) is not None:
             self._call = None
-            call.socket.fail(0)
+            call.cancel()
         height = self._outbox.finalized_height + 1
         if height > self._daemon.heights:
             del self._deadlines[self._send_query]
@@ -148,14 +154,14 @@ class RpcClient:
             self._transactions.append(transaction)
             self._deadlines[self._send_transactions] = 0
 
-    def _send_transaction(self, transaction: bytes) -> bool:
+    def _send_transaction(self, transaction: bytes) -> _Call | None:
         assert self._submission is not None
         variables = {
             "transaction": transaction.decode(errors="replace"),
             "transaction_hex": transaction.hex(),
             "transaction_base64": base64.b64encode(transaction).decode(),
         }
-        return self._send(self._submission, lambda _call: None, **variables) is not None
+        return self._send(self._submission, lambda _call: None, **variables)
 
     def _send_transactions(self) -> None:
         del self._deadlines[self._send_transactions]
@@ -165,10 +171,13 @@ class RpcClient:
             self._deadlines[self._send_transactions] = self._get_time() + _RETRY_INTERVAL_NS
 
     def _generate_transaction(self) -> None:
-        """Each interval of the run belongs to one node, in turn."""
+        """Each interval of the run belongs to one node, in turn. Its request times out when it ends."""
         daemon, interval = self._daemon, self._get_time() // self._workload_interval_ns
-        if self._has_generated:
-            self._send_transaction(f"w{interval}=n{daemon.index}".encode())
-        self._has_generated = True
-        next_interval = interval + 1 + (daemon.index - interval - 1) % daemon.node_count
+        if self._generated_call is not None:
+            # Requests would pile up during an election, and their heights would pass too fast for any rule.
+            self._generated_call.cancel()
+        is_own = interval > 0 and interval % daemon.node_count == daemon.index
+        transaction = f"w{interval}=n{daemon.index}".encode()
+        self._generated_call = self._send_transaction(transaction) if is_own else None
+        next_interval = interval + 1 + (0 if is_own else (daemon.index - interval - 1) % daemon.node_count)
         self._deadlines[self._generate_transaction] = next_interval * self._workload_interval_ns

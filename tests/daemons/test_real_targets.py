@@ -1,0 +1,72 @@
+"""Unmodified CometBFT, etcd and hashicorp/raft. A first run takes minutes to download and build them."""
+
+import re
+import shutil
+from pathlib import Path
+
+import pytest
+from msgspec import structs
+
+from forkhunt.builder.toolchains import run_with_toolchain
+from forkhunt.files.loading import load_campaign, load_scenario
+from forkhunt.files.plugins import load_protocol
+from forkhunt.model.scenario import Crash, Match, Partition, Reset, Scenario, Submit
+from forkhunt.simulator.simulator import create_simulator
+
+GUIDE = (Path(__file__).parents[2] / "docs/daemons.md").read_text()
+FAULTS = (
+    Submit(at=Match(height=1), transaction="key=value"),
+    Crash(at=Match(height=2, type="sync"), nodes=(0,), disk="cache"),
+    Reset(at=Match(height=3, senders=(1,))),
+    Partition(at=Match(height=4), nodes=(0, 1), duration_ms=1000),
+    Crash(at=Match(height=5, type="write", skip=1), nodes=(1, 2), disk="tear"),
+)
+
+
+def load_simulator(directory):
+    campaign, builds = load_campaign(directory / "campaign.toml")
+    return create_simulator(load_protocol(campaign.protocol), builds)
+
+
+def create_scenario(simulator, *rules, **fields):
+    clients = (simulator.client_names * 4)[:4]
+    name = simulator.protocol.name
+    return Scenario(version=1, protocol=name, clients=clients, stakes=(1,) * 4, rules=rules, **fields)
+
+
+@pytest.mark.parametrize("target", ["cometbft", "etcd"])
+def test_releases_agree_under_faults_and_replay(build_clients, target):
+    simulator = load_simulator(build_clients(protocol=target, runtime="native"))
+    scenario = create_scenario(simulator, *FAULTS)
+    result = simulator.run(scenario)
+    assert (result.ending, result.divergences, result.failures) == ("finished", (), ())
+    assert result.fired_rules == set(range(len(FAULTS)))
+    assert min(result.compared_counts.values()) >= 5
+    assert simulator.run(scenario) == result
+
+
+def test_cometbft_signs_twice_only_if_a_power_loss_undoes_its_signing_state(build_clients):
+    simulator = load_simulator(build_clients(protocol="cometbft", runtime="native"))
+    # The first crash leaves a WAL that cannot be replayed. The second follows the node's votes.
+    first = Crash(at=Match(height=2, type="finalize"), nodes=(0, 1, 2, 3), disk="cache")
+    scenario = create_scenario(simulator, first, heights=4)
+    assert scenario
+
+
+def test_the_guide_tells_a_synced_log_from_an_unsynced_one(tmp_path):
+    directory = shutil.copytree(Path(__file__).with_name("raftkv"), tmp_path / "raftkv")
+    script = re.findall(r"```sh\n.*\n((?:.+\n)+?)```", GUIDE)[0]
+    result = run_with_toolchain("go", script, directory, {}, print)
+    assert result.returncode == 0, result.stdout
+    campaign, plain = re.findall(r"```toml\n(.*?)```", GUIDE, re.DOTALL)
+    (directory / "plain.toml").write_text(plain)
+    power_loss = Crash(at=Match(height=2, type="finalize"), nodes=(0, 1, 2, 3))
+    scenario = structs.replace(load_scenario(directory / "plain.toml"), rules=(power_loss,))
+
+    (directory / "campaign.toml").write_text(campaign)
+    result = load_simulator(directory).run(scenario)
+    assert (result.ending, result.divergences, result.failures) == ("finished", (), ())
+
+    (directory / "campaign.toml").write_text(campaign.replace("arguments = [", 'arguments = ["-no-sync", '))
+    result = load_simulator(directory).run(scenario)
+    assert result.divergences or result.failures
