@@ -6,6 +6,7 @@ import pytest
 from described_cluster import LOG_PATTERN
 
 from forkhunt.files.loading import load_campaign
+from forkhunt.model.description import Description, NodeList, create_variables
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Crash, Match, Submit
 from forkhunt.triage.reports import collect_reports
@@ -143,3 +144,19 @@ def test_a_power_loss_tears_a_write_between_sectors(cluster):
     torn_sizes = sizes - {100, 5000}
     assert len(torn_sizes) > 1
     assert all(size % 512 == 0 for size in torn_sizes)
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [
+        ({}, "0,1,2,3"),
+        ({"nodes": "others", "separator": " "}, "0 1 3"),
+        ({"nodes": "validators"}, "1,2,3"),
+        ({"nodes": "others", "limit": 2}, "3,0"),
+        ({"nodes": "others", "limit": 9}, "3,0,1"),
+    ],
+)
+def test_a_list_selects_nodes(options, expected):
+    nodes = [{"index": str(index), "stake": str(index)} for index in range(4)]
+    description = Description(lists={"members": NodeList("$index", **options)})
+    assert create_variables(description, nodes, 2)["members"] == expected

@@ -20,11 +20,15 @@ TRANSACTION_VARIABLES: Final = ("transaction", "transaction_hex", "transaction_b
 
 
 class NodeList(Record):
-    """A variable that joins one `item` for each of `nodes`. Validators are the nodes with stake."""
+    """A variable that joins one `item` for each of `nodes`. Validators are the nodes with stake.
+
+    With a `limit`, the list starts after the node itself, wraps around, and has at most that many items.
+    """
 
     item: str
     separator: str = ","
     nodes: Literal["all", "others", "validators"] = "all"
+    limit: Annotated[int, Meta(ge=1)] | None = None
 
 
 class LogPatterns(Record):
@@ -74,12 +78,13 @@ def create_variables(description: Description, nodes: Sequence[Variables], index
     """Return the variables of node `index`, with its lists. An unknown name in an item raises KeyError."""
     variables = dict(nodes[index])
     for name, node_list in description.lists.items():
+        start = 0 if node_list.limit is None else index + 1
         members = [
             node
-            for member_index, node in enumerate(nodes)
-            if (node_list.nodes != "others" or member_index != index)
+            for node in (*nodes[start:], *nodes[:start])
+            if (node_list.nodes != "others" or node is not nodes[index])
             and (node_list.nodes != "validators" or node["stake"] != "0")
-        ]
+        ][: node_list.limit]
         variables[name] = node_list.separator.join(map(Template(node_list.item).substitute, members))
     return variables
 
