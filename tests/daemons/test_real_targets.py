@@ -17,9 +17,9 @@ GUIDE = (Path(__file__).parents[2] / "docs/daemons.md").read_text()
 FAULTS = (
     Submit(at=Match(height=1), transaction="key=value"),
     Crash(at=Match(height=2, type="sync"), nodes=(0,), disk="cache"),
-    Reset(at=Match(height=3, senders=(1,))),
+    Reset(at=Match(time_ms=1000, senders=(1,))),
     Partition(at=Match(height=4), nodes=(0, 1), duration_ms=1000),
-    Crash(at=Match(height=5, type="write", skip=1), nodes=(1, 2), disk="tear"),
+    Crash(at=Match(height=5, type="finalize"), nodes=(1, 2), disk="tear"),
 )
 
 
@@ -47,10 +47,17 @@ def test_releases_agree_under_faults_and_replay(build_clients, target):
 
 def test_cometbft_signs_twice_only_if_a_power_loss_undoes_its_signing_state(build_clients):
     simulator = load_simulator(build_clients(protocol="cometbft", runtime="native"))
-    # The first crash leaves a WAL that cannot be replayed. The second follows the node's votes.
-    first = Crash(at=Match(height=2, type="finalize"), nodes=(0, 1, 2, 3), disk="cache")
-    scenario = create_scenario(simulator, first, heights=4)
-    assert scenario
+    # The first crash leaves a WAL that cannot be replayed, and the second follows the node's votes.
+    # It loses the transactions too, so the node then proposes another block.
+    first = Crash(at=Match(height=3, type="sync"), nodes=(0,), down_ms=1, disk="cache")
+    submissions = [Submit(at=Match(time_ms=ms), transaction=f"key={ms}") for ms in range(400, 640, 20)]
+    for client in simulator.client_names:
+        for disk, expected in ("lose", [(client, 3)]), ("cache", []):
+            second = Crash(at=Match(height=3, type="finalize"), nodes=(0,), down_ms=300, disk=disk)
+            scenario = create_scenario(simulator, first, second, *submissions, heights=4)
+            result = simulator.run(structs.replace(scenario, clients=(client,), stakes=(1,)))
+            assert [(each.client, each.height) for each in result.equivocations] == expected
+            assert result.divergences == ()
 
 
 def test_the_guide_tells_a_synced_log_from_an_unsynced_one(tmp_path):
@@ -60,7 +67,7 @@ def test_the_guide_tells_a_synced_log_from_an_unsynced_one(tmp_path):
     assert result.returncode == 0, result.stdout
     campaign, plain = re.findall(r"```toml\n(.*?)```", GUIDE, re.DOTALL)
     (directory / "plain.toml").write_text(plain)
-    power_loss = Crash(at=Match(height=2, type="finalize"), nodes=(0, 1, 2, 3))
+    power_loss = Crash(at=Match(time_ms=2000), nodes=(0, 1, 2, 3))
     scenario = structs.replace(load_scenario(directory / "plain.toml"), rules=(power_loss,))
 
     (directory / "campaign.toml").write_text(campaign)
@@ -69,4 +76,4 @@ def test_the_guide_tells_a_synced_log_from_an_unsynced_one(tmp_path):
 
     (directory / "campaign.toml").write_text(campaign.replace("arguments = [", 'arguments = ["-no-sync", '))
     result = load_simulator(directory).run(scenario)
-    assert result.divergences or result.failures
+    assert result.divergences
