@@ -8,8 +8,8 @@ from typing import Final
 
 from msgspec import Struct
 
-from forkhunt.model.abi import PAYLOAD_CAPACITY
 from forkhunt.model.daemon import Address, Daemon
+from forkhunt.model.settings import MAX_MESSAGE_SIZE
 from forkhunt.runtimes.native.errors import ClientError, SystemCallError
 from forkhunt.runtimes.native.linux.sockets import DatagramSocket, Socket
 from forkhunt.runtimes.native.linux.streams import Sink
@@ -19,7 +19,7 @@ from forkhunt.runtimes.native.scheduler import Scheduler
 _USER_ADDRESS: Final = Address("127.0.0.1", 60000)
 _FIRST_SOURCE_PORT: Final = 61000
 # Room for any framing around the largest message.
-_MAX_FRAME_SIZE: Final = 4 * PAYLOAD_CAPACITY
+_MAX_FRAME_SIZE: Final = 2 * MAX_MESSAGE_SIZE
 
 
 class _FrameReader(Struct, gc=False):

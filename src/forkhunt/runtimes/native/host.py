@@ -49,7 +49,7 @@ class Host:
         self._peer_start_times: dict[int, int] = {}
         self._unflushed: list[Connection] = []
         self._ticking: dict[Connection, None] = {}
-        self._id_prefix = self._endpoint_count = 0
+        self._id_prefix = self._endpoint_count = self._height = 0
         outbox.flush_streams = self._flush_connections
 
     def set_scheduler(self, scheduler: Scheduler) -> None:
@@ -125,9 +125,10 @@ class Host:
             bound.receive_datagram(source, data)
 
     def send_segment(self, peer: int, segment: bytes) -> None:
-        # The kernel drops messages above the last height between nodes that have finished.
-        height = min(self._outbox.finalized_height + 1, self._daemon.heights)
-        self._outbox.send(peer, encode_message(SEGMENT_TYPE, height, 0, segment))
+        # No height is skipped, so that a rule for it fires even if the node reports several at once.
+        # The kernel would drop a message above the last height between nodes that have finished.
+        self._height = min(self._height + 1, self._outbox.finalized_height + 1, self._daemon.heights)
+        self._outbox.send(peer, encode_message(SEGMENT_TYPE, self._height, 0, segment))
 
     def schedule_flush(self, connection: Connection) -> None:
         self._unflushed.append(connection)
