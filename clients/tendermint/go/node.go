@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -40,6 +41,9 @@ var eventBus = types.NewEventBus()
 func init() {
 	panicOnError(eventBus.Start())
 	panicOnError(eventBus.Stop())
+	// A collection scans all that the packages allocated at startup, so a short run should need none.
+	debug.SetGCPercent(400)
+	runtime.GC()
 }
 
 // failureLogger turns the panic that the receive routine recovers from into a client failure.
