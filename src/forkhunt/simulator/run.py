@@ -258,13 +258,14 @@ class Run:
             # A host resets its connections to the sender of any invalid segment.
             messages = [(int(self.memory.records[record_index]["node"]), b"")]
         else:
-            sender, data = self._create_raw_message(rule, record_index)
-            data = data[: self.memory["message_size"]]
-            is_forged = self.protocol.has_forged_signature(self.scenario, MessageHistory(self.memory), data)
-            messages = [] if is_forged else [(sender, data)]
-        for sender, data in messages:
-            length = min(len(data), self.memory["message_size"])
-            entries.inject_message(self.memory.states, row_index, sender, get_address(data), length)
+            messages = [self._create_raw_message(rule, record_index)]
+        for sender, whole in messages:
+            data = whole[: self.memory["message_size"]]
+            # The adversary has checked its own messages, but not their prefixes.
+            is_unchecked = isinstance(rule, Corrupt | Inject) or len(data) < len(whole)
+            history = MessageHistory(self.memory)
+            if not (is_unchecked and self.protocol.has_forged_signature(self.scenario, history, data)):
+                entries.inject_message(self.memory.states, row_index, sender, get_address(data), len(data))
 
     def _create_raw_message(self, rule: Corrupt | Inject, record_index: int) -> tuple[int, bytes]:
         if isinstance(rule, Inject):

@@ -7,20 +7,26 @@ from typing import Final
 
 from msgspec import structs
 
+from forkhunt.model.errors import InputError
 from forkhunt.model.protocol import History, Message, Wire
 from forkhunt.model.scenario import Scenario
 from forkhunt.observers.headers import decode_header
 from forkhunt.protocols.bft.codec import BlockRequest, Commit, Proposal, Vote, VoteCodec
+from forkhunt.protocols.bft.editing import Editor, has_path, split_path
 from forkhunt.protocols.bft.forgery import (
     BlockChoice,
     ForgedBlocks,
+    ForgedCopy,
     ForgedProposal,
     ForgedVotes,
     Forgery,
     Padding,
     VoteList,
     VoteType,
+    list_forge_rules,
 )
+from forkhunt.protocols.bft.interface import BftInterface
+from forkhunt.protocols.bft.schema import Layout
 
 # Indexes that equal the true one after truncation to 6 or 7 bits.
 _ALIAS_OFFSETS: Final = (64, 128, 192)
@@ -47,20 +53,33 @@ def has_forged_signature(
     return bool(signed)
 
 
-class Coalition:
-    """The Byzantine nodes of one run. `get_proposer` takes a height and a round."""
+def validate_edits(protocol: BftInterface, scenario: Scenario) -> None:
+    """Raise `InputError` for an edit whose path is in no layout of `protocol`."""
+    block_layouts = [protocol.block_layout] if protocol.block_layout else []
+    for index, rule in list_forge_rules(scenario).items():
+        block = getattr(rule.forgery, "block", None)
+        for subject, layouts, edits in (
+            ("message", protocol.message_layouts.values(), rule.forgery.edits),
+            ("block", block_layouts, block.edits if block else ()),
+        ):
+            for edit in edits:
+                if not any(has_path(layout, split_path(edit.path)[1:]) for layout in layouts):
+                    raise InputError(
+                        f"rules[{index}]: no {protocol.name} {subject} has the path {edit.path!r}"
+                    )
 
-    def __init__(
-        self,
-        wire: Wire,
-        codec: VoteCodec,
-        scenario: Scenario,
-        history: History,
-        get_proposer: Callable[[int, int], int],
-    ) -> None:
-        self._wire, self._codec, self._scenario, self._history = wire, codec, scenario, history
-        self._get_proposer = get_proposer
-        self._weights = wire.get_initial_weights(scenario)
+
+class Coalition:
+    """The Byzantine nodes of one run."""
+
+    def __init__(self, protocol: BftInterface, scenario: Scenario, history: History) -> None:
+        validate_edits(protocol, scenario)
+        self._protocol, self._scenario, self._history = protocol, scenario, history
+        self._codec = protocol.create_codec(scenario)
+        self._layouts = {
+            protocol.message_types[name]: item for name, item in protocol.message_layouts.items()
+        }
+        self._weights = protocol.get_initial_weights(scenario)
         self._members = scenario.byzantine
         self._heaviest = max(self._members, key=self._weights.__getitem__, default=0)
         self._others = [node for node in range(len(self._weights)) if node not in self._members]
@@ -71,17 +90,47 @@ class Coalition:
 
     def forge_messages(self, forgery: Forgery, trigger: Message) -> list[tuple[int, bytes]]:
         """Return the (sender, message) pairs that `forgery` describes."""
+        if not self._members:
+            return []
+        pairs = self._create_messages(forgery, trigger)
+        if pairs and (forgery.edits or isinstance(forgery, ForgedCopy)):
+            header = decode_header(self._protocol.header_layout, pairs[0][1])
+            messages = [message for _, message in pairs]
+            if layout := None if header.type is None else self._layouts.get(header.type):
+                messages = self._create_editor(header.height).apply_edits(layout, messages, forgery.edits)
+            pairs = [(self._members[0], message) for message in messages]
+        block = None if isinstance(forgery, ForgedCopy) else forgery.block
+        if not forgery.edits and not (block and block.edits):
+            return pairs
+        # An edit can state any bytes, and a scenario's author can compute signatures.
+        is_forged = partial(has_forged_signature, self._protocol, self._codec, self._scenario, self._history)
+        return [pair for pair in pairs if not is_forged(pair[1])]
+
+    def _create_messages(self, forgery: Forgery, trigger: Message) -> list[tuple[int, bytes]]:
+        if isinstance(forgery, ForgedCopy):
+            return [(self._members[0], trigger.data)]
         height = trigger.height + forgery.height_offset
         round_number = trigger.round if forgery.round is None else forgery.round
-        if not self._members or height < 1:
+        if height < 1:
             return []
         match forgery:
             case ForgedVotes():
                 return list(self._forge_votes(forgery, height, round_number))
             case ForgedProposal():
-                return [self._forge_proposal(forgery, height, round_number)]
+                return list(self._forge_proposals(forgery, height, round_number))
             case ForgedBlocks():
+                if "blocks" not in self._protocol.message_types:
+                    raise InputError(f"protocol {self._protocol.name!r} has no blocks messages to forge")
                 return [(self._members[0], self._forge_blocks(forgery, height, round_number))]
+
+    def _create_editor(self, height: int) -> Editor:
+        def list_observed() -> Iterator[tuple[Layout, bytes]]:
+            for observed_height in (height, max(0, height - 1)):
+                for code, layout in self._layouts.items():
+                    for message in self._history.find_messages(code, observed_height):
+                        yield layout, message.data
+
+        return Editor(self._codec, self._members, list_observed)
 
     def _forge_votes(
         self, forgery: ForgedVotes, height: int, round_number: int
@@ -94,17 +143,22 @@ class Coalition:
             for vote in self._create_padding(target, forgery.padding, self._others):
                 yield self._members[0], vote
 
-    def _forge_proposal(self, forgery: ForgedProposal, height: int, round_number: int) -> tuple[int, bytes]:
-        proposer = self._get_proposer(height, round_number)
-        signer = proposer if proposer in self._members else self._members[0]
+    def _forge_proposals(
+        self, forgery: ForgedProposal, height: int, round_number: int
+    ) -> Iterator[tuple[int, bytes]]:
+        proposer = self._protocol.get_proposer(self._scenario, self._weights, height, round_number)
         block = self._get_block(forgery.block, height, round_number)
         justification: tuple[bytes, ...] = ()
         if forgery.valid_round is not None:
             target = Vote("prevote", height, forgery.valid_round, 0, self._codec.compute_block_id(block))
             justification = self._create_vote_list(target, forgery.justification)
-        claimed_signer = proposer if forgery.impersonates else signer
-        proposal = Proposal(height, round_number, claimed_signer, forgery.valid_round, justification, block)
-        return signer, self._sign_message(self._codec.encode_proposal(proposal), signer)
+        signers = self._members
+        if not forgery.every_signer:
+            signers = (proposer,) if proposer in self._members else self._members[:1]
+        for signer in signers:
+            named = proposer if forgery.impersonates else signer
+            proposal = Proposal(height, round_number, named, forgery.valid_round, justification, block)
+            yield signer, self._sign_message(self._codec.encode_proposal(proposal), signer)
 
     def _forge_blocks(self, forgery: ForgedBlocks, height: int, round_number: int) -> bytes:
         first_height = max(1, height - forgery.earlier_count)
@@ -136,7 +190,7 @@ class Coalition:
     def _find_votes(self, vote_type: VoteType, height: int) -> list[tuple[Vote, bytes]]:
         """Return the distinct votes that honest nodes sent. The history also has corrupt copies."""
         searched_count, votes = self._votes.get((vote_type, height), (0, {}))
-        messages = self._history.find_messages(self._wire.message_types[vote_type], height)
+        messages = self._history.find_messages(self._protocol.message_types[vote_type], height)
         for sender, _, _, _, data in messages[searched_count:]:
             vote = None if sender in self._members or data in votes else self._codec.decode_vote(data)
             if vote and _has_honest_signature(self._codec, self._scenario, data):
@@ -146,7 +200,7 @@ class Coalition:
 
     def _create_vote_list(self, target: Vote, recipe: VoteList) -> tuple[bytes, ...]:
         votes = dict(zip(self._members, self._sign_votes(target), strict=True))
-        missing = self._wire.get_quorum(sum(self._weights)) - sum(self._weights[node] for node in votes)
+        missing = self._protocol.get_quorum(sum(self._weights)) - sum(self._weights[node] for node in votes)
         for vote, data in self._find_votes(target.type, target.height):
             is_supporting = vote.round == target.round and vote.block_id == target.block_id
             if is_supporting and (missing > 0 or recipe.padding == "none"):
@@ -190,7 +244,7 @@ class Coalition:
 
     def _find_blocks(self, height: int) -> Iterator[tuple[int, bytes]]:
         """Yield the (round, block) of each proposal seen at `height`."""
-        for message in self._history.find_messages(self._wire.message_types["proposal"], height):
+        for message in self._history.find_messages(self._protocol.message_types["proposal"], height):
             if (block := self._codec.get_proposed_block(message.data)) is not None:
                 yield message.round, block
 
@@ -217,7 +271,10 @@ class Coalition:
         template = next((data for number, data in self._find_blocks(height) if number == choice.round), None)
         if template is not None and choice == BlockChoice(choice.round):
             return template
-        return self._request_block(height, choice, template, partial(self._find_commit, height - 1))
+        block = self._request_block(height, choice, template, partial(self._find_commit, height - 1))
+        if choice.edits and (layout := self._protocol.block_layout):
+            return [block, *self._create_editor(height).apply_edits(layout, [block], choice.edits)][-1]
+        return block
 
     def _request_block(
         self,

@@ -28,6 +28,24 @@ Padding = Literal[
 Defect = Literal["none", "height", "parent", "early", "late", "proposer", "trailing_byte"]
 
 
+Operation = Literal["keep", "set", "add", "flip", "borrow", "resize", "reverse", "drop", "swap"]
+
+
+class Edit(Record):
+    """Applies `operation` with `value` to the parts that `path` selects.
+
+    With a `copy_count`, each selected item of the innermost list stays, and as many edited copies follow.
+    """
+
+    path: Annotated[str, Meta(pattern=r"^([a-z0-9_*-]{1,32}(\.[a-z0-9_*-]{1,32}){0,15})?$")] = ""
+    operation: Operation = "keep"
+    value: int = 0
+    copy_count: Annotated[int, Meta(ge=0, le=4096)] = 0
+
+
+Edits = Annotated[tuple[Edit, ...], Meta(max_length=16)]
+
+
 class VoteList(Record):
     """The Byzantine nodes' votes, the honest ones seen (up to a quorum if padded), and `padding`."""
 
@@ -46,16 +64,27 @@ class BlockChoice(Record):
     variant: Annotated[int, Meta(ge=0, le=3_600_000)] = 0
     parent_votes: VoteList | None = None
     defect: Defect = "none"
+    edits: Edits = ()
 
 
 class BaseForgery(Record, tag_field="kind", kw_only=True):
-    """Fields that every forgery has."""
+    """`edits` apply to the forgery's messages, in order."""
+
+    edits: Edits = ()
+
+
+class ForgedCopy(BaseForgery, tag="copy", kw_only=True):
+    """The triggering message, relayed by a Byzantine node."""
+
+
+class NewForgery(BaseForgery, kw_only=True):
+    """Messages that the adversary builds."""
 
     round: Round | None = None
     height_offset: Annotated[int, Meta(ge=-1000, le=1000)] = 0
 
 
-class ForgedVotes(BaseForgery, tag="votes", kw_only=True):
+class ForgedVotes(NewForgery, tag="votes", kw_only=True):
     """Every Byzantine node votes for `block` (None: nil). `padding` entries are sent as votes too."""
 
     types: tuple[VoteType, ...] = ("prevote", "precommit")
@@ -63,19 +92,21 @@ class ForgedVotes(BaseForgery, tag="votes", kw_only=True):
     padding: Padding = "none"
 
 
-class ForgedProposal(BaseForgery, tag="proposal", kw_only=True):
+class ForgedProposal(NewForgery, tag="proposal", kw_only=True):
     """A proposal signed by the round's proposer if it is Byzantine, and else by another Byzantine node.
 
-    With `impersonates`, the signer field names the true proposer whoever signs.
+    With `impersonates`, the signer field names the true proposer whoever signs. With `every_signer`,
+    each Byzantine node signs one, since the adversary knows the proposer only under the initial weights.
     """
 
     block: BlockChoice = BlockChoice()
     valid_round: Round | None = None
     justification: VoteList = VoteList()
     impersonates: bool = False
+    every_signer: bool = False
 
 
-class ForgedBlocks(BaseForgery, tag="blocks", kw_only=True):
+class ForgedBlocks(NewForgery, tag="blocks", kw_only=True):
     """A catch-up batch: `earlier_count` real commits, then `block`, then `later_count` descendants."""
 
     block: BlockChoice = BlockChoice()
@@ -84,7 +115,7 @@ class ForgedBlocks(BaseForgery, tag="blocks", kw_only=True):
     later_count: Annotated[int, Meta(ge=0, le=8)] = 0
 
 
-Forgery = ForgedVotes | ForgedProposal | ForgedBlocks
+Forgery = ForgedVotes | ForgedProposal | ForgedBlocks | ForgedCopy
 
 PADDINGS: Final[tuple[Padding, ...]] = get_args(Padding)[1:]
 

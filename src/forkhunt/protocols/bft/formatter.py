@@ -1,22 +1,40 @@
 """Describes forgeries: in words for people, and as the features of a trigger."""
 
-from typing import Any
+from typing import Any, Final
 
 from forkhunt.model.formatter import Formatter
+from forkhunt.protocols.bft.editing import is_selector
 from forkhunt.protocols.bft.forgery import (
     BlockChoice,
+    Edit,
+    Edits,
     ForgedBlocks,
+    ForgedCopy,
     ForgedProposal,
     ForgedVotes,
     Forgery,
     VoteList,
 )
 
+_EDIT_PHRASES: Final = {
+    "keep": "repeat {path}",
+    "set": "set {path} to {value}",
+    "add": "add {value} to {path}",
+    "flip": "flip bit {value} of {path}",
+    "borrow": "replace {path} by observed value {value}",
+    "resize": "resize {path} to {value}",
+    "reverse": "reverse {path}",
+    "drop": "drop {path}",
+    "swap": "swap {path} with the item {value} further",
+}
+
 
 class BftFormatter(Formatter):
     """A formatter that knows the forgeries. A plug-in derives its own from it."""
 
     def format_forgery(self, forgery: Any) -> str:
+        if isinstance(forgery, ForgedCopy):
+            return "a copy of it" + _format_edits(forgery.edits)
         if isinstance(forgery, ForgedVotes):
             text = f"{' and '.join(f'{name}s' for name in forgery.types)} for {_format_choice(forgery.block)}"
             text += _format_padding("", VoteList(forgery.padding))
@@ -25,13 +43,15 @@ class BftFormatter(Formatter):
             text += f", valid round {forgery.valid_round}" * (forgery.valid_round is not None)
             text += _format_padding("justification ", forgery.justification)
             text += ", in the true proposer's name" * forgery.impersonates
+            text += ", from every Byzantine node" * forgery.every_signer
         else:
             text = f"a catch-up batch with {_format_choice(forgery.block)}"
             text += _format_padding("certificate ", forgery.certificate)
             text += f", after {forgery.earlier_count} real commits" * bool(forgery.earlier_count)
             text += f", before {forgery.later_count} descendants" * bool(forgery.later_count)
         text += f", for round {forgery.round}" * (forgery.round is not None)
-        return text + f", at height {forgery.height_offset:+}" * bool(forgery.height_offset)
+        text += f", at height {forgery.height_offset:+}" * bool(forgery.height_offset)
+        return text + _format_edits(forgery.edits)
 
 
 def _format_choice(choice: BlockChoice | None) -> str:
@@ -42,7 +62,24 @@ def _format_choice(choice: BlockChoice | None) -> str:
     text += f", invalid ({choice.defect})" * (choice.defect != "none")
     if choice.parent_votes is not None:
         text += _format_padding("parent certificate ", choice.parent_votes) or ", another parent certificate"
-    return text
+    return text + _format_edits(choice.edits)
+
+
+def _format_edit(edit: Edit) -> str:
+    text = _EDIT_PHRASES[edit.operation].format(path=edit.path or "each message", value=edit.value)
+    if edit.operation == "keep":
+        return f"{text} {edit.copy_count} more times"
+    return f"{text} in {edit.copy_count} added copies" if edit.copy_count else text
+
+
+def _format_edits(edits: Edits) -> str:
+    return f" (edited: {'; '.join(map(_format_edit, edits))})" if edits else ""
+
+
+def _describe_edits(subject: str, edits: Edits) -> set[str]:
+    """Name the edited fields without indexes or values, since many of those expose one defect."""
+    paths = (".".join(part for part in edit.path.split(".") if not is_selector(part)) for edit in edits)
+    return {f"{subject} edited: {path or 'whole'}" for path in paths}
 
 
 def _format_padding(subject: str, votes: VoteList) -> str:
@@ -53,8 +90,11 @@ def _format_padding(subject: str, votes: VoteList) -> str:
 
 def describe_forgery(forgery: Forgery) -> frozenset[str]:
     """Return what is invalid in `forgery`. Equivocation and selective sending are only a schedule."""
+    features = _describe_edits(str(forgery.__struct_config__.tag), forgery.edits)
+    if isinstance(forgery, ForgedCopy):
+        return frozenset(features)
+    features |= _describe_edits("block", forgery.block.edits if forgery.block else ())
     vote_lists = {"parent certificate": forgery.block and forgery.block.parent_votes}
-    features = set()
     match forgery:
         case ForgedVotes():
             vote_lists["votes"] = VoteList(forgery.padding)

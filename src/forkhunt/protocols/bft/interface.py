@@ -1,12 +1,13 @@
 """What a round-based BFT protocol tells the planner and the adversary (docs/adding-a-protocol.md)."""
 
 from abc import abstractmethod
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from random import Random
 
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Count, Nodes, Record, Scenario
 from forkhunt.protocols.bft.codec import VoteCodec
+from forkhunt.protocols.bft.schema import Layout
 
 
 class ProposerChoice(Record, frozen=True):
@@ -23,6 +24,9 @@ class BftInterface(Protocol):
     # An upper bound on a round without a decision: `round_ms`, plus `round_growth_ms` for each earlier one.
     round_ms: int = 1000
     round_growth_ms: int = 400
+    # By message type. Edits apply only to what has a layout.
+    message_layouts: Mapping[str, Layout] = {}
+    block_layout: Layout | None = None
 
     @abstractmethod
     def create_codec(self, scenario: Scenario) -> VoteCodec:

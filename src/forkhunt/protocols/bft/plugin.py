@@ -1,7 +1,6 @@
 """The base class of plug-ins for protocols in the style of Tendermint (docs/adding-a-protocol.md)."""
 
 from collections.abc import Iterator
-from functools import partial
 from random import Random
 
 from msgspec import structs
@@ -31,8 +30,7 @@ class BftProtocol(BftInterface):
         return 2 * total_weight // 3 + 1
 
     def create_adversary(self, scenario: Scenario, history: History) -> Adversary:
-        get_proposer = partial(self.get_proposer, scenario, self.get_initial_weights(scenario))
-        return Coalition(self, self.create_codec(scenario), scenario, history, get_proposer).forge_messages
+        return Coalition(self, scenario, history).forge_messages
 
     def has_forged_signature(self, scenario: Scenario, history: History, data: bytes) -> bool:
         return has_forged_signature(self, self.create_codec(scenario), scenario, history, data)
@@ -61,7 +59,7 @@ class BftProtocol(BftInterface):
         if random.random() * len(scenario.rules) >= len(forge_rules):
             return self.mutate_workload(random, scenario)
         index, rule = random.choice(list(forge_rules.items()))
-        forgery = forgery_generation.mutate_forgery(random, rule.forgery)
+        forgery = forgery_generation.mutate_forgery(random, self, rule)
         return replace_rule(scenario, index, structs.replace(rule, forgery=forgery))
 
     def mutate_workload(self, random: Random, scenario: Scenario) -> Scenario:

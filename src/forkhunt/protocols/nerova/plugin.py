@@ -27,11 +27,11 @@ from forkhunt.protocols.nerova.ledger.prediction import predict_run
 from forkhunt.protocols.nerova.ledger.validators import choose_proposer
 from forkhunt.protocols.nerova.scripts.role import NerovaScripting
 from forkhunt.protocols.nerova.shrink.simplification import simplify_payloads
-from forkhunt.protocols.nerova.wire import codec
+from forkhunt.protocols.nerova.wire import codec, schema
 from forkhunt.protocols.nerova.wire.daemon import NerovaDaemon
 
 # One seed in 3 meets a choice of the Byzantine nodes, so more choices make the seed search slow.
-_MAX_STEERED_COUNT: Final = 7
+_MAX_STEERED_COUNT: Final = 9
 
 
 class Nerova(BftProtocol, NerovaScripting):
@@ -43,6 +43,8 @@ class Nerova(BftProtocol, NerovaScripting):
     header_layout = HeaderLayout(0, 1, 9, 14, (codec.PREVOTE, codec.PRECOMMIT))
     genesis_type = genesis.Genesis
     transaction_type = transactions.Transaction
+    message_layouts = schema.MESSAGE_LAYOUTS
+    block_layout = schema.BLOCK_LAYOUT
     daemon = NerovaDaemon()
     has_comparable_outputs = True
 
