@@ -9,6 +9,7 @@ from forkhunt.fuzzer.baselines import BASELINES
 from forkhunt.fuzzer.corpus import Pool
 from forkhunt.fuzzer.deep_search import DeepSearch
 from forkhunt.fuzzer.loop import ClusterStage, Stage
+from forkhunt.fuzzer.operands import OperandStage
 from forkhunt.fuzzer.run_counter import RunCounter
 from forkhunt.fuzzer.search import Search
 from forkhunt.model.work import ExploreRequest, SearchOptions
@@ -16,6 +17,11 @@ from forkhunt.model.work import ExploreRequest, SearchOptions
 # One deep run would take most of a shorter unit.
 _MIN_EVENT_BUDGET: Final = 200_000
 _MIN_SCENARIO_LIMIT: Final = 4
+
+
+def _can_solve_operands(request: ExploreRequest, counter: RunCounter, main: ClusterStage) -> bool:
+    has_variables = counter.simulator.protocol.has_variables
+    return has_variables and request.options.strategy == "guided" and main.search.corpus.is_started
 
 
 def create_assisting_stages(
@@ -43,4 +49,8 @@ def create_assisting_stages(
         )
         stages[create_stage(Search, small, Pool.SMALL_CLUSTERS)] = tuning.SMALL_WEIGHT
         stages[create_stage(DeepSearch, small, Pool.DEEP_STATES)] = tuning.SMALL_DEEP_WEIGHT
+    if _can_solve_operands(request, counter, main):
+        stages[OperandStage(counter, main.search.corpus, main.search.random.getrandbits(63))] = (
+            tuning.OPERAND_WEIGHT
+        )
     return {stage: weight for stage, weight in stages.items() if weight}

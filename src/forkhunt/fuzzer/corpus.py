@@ -59,6 +59,7 @@ class Corpus:
         self.features: set[int] = set()
         self.new_entries: list[CorpusEntry] = []
         self._parents: defaultdict[tuple[int, int | None], list[bytes]] = defaultdict(list)
+        self._pool_features: defaultdict[int, list[int]] = defaultdict(list)
         names = frozenset(simulator.client_names)
         for entry in (entry for entry in entries if entry.lead is None):
             clients, node_count = _read_clients(pool := _get_pool(entry), entry.scenario)
@@ -68,8 +69,13 @@ class Corpus:
 
     def _insert_entry(self, pool: int, node_count: int, entry: CorpusEntry) -> None:
         self.features.update(entry.features)
+        self._pool_features[pool] += entry.features
         for key in (node_count, None):
             self._parents[pool, key].append(entry.scenario)
+
+    def list_features(self, pool: Pool) -> Sequence[int]:
+        """Return the features of `pool`."""
+        return self._pool_features[pool]
 
     def add_scenario(self, scenario: Scenario, features: Iterable[int]) -> bool:
         """Add `scenario` if some of `features`, which are of one pool, are new. Return whether they are."""

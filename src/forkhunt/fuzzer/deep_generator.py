@@ -1,5 +1,8 @@
 """Generates deep scenarios: long histories, with faults that take many steps."""
 
+from random import Random
+from typing import Final
+
 from msgspec import structs
 
 from forkhunt.fuzzer import tuning
@@ -8,7 +11,10 @@ from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.header import assign_clients, choose_byzantine, create_cluster
 from forkhunt.model.dictionary import draw_size
 from forkhunt.model.groups import shuffle_nodes
-from forkhunt.model.scenario import MAX_UINT64, Network, Scenario
+from forkhunt.model.scenario import MAX_UINT64, Network, Scenario, Skew, Submit
+
+# What happens at a limit takes a few heights to show.
+_TAIL_HEIGHTS: Final = 4
 
 
 def _lighten_one_node_per_client(generator: Generator, scenario: Scenario) -> Scenario:
@@ -27,23 +33,28 @@ def _lighten_one_node_per_client(generator: Generator, scenario: Scenario) -> Sc
     return structs.replace(scenario, clients=tuple(clients), stakes=tuple(stakes))
 
 
+def _add_episodes(
+    generator: Generator, scenario: Scenario, first_height: int, episode_count: int
+) -> Scenario:
+    faults = DeepFaultGenerator(generator.random, generator.protocol, scenario, first_height)
+    episodes = generator.random.choices(faults.kinds, k=episode_count)
+    rules = [rule for generate_episode in episodes for rule in generate_episode()]
+    return structs.replace(scenario, rules=(*scenario.rules, *rules))
+
+
 def add_deep_rules(generator: Generator, scenario: Scenario, first_height: int) -> Scenario:
     """Add transactions and faults to the heights from `first_height` on."""
     random, protocol = generator.random, generator.protocol
     if random.random() < tuning.HISTORY_PROBABILITY:
         scenario = protocol.generate_history(random, scenario, first_height)
-    faults = DeepFaultGenerator(random, protocol, scenario, first_height)
-    episodes = random.choices(faults.kinds, k=random.choice(tuning.EPISODE_COUNTS))
-    rules = [rule for generate_episode in episodes for rule in generate_episode()]
-    return structs.replace(scenario, rules=(*scenario.rules, *rules))
+    return _add_episodes(generator, scenario, first_height, random.choice(tuning.EPISODE_COUNTS))
 
 
 def generate_deep_scenario(generator: Generator, node_count: int, max_heights: int) -> Scenario:
     """Return a new scenario with at least the campaign's heights, and usually at most `max_heights`."""
     random, protocol, names = generator.random, generator.protocol, generator.names
     heights = max(generator.options.heights, draw_size(random, tuning.MIN_DEEP_HEIGHTS, max_heights))
-    # What happens at a limit takes a few heights to show.
-    scenario = create_cluster(random, protocol, node_count, heights + random.choice((0, 3, 6)))
+    scenario = create_cluster(random, protocol, node_count, heights + _TAIL_HEIGHTS)
     # Transactions meet their predicted state only while every height takes one round.
     scenario = structs.replace(scenario, network=Network())
     has_byzantine = random.random() < tuning.DEEP_BYZANTINE_PROBABILITY
@@ -61,3 +72,32 @@ def generate_deep_scenario(generator: Generator, node_count: int, max_heights: i
     if scenario.byzantine and random.random() < tuning.SCHEDULE_PROBABILITY:
         scenario = generator.add_schedule(scenario)
     return generator.add_faults(scenario, random.choice((0, 0, 0, 2, 8)))
+
+
+def _repeat_rules(random: Random, scenario: Scenario, max_heights: int) -> Scenario:
+    """Append a copy of some heights with their rules, which doubles whatever they count."""
+    heights = sorted(rule.at.height for rule in scenario.rules if rule.at.height) or [scenario.heights]
+    start, end = random.choice(((heights[0], heights[-1]), sorted(random.choices(heights, k=2))))
+    end, offset = min(end, start + max_heights), scenario.heights - start
+    copies = [
+        structs.replace(rule, at=structs.replace(rule.at, height=rule.at.height + offset))
+        for rule in scenario.rules
+        if rule.at.height and start <= rule.at.height <= end
+    ]
+    return structs.replace(scenario, heights=end + offset + _TAIL_HEIGHTS, rules=(*scenario.rules, *copies))
+
+
+def mutate_deep_scenario(generator: Generator, parent: Scenario, max_heights: int) -> Scenario:
+    """Return `parent` with more heights, or with other faults. It keeps its seed, and so its timing."""
+    random, draw = generator.random, generator.random.random()
+    can_grow = parent.heights < 2 * max_heights and len(parent.rules) < tuning.MAX_DEEP_RULE_COUNT
+    if can_grow and draw < 0.35:
+        return _repeat_rules(random, parent, max_heights)
+    if can_grow and draw < 0.8:
+        heights = parent.heights + draw_size(
+            random, tuning.MIN_DEEP_HEIGHTS, max(tuning.MIN_DEEP_HEIGHTS, parent.heights)
+        )
+        return add_deep_rules(generator, structs.replace(parent, heights=heights), parent.heights + 1)
+    # A skew can decide every timestamp.
+    kept = tuple(rule for rule in parent.rules if isinstance(rule, Submit | Skew))
+    return _add_episodes(generator, structs.replace(parent, rules=kept), 1, random.randint(1, 4))

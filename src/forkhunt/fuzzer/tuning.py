@@ -82,7 +82,8 @@ SMALL_NODE_COUNT_WEIGHTS: Final = (3, 3, 1, 2)
 # The cost of each assisting stage, relative to the campaign's ordinary scenarios. Depth is cheapest in small
 # clusters, but the campaign's own sizes must keep half of the search, whatever other stages there are.
 DEEP_WEIGHT: Final = 0.1
-SMALL_WEIGHT: Final = 0.17
+SMALL_WEIGHT: Final = 0.1
+OPERAND_WEIGHT: Final = 0.1
 SMALL_DEEP_WEIGHT: Final = 0.4
 
 # Shadows triple the cost of a deep run.
@@ -111,3 +112,29 @@ FAULTLESS_HEIGHT_MS: Final = 220
 
 # Only benchmarks switch it off, to measure its gain (journal/search.md).
 USES_DICTIONARY: Final = True
+
+# Probes add about a third to the cost of a deep run.
+DEEP_PROBE_PROBABILITY: Final = 0.6
+MAX_DEEP_PARENT_NODE_COUNT: Final = 10
+
+# A count must grow fourfold to be a new high-water mark. Finer marks fill the corpus with large entries.
+HIGH_WATER_BIT_COUNT: Final = 2
+
+# Mutants go deeper, and new scenarios combine more features.
+DEEP_MUTANT_SHARE: Final = 0.35
+
+# A parent with this many rules takes about a second, and grows no further.
+MAX_DEEP_RULE_COUNT: Final = 4000
+
+# A parent has passed some conditions already, and a new scenario has other kinds of transactions.
+OPERAND_PARENT_PROBABILITY: Final = 0.4
+
+# Each variable costs two runs, and each solution one.
+OPERAND_VARIABLE_COUNT: Final = 6
+OPERAND_SOLUTION_COUNT: Final = 8
+
+# A step of 1 is exact, and larger ones pass a division.
+OPERAND_STEPS: Final = (1, 1, 1, 1, 1000, 1 << 20)
+
+# Operands that have been equal before may matter again, with other conditions met.
+OPERAND_REPEAT_PROBABILITY: Final = 0.08

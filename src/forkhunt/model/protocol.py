@@ -7,6 +7,8 @@ from random import Random
 from types import UnionType
 from typing import Any, Final, Generic, NamedTuple, TypeVar, cast
 
+from msgspec import structs
+
 from forkhunt.model.daemon import Daemon
 from forkhunt.model.errors import InputError
 from forkhunt.model.formatter import Formatter
@@ -81,6 +83,14 @@ class PayloadFeatures(NamedTuple):
     defaults: frozenset[str] = frozenset()
 
 
+class Variable(NamedTuple):
+    """A number in a scenario, from 0 to `limit`. `assign` returns the scenario with another value."""
+
+    value: int
+    limit: int
+    assign: Callable[[int], Scenario]
+
+
 class Wire(ABC):
     """The one required role of a plug-in: what a run needs (docs/adding-a-protocol.md).
 
@@ -137,6 +147,8 @@ class Workload(Generic[GenesisT, TransactionT]):
 
     genesis_type: type[GenesisT] | UnionType | None = None
     transaction_type: type[TransactionT] | UnionType | None = None
+    # Whether the plug-in defines `list_variables`.
+    has_variables: bool = False
 
     def encode_transactions(self, scenario: Scenario) -> list[bytes]:
         """Return the transaction of each `Submit` rule, in rule order."""
@@ -157,6 +169,15 @@ class Workload(Generic[GenesisT, TransactionT]):
     def generate_history(self, random: Random, scenario: Scenario, first_height: int) -> Scenario:
         """Return `scenario` with many transactions from `first_height` on, which build up a deep state."""
         return self.generate_transactions(random, scenario) if first_height == 1 else scenario
+
+    def generate_short_workload(self, random: Random, scenario: Scenario) -> Scenario:
+        """Return `scenario` with a genesis and a few transactions, whose variables the search solves for."""
+        genesis = self.generate_genesis(random, scenario)
+        return self.generate_transactions(random, structs.replace(scenario, genesis=genesis))
+
+    def list_variables(self, random: Random, scenario: Scenario) -> list[Variable]:
+        """Return numbers in the genesis and the transactions of `scenario` that clients compute with."""
+        return []
 
     def mutate_payloads(self, random: Random, scenario: Scenario) -> Scenario:
         """Return `scenario` with a small change to its genesis, transactions or forgeries."""

@@ -6,7 +6,7 @@ from typing import Final
 
 from msgspec import structs
 
-from forkhunt.model.protocol import HeaderLayout, Message, PayloadFeatures
+from forkhunt.model.protocol import HeaderLayout, Message, PayloadFeatures, Variable
 from forkhunt.model.scenario import Nodes, Scenario
 from forkhunt.protocols.bft.forgery import BlockChoice
 from forkhunt.protocols.bft.forgery_generation import replace_proposal
@@ -16,7 +16,7 @@ from forkhunt.protocols.nerova.attack.vote_codec import NerovaCodec
 from forkhunt.protocols.nerova.describe import evidence
 from forkhunt.protocols.nerova.describe.features import describe_payloads
 from forkhunt.protocols.nerova.describe.formatter import NerovaFormatter
-from forkhunt.protocols.nerova.generate import stake_shifts
+from forkhunt.protocols.nerova.generate import stake_shifts, variables
 from forkhunt.protocols.nerova.generate.genesis import generate_genesis, generate_history_genesis
 from forkhunt.protocols.nerova.generate.histories import generate_history
 from forkhunt.protocols.nerova.generate.mutation import mutate_payloads, renumber_payloads
@@ -47,6 +47,7 @@ class Nerova(BftProtocol, NerovaScripting):
     block_layout = schema.BLOCK_LAYOUT
     daemon = NerovaDaemon()
     has_comparable_outputs = True
+    has_variables = True
 
     def get_initial_weights(self, scenario: Scenario) -> Sequence[int]:
         return genesis.get_initial_weights(scenario)
@@ -119,6 +120,12 @@ class Nerova(BftProtocol, NerovaScripting):
     def generate_history(self, random: Random, scenario: Scenario, first_height: int) -> Scenario:
         rules = generate_history(random, scenario, first_height)
         return structs.replace(scenario, rules=(*scenario.rules, *rules))
+
+    def generate_short_workload(self, random: Random, scenario: Scenario) -> Scenario:
+        return variables.generate_short_workload(random, scenario)
+
+    def list_variables(self, random: Random, scenario: Scenario) -> list[Variable]:
+        return variables.list_variables(random, scenario)
 
     def replace_schedules(self, random: Random, scenario: Scenario) -> Scenario:
         cleared = structs.replace(genesis.get_genesis(scenario), proposers=())

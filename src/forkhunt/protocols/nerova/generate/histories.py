@@ -17,7 +17,7 @@ from forkhunt.protocols.nerova.generate.sampling import choose_item, sample_rela
 from forkhunt.protocols.nerova.generate.swarm import Swarm
 from forkhunt.protocols.nerova.generate.transactions import Batches, add_retry, create_rules, generate_clamp
 from forkhunt.protocols.nerova.inputs.addresses import MAX_NEW_INDEX
-from forkhunt.protocols.nerova.inputs.transaction_types import Step, Transaction
+from forkhunt.protocols.nerova.inputs.transaction_types import Step, Transaction, find_submits
 from forkhunt.protocols.nerova.wire.codec import MAX_ADDRESS_SIZE, MAX_BLOCK_TRANSACTIONS
 from forkhunt.protocols.nerova.wire.ledger_codec import MAX_MEMO_SIZE, MAX_STEPS
 
@@ -28,13 +28,16 @@ _FIRST_NEW_INDEX: Final = 4
 class _History:
     """Each `iterate_` method is a phase: an endless source of transactions, in execution order."""
 
-    def __init__(self, swarm: Swarm) -> None:
+    def __init__(self, swarm: Swarm, earlier: list[Transaction]) -> None:
         self.swarm, self.random = swarm, swarm.random
         self.batches: Batches = {}
         # The funded accounts beyond the swarm's favorites, oldest first.
         self.accounts = [f"account:{index}" for index in range(_FIRST_NEW_INDEX, swarm.account_count)]
-        self._new_indexes = cycle(range(_FIRST_NEW_INDEX, MAX_NEW_INDEX + 1))
-        self._revisited: list[tuple[int, Transaction]] = []
+        targets = (step.target for transaction in earlier for step in transaction.steps)
+        created = dict.fromkeys(target for target in targets if target.startswith("new:"))
+        self.accounts += created
+        self._new_indexes = islice(cycle(range(_FIRST_NEW_INDEX, MAX_NEW_INDEX + 1)), len(created), None)
+        self._revisited = self.random.sample(earlier, min(len(earlier), tuning.MAX_REVISIT_TRANSACTIONS))
 
     def _choose_payers(self) -> list[str]:
         """Several senders keep most transactions valid if one is lost and its nonce stays unused."""
@@ -135,7 +138,7 @@ class _History:
     def add_revisits(self, heights: range) -> None:
         """Add transactions on the addresses of earlier revisits and phases, and repeat some."""
         random, swarm = self.random, self.swarm
-        earlier = [transaction for _, transaction in self._revisited]
+        earlier = self._revisited.copy()
         swarm.earlier_addresses = [
             *(
                 address
@@ -152,7 +155,7 @@ class _History:
             if is_repeated and random.random() < 0.5:
                 transaction = replace(transaction, nonce=0)
             self.batches.setdefault(height, []).append(transaction)
-            self._revisited.append((height, transaction))
+            self._revisited.append(transaction)
         swarm.earlier_addresses = []
 
 
@@ -174,7 +177,7 @@ def generate_history(random: Random, scenario: Scenario, first_height: int) -> l
     """Return rules that add transactions to the blocks of `scenario` from `first_height` on."""
     clamp = generate_clamp(random, scenario) if first_height == 1 else []
     swarm = Swarm(random, scenario, bool(clamp), tuning.HISTORY_FEATURE_DENSITIES)
-    history = _History(swarm)
+    history = _History(swarm, [rule.transaction for rule in find_submits(scenario).values()])
     heights = range(first_height, min(scenario.heights, first_height + tuning.MAX_TARGET_HEIGHT) + 1)
     # A stake change takes two more blocks to show.
     heights = heights[:-2] or heights

@@ -46,3 +46,6 @@ MANY_ACCOUNTS_PROBABILITY: Final = 0.15
 
 # Only rewards make the state depend on each block's round, proposer and certificate.
 HISTORY_REWARD_PROBABILITY: Final = 0.35
+
+# A condition on a large amount is only reached if the sender can pay it.
+RICH_SENDER_PROBABILITY: Final = 0.6

@@ -1,0 +1,163 @@
+"""Finds the input values at which a build's comparisons flip.
+
+It raises one variable of a tiny scenario by two equal steps. If the difference of a comparison's operands
+moves by two equal amounts, it is a linear function of the variable, whose root is the value to try. That
+sees through sums, differences, multiples, encoded sizes and range checks, with no knowledge of the code.
+"""
+
+from collections.abc import Iterator
+from typing import Final, NamedTuple
+
+import numpy as np
+from msgspec import structs
+from numpy.typing import NDArray
+
+from forkhunt.fuzzer import tuning
+from forkhunt.fuzzer.corpus import Corpus, Pool
+from forkhunt.fuzzer.header import create_cluster
+from forkhunt.fuzzer.high_water import HighWaterMarks
+from forkhunt.fuzzer.run_counter import RunCounter
+from forkhunt.model.dictionary import DictionaryRandom
+from forkhunt.model.protocol import Variable
+from forkhunt.model.scenario import Network, Scenario
+from forkhunt.observers.constants import load_dictionary
+from forkhunt.observers.probing import ProbedSimulator, is_uneventful
+from forkhunt.runtimes.wasm.probes import OPERAND_HISTORY, Operator, ProbedRuntime, Probes, Relation
+
+# One height to submit at, and two for a stake change to show.
+_HEIGHTS: Final = 3
+# Reading the tables, and the probes themselves.
+_RUN_COST_EVENTS: Final = 1500
+
+
+class _Operands(NamedTuple):
+    """By comparison: how often it ran, and left minus right in its last executions, wrapped at 64 bits."""
+
+    counts: NDArray[np.uint32]
+    differences: NDArray[np.int64]
+
+
+def find_root(difference: int, slope: int, step: int, bit_count: int) -> int:
+    """Return the change of a variable that cancels `difference`, if a change of `step` adds `slope` to it."""
+    if step == 1 and slope % 2 and abs(slope) >> bit_count // 2:
+        # A compiler tests divisibility by multiplying with a modular inverse.
+        return -difference * pow(slope, -1, 1 << bit_count) % (1 << bit_count)
+    return (-2 * difference * step + slope) // (2 * slope)
+
+
+class _BuildSolver:
+    def __init__(self, corpus: Corpus, runtime: ProbedRuntime) -> None:
+        self._tables, self._sites = runtime.tables, runtime.sites.comparisons
+        self._marks = HighWaterMarks(
+            corpus, Pool.OPERANDS, runtime.build, self._tables.comparison_counts.size
+        )
+
+    def collect_features(self) -> list[int]:
+        return self._marks.raise_levels(self._tables.comparison_counts.ravel() != 0)
+
+    def read_operands(self) -> _Operands:
+        operands = self._tables.operands.view(np.int64)
+        return _Operands(self._tables.operand_counts.copy(), operands[..., 0] - operands[..., 1])
+
+    def list_roots(self, samples: list[_Operands], step: int) -> Iterator[tuple[int, bool]]:
+        """Yield each change that flips a comparison, and whether its operands have never been equal."""
+        counts = np.array([sample.counts for sample in samples])
+        # With unequal counts, only the executions before the history wraps around correspond.
+        is_aligned = (counts.min(0) == counts.max(0)) | (counts.max(0) <= OPERAND_HISTORY)
+        indexes = np.flatnonzero(is_aligned & (counts.min(0) > 0))
+        first, second, third = (sample.differences[indexes] for sample in samples)
+        slopes, curvatures = second - first, third - 2 * second + first
+        # A division rounds, and a 32-bit operand wraps.
+        is_linear = (np.abs(curvatures) <= int(step > 1)) | (curvatures % (1 << 32) == 0)
+        is_valid = np.arange(OPERAND_HISTORY) < counts.min(0)[indexes, None]
+        for row, column in zip(*np.nonzero(is_linear & is_valid & (slopes != 0) & (first != 0)), strict=True):
+            index = int(indexes[row])
+            site = self._sites[index]
+            half = 1 << site.bit_count - 1
+            difference, slope = (
+                (int(table[row, column]) + half) % (2 * half) - half for table in (first, slopes)
+            )
+            if slope:
+                root = find_root(difference, slope, step, site.bit_count)
+                is_new = not self._marks.levels[index * len(Relation) + Relation.EQUAL]
+                for offset in (0,) if site.operator <= Operator.NE else (-1, 0, 1):
+                    yield root + offset, is_new
+
+
+class OperandStage:
+    """Its scenarios have one node of each build, and count as small clusters."""
+
+    def __init__(self, counter: RunCounter, corpus: Corpus, seed: int) -> None:
+        self._counter, self._corpus, self._protocol = counter, corpus, counter.simulator.protocol
+        self._random = DictionaryRandom(seed, load_dictionary(counter.simulator))
+        self._simulator = ProbedSimulator(counter.simulator, Probes.OPERANDS | Probes.COMPARISONS)
+        self._solvers = [_BuildSolver(corpus, runtime) for runtime in self._simulator.runtimes.values()]
+        # Solutions that reached new code, whose next condition may depend on any variable.
+        self._pending: list[Scenario] = []
+        self._steps = self._explore_scenarios()
+
+    def run_iteration(self) -> None:
+        """Run one scenario."""
+        next(self._steps)
+
+    def _choose_scenario(self) -> tuple[Scenario, list[Variable]]:
+        random, protocol, names = self._random, self._protocol, self._counter.simulator.client_names
+        is_pending = bool(self._pending)
+        scenario = self._pending.pop() if is_pending else None
+        if not scenario and random.random() < tuning.OPERAND_PARENT_PROBABILITY:
+            scenario = self._corpus.choose_parent(random, Pool.OPERANDS)
+        if not scenario:
+            scenario = create_cluster(random, protocol, len(names), _HEIGHTS)
+            scenario = protocol.generate_short_workload(
+                random, structs.replace(scenario, clients=names, network=Network())
+            )
+        variables = protocol.list_variables(random, scenario)
+        random.shuffle(variables)
+        return scenario, variables if is_pending else variables[: tuning.OPERAND_VARIABLE_COUNT]
+
+    def _run_scenario(self, scenario: Scenario, *, is_solution: bool = False) -> list[_Operands] | None:
+        """Return the operands of each build, or None if the run has something to report."""
+        result = self._simulator.run(scenario)
+        operands = None
+        if is_uneventful(result):
+            operands = [] if is_solution else [solver.read_operands() for solver in self._solvers]
+            features = [feature for solver in self._solvers for feature in solver.collect_features()]
+            if self._corpus.add_scenario(scenario, features) and is_solution:
+                self._pending.append(scenario)
+        self._counter.add_cost(_RUN_COST_EVENTS)
+        self._counter.add_run(scenario, result, is_unique=False, is_small=True)
+        return operands
+
+    def _explore_scenarios(self) -> Iterator[None]:
+        """Yield after each run."""
+        while True:
+            scenario, variables = self._choose_scenario()
+            operands = self._run_scenario(scenario)
+            yield
+            for variable in variables if operands else ():
+                yield from self._solve_variable(variable, operands or [])
+
+    def _solve_variable(self, variable: Variable, operands: list[_Operands]) -> Iterator[None]:
+        random, samples = self._random, [operands]
+        step = random.choice(tuning.OPERAND_STEPS) if variable.limit >> 32 else 1
+        if variable.value + 2 * step > variable.limit:
+            return
+        for factor in (1, 2):
+            sample = self._run_scenario(variable.assign(variable.value + factor * step))
+            yield
+            if sample is None:
+                return
+            samples.append(sample)
+        is_new_by_value: dict[int, bool] = {}
+        for solver, *build_samples in zip(self._solvers, *samples, strict=True):
+            for change, is_new in solver.list_roots(build_samples, step):
+                value = (variable.value + change) % (1 << 64)
+                is_new_by_value[value] = is_new or is_new_by_value.get(value, False)
+        values = [
+            value
+            for value, is_new in is_new_by_value.items()
+            if value <= variable.limit and (is_new or random.random() < tuning.OPERAND_REPEAT_PROBABILITY)
+        ]
+        for value in random.sample(values, min(len(values), tuning.OPERAND_SOLUTION_COUNT)):
+            self._run_scenario(variable.assign(value), is_solution=True)
+            yield
