@@ -28,6 +28,8 @@ from forkhunt.runtimes.wasm.probes import OPERAND_HISTORY, Operator, ProbedRunti
 _HEIGHTS: Final = 3
 # Reading the tables, and the probes themselves.
 _RUN_COST_EVENTS: Final = 1500
+# The level of a comparison's outcome: only a solver has reached it, or the generator too.
+_SOLVED, _GENERATED = 1, 2
 
 
 class _Operands(NamedTuple):
@@ -52,15 +54,15 @@ class _BuildSolver:
             corpus, Pool.OPERANDS, runtime.build, self._tables.comparison_counts.size
         )
 
-    def collect_features(self) -> list[int]:
-        return self._marks.raise_levels(self._tables.comparison_counts.ravel() != 0)
+    def collect_features(self, level: int) -> list[int]:
+        return self._marks.raise_levels((self._tables.comparison_counts.ravel() != 0) * np.uint8(level))
 
     def read_operands(self) -> _Operands:
         operands = self._tables.operands.view(np.int64)
         return _Operands(self._tables.operand_counts.copy(), operands[..., 0] - operands[..., 1])
 
-    def list_roots(self, samples: list[_Operands], step: int) -> Iterator[tuple[int, bool]]:
-        """Yield each change that flips a comparison, and whether its operands have never been equal."""
+    def list_roots(self, samples: list[_Operands], step: int) -> Iterator[tuple[int, int]]:
+        """Yield each change that flips a comparison, and the level at which its operands have been equal."""
         counts = np.array([sample.counts for sample in samples])
         # With unequal counts, only the executions before the history wraps around correspond.
         is_aligned = (counts.min(0) == counts.max(0)) | (counts.max(0) <= OPERAND_HISTORY)
@@ -79,9 +81,9 @@ class _BuildSolver:
             )
             if slope:
                 root = find_root(difference, slope, step, site.bit_count)
-                is_new = not self._marks.levels[index * len(Relation) + Relation.EQUAL]
+                level = int(self._marks.levels[index * len(Relation) + Relation.EQUAL])
                 for offset in (0,) if site.operator <= Operator.NE else (-1, 0, 1):
-                    yield root + offset, is_new
+                    yield root + offset, level
 
 
 class OperandStage:
@@ -100,12 +102,13 @@ class OperandStage:
         """Run one scenario."""
         next(self._steps)
 
-    def _choose_scenario(self) -> tuple[Scenario, list[Variable]]:
+    def _choose_scenario(self) -> tuple[Scenario, list[Variable], int]:
         random, protocol, names = self._random, self._protocol, self._counter.simulator.client_names
         is_pending = bool(self._pending)
         scenario = self._pending.pop() if is_pending else None
         if not scenario and random.random() < tuning.OPERAND_PARENT_PROBABILITY:
             scenario = self._corpus.choose_parent(random, Pool.OPERANDS)
+        level = _SOLVED if scenario else _GENERATED
         if not scenario:
             scenario = create_cluster(random, protocol, len(names), _HEIGHTS)
             scenario = protocol.generate_short_workload(
@@ -113,15 +116,15 @@ class OperandStage:
             )
         variables = protocol.list_variables(random, scenario)
         random.shuffle(variables)
-        return scenario, variables if is_pending else variables[: tuning.OPERAND_VARIABLE_COUNT]
+        return scenario, variables if is_pending else variables[: tuning.OPERAND_VARIABLE_COUNT], level
 
-    def _run_scenario(self, scenario: Scenario, *, is_solution: bool = False) -> list[_Operands] | None:
+    def _run_scenario(self, scenario: Scenario, level: int = _SOLVED, *, is_solution: bool = False) -> list[_Operands] | None:
         """Return the operands of each build, or None if the run has something to report."""
         result = self._simulator.run(scenario)
         operands = None
         if is_uneventful(result):
             operands = [] if is_solution else [solver.read_operands() for solver in self._solvers]
-            features = [feature for solver in self._solvers for feature in solver.collect_features()]
+            features = [feature for solver in self._solvers for feature in solver.collect_features(level)]
             if self._corpus.add_scenario(scenario, features) and is_solution:
                 self._pending.append(scenario)
         self._counter.add_cost(_RUN_COST_EVENTS)
@@ -131,8 +134,8 @@ class OperandStage:
     def _explore_scenarios(self) -> Iterator[None]:
         """Yield after each run."""
         while True:
-            scenario, variables = self._choose_scenario()
-            operands = self._run_scenario(scenario)
+            scenario, variables, level = self._choose_scenario()
+            operands = self._run_scenario(scenario, level)
             yield
             for variable in variables if operands else ():
                 yield from self._solve_variable(variable, operands or [])
@@ -148,15 +151,15 @@ class OperandStage:
             if sample is None:
                 return
             samples.append(sample)
-        is_new_by_value: dict[int, bool] = {}
+        levels: dict[int, int] = {}
         for solver, *build_samples in zip(self._solvers, *samples, strict=True):
-            for change, is_new in solver.list_roots(build_samples, step):
+            for change, level in solver.list_roots(build_samples, step):
                 value = (variable.value + change) % (1 << 64)
-                is_new_by_value[value] = is_new or is_new_by_value.get(value, False)
+                levels[value] = min(level, levels.get(value, level))
         values = [
             value
-            for value, is_new in is_new_by_value.items()
-            if value <= variable.limit and (is_new or random.random() < tuning.OPERAND_REPEAT_PROBABILITY)
+            for value, level in levels.items()
+            if value <= variable.limit and random.random() < tuning.OPERAND_SOLUTION_PROBABILITIES[level]
         ]
         for value in random.sample(values, min(len(values), tuning.OPERAND_SOLUTION_COUNT)):
             self._run_scenario(variable.assign(value), is_solution=True)

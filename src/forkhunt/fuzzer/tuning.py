@@ -136,5 +136,6 @@ OPERAND_SOLUTION_COUNT: Final = 8
 # A step of 1 is exact, and larger ones pass a division.
 OPERAND_STEPS: Final = (1, 1, 1, 1, 1000, 1 << 20)
 
-# Operands that have been equal before may matter again, with other conditions met.
-OPERAND_REPEAT_PROBABILITY: Final = 0.08
+# For operands that were never equal, equal only in solutions, or equal in generated scenarios too. Equal
+# operands can matter again when other conditions hold.
+OPERAND_SOLUTION_PROBABILITIES: Final = (1.0, 0.5, 0.04)
