@@ -118,7 +118,9 @@ class OperandStage:
         random.shuffle(variables)
         return scenario, variables if is_pending else variables[: tuning.OPERAND_VARIABLE_COUNT], level
 
-    def _run_scenario(self, scenario: Scenario, level: int = _SOLVED, *, is_solution: bool = False) -> list[_Operands] | None:
+    def _run_scenario(
+        self, scenario: Scenario, level: int = _SOLVED, *, is_solution: bool = False
+    ) -> list[_Operands] | None:
         """Return the operands of each build, or None if the run has something to report."""
         result = self._simulator.run(scenario)
         operands = None

@@ -6,7 +6,7 @@ executes the same bytes with other results, which is a valid test too.
 """
 
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from functools import lru_cache, partial
 from operator import attrgetter
 from typing import Final
@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import EPOCH_MS, MAX_RULES, MAX_UINT64, Match, Scenario, Skew, Submit
-from forkhunt.protocols.nerova.inputs.addresses import resolve_address
+from forkhunt.protocols.nerova.inputs.addresses import AddressStyle, resolve_address
 from forkhunt.protocols.nerova.inputs.genesis import Genesis, get_genesis, resolve_genesis
 from forkhunt.protocols.nerova.inputs.quantities import evaluate_quantity
 from forkhunt.protocols.nerova.inputs.transaction_types import (
@@ -28,13 +28,21 @@ from forkhunt.protocols.nerova.inputs.transaction_types import (
     find_submits,
     get_target_height,
 )
-from forkhunt.protocols.nerova.ledger.model import NEW_ACCOUNT, Ledger, Result, UndoLog, undo_writes
+from forkhunt.protocols.nerova.ledger.model import (
+    NEW_ACCOUNT,
+    Checkpoint,
+    Ledger,
+    Result,
+    UndoLog,
+    undo_writes,
+)
 from forkhunt.protocols.nerova.ledger.validators import choose_proposer
 from forkhunt.protocols.nerova.wire.codec import MAX_BLOCK_TRANSACTIONS, MAX_TIMESTAMP_STEP_MS, MalformedError
 from forkhunt.protocols.nerova.wire.encoding_faults import apply_fault
 from forkhunt.protocols.nerova.wire.ledger_codec import (
     BOND,
     CLOSE,
+    MAX_STEPS,
     UNBOND,
     Accounts,
     WireStep,
@@ -50,6 +58,7 @@ FUTURE_MS: Final = 4_000_000_000_000
 MAX_SCENARIO_STEPS: Final = 8 * MAX_RULES
 _START: Final = Match()
 _get_step = attrgetter("step")
+Arrivals = list[tuple[int, Transaction]]
 
 
 class StepTrace(Struct, frozen=True):
@@ -98,6 +107,10 @@ class BlockTrace(Struct, frozen=True):
     queue_size: int
     stakes: tuple[int, ...]
     powers: tuple[int, ...]
+    # The (position, transaction) pairs that aim at the block, and the state after it, from which another
+    # prediction can go on. `checkpoint` is None while transactions wait for the next block.
+    arrivals: Arrivals
+    checkpoint: Checkpoint | None
 
 
 class Prediction(Struct, frozen=True):
@@ -125,6 +138,10 @@ def predict_run(scenario: Scenario) -> Prediction:
     return _predict_blocks(genesis, scenario.stakes, scenario.heights, submits, skews)
 
 
+# Mutants and a minimizer's candidates share their first blocks with the scenario before them.
+_last_prediction: dict[tuple[object, ...], Prediction] = {}
+
+
 @lru_cache(maxsize=16)
 def _predict_blocks(
     genesis: Genesis,
@@ -139,17 +156,20 @@ def _predict_blocks(
             f"the transactions have {step_count} steps in total, with each step's count applied; "
             f"the limit is {MAX_SCENARIO_STEPS}"
         )
-    pending: dict[int, list[tuple[int, Transaction]]] = {}
+    pending: dict[int, Arrivals] = {}
     for position, rule in enumerate(submits):
         # Later heights are never reached, and one block stands for them all.
         pending.setdefault(min(get_target_height(rule), heights + 1), []).append((position, rule.transaction))
     predictor = _Predictor(genesis, stakes, skews)
-    blocks: list[BlockTrace] = []
+    key = genesis, stakes, skews
+    blocks = predictor.resume(_last_prediction[key], pending) if key in _last_prediction else []
     while pending or predictor.ledger.queue or predictor.mempool:
         blocks.append(predictor.predict_block(pending.pop(len(blocks) + 1, [])))
     outcomes = [outcome for block in blocks for outcome in block.outcomes]
     outcomes.sort(key=attrgetter("position"))
-    return Prediction(blocks, outcomes, predictor.ledger.accounts, predictor.ledger.undo_log)
+    _last_prediction.clear()
+    _last_prediction[key] = Prediction(blocks, outcomes, predictor.ledger.accounts, predictor.ledger.undo_log)
+    return _last_prediction[key]
 
 
 class _Predictor:
@@ -162,7 +182,26 @@ class _Predictor:
         # The (position, transaction) pairs that did not fit into the last block.
         self.mempool: deque[tuple[int, Transaction]] = deque()
 
-    def predict_block(self, arrivals: list[tuple[int, Transaction]]) -> BlockTrace:
+    def resume(self, earlier: Prediction, pending: dict[int, Arrivals]) -> list[BlockTrace]:
+        """Return the first blocks of `earlier` that `pending` repeats, and remove their arrivals from it."""
+        height, checkpoint = 0, None
+        for index, block in enumerate(earlier.blocks[: max(pending, default=1) - 1], start=1):
+            if block.arrivals != pending.get(index, []):
+                break
+            if block.checkpoint:
+                height, checkpoint = index, block.checkpoint
+        blocks, ledger = earlier.blocks[:height], self.ledger
+        if checkpoint:
+            ledger.accounts, ledger.undo_log = earlier.final_accounts.copy(), earlier.undo_log.copy()
+            ledger.restore_checkpoint(checkpoint)
+            ledger.parent_powers = blocks[-2].powers if height > 1 else ledger.powers
+            ledger.height, ledger.timestamp = height, blocks[-1].timestamp
+            ledger.stakes, ledger.powers = blocks[-1].stakes, blocks[-1].powers
+        for index in range(1, height + 1):
+            pending.pop(index, None)
+        return blocks
+
+    def predict_block(self, arrivals: Arrivals) -> BlockTrace:
         ledger, genesis = self.ledger, self.ledger.genesis
         proposer = choose_proposer(genesis.proposer_seed, ledger.powers, ledger.height + 1, 0)
         clock = EPOCH_MS + FIRST_BLOCK_MS + BLOCK_INTERVAL_MS * ledger.height
@@ -173,10 +212,22 @@ class _Predictor:
         outcomes = self._fill_block(arrivals, parent_timestamp) if arrivals or self.mempool else []
         queue_size = len(ledger.queue)
         ledger.end_block(genesis.addresses[proposer], range(self.node_count))
-        is_clamped = ledger.timestamp != clock
-        return BlockTrace(ledger.timestamp, is_clamped, outcomes, queue_size, ledger.stakes, ledger.powers)
+        is_clamped, checkpoint = (
+            ledger.timestamp != clock,
+            None if self.mempool else ledger.create_checkpoint(),
+        )
+        return BlockTrace(
+            ledger.timestamp,
+            is_clamped,
+            outcomes,
+            queue_size,
+            ledger.stakes,
+            ledger.powers,
+            arrivals,
+            checkpoint,
+        )
 
-    def _fill_block(self, arrivals: list[tuple[int, Transaction]], parent_timestamp: int) -> list[Outcome]:
+    def _fill_block(self, arrivals: Arrivals, parent_timestamp: int) -> list[Outcome]:
         ledger = self.ledger
         # The accounts that this block has written, as the parent block left them.
         parent_accounts: dict[bytes, tuple[int, int] | None] = {}
@@ -225,14 +276,17 @@ class _Predictor:
             times = {"future": FUTURE_MS, "epoch": EPOCH_MS, "block": ledger.timestamp}
             expiry = evaluate_quantity(transaction.expiry, "expiry", times.get)
         traces: list[StepTrace] = []
-        steps = self._resolve_steps(sender, transaction.steps)
+        constant_steps = _resolve_constant_steps(transaction, self.style, self.node_count)
+        steps = iter(constant_steps) if constant_steps else self._resolve_steps(sender, transaction.steps)
         result = ledger.apply_transaction(
             sender, nonce, fee, expiry, self._trace_steps(sender, steps, traces)
         )
         memo = bytes((transaction.memo_byte,)) * transaction.memo_size
         if transaction.memo_prefix:
             memo = (bytes.fromhex(transaction.memo_prefix) + memo)[: len(memo)]
-        wire = WireTransaction(sender, nonce, fee, expiry, memo, (*map(_get_step, traces), *steps))
+        wire = WireTransaction(
+            sender, nonce, fee, expiry, memo, constant_steps or (*map(_get_step, traces), *steps)
+        )
         data = apply_fault(transaction.fault, wire) if transaction.fault else encode_wire_transaction(wire)
         return Outcome(position, transaction, wire, data, account, undo_log_length, pool, result, traces)
 
@@ -265,14 +319,8 @@ class _Predictor:
 
     def _resolve_steps(self, sender: bytes, steps: tuple[Step, ...]) -> Iterator[WireStep]:
         for step in steps:
-            kind = STEP_CODES[step.kind]
-            target = b"" if kind == UNBOND else resolve_address(step.target, self.style, self.node_count)
-            look_up_base = (
-                partial(self._look_up_amount, sender, kind, target) if type(step.amount) is str else None
-            )
             for _ in range(step.count):
-                amount = 0 if kind == CLOSE else evaluate_quantity(step.amount, "amount", look_up_base)
-                yield WireStep(kind, target, amount)
+                yield _resolve_step(step, self.style, self.node_count, partial(self._look_up_amount, sender))
 
     def _look_up_amount(self, sender: bytes, kind: int, target: bytes, base: str) -> int | None:
         ledger = self.ledger
@@ -304,6 +352,30 @@ class _Predictor:
             return min((other for other in others if other > stake), default=stake) - stake
         rank = 1 if base == "top" else min(self.ledger.genesis.max_validators, len(others))
         return abs(others[rank - 1] - stake)
+
+
+def _resolve_step(
+    step: Step, style: AddressStyle, node_count: int, look_up: Callable[[int, bytes, str], int | None] | None
+) -> WireStep:
+    kind = STEP_CODES[step.kind]
+    target = b"" if kind == UNBOND else resolve_address(step.target, style, node_count)
+    look_up_base = look_up and partial(look_up, kind, target)
+    return WireStep(
+        kind, target, 0 if kind == CLOSE else evaluate_quantity(step.amount, "amount", look_up_base)
+    )
+
+
+@lru_cache(maxsize=4096)
+def _resolve_constant_steps(
+    transaction: Transaction, style: AddressStyle, node_count: int
+) -> tuple[WireStep, ...]:
+    """Return the steps of `transaction`, or none if they are many or one depends on the state."""
+    steps: list[WireStep] = []
+    for step in transaction.steps:
+        if type(step.amount) is str or len(steps) + step.count > MAX_STEPS:
+            return ()
+        steps += [_resolve_step(step, style, node_count, None)] * step.count
+    return tuple(steps)
 
 
 def _is_admitted(

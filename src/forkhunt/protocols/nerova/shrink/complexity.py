@@ -95,7 +95,7 @@ def count_steps(transaction: Transaction) -> int:
     return sum(step.count for step in transaction.steps)
 
 
-@lru_cache(maxsize=1024)
+@lru_cache(maxsize=4096)
 def _rank_transaction(transaction: Transaction) -> int:
     return (
         rank_address(transaction.sender)

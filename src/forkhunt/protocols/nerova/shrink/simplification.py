@@ -70,6 +70,9 @@ _SMALL_STAKE: Final = 10
 _AMOUNT_MARGIN: Final = 1 << 20
 # A bug that needs more steps than this needs volume, and rearranging them would only cost runs.
 _MAX_REARRANGED_STEPS: Final = 6
+# Beyond this many transactions, a run for each field of each would take minutes. The first and the last are
+# still simplified, since the others usually only fill the state.
+_MAX_SIMPLIFIED_SUBMITS: Final = 24
 
 
 def simplify_payloads(scenario: Scenario) -> Iterator[Scenario]:
@@ -99,9 +102,10 @@ def _generate_variants(scenario: Scenario) -> Iterator[Scenario]:
 
 
 def _apply_pass(scenario: Scenario, generate_variants: TransactionPass) -> Iterator[Scenario]:
-    for (index, rule), outcome in zip(
-        find_submits(scenario).items(), predict_run(scenario).outcomes, strict=True
-    ):
+    submits = list(zip(find_submits(scenario).items(), predict_run(scenario).outcomes, strict=True))
+    if len(submits) > _MAX_SIMPLIFIED_SUBMITS:
+        submits = [submits[0], submits[-1]]
+    for (index, rule), outcome in submits:
         for transaction in generate_variants(outcome):
             if transaction != rule.transaction:
                 yield splice_rules(scenario, index, replace(rule, transaction=transaction))
@@ -168,6 +172,11 @@ def _reset_all_transactions(scenario: Scenario) -> Iterator[Scenario]:
         for index, rule in submits.items():
             steps = (replace(step, count=max(1, count_steps(rule.transaction))),) if step else (DEFAULT_STEP,)
             rules[index] = replace(rule, transaction=Transaction(steps=steps, forged=rule.transaction.forged))
+        yield replace(scenario, rules=tuple(rules))
+    for name in _ENVELOPE_FIELDS if len(submits) > _MAX_SIMPLIFIED_SUBMITS else ():
+        rules, default = list(scenario.rules), {name: getattr(DEFAULT_TRANSACTION, name)}
+        for index, rule in submits.items():
+            rules[index] = replace(rule, transaction=replace(rule.transaction, **default))
         yield replace(scenario, rules=tuple(rules))
 
 
@@ -244,6 +253,8 @@ def _replace_addresses(scenario: Scenario) -> Iterator[Scenario]:
     validators = {
         step.target for transaction in transactions for step in transaction.steps if step.kind == "bond"
     }
+    if len(used) > 2 * _MAX_SIMPLIFIED_SUBMITS:
+        return
     new_address = next(f"new:{number}" for number in range(len(used) + 1) if f"new:{number}" not in used)
     for address in dict.fromkeys(used):
         if address not in validators:

@@ -2,6 +2,7 @@
 
 import struct
 from collections.abc import Iterable
+from functools import lru_cache
 from typing import Final
 
 from msgspec import Struct
@@ -83,15 +84,21 @@ def encode_wire_genesis(genesis: WireGenesis) -> bytes:
 
 def encode_fields(transaction: WireTransaction) -> list[bytes]:
     """Encode each field of `transaction`, without enforcing ranges."""
-    fields = [
+    return [
         encode_bytes(transaction.sender),
         encode_varint(transaction.nonce),
         encode_varint(transaction.fee),
         encode_uint64(transaction.expiry),
         encode_bytes(transaction.memo),
-        encode_varint(len(transaction.steps)),
+        *_encode_steps(transaction.steps),
     ]
-    for step in transaction.steps:
+
+
+# A minimizer encodes the same steps again for each candidate.
+@lru_cache(maxsize=4096)
+def _encode_steps(steps: tuple[WireStep, ...]) -> list[bytes]:
+    fields = [encode_varint(len(steps))]
+    for step in steps:
         fields += (
             encode_varint(step.kind),
             b"" if step.kind == UNBOND else encode_bytes(step.target),
