@@ -32,6 +32,7 @@ ABLATIONS = {
     "no-dictionary": {"USES_DICTIONARY": False},
     "no-operands": {"OPERAND_WEIGHT": 0},
     "no-depth": {"DEEP_PROBE_PROBABILITY": 0},
+    "no-checkpoints": {"CONTINUATION_PROBABILITY": 0},
     "no-small": {"SMALL_WEIGHT": 0},
 }
 

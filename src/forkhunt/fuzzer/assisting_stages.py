@@ -19,6 +19,18 @@ _MIN_EVENT_BUDGET: Final = 200_000
 _MIN_SCENARIO_LIMIT: Final = 4
 
 
+class _CheckpointStage(ClusterStage):
+    """Runs the continuations of a checkpoint in one iteration, since any other run discards it."""
+
+    search: DeepSearch
+
+    def run_iteration(self) -> None:
+        self.search.choose_continuations()
+        super().run_iteration()
+        while self.search.continuations and not self._counter.new_hits:
+            super().run_iteration()
+
+
 def _can_solve_operands(request: ExploreRequest, counter: RunCounter, main: ClusterStage) -> bool:
     has_variables = counter.simulator.protocol.has_variables
     return has_variables and request.options.strategy == "guided" and main.search.corpus.is_started
@@ -38,7 +50,10 @@ def create_assisting_stages(
     def create_stage(search_type: type[Search], stage_options: SearchOptions, pool: Pool) -> ClusterStage:
         seed = main.search.random.getrandbits(63)
         search = search_type(simulator, seed, stage_options, main.search.corpus, request.known, pool)
-        return ClusterStage(request, counter, search, is_small=stage_options is not options)
+        is_small = stage_options is not options
+        # The campaign's own counters must hold only what was executed.
+        stage_type = _CheckpointStage if is_small and search_type is DeepSearch else ClusterStage
+        return stage_type(request, counter, search, is_small=is_small)
 
     stages: dict[Stage, float] = {create_stage(DeepSearch, options, Pool.DEEP_STATES): tuning.DEEP_WEIGHT}
     # A small cluster has a node of every build, and one more that can be Byzantine.

@@ -10,7 +10,7 @@ from forkhunt.fuzzer import tuning
 from forkhunt.fuzzer.faults import generate_disk_fault
 from forkhunt.model import scenario as model
 from forkhunt.model.dictionary import draw_size
-from forkhunt.model.groups import get_honest_nodes, shuffle_nodes, sort_nodes, take_within
+from forkhunt.model.groups import get_honest_nodes, shuffle_nodes, sort_nodes, take_tightly, take_within
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import OUTPUT_TYPES, Match, Nodes, Rule, Scenario
 
@@ -96,24 +96,36 @@ class DeepFaultGenerator:
         ]
         return [random.choice((crash, partition, partition, pause)), *restarts]
 
+    def _fail_round(self, height: int, round_number: int, *, is_narrow: bool) -> list[Rule]:
+        """Drop a round's first message. If `is_narrow`, a quorum gets it, and a few nodes all its votes."""
+        random, steps, weights = self._random, self._protocol.round_steps, self._weights
+        at, duration_ms = Match(height, round_number, steps[0]), _ROUND_LIMIT_MS * (round_number + 1)
+        if not is_narrow or len(steps) < 3:
+            # The leader's own copy is not dropped, so a leader with a quorum decides anyway.
+            return [model.Drop(at=at, duration_ms=duration_ms)]
+        order, quorum = shuffle_nodes(random, range(len(weights))), self._protocol.get_quorum(sum(weights))
+        voters = sorted(take_tightly(order, weights, quorum), key=weights.__getitem__)
+        informed = take_within(shuffle_nodes(random, order), weights, sum(weights) - quorum)
+        votes = Match(height, round_number, steps[1], tuple(voters[:1]))
+        return [
+            model.Drop(at=match, receivers=receivers, duration_ms=duration_ms)
+            for match, group in ((at, voters), (votes, informed))
+            if (receivers := sort_nodes(set(order).difference(group)))
+        ]
+
     def generate_late_rounds(self) -> list[Rule]:
-        """Fail the first rounds of some heights. In some of those rounds, a few nodes see a quorum."""
+        """Fail the first rounds of some heights. Some of those rounds leave locks, and some have restarts."""
         random, steps = self._random, self._protocol.round_steps
         if not steps:
             return self.generate_restarts()
         rules: list[Rule] = []
-        everyone = range(len(self._weights))
         round_count = draw_size(random, 1, tuning.MAX_ROUND_COUNT)
-        partial_rate, crash_rate = random.choice((0, 0, 0.3, 1)), random.choice((0, 0, 0.3))
+        # A narrow round can end in a decision, so a long series has few.
+        narrow_rate, crash_rate = (random.choice((0, 1, 3)) / (round_count + 1) for _ in range(2))
         height_count = random.choice((1, 1, 1 + tuning.MAX_ROUND_COUNT // (8 * round_count)))
         for height in dict.fromkeys(self._choose_height() for _ in range(height_count)):
             for round_number in range(round_count):
-                # The leader's own copy is not dropped, so a leader with a quorum decides anyway.
-                receivers = None
-                if random.random() < partial_rate:
-                    receivers = sort_nodes(random.sample(everyone, random.randint(1, len(everyone))))
-                at, duration_ms = Match(height, round_number, steps[0]), _ROUND_LIMIT_MS * (round_number + 1)
-                rules.append(model.Drop(at=at, receivers=receivers, duration_ms=duration_ms))
+                rules += self._fail_round(height, round_number, is_narrow=random.random() < narrow_rate)
                 if random.random() < crash_rate:
                     at = Match(height, round_number + 1, random.choice(steps[1:] or steps))
                     rules.append(

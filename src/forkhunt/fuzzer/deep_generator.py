@@ -11,7 +11,7 @@ from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.header import assign_clients, choose_byzantine, create_cluster
 from forkhunt.model.dictionary import draw_size
 from forkhunt.model.groups import shuffle_nodes
-from forkhunt.model.scenario import MAX_UINT64, Network, Scenario, Skew, Submit
+from forkhunt.model.scenario import MAX_UINT64, Crash, Match, Network, Scenario, Skew, Submit
 
 # What happens at a limit takes a few heights to show.
 _TAIL_HEIGHTS: Final = 4
@@ -101,3 +101,14 @@ def mutate_deep_scenario(generator: Generator, parent: Scenario, max_heights: in
     # A skew can decide every timestamp.
     kept = tuple(rule for rule in parent.rules if isinstance(rule, Submit | Skew))
     return _add_episodes(generator, structs.replace(parent, rules=kept), 1, random.randint(1, 4))
+
+
+def generate_continuations(generator: Generator, parent: Scenario) -> list[Scenario]:
+    """Return scenarios that equal `parent` up to its last height, and so can share a checkpoint there."""
+    # The first nodes are already at the next height when the checkpoint is saved.
+    first_height = parent.heights + 3
+    heights = first_height + tuning.CONTINUATION_HEIGHTS
+    # A run keeps only the disks that a rule can crash. This rule never fires.
+    crash = Crash(at=Match(2 * heights, type="finalize"), nodes=tuple(range(len(parent.clients))))
+    base = structs.replace(parent, heights=heights, rules=(*parent.rules, crash))
+    return [add_deep_rules(generator, base, first_height) for _ in range(tuning.CONTINUATION_COUNT)]

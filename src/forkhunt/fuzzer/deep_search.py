@@ -4,12 +4,17 @@ A scenario joins the corpus if it runs some block of a build far more often than
 marks loops over long lists, full tables, and rare events that pile up. Its mutants go on from its end.
 """
 
+from collections.abc import Sequence
 from functools import cached_property
 
 import numpy as np
 
 from forkhunt.fuzzer import tuning
-from forkhunt.fuzzer.deep_generator import generate_deep_scenario, mutate_deep_scenario
+from forkhunt.fuzzer.deep_generator import (
+    generate_continuations,
+    generate_deep_scenario,
+    mutate_deep_scenario,
+)
 from forkhunt.fuzzer.high_water import HighWaterMarks
 from forkhunt.fuzzer.search import Search
 from forkhunt.model.scenario import Scenario
@@ -24,6 +29,9 @@ class DeepSearch(Search):
 
     # In heights and rules, so that a few huge mutants do not take the time of many new scenarios.
     _mutant_size = _total_size = 0
+    # The scenarios that go on from the checkpoint of one parent, and its height.
+    continuations: Sequence[Scenario] = ()
+    _checkpoint_height = 0
 
     @cached_property
     def _probed(self) -> ProbedSimulator:
@@ -36,17 +44,49 @@ class DeepSearch(Search):
             for name, runtime in self._probed.runtimes.items()
         }
 
+    def choose_continuations(self) -> None:
+        """Sometimes set `continuations`, which the next calls of `choose_scenario` return."""
+        if (
+            not self._is_guided
+            or self._target
+            or self.continuations
+            or self.random.random() >= tuning.CONTINUATION_PROBABILITY
+        ):
+            return
+        if parent := self._choose_parent(self._generator.choose_node_count()):
+            self.continuations = generate_continuations(self._generator, parent)
+            self._checkpoint_height = parent.heights
+            self._count_size(parent, is_mutant=True)
+
+    def _choose_parent(self, node_count: int) -> Scenario | None:
+        # A unit starts with new scenarios, since it may end before it could make up for a huge mutant.
+        if not self._is_guided or self._mutant_size >= tuning.DEEP_MUTANT_SHARE * self._total_size:
+            return None
+        if parent := self.corpus.choose_parent(self.random, self._pool, node_count):
+            self._parent_seeds.add(parent.seed)
+        return parent
+
+    def _count_size(self, scenario: Scenario, *, is_mutant: bool) -> None:
+        size = scenario.heights + len(scenario.rules)
+        self._total_size += size
+        self._mutant_size += size * is_mutant
+
+    def run_scenario(self, scenario: Scenario) -> RunResult:
+        if self._checkpoint_height:
+            return self._simulator.resume(scenario, [self._checkpoint_height])
+        return super().run_scenario(scenario)
+
     def _draw_scenario(self, node_count: int) -> Scenario:
-        max_heights, parent = tuning.MAX_DEEP_LINK_HEIGHTS // node_count**2, None
-        # Most units end before they could make up for a huge first mutant.
-        if self._is_guided and self._mutant_size < tuning.DEEP_MUTANT_SHARE * self._total_size:
-            parent = self.corpus.choose_parent(self.random, self._pool, node_count)
-        if parent:
+        if self.continuations:
+            scenario, *self.continuations = self.continuations
+            return scenario
+        self._checkpoint_height = 0
+        max_heights = tuning.MAX_DEEP_LINK_HEIGHTS // node_count**2
+        if parent := self._choose_parent(node_count):
             scenario = mutate_deep_scenario(self._generator, parent, max_heights)
-            self._mutant_size += scenario.heights + len(scenario.rules)
         else:
             scenario = generate_deep_scenario(self._generator, node_count, max_heights)
-        self._total_size += scenario.heights + len(scenario.rules)
+        self._count_size(scenario, is_mutant=parent is not None)
         return scenario
 
     def _choose_shadows(self, scenario: Scenario) -> bool:
@@ -57,9 +97,9 @@ class DeepSearch(Search):
             return run_with_shadows(self._simulator, scenario)
         # A mutant could take Byzantine nodes past the fault budget, and a large cluster wins by size alone.
         is_parent = not scenario.byzantine and len(scenario.clients) <= tuning.MAX_DEEP_PARENT_NODE_COUNT
-        if not (
-            is_parent and self.corpus.is_started and self.random.random() < tuning.DEEP_PROBE_PROBABILITY
-        ):
+        # Mutants are the likeliest to raise a mark.
+        is_probed = not self.is_unique(scenario) or self.random.random() < tuning.DEEP_PROBE_PROBABILITY
+        if not (is_parent and is_probed and self.corpus.is_started):
             return self._simulator.run(scenario)
         result = self._probed.run(scenario)
         if is_uneventful(result):

@@ -8,7 +8,7 @@ from msgspec import structs
 
 from forkhunt.fuzzer import tuning
 from forkhunt.model import scenario as model
-from forkhunt.model.dictionary import draw_size
+from forkhunt.model.dictionary import draw_constant, draw_size
 from forkhunt.model.groups import get_honest_nodes, shuffle_nodes, sort_nodes, take_until, take_within
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import OUTPUT_TYPES, Match, Nodes, Rule, Scenario
@@ -180,7 +180,9 @@ class FaultGenerator:
 
     def generate_skew(self) -> Rule:
         """Move a group's clocks."""
-        offset_ms = self._random.choice(tuning.SKEWS_MS) * self._random.choice((-1, 1))
+        random = self._random
+        constant = draw_constant(random, 1000, 1000 * tuning.SKEWS_MS[-1])
+        offset_ms = random.choice((*tuning.SKEWS_MS, constant or 1)) * random.choice((-1, 1))
         return model.Skew(at=self.generate_match(), nodes=self.generate_group(), offset_ms=offset_ms)
 
     def generate_corruption(self) -> Rule:

@@ -29,15 +29,17 @@ class Mutator:
         )
         self._mutations, self._weights = zip(*weighted, strict=True)
 
-    def mutate(self, scenario: Scenario) -> Scenario:
-        """Return a mutant with a new seed, so that no other work unit can repeat it."""
-        random = self._random
+    def mutate(self, parent: Scenario, *, keeps_timing: bool = False) -> Scenario:
+        """Return a mutant. A new seed makes it unique, and the old one keeps its timing."""
+        random, scenario = self._random, parent
         for mutation in random.choices(self._mutations, self._weights, k=random.choice((1, 1, 2, 3, 5))):
             scenario = (
                 mutation(scenario)
                 if len(scenario.rules) < tuning.MUTANT_RULE_LIMIT
                 else self._delete_rules(scenario)
             )
+        if keeps_timing and scenario != parent:
+            return scenario
         return structs.replace(scenario, seed=generate_seed(random))
 
     def _mutate_payloads(self, scenario: Scenario) -> Scenario:

@@ -17,6 +17,7 @@ _RUN_COST_EVENTS: Final = 1000
 _RULE_COST_EVENTS: Final = 150
 # A large state costs time without events. It shows in the size of the snapshots and blocks written.
 _BYTES_PER_EVENT: Final = 200
+_MIN_EXECUTED_SHARE: Final = 0.15
 # A node that fails can consume a whole step's fuel first.
 _FAILURE_COST_EVENTS: Final = 20_000
 
@@ -29,7 +30,7 @@ class RunCounter:
         # By field of `Statistics`.
         self.counts: Counter[str] = Counter()
         self.new_hits: list[Hit] = []
-        self._overhead = 0
+        self._overhead, self._last_event = 0, self._first_event
         self._node_counts: Counter[int] = Counter()
         self._fired_counts: Counter[str] = Counter()
         self._compared_counts: Counter[str] = Counter()
@@ -53,7 +54,13 @@ class RunCounter:
 
         A run that `is_small` only assists: it adds nothing to the counters by which a gate judges a campaign.
         """
-        self._overhead += _RULE_COST_EVENTS * len(scenario.rules) + result.output_size // _BYTES_PER_EVENT
+        # A run from a checkpoint executes only a share of its events, but still encodes every rule.
+        event_count = self.simulator.executed_event_count
+        share = min(1.0, _MIN_EXECUTED_SHARE + (event_count - self._last_event) / max(1, result.event_count))
+        self._last_event = event_count
+        self._overhead += int(
+            share * (_RULE_COST_EVENTS * len(scenario.rules) + result.output_size / _BYTES_PER_EVENT)
+        )
         self.counts["client_failure_count"] += len(result.failures)
         self.counts["deviation_count"] += bool(result.deviations)
         if is_small:

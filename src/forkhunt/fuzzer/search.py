@@ -22,6 +22,8 @@ from forkhunt.simulator.simulator import Simulator
 
 # Low, because the features saturate early, and mutants then find no more bugs than new scenarios.
 _MUTATION_PROBABILITY: Final = 0.1
+# Most mutants reach their parent's state, and the others try another timing of it.
+_KEPT_TIMING_PROBABILITY: Final = 0.75
 # Shadows double the cost of a run, so only short runs of the smallest clusters get them.
 _SHADOW_PROBABILITY: Final = 0.7
 # Each kind of deviation gets this many bursts in a campaign, and then a few: a corpus outlives its builds.
@@ -55,6 +57,7 @@ class Search:
         # A burst for the behavior of such a cause could only find it again.
         self._unconditional_causes = [cause for cause in known_causes if not cause.trigger]
         self._target: BurstTarget | None = None
+        self._parent_seeds: set[int] = set()
         self._masked_count = 0
         self._burst: Iterator[Scenario] = iter(())
         self._event_count = self._burst_event_count = 0
@@ -70,12 +73,17 @@ class Search:
         self._target = None
         return self._draw_scenario(self._generator.choose_node_count())
 
+    def is_unique(self, scenario: Scenario) -> bool:
+        """Test whether no other unit can repeat `scenario`, which this search chose."""
+        return scenario.seed not in self._parent_seeds
+
     def _draw_scenario(self, node_count: int) -> Scenario:
         if self._strategy in BASELINES:
             return BASELINES[self._strategy](self._generator, node_count)
         is_mutant = self._is_guided and self.random.random() < _MUTATION_PROBABILITY
         if is_mutant and (parent := self.corpus.choose_parent(self.random, self._pool, node_count)):
-            return self._mutator.mutate(parent)
+            self._parent_seeds.add(parent.seed)
+            return self._mutator.mutate(parent, keeps_timing=self.random.random() < _KEPT_TIMING_PROBABILITY)
         return self._generator.generate_scenario(node_count)
 
     def _choose_shadows(self, scenario: Scenario) -> bool:

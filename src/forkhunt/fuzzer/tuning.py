@@ -114,14 +114,14 @@ FAULTLESS_HEIGHT_MS: Final = 220
 USES_DICTIONARY: Final = True
 
 # Probes add about a third to the cost of a deep run.
-DEEP_PROBE_PROBABILITY: Final = 0.6
+DEEP_PROBE_PROBABILITY: Final = 0.3
 MAX_DEEP_PARENT_NODE_COUNT: Final = 10
 
 # A count must grow fourfold to be a new high-water mark. Finer marks fill the corpus with large entries.
 HIGH_WATER_BIT_COUNT: Final = 2
 
 # Mutants go deeper, and new scenarios combine more features.
-DEEP_MUTANT_SHARE: Final = 0.35
+DEEP_MUTANT_SHARE: Final = 0.3
 
 # A parent with this many rules takes about a second, and grows no further.
 MAX_DEEP_RULE_COUNT: Final = 4000
@@ -139,3 +139,8 @@ OPERAND_STEPS: Final = (1, 1, 1, 1, 1000, 1 << 20)
 # For operands that were never equal, equal only in solutions, or equal in generated scenarios too. Equal
 # operands can matter again when other conditions hold.
 OPERAND_SOLUTION_PROBABILITIES: Final = (1.0, 0.5, 0.04)
+
+# The share of the parents whose end state is saved, and then continued in many short ways.
+CONTINUATION_PROBABILITY: Final = 0.3
+CONTINUATION_COUNT: Final = 8
+CONTINUATION_HEIGHTS: Final = 9

@@ -119,7 +119,7 @@ class Nerova(BftProtocol, NerovaScripting):
 
     def generate_history(self, random: Random, scenario: Scenario, first_height: int) -> Scenario:
         rules = generate_history(random, scenario, first_height)
-        return structs.replace(scenario, rules=(*scenario.rules, *rules))
+        return self._carry_forged_transactions(structs.replace(scenario, rules=(*scenario.rules, *rules)))
 
     def generate_short_workload(self, random: Random, scenario: Scenario) -> Scenario:
         return variables.generate_short_workload(random, scenario)

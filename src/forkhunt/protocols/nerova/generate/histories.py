@@ -135,7 +135,7 @@ class _History:
             batch = self.batches.setdefault(start + int(index / rate), [])
             batch.append(self.swarm.generate_transaction() if random.random() < noise else transaction)
 
-    def add_revisits(self, heights: range) -> None:
+    def add_revisits(self, heights: range, *, forged: bool = False) -> None:
         """Add transactions on the addresses of earlier revisits and phases, and repeat some."""
         random, swarm = self.random, self.swarm
         earlier = self._revisited.copy()
@@ -154,7 +154,7 @@ class _History:
             transaction = choose_item(random, earlier) if is_repeated else swarm.generate_transaction()
             if is_repeated and random.random() < 0.5:
                 transaction = replace(transaction, nonce=0)
-            self.batches.setdefault(height, []).append(transaction)
+            self.batches.setdefault(height, []).append(replace(transaction, forged=forged))
             self._revisited.append(transaction)
         swarm.earlier_addresses = []
 
@@ -190,5 +190,8 @@ def generate_history(random: Random, scenario: Scenario, first_height: int) -> l
             if random.random() < 0.9:
                 history.add_phase(part[2:-1] or part)
             history.add_revisits(part[-choose_item(random, (1, 2, 8)) :])
+    if scenario.byzantine and random.random() < tuning.FORGED_PROBABILITY:
+        # Only a Byzantine proposer can replay a transaction whose nonce is spent.
+        history.add_revisits(heights[-1:], forged=True)
     add_retry(random, history.batches, heights[-1])
     return create_rules(random, scenario, history.batches, clamp)

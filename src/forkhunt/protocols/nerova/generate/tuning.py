@@ -20,7 +20,7 @@ EARLY_SUBMIT_PROBABILITY: Final = 0.15
 # The share of the ledger's features that one scenario enables. A history has hundreds of transactions, so
 # it enables fewer: a frequent bug would otherwise end the comparison before the state is deep.
 FEATURE_DENSITIES: Final = (0.2, 0.4, 0.4, 0.7)
-HISTORY_FEATURE_DENSITIES: Final = (0.0, 0.1, 0.1, 0.2, 0.4)
+HISTORY_FEATURE_DENSITIES: Final = (0.0, 0.0, 0.08, 0.08, 0.2, 0.4)
 
 # The share of the constants, small values and memo sizes that come from the builds' own comparisons.
 DICTIONARY_PROBABILITY: Final = 0.25
@@ -39,7 +39,7 @@ FLOOD_PROBABILITY: Final = 0.15
 RETRY_PROBABILITY: Final = 0.15
 
 # Extreme balances and nonces make most of a history's transactions fail, so its genesis has fewer traits.
-HISTORY_TRAIT_SHARES: Final = (0.2, 0.5, 1.0)
+HISTORY_TRAIT_SHARES: Final = (0.0, 0.0, 0.3, 1.0)
 
 # Clients hash every account at every height, which soon costs more than the height's messages.
 MANY_ACCOUNTS_PROBABILITY: Final = 0.15

@@ -162,14 +162,15 @@ def _predict_blocks(
         pending.setdefault(min(get_target_height(rule), heights + 1), []).append((position, rule.transaction))
     predictor = _Predictor(genesis, stakes, skews)
     key = genesis, stakes, skews
-    blocks = predictor.resume(_last_prediction[key], pending) if key in _last_prediction else []
+    blocks = predictor.resume(earlier, pending) if (earlier := _last_prediction.get(key)) else []
     while pending or predictor.ledger.queue or predictor.mempool:
         blocks.append(predictor.predict_block(pending.pop(len(blocks) + 1, [])))
     outcomes = [outcome for block in blocks for outcome in block.outcomes]
     outcomes.sort(key=attrgetter("position"))
+    prediction = Prediction(blocks, outcomes, predictor.ledger.accounts, predictor.ledger.undo_log)
     _last_prediction.clear()
-    _last_prediction[key] = Prediction(blocks, outcomes, predictor.ledger.accounts, predictor.ledger.undo_log)
-    return _last_prediction[key]
+    _last_prediction[key] = prediction
+    return prediction
 
 
 class _Predictor:
