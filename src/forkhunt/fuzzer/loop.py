@@ -51,7 +51,9 @@ class ClusterStage:
         search = self.search
         scenario = self._retry or search.choose_scenario()
         result = search.run_scenario(scenario)
-        causes = self._counter.add_run(scenario, result, is_unique=search.is_unique(scenario), is_small=self.is_small)
+        causes = self._counter.add_run(
+            scenario, result, is_unique=search.is_unique(scenario), is_small=self.is_small
+        )
         self.on_deviations(result.deviations)
         for cause in causes:
             search.record_divergence(cause)

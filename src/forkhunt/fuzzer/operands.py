@@ -89,6 +89,8 @@ class _BuildSolver:
 class OperandStage:
     """Its scenarios have one node of each build, and count as small clusters."""
 
+    is_small = True
+
     def __init__(self, counter: RunCounter, corpus: Corpus, seed: int) -> None:
         self._counter, self._corpus, self._protocol = counter, corpus, counter.simulator.protocol
         self._random = DictionaryRandom(seed, load_dictionary(counter.simulator))
