@@ -1,6 +1,6 @@
 """The search through deep states.
 
-A scenario joins the corpus if it runs some block of a build far more often than any scenario before. That
+A scenario joins the corpus if it runs some block of a build about twice as often as any scenario before. That
 marks loops over long lists, full tables, and rare events that pile up. Its mutants go on from its end.
 """
 
@@ -22,6 +22,11 @@ from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.observers.probing import ProbedSimulator, is_uneventful
 from forkhunt.runtimes.wasm.probes import Probes
 from forkhunt.simulator.result import RunResult
+
+
+def _can_be_parent(scenario: Scenario) -> bool:
+    # A mutant could take Byzantine nodes past the fault budget, and a large cluster wins by size alone.
+    return not scenario.byzantine and len(scenario.clients) <= tuning.MAX_DEEP_PARENT_NODE_COUNT
 
 
 class DeepSearch(Search):
@@ -53,17 +58,23 @@ class DeepSearch(Search):
             or self.random.random() >= tuning.CONTINUATION_PROBABILITY
         ):
             return
-        if parent := self._choose_parent(self._generator.choose_node_count()):
+        if parent := self._choose_parent():
             self.continuations = generate_continuations(self._generator, parent)
             self._checkpoint_height = parent.heights
             self._count_size(parent, is_mutant=True)
 
-    def _choose_parent(self, node_count: int) -> Scenario | None:
+    def _choose_parent(self) -> Scenario | None:
         # A unit starts with new scenarios, since it may end before it could make up for a huge mutant.
         if not self._is_guided or self._mutant_size >= tuning.DEEP_MUTANT_SHARE * self._total_size:
             return None
-        if parent := self.corpus.choose_parent(self.random, self._pool, node_count):
-            self._parent_seeds.add(parent.seed)
+        node_counts = self._generator.options.node_counts
+        if min(node_counts) > tuning.MAX_DEEP_PARENT_NODE_COUNT:
+            return None
+        parent = self.corpus.choose_parent(self.random, self._pool)
+        # The pool also records bursts, with scenarios of any kind.
+        if parent is None or not _can_be_parent(parent) or len(parent.clients) not in node_counts:
+            return None
+        self._parent_seeds.add(parent.seed)
         return parent
 
     def _count_size(self, scenario: Scenario, *, is_mutant: bool) -> None:
@@ -81,8 +92,10 @@ class DeepSearch(Search):
             scenario, *self.continuations = self.continuations
             return scenario
         self._checkpoint_height = 0
+        if node_count > tuning.MAX_DEEP_PARENT_NODE_COUNT:
+            node_count = min(self._generator.choose_node_count() for _ in range(tuning.DEEP_SIZE_DRAW_COUNT))
         max_heights = tuning.MAX_DEEP_LINK_HEIGHTS // node_count**2
-        if parent := self._choose_parent(node_count):
+        if parent := self._choose_parent():
             scenario = mutate_deep_scenario(self._generator, parent, max_heights)
         else:
             scenario = generate_deep_scenario(self._generator, node_count, max_heights)
@@ -95,18 +108,16 @@ class DeepSearch(Search):
     def _run_with_feedback(self, scenario: Scenario, *, has_shadows: bool) -> RunResult:
         if has_shadows:
             return run_with_shadows(self._simulator, scenario)
-        # A mutant could take Byzantine nodes past the fault budget, and a large cluster wins by size alone.
-        is_parent = not scenario.byzantine and len(scenario.clients) <= tuning.MAX_DEEP_PARENT_NODE_COUNT
         # Mutants are the likeliest to raise a mark.
         is_probed = not self.is_unique(scenario) or self.random.random() < tuning.DEEP_PROBE_PROBABILITY
-        if not (is_parent and is_probed and self.corpus.is_started):
+        if not (_can_be_parent(scenario) and is_probed and self.corpus.is_started):
             return self._simulator.run(scenario)
         result = self._probed.run(scenario)
         if is_uneventful(result):
             features = []
             for name, runtime in self._probed.runtimes.items():
                 counts = runtime.tables.block_counts / scenario.clients.count(name)
-                levels = np.ceil(np.log2(counts + 1) / tuning.HIGH_WATER_BIT_COUNT).astype(np.int64)
+                levels = np.ceil(np.log2(counts + 1)).astype(np.int64)
                 features += self._marks[name].raise_levels(levels)
             self.corpus.add_scenario(scenario, features)
         return result

@@ -81,7 +81,7 @@ SMALL_NODE_COUNT_WEIGHTS: Final = (3, 3, 1, 2)
 
 # The cost of each assisting stage, relative to the campaign's ordinary scenarios. Depth is cheapest in small
 # clusters, but the campaign's own sizes must keep half of the search, whatever other stages there are.
-DEEP_WEIGHT: Final = 0.1
+DEEP_WEIGHT: Final = 0.5
 SMALL_WEIGHT: Final = 0.1
 OPERAND_WEIGHT: Final = 0.1
 SMALL_DEEP_WEIGHT: Final = 0.4
@@ -90,7 +90,7 @@ SMALL_DEEP_WEIGHT: Final = 0.4
 DEEP_SHADOW_PROBABILITY: Final = 0.12
 
 # A deep scenario's heights times the square of its node count: at most about a third of a second.
-MAX_DEEP_LINK_HEIGHTS: Final = 70_000
+MAX_DEEP_LINK_HEIGHTS: Final = 80_000
 MIN_DEEP_HEIGHTS: Final = 12
 
 # Most deep scenarios have content, and a few are only long, which no bug in a transaction can disturb.
@@ -117,8 +117,8 @@ USES_DICTIONARY: Final = True
 DEEP_PROBE_PROBABILITY: Final = 0.3
 MAX_DEEP_PARENT_NODE_COUNT: Final = 10
 
-# A count must grow fourfold to be a new high-water mark. Finer marks fill the corpus with large entries.
-HIGH_WATER_BIT_COUNT: Final = 2
+# A large deep scenario has the smallest of this many drawn sizes, since its cost grows with their square.
+DEEP_SIZE_DRAW_COUNT: Final = 4
 
 # Mutants go deeper, and new scenarios combine more features.
 DEEP_MUTANT_SHARE: Final = 0.3

@@ -6,12 +6,12 @@ from random import Random
 from msgspec.structs import replace
 
 from forkhunt.model.scenario import Scenario, Submit
-from forkhunt.protocols.nerova.generate.genesis import TRAIT_PROBABILITIES, limit_byzantine_weight
+from forkhunt.protocols.nerova.generate.genesis import TRAIT_PROBABILITIES
 from forkhunt.protocols.nerova.generate.sampling import choose_item, sample_constant, sample_memo_size
 from forkhunt.protocols.nerova.generate.swarm import Swarm
 from forkhunt.protocols.nerova.generate.transactions import limit_byzantine_power, list_entry_nodes
 from forkhunt.protocols.nerova.inputs.addresses import parse_address
-from forkhunt.protocols.nerova.inputs.genesis import get_genesis
+from forkhunt.protocols.nerova.inputs.genesis import get_genesis, get_initial_weights
 from forkhunt.protocols.nerova.inputs.quantities import shift_quantity
 from forkhunt.protocols.nerova.inputs.transaction_types import (
     STEP_CODES,
@@ -22,6 +22,7 @@ from forkhunt.protocols.nerova.inputs.transaction_types import (
     get_target_height,
     splice_rules,
 )
+from forkhunt.protocols.nerova.ledger.validators import has_third
 from forkhunt.protocols.nerova.wire.ledger_codec import MAX_STEPS
 
 
@@ -31,7 +32,9 @@ def mutate_payloads(random: Random, scenario: Scenario) -> Scenario:
     if random.random() < 0.2:
         vary_trait = choose_item(random, list(TRAIT_PROBABILITIES))
         genesis = vary_trait(random, get_genesis(scenario), len(scenario.stakes))
-        mutant = replace(scenario, genesis=limit_byzantine_weight(scenario, genesis))
+        mutant = replace(scenario, genesis=genesis)
+        if has_third(get_initial_weights(mutant), scenario.byzantine):
+            return scenario
     elif submits:
         index = choose_item(random, list(submits))
         mutant = splice_rules(scenario, index, *_mutate_submit(random, scenario, submits[index]))
