@@ -68,8 +68,9 @@ CHECKPOINT_DISTANCES: Final = (2, 5, 20)
 FORK_SEED_COUNT: Final = 4
 # After this many runs, only candidates that remove atoms still run.
 MAX_RUN_COUNT: Final = 3000
-# Runtimes with a higher `budget_divisor` take seconds for a run, and get proportionally fewer.
-MAX_FULL_RUN_COUNT_DIVISOR: Final = 15
+# From this `budget_divisor` a run takes seconds, and the limit is this many runs instead.
+SLOW_BUDGET_DIVISOR: Final = 100
+MAX_SLOW_RUN_COUNT: Final = 60
 # After this many events in consecutive failed attempts to remove nodes, only small clusters are still tried.
 MAX_WASTED_EVENT_COUNT: Final = 3_000_000
 # Up to this many nodes, runs are cheap enough to repeat with other seeds.

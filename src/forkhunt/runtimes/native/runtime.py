@@ -22,8 +22,8 @@ from forkhunt.runtimes.native.processor import REQUIRED_HOST_FLAGS
 
 # A unit then takes about 20 core-seconds. Shorter ones would mostly be audits and doubtful duplicates.
 _BUDGET_DIVISOR: Final = 15
-# Production software runs about 2,000 events per core-second, so a unit has two or three scenarios.
-_DESCRIBED_BUDGET_DIVISOR: Final = 400
+# Production software runs about 2,000 events per core-second, so a unit has about ten scenarios.
+_DESCRIBED_BUDGET_DIVISOR: Final = 120
 
 # Unlike ctypes, cffi returns a defined value when a callback is interrupted before its first line.
 _FFI: Final = cffi.FFI()

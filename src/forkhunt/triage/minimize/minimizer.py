@@ -45,7 +45,9 @@ class Minimizer:
         self._goal, self._protocol = goal, goal.simulator.protocol
         self.run_count = 0
         divisor = max(runtime.budget_divisor for runtime in goal.simulator.runtimes.values())
-        self._max_run_count = tuning.MAX_RUN_COUNT // max(1, divisor // tuning.MAX_FULL_RUN_COUNT_DIVISOR)
+        self._max_run_count = (
+            tuning.MAX_SLOW_RUN_COUNT if divisor >= tuning.SLOW_BUDGET_DIVISOR else tuning.MAX_RUN_COUNT
+        )
         self._wasted_event_count = 0
         self._rejected: set[Scenario] = set()
         # In order of adoption, with the result of each.
