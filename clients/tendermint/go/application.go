@@ -14,7 +14,7 @@ import (
 
 const chainID = "f"
 
-// Defect codes of a value. Any other code but 0 makes the block's time too late.
+// Defect codes of a value. Any other code but 0 gives the block a wrong application hash.
 const (
 	defectHeight = iota + 1
 	defectParent
@@ -66,7 +66,7 @@ func createBlock(state *sm.State, lastCommit *types.Commit, content value) *loca
 	case defectEarly:
 		block.Time = block.Time.Add(-time.Hour)
 	default:
-		block.Time = block.Time.Add(time.Hour)
+		block.AppHash = block.ValidatorsHash
 	}
 	parts, err := block.MakePartSet(types.BlockPartSizeBytes)
 	panicOnError(err)
