@@ -166,7 +166,7 @@ def test_tracker_limits_transfers_and_expires_leases(monkeypatch):
     monkeypatch.setattr(tuning, "TRANSFER_SLOT_TIMEOUT_S", 0.05)
 
     async def request_leases():
-        build_tracker = tracker.BuildTracker()
+        build_tracker = tracker.BuildTracker(1)
         for host in "127.0.0.1", "192.0.2.1":
             await build_tracker.lease_source(SourceRequest(host, 1, [DIGEST], []), host, "worker")
         request = SourceRequest("remote", None, [], [DIGEST])

@@ -210,7 +210,7 @@ class PeerEndpoint(Struct, frozen=True):
 
 
 class SourceLease(Struct):
-    """Permits one download of `digest` from `peer`, or from the coordinator if that is None."""
+    """Permits one download of `digest` from `peer`, or from any coordinator if that is None."""
 
     id: str
     digest: str

@@ -62,7 +62,7 @@ async def serve_coordinator(
     async with create_session(cluster, "coordinator") as session:
         nodes = connect_storage(session, cluster)
         state = await checkpoint.load_checkpoint(nodes)
-        coordinator = Coordinator(nodes, state, directory)
+        coordinator = Coordinator(nodes, state, directory, len(cluster.coordinators))
         monitor = Monitor(cluster, coordinator.log, state, coordinator.scheduler)
         routes = [*coordinator.get_routes(), *monitor.get_routes(), *page_routes]
         async with (
@@ -77,7 +77,9 @@ async def serve_coordinator(
 class Coordinator:
     """No handler answers from `state` before a majority read that began after its request."""
 
-    def __init__(self, nodes: Sequence[Peer], state: CoordinatorState, directory: Path):
+    def __init__(
+        self, nodes: Sequence[Peer], state: CoordinatorState, directory: Path, coordinator_count: int
+    ):
         self.state = state
         self.log = ReplicatedLog(
             nodes, state.applied, partial(apply_record, state), partial(recover_findings, state)
@@ -85,7 +87,7 @@ class Coordinator:
         self.scheduler = Scheduler(self.log, state)
         self._recorder = ResultRecorder(self.log, state)
         self._builds = BuildCache(directory / "builds", nodes)
-        self._tracker = BuildTracker()
+        self._tracker = BuildTracker(coordinator_count)
         self._feed_slots = asyncio.Semaphore(tuning.MAX_CONCURRENT_FEED_PAGES)
 
     def get_routes(self) -> list[Route]:

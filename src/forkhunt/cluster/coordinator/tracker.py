@@ -32,15 +32,16 @@ class _Waiter:
 class BuildTracker:
     """Leases are granted in the order of the requests, each for the needed build with the fewest copies."""
 
-    def __init__(self) -> None:
+    def __init__(self, coordinator_count: int):
+        self._max_coordinator_lease_count = coordinator_count * tuning.MAX_WORKER_TRANSFERS
         # By worker, oldest first.
         self._sources: OrderedDict[str, _Source] = OrderedDict()
         # By digest: the workers that hold it and serve no download.
         self._idle_workers: dict[str, dict[str, None]] = {}
         self._busy_workers: set[str] = set()
-        # By lease id: the serving worker, or None for this coordinator.
+        # By lease id: the serving worker, or None for a coordinator.
         self._leases: dict[str, str | None] = {}
-        self._own_lease_count = 0
+        self._coordinator_lease_count = 0
         self._lease_counts: Counter[str] = Counter()
         self._waiters: dict[_Waiter, None] = {}
 
@@ -73,13 +74,13 @@ class BuildTracker:
 
     def _grant_leases(self) -> None:
         for waiter in list(self._waiters):
-            has_own_slot = self._own_lease_count < tuning.MAX_WORKER_TRANSFERS
-            if not has_own_slot and not self._idle_workers:
+            has_coordinator_slot = self._coordinator_lease_count < self._max_coordinator_lease_count
+            if not has_coordinator_slot and not self._idle_workers:
                 return
             digests = sorted(waiter.request.needed, key=self._lease_counts.__getitem__)
             if choice := self._find_peer(waiter, digests):
                 self._grant_lease(waiter, *choice)
-            elif has_own_slot:
+            elif has_coordinator_slot:
                 self._grant_lease(waiter, digests[0], None)
 
     def _find_peer(self, waiter: _Waiter, digests: list[str]) -> tuple[str, str] | None:
@@ -96,7 +97,7 @@ class BuildTracker:
         self._leases[lease.id] = worker
         self._lease_counts[digest] += 1
         if worker is None:
-            self._own_lease_count += 1
+            self._coordinator_lease_count += 1
         else:
             self._busy_workers.add(worker)
             self._unmark_idle(worker)
@@ -113,7 +114,7 @@ class BuildTracker:
         if lease_id not in self._leases:
             return
         if (worker := self._leases.pop(lease_id)) is None:
-            self._own_lease_count -= 1
+            self._coordinator_lease_count -= 1
         else:
             self._busy_workers.remove(worker)
             self._mark_idle(worker)

@@ -141,10 +141,10 @@ class CoordinatorLink:
         return FeedVersion(snapshot, feed.items)
 
     async def lease_source(self, request: SourceRequest) -> SourceLease | None:
-        """Return where to download a build. Each coordinator tracks the workers that read from it."""
+        """Return where to download a build. All workers ask the scheduler, so that they form one swarm."""
         reply_type: type[SourceLease | None] = SourceLease | None  # type: ignore[assignment]
         hedge_delay_s = 2 * self.poll_interval_s + (MAX_SOURCE_WAIT_S if request.needed else 0)
-        return await self._post(self._read_index, "/v1/work/sources", request, reply_type, hedge_delay_s)
+        return await self._post(self._index, "/v1/work/sources", request, reply_type, hedge_delay_s)
 
     async def download_build(self, digest: str, store: BlobStore) -> None:
         """Copy a build from a coordinator into `store`."""
