@@ -17,8 +17,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from msgspec import structs
-from seeded_bugs import build_bugs, load_simulator, select_bugs
+from seeded_bugs import BUILDS_DIRECTORY, build_bugs, load_simulator, select_bugs
 
+from forkhunt.builder.build import build_clients
 from forkhunt.engine.local import LocalEngine
 from forkhunt.fuzzer import tuning
 from forkhunt.model.work import ExploreRequest, ExploreResult, SearchOptions
@@ -31,7 +32,7 @@ Times = dict[str, dict[str, list[float]]]
 ABLATIONS = {
     "no-dictionary": {"USES_DICTIONARY": False},
     "no-operands": {"OPERAND_WEIGHT": 0},
-    "no-depth": {"DEEP_PROBE_PROBABILITY": 0},
+    "no-depth": {"DEEP_PROBE_PROBABILITY": 0, "DEEP_MUTANT_SHARE": 0},
     "no-checkpoints": {"CONTINUATION_PROBABILITY": 0},
     "no-small": {"SMALL_WEIGHT": 0},
 }
@@ -104,6 +105,7 @@ def print_table(times: Times, cap: float) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--bugs", default="all")
+    parser.add_argument("--patches", type=Path, nargs="+", default=[], help="measure these instead of --bugs")
     parser.add_argument("--strategies", default="guided")
     parser.add_argument("--trials", type=int, default=10)
     parser.add_argument("--first-seed", type=int, default=1)
@@ -113,11 +115,15 @@ def main() -> None:
     parser.add_argument("--output", type=Path, help="also write every trial's time to this JSON file")
     arguments = parser.parse_args()
     names, strategies = [bug.name for bug in select_bugs(arguments.bugs)], arguments.strategies.split(",")
+    names = [] if arguments.patches else names
     with ThreadPoolExecutor(4) as builders:
         list(builders.map(lambda name: build_bugs(name, [name]), [] if arguments.prebuilt else names))
+    patches = {path.parent.name if path.stem == "bug" else path.stem: path for path in arguments.patches}
+    for name, path in patches.items():
+        build_clients(BUILDS_DIRECTORY / name, patches=[path])
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.trials)
     times: Times = defaultdict(lambda: defaultdict(list))
-    trials = itertools.product(names, strategies, seeds, [arguments.cap])
+    trials = itertools.product([*names, *patches], strategies, seeds, [arguments.cap])
     with multiprocessing.get_context("spawn").Pool(arguments.jobs, maxtasksperchild=40) as pool:
         for name, strategy, seconds in pool.imap(run_trial, trials):
             times[name][strategy].append(seconds)
