@@ -1,6 +1,7 @@
 """`forkhunt dashboard`."""
 
-from typing import Annotated
+import socket
+from typing import Annotated, Final
 
 import typer
 
@@ -8,13 +9,22 @@ from forkhunt.cli import cluster_options as options
 from forkhunt.cli import output
 from forkhunt.cluster.admin.launcher import LOCAL_HOST, create_listener
 from forkhunt.cluster.config import Address, Cluster
+from forkhunt.model.errors import InputError
+
+# With one port on every machine, a link that is copied from the page works for its recipient.
+DEFAULT_PORT: Final = 7380
 
 
 def open_dashboard(
     directory: options.ClusterOption = options.DEFAULT_DIRECTORY,
     identity: options.IdentityOption = None,
     coordinators: options.CoordinatorsOption = None,
-    port: Annotated[int, typer.Option(min=0, max=65535, help="The local port. 0 takes a free one.")] = 0,
+    port: Annotated[
+        int | None,
+        typer.Option(
+            min=0, max=65535, help=f"The local port. 0 takes a free one. [default: {DEFAULT_PORT} if free]"
+        ),
+    ] = None,
     as_json: output.JsonOption = False,
 ) -> None:
     """Print a private, read-only URL of the dashboard, and serve it on this machine until Ctrl-C."""
@@ -23,9 +33,18 @@ def open_dashboard(
 
     cluster = Cluster(directory, coordinators=coordinators or ())
     identity = options.choose_identity(cluster, identity)
-    with create_listener(Address(LOCAL_HOST, port)) as listener:
+    with _listen_on_port(port) as listener:
         run_until_stopped(
             serve_proxy(
                 cluster, identity, listener, lambda url: output.print_result({"url": url}, url, as_json)
             )
         )
+
+
+def _listen_on_port(port: int | None) -> socket.socket:
+    if port is None:
+        try:
+            return create_listener(Address(LOCAL_HOST, DEFAULT_PORT))
+        except InputError as error:
+            output.print_progress(f"{error}; using a free port")
+    return create_listener(Address(LOCAL_HOST, port or 0))

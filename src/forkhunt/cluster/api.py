@@ -179,6 +179,8 @@ class CampaignStatus(Struct):
     """`task_counts`, `cpu_seconds` (both by kind of task) and `verdict` are those of the builds.
 
     `is_settled` means that the campaign is closed and that no remaining work can change its verdict.
+    `unit_cpu_seconds` counts only its own units. `progress` is the used share of its limit, if it has one,
+    and `remaining_s` estimates when an open campaign reaches that limit. `activity` is for display.
     """
 
     id: str
@@ -192,6 +194,10 @@ class CampaignStatus(Struct):
     cpu_seconds: dict[str, float]
     build_error: str | None
     verdict: Verdict
+    unit_cpu_seconds: float = 0.0
+    activity: str = ""
+    progress: float | None = None
+    remaining_s: float | None = None
 
 
 class CampaignList(Struct):
@@ -226,16 +232,20 @@ class FindingPage(Struct):
 
 
 class FindingGroups(Struct):
-    """`counts` is by client and status. `findings` is one page of the `match_count` that a query selects."""
+    """`counts` is by client and status. `findings` is one page of the `match_count` that a query selects.
+
+    In a folded reply, `merged` has the findings that are listed under each of `findings`, by its id.
+    """
 
     reader_client: str | None
     counts: dict[str, dict[FindingStatus, int]]
     match_count: int
     findings: list[Finding]
+    merged: dict[str, list[Finding]] = {}
 
 
 class TimelineReply(Struct):
-    """A campaign's buckets, oldest first, and the coverage of its corpus now."""
+    """A campaign's buckets, oldest first, and the coverage of its corpus after its last unit."""
 
     bucket_width_s: int
     buckets: list[Bucket]

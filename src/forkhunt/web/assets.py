@@ -3,18 +3,18 @@
 from functools import partial
 from importlib.resources import files
 from pathlib import PurePath
-from typing import Final
+from typing import Final, NamedTuple
 
 from aiohttp import web
 
 from forkhunt.cluster.config import READERS
-from forkhunt.cluster.transport.serving import Call, Route
+from forkhunt.cluster.transport.serving import Route
 
 SECURITY_HEADERS: Final = {
     # Trusted Types make the browser reject every assignment of a string that it would parse as markup.
     "Content-Security-Policy": (
         "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; "
-        "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
+        "frame-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
         "require-trusted-types-for 'script'; trusted-types 'none'"
     ),
     "Cache-Control": "no-store",
@@ -30,19 +30,29 @@ _CONTENT_TYPES: Final = {
 }
 
 
-def create_asset_routes() -> list[Route]:
-    """Return a route for each file. They are read now, so an upgrade on disk cannot mix two releases."""
-    return [
-        Route(
-            "GET",
-            "/" if file.name == "index.html" else f"/static/{file.name}",
-            READERS,
-            partial(_serve_asset, file.read_bytes(), content_type),
-        )
+class Asset(NamedTuple):
+    """One file of the page."""
+
+    content: bytes
+    content_type: str
+
+
+def read_assets() -> dict[str, Asset]:
+    """Return the files by URL path. They are read now, so an upgrade on disk cannot mix two releases."""
+    return {
+        "/" if file.name == "index.html" else f"/static/{file.name}": Asset(file.read_bytes(), content_type)
         for file in files("forkhunt.web").joinpath("static").iterdir()
         if (content_type := _CONTENT_TYPES.get(PurePath(file.name).suffix))
-    ]
+    }
 
 
-async def _serve_asset(content: bytes, content_type: str, call: Call) -> web.Response:
-    return web.Response(body=content, content_type=content_type, charset="utf-8", headers=SECURITY_HEADERS)
+def create_asset_routes() -> list[Route]:
+    """Return a coordinator's route for each file."""
+    return [Route("GET", path, READERS, partial(serve_asset, asset)) for path, asset in read_assets().items()]
+
+
+async def serve_asset(asset: Asset, request: object) -> web.Response:
+    """Reply to any `request` with `asset`."""
+    return web.Response(
+        body=asset.content, content_type=asset.content_type, charset="utf-8", headers=SECURITY_HEADERS
+    )

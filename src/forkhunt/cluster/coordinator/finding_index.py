@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections import defaultdict
+from collections.abc import Iterable
 from itertools import chain, islice
 from typing import Annotated, Final, NamedTuple, get_args
 
@@ -11,25 +12,39 @@ from msgspec import Meta, Struct
 from forkhunt.cluster import api
 from forkhunt.cluster.coordinator import tuning, views
 from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState
+from forkhunt.model.finding import Cause
 
 STATUSES: Final[tuple[api.FindingStatus, ...]] = get_args(api.FindingStatus)
+# The group of the findings that suspect no client. It is not a valid client name.
+UNATTRIBUTED: Final = "(unattributed)"
+# A sort cannot yield to other requests, so a longer list stays in id order.
+MAX_SORTED_LENGTH: Final = 2000
+MAX_LISTED_MERGES: Final = 20
 
 
 class GroupQuery(Struct, forbid_unknown_fields=True):
-    """Selects one page of the findings of a `client` and a `status`."""
+    """Selects one page of the findings of a `client` and a `status`.
+
+    With `fold`, a merged finding is listed under its target, and a status is ordered by client and summary.
+    """
 
     client: str | None = None
     status: api.FindingStatus | None = None
     offset: Annotated[int, Meta(ge=0, lt=1 << 31)] = 0
     limit: Annotated[int, Meta(ge=1, le=api.MAX_PAGE_LENGTH)] = 100
+    fold: bool = False
 
 
 class _Index(NamedTuple):
-    """`groups` holds finding ids by client and status. The client None has all findings."""
+    """`groups` holds finding ids by client and status. The client None has all findings.
 
-    saved_counts: list[int]
+    `merged` holds the ids that are not in `groups`, by the id of their target.
+    """
+
+    version: list[int]
     expires_at: float
     groups: dict[str | None, dict[api.FindingStatus, list[str]]]
+    merged: dict[str, list[str]]
 
 
 class FindingIndex:
@@ -37,14 +52,14 @@ class FindingIndex:
 
     def __init__(self, state: CoordinatorState):
         self._state = state
-        self._indexes: dict[str, _Index] = {}
+        self._indexes: dict[tuple[str, bool], _Index] = {}
         self._lock = asyncio.Lock()
 
     async def query_findings(
         self, campaign: CampaignState, query: GroupQuery, reader_client: str | None
     ) -> api.FindingGroups:
         """Return the counts and the page that a reader limited to `reader_client`, if any, may see."""
-        groups = (await self._get_index(self._state.builds[campaign.build_set])).groups
+        _, _, groups, merged = await self._get_index(self._state.builds[campaign.build_set], query.fold)
         if reader_client is not None:
             groups = {key: groups.get(reader_client, {}) for key in (None, reader_client)}
         selected = [
@@ -52,7 +67,12 @@ class FindingIndex:
             for status in STATUSES
             if query.status in (None, status)
         ]
-        page = islice(chain(*selected), query.offset, query.offset + query.limit)
+        page = list(islice(chain(*selected), query.offset, query.offset + query.limit))
+
+        def describe_findings(ids: Iterable[str]) -> list[api.Finding]:
+            findings = (views.describe_finding(self._state, self._state.findings[key], campaign) for key in ids)
+            return [finding for finding in findings if reader_client in (None, *finding.clients)]
+
         return api.FindingGroups(
             reader_client=reader_client,
             counts={
@@ -61,32 +81,53 @@ class FindingIndex:
                 if client is not None
             },
             match_count=sum(map(len, selected)),
-            findings=[
-                views.describe_finding(self._state, self._state.findings[key], campaign) for key in page
-            ],
+            findings=describe_findings(page),
+            merged={key: describe_findings(merged[key][:MAX_LISTED_MERGES]) for key in page if key in merged},
         )
 
-    async def _get_index(self, builds: BuildState) -> _Index:
+    async def _get_index(self, builds: BuildState, is_folded: bool) -> _Index:
         async with self._lock:
-            saved_counts = [len(other.saved) for other in self._state.builds.values()]
-            index = self._indexes.pop(builds.id, None)
-            if index is None or index.saved_counts != saved_counts or index.expires_at < time.monotonic():
-                index = await self._scan_findings(builds, saved_counts)
-            self._indexes[builds.id] = index
+            version = [len(self._state.decisions), *(len(each.saved) for each in self._state.builds.values())]
+            index = self._indexes.pop((builds.id, is_folded), None)
+            if index is None or index.version != version or index.expires_at < time.monotonic():
+                index = await self._scan_findings(builds, version, is_folded)
+            self._indexes[builds.id, is_folded] = index
             if len(self._indexes) > tuning.MAX_CACHED_INDEXES:
                 del self._indexes[next(iter(self._indexes))]
             return index
 
-    async def _scan_findings(self, builds: BuildState, saved_counts: list[int]) -> _Index:
+    async def _scan_findings(self, builds: BuildState, version: list[int], is_folded: bool) -> _Index:
         groups: dict[str | None, dict[api.FindingStatus, list[str]]] = defaultdict(lambda: defaultdict(list))
+        merged: dict[str, list[str]] = defaultdict(list)
         ids = list(self._state.finding_ids)
         cpu_seconds = 0.0
         for start in range(0, len(ids), tuning.FINDINGS_PER_STEP):
             started_at = time.thread_time()
             for finding in ids[start : start + tuning.FINDINGS_PER_STEP]:
-                if status := views.get_finding_status(self._state, builds, finding):
-                    for client in (None, *self._state.findings[finding].occurrence.cause.clients):
-                        groups[client][status].append(finding)
+                if not (status := views.get_finding_status(self._state, builds, finding)):
+                    continue
+                if is_folded and (target := self._find_fold_target(builds, finding, status)):
+                    merged[target].append(finding)
+                    continue
+                for client in (None, *(self._get_cause(finding).clients or [UNATTRIBUTED])):
+                    groups[client][status].append(finding)
             cpu_seconds += time.thread_time() - started_at
             await asyncio.sleep(0)
-        return _Index(saved_counts, time.monotonic() + tuning.INDEX_REUSE_FACTOR * cpu_seconds, groups)
+        for members in (members for group in groups.values() for members in group.values()):
+            if is_folded and len(members) <= MAX_SORTED_LENGTH:
+                members.sort(key=lambda key: (self._get_cause(key).clients, self._get_cause(key).summary))
+                await asyncio.sleep(0)
+        return _Index(version, time.monotonic() + tuning.INDEX_REUSE_FACTOR * cpu_seconds, groups, merged)
+
+    def _find_fold_target(self, builds: BuildState, finding: str, status: api.FindingStatus) -> str | None:
+        """Return the last finding in the merge chain, unless it would hide the `status` or a client."""
+        target = views.list_merge_chain(self._state, finding)[-1]
+        # Concurrent merges can form a cycle, which has no last finding.
+        if target == finding or views.get_merge_target(self._state, target):
+            return None
+        target_status = views.get_finding_status(self._state, builds, target)
+        has_clients = set(self._get_cause(finding).clients) <= set(self._get_cause(target).clients)
+        return target if has_clients and target_status in STATUSES[: STATUSES.index(status) + 1] else None
+
+    def _get_cause(self, finding: str) -> Cause:
+        return self._state.findings[finding].occurrence.cause

@@ -57,9 +57,7 @@ class Monitor:
     async def _get_timeline(self, call: Call) -> api.TimelineReply:
         campaign = await self._read_campaign(call)
         timeline = campaign.timeline
-        return api.TimelineReply(
-            timeline.bucket_width_s, timeline.buckets, self._state.count_features(campaign)
-        )
+        return api.TimelineReply(timeline.bucket_width_s, timeline.buckets, campaign.feature_count)
 
     async def _query_findings(self, call: Call) -> api.FindingGroups:
         query = call.read_query(GroupQuery)

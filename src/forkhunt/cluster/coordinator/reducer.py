@@ -207,7 +207,9 @@ def _complete_task(state: CoordinatorState, record: records.TaskCompleted) -> No
         case RerunTask():
             builds.completed_rerun_count += 1
         case ExploreTask() | ScenarioTask():
-            _count_unit(state.campaigns[task.campaign], task, record, task.id in builds.quarantined)
+            campaign = state.campaigns[task.campaign]
+            campaign.feature_count = state.count_features(campaign)
+            _count_unit(campaign, task, record, task.id in builds.quarantined)
         case AnalyzeTask():
             if record.hits:
                 builds.unexplained_reruns.pop(task.id, None)
@@ -234,6 +236,7 @@ def _count_unit(
         campaign.repeated_units.remove(task.id)
         statistics = structs.replace(statistics, unique_scenario_count=0)
     campaign.statistics = add_statistics([campaign.statistics, statistics])
+    campaign.unit_cpu_seconds += record.cpu_seconds
     campaign.hit_count += sum(record.hits.values())
     if isinstance(task, ExploreTask):
         campaign.explored_count += statistics.scenario_count

@@ -19,6 +19,7 @@ from forkhunt.cluster.coordinator import checkpoint, decisions, gate, tuning, vi
 from forkhunt.cluster.coordinator.builds import BuildCache
 from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.monitoring import Monitor
+from forkhunt.cluster.coordinator.progress import add_progress
 from forkhunt.cluster.coordinator.recovery import recover_findings
 from forkhunt.cluster.coordinator.reducer import apply_record
 from forkhunt.cluster.coordinator.results import ResultRecorder
@@ -127,7 +128,7 @@ class Coordinator:
         if campaign.close_reason is None:
             # The saved time advances only with new units, and triage can hold those back for minutes.
             status.elapsed_s = self.scheduler.get_elapsed_s(campaign.id)
-        return status
+        return add_progress(status)
 
     async def _get_health(self, call: Call) -> api.Health:
         await self.log.synchronize()

@@ -40,6 +40,9 @@ class CampaignState(Struct):
     # Unfinished units whose seeds another coordinator also issued. Their scenarios are not unique.
     repeated_units: set[str] = set()
     timeline: Timeline = field(default_factory=Timeline)
+    unit_cpu_seconds: float = 0.0
+    # The coverage of the corpus after the campaign's last unit. Later campaigns extend that corpus.
+    feature_count: int = 0
     hit_count: int = 0
     resume_count: int = 0
     # The highest `resume_count` at which it was closed for each reason.

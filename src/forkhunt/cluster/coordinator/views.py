@@ -23,6 +23,7 @@ from forkhunt.cluster.coordinator.state import BuildState, CampaignState, Coordi
 from forkhunt.cluster.records import OccurrenceSaved, ReportAdded
 from forkhunt.cluster.tasks import HIT_KINDS, TRIAGE_TASK_TYPES
 from forkhunt.cluster.transport.errors import RequestError
+from forkhunt.model.campaign import CLIENT_NAME
 
 
 def restrict_verdict(state: CoordinatorState, verdict: Verdict, client: str | None) -> Verdict:
@@ -68,6 +69,7 @@ def describe_campaign(
         statistics=campaign.statistics,
         task_counts=reruns.count_tasks(state, builds),
         cpu_seconds=builds.cpu_seconds,
+        unit_cpu_seconds=campaign.unit_cpu_seconds,
         build_error=build_error if client is None else None,
         verdict=restrict_verdict(state, verdict, client),
     )
@@ -153,16 +155,23 @@ def list_reports(state: CoordinatorState, campaign: CampaignState, client: str |
     return [
         ReportSummary(report.id, report.kind, report.key, name, report.message, is_blocking)
         for report, name, is_blocking, _ in find_reports(state, campaign)
-        if client in (None, report.client)
+        if _is_report_visible(report, client)
     ]
 
 
 def get_report(state: CoordinatorState, report_id: str, client: str | None) -> ReportAdded:
     """Return a report. A hidden one gives the same error as one that does not exist."""
     for builds in state.builds.values():
-        if (report := builds.reports.get(report_id)) and client in (None, report.client):
+        if (report := builds.reports.get(report_id)) and _is_report_visible(report, client):
             return structs.replace(report, report=builds.minimized_reports.get(report_id, report.report))
     raise RequestError(404, f"report {report_id!r} does not exist")
+
+
+def _is_report_visible(report: ReportAdded, client: str | None) -> bool:
+    """A report that is not attributed to one client names those that it concerns only in its message."""
+    if client is None or report.client is not None:
+        return client in (None, report.client)
+    return client in CLIENT_NAME.findall(report.message)
 
 
 def _is_visible(saved: OccurrenceSaved, client: str | None) -> bool:

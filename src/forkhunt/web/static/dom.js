@@ -11,11 +11,14 @@ export function createElement(selector, ...children) {
   return element;
 }
 
-/** Replace the children of `id` only if they differ, which keeps the text selection and open menus. */
+/** Replace the children of `id` only if they differ, which keeps the text selection and open menus.
+ * A `details` element that the user has opened stays open. */
 export function setChildren(id, ...children) {
   const parent = getElement(id);
   const replacement = parent.cloneNode();
   replacement.append(...children);
+  const opened = new Set([...parent.querySelectorAll("details[open]")].map((details) => details.dataset.key));
+  for (const details of replacement.querySelectorAll("details")) details.open = opened.has(details.dataset.key);
   if (!parent.isEqualNode(replacement)) parent.replaceChildren(...replacement.childNodes);
 }
 
@@ -35,6 +38,13 @@ export function createTable(headings, rows, firstNumericIndex = headings.length)
     createElement("thead", createRow("th", headings)),
     createElement("tbody", ...rows.map((cells) => createRow("td", cells))),
   );
+}
+
+/** `key` identifies the element from one refresh to the next. */
+export function createDisclosure(key, summary, ...children) {
+  const details = createElement("details", createElement("summary", summary), ...children);
+  details.dataset.key = key;
+  return details;
 }
 
 export function createBadge(state, label = state) {

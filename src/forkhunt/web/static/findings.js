@@ -1,60 +1,120 @@
-// The findings panel. The coordinator filters and pages, so the page never holds more than one page.
+// The panels of findings. The coordinator filters and pages, so the page never holds more than one page.
 
-import { createBadge, createElement, createTable, getElement, setChildren, setOptions } from "./dom.js";
-import { formatCount } from "./format.js";
+import { createBadge, createDisclosure, createElement, createTable, getElement, setChildren, setOptions } from "./dom.js";
+import { formatCount, formatLocation } from "./format.js";
+import { STATUSES, createLink, pushView, readView, replaceView } from "./view.js";
 
 const PAGE_LENGTH = 10;
-const STATUSES = ["reproduces", "unconfirmed", "pending", "inconclusive", "fixed"];
+const MAX_BLOCKERS_PER_CLIENT = 3;
+const UNATTRIBUTED = "(unattributed)";
 
-const query = { client: "", status: "", offset: 0, limit: PAGE_LENGTH };
-
-export const getFindingQuery = () => new URLSearchParams(Object.entries(query).filter(([, value]) => value));
-
-export function resetFindingQuery() {
-  Object.assign(query, { client: "", status: "", offset: 0 });
+export function bindFindingControls() {
+  const bindControl = (id, type, getChanges) =>
+    getElement(id).addEventListener(type, ({ target }) => pushView(getChanges(target.value)));
+  bindControl("client-filter", "change", (client) => ({ client, page: 1 }));
+  bindControl("status-filter", "change", (status) => ({ status, page: 1 }));
+  bindControl("previous-page", "click", () => ({ page: readView().page - 1 }));
+  bindControl("next-page", "click", () => ({ page: readView().page + 1 }));
 }
 
-export function bindFindingControls(refresh) {
-  const bindControl = (id, type, getChange) =>
-    getElement(id).addEventListener(type, ({ target }) => {
-      Object.assign(query, getChange(target.value));
-      refresh();
-    });
-  bindControl("client-filter", "change", (client) => ({ client, offset: 0 }));
-  bindControl("status-filter", "change", (status) => ({ status, offset: 0 }));
-  bindControl("previous-page", "click", () => ({ offset: Math.max(0, query.offset - PAGE_LENGTH) }));
-  bindControl("next-page", "click", () => ({ offset: query.offset + PAGE_LENGTH }));
+function formatQuery(parameters) {
+  return `findings?${new URLSearchParams(Object.entries({ ...parameters, fold: true }).filter(([, value]) => value))}`;
 }
 
-function createFindingRow(finding) {
-  const identifier = finding.merged_into ? `${finding.id}, merged into ${finding.merged_into}` : finding.id;
+/** Return the page that the URL names, or the last one if the list has become shorter. */
+export async function fetchFindingPage(fetchPart) {
+  const { client, status, page } = readView();
+  const groups = await fetchPart(formatQuery({ client, status, offset: (page - 1) * PAGE_LENGTH, limit: PAGE_LENGTH }));
+  const lastPage = Math.max(1, Math.ceil(groups.match_count / PAGE_LENGTH));
+  if (page <= lastPage) return groups;
+  replaceView({ page: lastPage });
+  return fetchFindingPage(fetchPart);
+}
+
+function listClients({ reader_client: readerClient, counts }, campaign) {
+  return readerClient ? [readerClient] : [...new Set([...Object.keys(campaign.spec.build_set.builds).sort(), ...Object.keys(counts)])];
+}
+
+function createFindingLink({ id, summary, locations: [location] = [] }) {
+  return [createLink({ item: id }, summary), location ? createElement("code", formatLocation(location)) : ""];
+}
+
+function createFindingRow(finding, merged = []) {
+  const mergedRows = merged.map((other) => createElement("div", createBadge(other.status), " ", createLink({ item: other.id }, other.summary)));
   return [
     createBadge(finding.status),
-    finding.clients.join(", ") || "unknown",
-    createElement("div.message", finding.summary, createElement("code", identifier)),
+    finding.clients.join(", ") || UNATTRIBUTED,
+    createElement(
+      "div.message",
+      ...createFindingLink(finding),
+      merged.length ? createDisclosure(finding.id, `${merged.length} merged`, ...mergedRows) : "",
+    ),
     formatCount(finding.height),
     formatCount(finding.hit_count),
     `${formatCount(finding.atom_count)} → ${formatCount(finding.minimized_atom_count)}`,
   ];
 }
 
-export function renderFindings({ reader_client: readerClient, match_count: matchCount, findings, ...groups }, campaign) {
+export function renderFindings(groups, campaign) {
+  const { reader_client: readerClient, match_count: matchCount, findings } = groups;
+  const view = readView();
   const counts = new Map(Object.entries(groups.counts));
-  const clients = readerClient ? [readerClient] : [...new Set([...Object.keys(campaign.spec.build_set.builds), ...counts.keys()])].sort();
+  const clients = listClients(groups, campaign);
   const createCount = (client, status) => {
     const count = counts.get(client)?.[status];
-    return count ? createBadge(status, formatCount(count)) : createElement("span.muted", "0");
+    return count ? createLink({ client, status, page: 1 }, createBadge(status, formatCount(count))) : createElement("span.muted", "0");
   };
   setChildren("findings-scope", readerClient ? `your certificate shows only those of ${readerClient}` : "by suspected client");
   const countRows = clients.map((client) => [createElement("b", client), ...STATUSES.map((status) => createCount(client, status))]);
   setChildren("finding-counts", createTable(["Client", ...STATUSES], countRows, 1));
 
-  setOptions("client-filter", [["", "All clients"], ...clients.map((client) => [client, client])], query.client);
-  setOptions("status-filter", [["", "All statuses"], ...STATUSES.map((status) => [status, status])], query.status);
-  const end = query.offset + findings.length;
-  setChildren("page-range", findings.length ? `${formatCount(query.offset + 1)}–${formatCount(end)} of ${formatCount(matchCount)}` : "");
-  getElement("previous-page").disabled = query.offset === 0;
+  const clientOptions = [...new Set(["", ...clients, view.client])].map((client) => [client, client || "All clients"]);
+  setOptions("client-filter", clientOptions, view.client);
+  setOptions("status-filter", [["", "All statuses"], ...STATUSES.map((status) => [status, status])], view.status);
+  const start = (view.page - 1) * PAGE_LENGTH;
+  const end = start + findings.length;
+  setChildren("page-range", findings.length ? `${formatCount(start + 1)}–${formatCount(end)} of ${formatCount(matchCount)}` : "");
+  getElement("previous-page").disabled = start === 0;
   getElement("next-page").disabled = end >= matchCount;
-  const table = createTable(["Status", "Clients", "Finding", "Height", "Hits", "Atoms"], findings.map(createFindingRow), 3);
+  const rows = findings.map((finding) => createFindingRow(finding, groups.merged[finding.id]));
+  const table = createTable(["Status", "Clients", "Finding", "Height", "Hits", "Atoms"], rows, 3);
   setChildren("finding-list", findings.length ? table : createElement("p.empty", "No findings."));
+}
+
+function createOwnerCard(client, counts, findings, reports) {
+  const findingCount = counts.reproduces ?? 0;
+  const openCount = (counts.unconfirmed ?? 0) + (counts.pending ?? 0) + (counts.inconclusive ?? 0);
+  const shownReports = reports.slice(0, Math.max(1, MAX_BLOCKERS_PER_CLIENT - findings.length));
+  const hiddenReportCount = reports.length - shownReports.length;
+  const idleBadge = openCount ? createBadge("pending", `${formatCount(openCount)} not yet verified`) : createBadge("", "nothing to fix");
+  const blockerCount = findingCount + reports.length;
+  const moreLink = createLink({ client, status: "reproduces", page: 1 }, `${formatCount(findingCount - findings.length)} more findings`);
+  moreLink.dataset.scrollTarget = "findings";
+  return createElement(
+    "div.owner",
+    createElement("h3", client, blockerCount ? createBadge("reproduces", `${formatCount(blockerCount)} to fix`) : idleBadge),
+    ...findings.map((finding) => createElement("div.message", ...createFindingLink(finding))),
+    ...shownReports.map(({ id, kind, message }) =>
+      createElement("div.message", createBadge(kind), " ", createLink({ item: id }, message.split("\n")[0])),
+    ),
+    createElement(
+      "small",
+      findingCount > findings.length ? moreLink : "",
+      hiddenReportCount ? ` ${formatCount(hiddenReportCount)} more reports` : "",
+    ),
+  );
+}
+
+/** Show, for each client, the findings and reports that keep the builds from `clean`. */
+export async function updateOwners(fetchPart, groups, reports, campaign) {
+  const waived = new Set(campaign.verdict.waivers.map(({ subject }) => subject));
+  const blocking = reports.filter((report) => report.is_blocking && !waived.has(report.id));
+  const getOwner = (report) => groups.reader_client ?? report.client ?? UNATTRIBUTED;
+  const counts = new Map(Object.entries(groups.counts));
+  const cards = [...new Set([...listClients(groups, campaign), ...blocking.map(getOwner)])].map(async (client) => {
+    const query = formatQuery({ client, status: "reproduces", limit: MAX_BLOCKERS_PER_CLIENT });
+    const { findings } = counts.get(client)?.reproduces ? await fetchPart(query) : { findings: [] };
+    return createOwnerCard(client, counts.get(client) ?? {}, findings, blocking.filter((report) => getOwner(report) === client));
+  });
+  setChildren("owners", createElement("h2", "Who has to fix what"), createElement("div.owners", ...(await Promise.all(cards))));
 }

@@ -15,3 +15,20 @@ export function formatDuration(duration) {
     : [[seconds / 60, "m"], [seconds % 60, "s"]];
   return parts.filter(([count]) => count >= 1).map(([count, unit]) => Math.floor(count) + unit).join(" ") || "0s";
 }
+
+const dateFormat = new Intl.DateTimeFormat(undefined, { month: "short", day: "numeric", hour: "2-digit", minute: "2-digit" });
+
+export const formatDate = (seconds) => dateFormat.format(1000 * seconds);
+
+export function formatLimit({ duration_s: duration, scenario_limit: scenarioLimit }) {
+  return duration ? formatDuration(duration) : scenarioLimit ? `${formatCount(scenarioLimit)} scenarios` : "no limit";
+}
+
+export function formatCampaign({ verdict, spec, started_at: start }) {
+  const builds = Object.entries(verdict.builds).map(([client, digest]) => `${client} ${digest.slice(0, 6)}`);
+  return [verdict.verdict, builds.join(", "), formatLimit(spec) + (spec.seed ? `, seed ${spec.seed}` : ""), formatDate(start)].join(" · ");
+}
+
+export function formatLocation({ function: name, file, line }) {
+  return file ? `${name} at ${file}${line ? `:${line}` : ""}` : name;
+}

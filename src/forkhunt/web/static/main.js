@@ -1,27 +1,20 @@
 // Polls the API, and passes each reply to its panel.
 
+import { fetchJson, summarizeError } from "./api.js";
 import { renderTimeline } from "./charts.js";
-import { getElement, setOptions } from "./dom.js";
-import { bindFindingControls, getFindingQuery, renderFindings, resetFindingQuery } from "./findings.js";
-import { renderFaults, renderNodes, renderProgress, renderReports } from "./panels.js";
+import { getElement, setChildren, setOptions } from "./dom.js";
+import { bindFindingControls, fetchFindingPage, renderFindings, updateOwners } from "./findings.js";
+import { formatCampaign } from "./format.js";
+import { clearItem, updateItem } from "./item.js";
+import { renderFaults, renderNodes, renderProgress, renderReports, renderUnknownNodes } from "./panels.js";
 import { readClocks, renderVerdict, withdrawVerdict } from "./verdict.js";
+import { createLink, pushView, readView, replaceView } from "./view.js";
 
 const REFRESH_INTERVAL_MS = 2000;
-const REQUEST_TIMEOUT_MS = 6000;
 
 // Each refresh aborts the previous one, so a late reply cannot overwrite a newer one.
 let controller = new AbortController();
-
-async function fetchJson(path, signal) {
-  const response = await fetch(`v1/${path}`, {
-    cache: "no-store",
-    signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]),
-  });
-  const body = await response.json();
-  signal.throwIfAborted();
-  if (!response.ok) throw new Error(body.error);
-  return body;
-}
+let shownView = readView();
 
 const markStale = (id, isStale) => getElement(id).classList.toggle("stale", isStale);
 
@@ -35,22 +28,31 @@ async function updatePanel(id, signal, update) {
   }
 }
 
+function showPanels(hasCampaign) {
+  const { item } = readView();
+  getElement("builds").hidden = !hasCampaign;
+  getElement("details").hidden = !hasCampaign || Boolean(item);
+  getElement("item").hidden = !hasCampaign || !item;
+  getElement("nodes").hidden = hasCampaign && Boolean(item);
+  setChildren("back", createLink({ item: "" }, "← Back to the campaign"));
+}
+
 /** Show the verdict of the campaign in the URL, or of the latest, and return that campaign. */
 async function updateVerdict(signal) {
   const requestTime = readClocks();
   const { campaigns } = await fetchJson("campaigns", signal);
-  const requestedId = location.hash.slice(1);
+  const requestedId = readView().campaign;
   const campaign = requestedId ? campaigns.find(({ id }) => id === requestedId) : campaigns.at(-1);
-  const options = campaigns.map(({ id, started_at: start }) => [id, `${id} · ${new Date(1000 * start).toLocaleString()}`]);
-  setOptions("campaign", options.reverse(), campaign?.id ?? "");
+  setOptions("campaign", campaigns.map((each) => [each.id, formatCampaign(each)]).reverse(), campaign?.id ?? "");
   getElement("campaign").hidden = !campaigns.length;
-  getElement("details").hidden = getElement("builds").hidden = !campaign;
   if (!campaign) {
+    showPanels(false);
     withdrawVerdict("no campaign", requestedId ? `${requestedId} does not exist` : "start one with: forkhunt campaign start FILE");
     return null;
   }
   // Otherwise a campaign on other builds could replace the one that the user is watching.
-  if (!requestedId) history.replaceState(null, "", `#${campaign.id}`);
+  if (!requestedId) replaceView({ campaign: (shownView.campaign = campaign.id) });
+  showPanels(true);
   renderVerdict(campaign.verdict, requestTime);
   renderProgress(campaign);
   renderFaults(campaign);
@@ -63,21 +65,35 @@ async function updateCampaign(signal) {
     campaign = await updateVerdict(signal);
   } catch (error) {
     if (signal.aborted) return;
-    withdrawVerdict("unavailable", `the verdict cannot be read: ${error.message}`);
+    const name = error.status === 403 ? "no access" : "unavailable";
+    withdrawVerdict(name, summarizeError(error), error.status === 503 ? error.message : "");
   }
   markStale("details", !campaign);
-  if (!campaign) return;
+  const { item } = readView();
+  if (!campaign) return markStale("item", true);
+  if (item) return updatePanel("item", signal, () => updateItem(item, campaign, signal));
   const fetchPart = (name) => fetchJson(`campaigns/${campaign.id}/${name}`, signal);
+  const groups = fetchFindingPage(fetchPart);
+  const reports = fetchPart("reports").then((reply) => reply.reports);
   await Promise.all([
     updatePanel("timeline", signal, async () => renderTimeline(await fetchPart("timeline"))),
-    updatePanel("findings", signal, async () => renderFindings(await fetchPart(`findings?${getFindingQuery()}`), campaign)),
-    updatePanel("reports", signal, async () => renderReports((await fetchPart("reports")).reports, campaign)),
+    updatePanel("findings", signal, async () => renderFindings(await groups, campaign)),
+    updatePanel("reports", signal, async () => renderReports(await reports, campaign)),
+    updatePanel("owners", signal, async () => updateOwners(fetchPart, await groups, await reports, campaign)),
   ]);
+}
+
+async function updateNodes(signal) {
+  try {
+    renderNodes(await fetchJson("nodes", signal));
+  } catch {
+    if (!signal.aborted) renderUnknownNodes();
+  }
 }
 
 async function pollUntilAborted(signal, update) {
   while (!signal.aborted) {
-    await update();
+    await update(signal);
     await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
   }
 }
@@ -90,18 +106,25 @@ function restartPolling() {
     return;
   }
   const { signal } = (controller = new AbortController());
-  pollUntilAborted(signal, () => updateCampaign(signal));
+  pollUntilAborted(signal, updateCampaign);
   // Probing a dead node takes seconds, which must not delay the verdict.
-  pollUntilAborted(signal, () => updatePanel("nodes", signal, async () => renderNodes(await fetchJson("nodes", signal))));
+  pollUntilAborted(signal, updateNodes);
 }
 
-getElement("campaign").addEventListener("change", ({ target }) => (location.hash = target.value));
+getElement("campaign").addEventListener("change", ({ target }) => pushView({ campaign: target.value, page: 1, item: "" }));
 window.addEventListener("hashchange", () => {
-  withdrawVerdict("loading", "");
-  getElement("details").hidden = getElement("builds").hidden = true;
-  resetFindingQuery();
+  const view = readView();
+  if (view.item !== shownView.item) clearItem();
+  if (view.item && view.item !== shownView.item) scrollTo(0, 0);
+  if (view.campaign !== shownView.campaign) {
+    withdrawVerdict("loading", "");
+    for (const id of ["owners", "timeline", "reports", "finding-counts", "finding-list"]) setChildren(id);
+  }
+  showPanels(view.campaign === shownView.campaign && !getElement("builds").hidden);
+  shownView = view;
   restartPolling();
 });
+document.addEventListener("click", ({ target }) => getElement(target.dataset?.scrollTarget)?.scrollIntoView());
 document.addEventListener("visibilitychange", restartPolling);
-bindFindingControls(restartPolling);
+bindFindingControls();
 restartPolling();

@@ -1,38 +1,46 @@
 // The panels for progress, faults, reports and nodes.
 
+import { summarizeError } from "./api.js";
 import { createBadge, createBar, createElement, createStatistic, createTable, setChildren } from "./dom.js";
-import { formatCompact, formatCount, formatDuration, sumValues } from "./format.js";
+import { formatCompact, formatCount, formatDate, formatDuration, formatLimit, sumValues } from "./format.js";
+import { createLink } from "./view.js";
 
-const MAX_LISTED_REPORTS = 50;
-// Kind, label and the counter of occurrences, if there is one. The kinds that forbid `clean` are first.
-const REPORT_KINDS = [
-  ["nondeterminism", "Nondeterminism"],
-  ["self_contradiction", "Self-contradictions"],
-  ["client_failure", "Client failures", "client_failure_count"],
-  ["deviation", "Deviations", "deviation_count"],
-  ["stall", "Stalls", "stall_count"],
-  ["lag", "Lag", "lag_count"],
-];
+const MAX_LISTED_REPORTS = 200;
+const OCCURRENCE_LABELS = {
+  client_failure_count: "Client failures",
+  deviation_count: "Deviations",
+  stall_count: "Stalls",
+  lag_count: "Lag",
+};
 
-export function renderProgress({ spec, statistics, ...campaign }) {
-  const isOpen = campaign.close_reason === null;
-  const phase = isOpen ? "running" : campaign.is_settled ? "finished" : "finishing";
-  const fraction = spec.duration_s ? campaign.elapsed_s / spec.duration_s : (statistics.scenario_count ?? 0) / spec.scenario_limit;
-  const limit = spec.duration_s ? formatDuration(spec.duration_s) : `${formatCount(spec.scenario_limit)} scenarios`;
-  const hasLimit = Boolean(spec.duration_s ?? spec.scenario_limit);
-  const progress = hasLimit ? `${Math.min(100, Math.floor(100 * fraction))}% of ${limit}` : "no limit";
+// The number of live workers, or null if it is unknown.
+let workerCount = null;
+
+function createTimeLeft({ remaining_s: remaining, close_reason: closeReason, elapsed_s: elapsed, spec }) {
+  if (closeReason !== null) return createStatistic("Time left", "none", `closed: ${closeReason}`);
+  if (remaining === null) return createStatistic("Time left", "unknown", spec.scenario_limit ? "until units have finished" : "it runs until it is stopped");
+  // The duration advances only while workers complete work, and triage follows it.
+  const detail = elapsed && workerCount !== 0 ? `until ${formatDate(Date.now() / 1000 + remaining)}, then triage` : "counted once workers search";
+  return createStatistic("Time left", formatDuration(remaining), detail);
+}
+
+export function renderProgress(campaign) {
+  const { spec, statistics, progress } = campaign;
+  const limit = progress === null ? formatLimit(spec) : `${Math.floor(100 * progress)}% of ${formatLimit(spec)}`;
   const tasks = Object.entries(campaign.task_counts).map(([kind, count]) => `${formatCount(count)} ${kind}`);
+  const activity = workerCount === 0 && !campaign.is_settled ? "waiting for workers" : campaign.activity;
   setChildren(
     "progress",
+    createElement("h2", createElement("span.activity", activity), createElement("span", `${limit} · `, createElement("code", campaign.id))),
     createElement(
       "div.statistics",
-      createStatistic("Campaign", phase, isOpen ? progress : `${progress}; closed: ${campaign.close_reason}`),
-      createStatistic("Duration used", formatDuration(campaign.elapsed_s), `${formatDuration(sumValues(Object.values(campaign.cpu_seconds)))} of CPU time`),
+      createTimeLeft(campaign),
+      createStatistic("Duration used", formatDuration(campaign.elapsed_s), `${formatDuration(campaign.unit_cpu_seconds)} of CPU time in search`),
       createStatistic("Scenarios", formatCount(statistics.scenario_count), `${formatCount(statistics.unique_scenario_count)} unique`),
       createStatistic("Deliveries", formatCompact(statistics.delivery_count), `${formatCount(statistics.height_count)} heights`),
-      createStatistic("Unfinished tasks", formatCount(sumValues(Object.values(campaign.task_counts))), tasks.join(", ")),
+      createStatistic("Tasks on these builds", formatCount(sumValues(Object.values(campaign.task_counts))), tasks.join(", ")),
     ),
-    hasLimit ? createBar(fraction, "Progress") : "",
+    progress === null ? "" : createBar(progress, "Progress"),
     campaign.build_error ? createElement("p.error", campaign.build_error) : "",
   );
 }
@@ -63,44 +71,52 @@ export function renderFaults({ spec, statistics }) {
   );
 }
 
+/** Reports belong to builds, which campaigns can share. The counters belong to one campaign. */
 export function renderReports(reports, { statistics }) {
-  const groups = REPORT_KINDS.map(([kind]) => reports.filter((report) => report.kind === kind));
-  const counts = REPORT_KINDS.map(([, label, counter], index) => [
-    label,
-    formatCount(groups[index].length),
-    counter ? formatCount(statistics[counter]) : "",
-  ]);
-  const sorted = groups.flat().sort((first, second) => second.is_blocking - first.is_blocking);
+  const sorted = reports.toSorted((first, second) => second.is_blocking - first.is_blocking || first.kind.localeCompare(second.kind));
   const rows = sorted.slice(0, MAX_LISTED_REPORTS).map(({ kind, client, message, id, is_blocking }) =>
     createElement(
       "div.report",
       createBadge(kind),
       createElement("b", ` ${client ?? ""}${is_blocking ? " (blocking)" : ""}`),
-      createElement("div.message", message, createElement("code", id)),
+      createElement("div.message", createLink({ item: id }, message.split("\n")[0])),
     ),
   );
+  const counts = Object.entries(OCCURRENCE_LABELS).map(([counter, label]) => [label, formatCount(statistics[counter])]);
   setChildren(
     "reports",
-    createElement("h2", "Other reports ", createElement("span", "not divergences")),
-    createTable(["Kind", "Distinct", "Occurrences"], counts, 1),
-    createElement("div.scroll.limited", ...rows),
+    createElement("h2", "Other reports ", createElement("span", "on these builds, from any campaign")),
+    rows.length ? createElement("div.scroll.limited", ...rows) : createElement("p.empty", "No reports."),
     reports.length > rows.length ? createElement("p.muted", `The first ${rows.length} of ${formatCount(reports.length)}.`) : "",
+    createTable(["In this campaign", "Occurrences"], counts, 1),
   );
 }
 
-export function renderNodes({ nodes }) {
-  const workerCount = sumValues(nodes.map((node) => node.worker_count ?? 0));
-  const executorCount = sumValues(nodes.map((node) => node.executor_count ?? 0));
-  const createCard = (name, badge, ...lines) =>
-    createElement("div.node", createElement("b", name), badge, ...lines.map((line) => createElement("small", line)));
-  const servers = nodes.map((node) =>
-    createCard(node.name, createBadge(node.state), node.error ?? `${formatCount(node.record_count)} records`, node.error ? "" : node.address),
-  );
-  const fleet = createCard(
-    "fleet",
-    workerCount ? createBadge("ready") : createBadge("unavailable", "no workers"),
-    `${formatCount(workerCount)} workers`,
-    `${formatCount(executorCount)} executors`,
-  );
-  setChildren("nodes", createElement("h2", "Fleet and storage"), createElement("div.nodes", fleet, ...servers));
+function createCard(name, badge, ...lines) {
+  return createElement("div.node", createElement("b", name), badge, ...lines.map((line) => createElement("small", line)));
 }
+
+function createServerCard({ name, state, error, address, record_count: recordCount }) {
+  const summary = state === "unavailable" ? (/no majority/i.test(error) ? summarizeError({ message: error }) : "Does not answer") : error;
+  const card = createCard(name, createBadge(state), summary ?? `${formatCount(recordCount)} records`, address);
+  card.title = error ?? "";
+  return card;
+}
+
+export function renderNodes({ nodes }) {
+  // Only a coordinator that reaches a majority reports its workers.
+  const coordinators = nodes.filter((node) => node.worker_count !== null);
+  workerCount = coordinators.length ? sumValues(coordinators.map((node) => node.worker_count)) : null;
+  const executorCount = sumValues(coordinators.map((node) => node.executor_count));
+  const fleet = workerCount === null
+    ? createCard("fleet", createBadge("unknown"), "workers unknown")
+    : createCard(
+      "fleet",
+      workerCount ? createBadge("ready") : createBadge("unavailable", "no workers"),
+      `${formatCount(workerCount)} workers`,
+      `${formatCount(executorCount)} executors`,
+    );
+  setChildren("nodes", createElement("h2", "Fleet and storage"), createElement("div.nodes", fleet, ...nodes.map(createServerCard)));
+}
+
+export const renderUnknownNodes = () => renderNodes({ nodes: [] });

@@ -1,6 +1,6 @@
 // The verdict banner. It shows a verdict only while the request that returned it is recent.
 
-import { createElement, getElement, setChildren } from "./dom.js";
+import { createDisclosure, createElement, getElement, setChildren } from "./dom.js";
 
 const MAX_AGE_MS = 10_000;
 const EXPIRY_CHECK_INTERVAL_MS = 250;
@@ -26,9 +26,12 @@ function renderBanner(name, lines) {
 }
 
 /** Show `name`, which is not a verdict of the gate, in place of the last verdict. */
-export function withdrawVerdict(name, message) {
+export function withdrawVerdict(name, message, details = "") {
   requestTime = null;
-  renderBanner(name, [[message]]);
+  // The menu of campaigns has verdicts too.
+  if (name !== "no campaign") getElement("campaign").hidden = true;
+  const disclosure = createDisclosure("errors", "Errors by coordinator", createElement("pre", details));
+  renderBanner(name, [[message, details && disclosure]]);
 }
 
 /** Show `verdict`, which a request that was sent at `time` returned. */
@@ -42,9 +45,6 @@ export function renderVerdict(verdict, time) {
   if (verdict.dropped_hit_count) {
     lines.push([`hits of known causes that were not kept for reruns: ${verdict.dropped_hit_count}`]);
   }
-  for (const [client, coverage] of Object.entries(verdict.coverage)) {
-    lines.push([`coverage of ${client}: ${formatCoverage(coverage)}`]);
-  }
   for (const { actor, reason, subject } of verdict.waivers) {
     lines.push([`waived by ${actor}: ${reason} `, createElement("code", subject)]);
   }
@@ -52,7 +52,8 @@ export function renderVerdict(verdict, time) {
   const builds = Object.entries(verdict.builds).flatMap(([client, digest]) => {
     const abbreviation = createElement("dd", createElement("code", digest.slice(0, 16)));
     abbreviation.title = digest;
-    return [createElement("dt", client), abbreviation];
+    const coverage = Object.hasOwn(verdict.coverage, client) ? formatCoverage(verdict.coverage[client]) : "";
+    return [createElement("dt", client), abbreviation, createElement("dd.muted", coverage)];
   });
   setChildren("builds", ...builds);
   setChildren("updated", `Read at ${new Date(time[0]).toLocaleTimeString()}`);

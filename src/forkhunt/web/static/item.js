@@ -1,0 +1,114 @@
+// One finding or report. The proxy exports its bundle and explains it; a coordinator does neither.
+
+import { fetchJson, fetchResponse, resolvePath } from "./api.js";
+import { createBadge, createElement, createTable, getElement, setChildren } from "./dom.js";
+import { formatCount, formatLocation } from "./format.js";
+import { createLink } from "./view.js";
+
+const hasProxy = location.protocol === "http:";
+let explainedId = null;
+
+export function clearItem() {
+  explainedId = null;
+  for (const id of ["item-summary", "explanation", "download-status"]) setChildren(id);
+  getElement("download").hidden = true;
+}
+
+async function downloadBundle(id) {
+  setChildren("download-status", "Exporting…");
+  try {
+    const link = createElement("a");
+    link.href = URL.createObjectURL(await (await fetchResponse(`local/${id}/bundle`)).blob());
+    link.download = `${id}.bundle`;
+    link.click();
+    URL.revokeObjectURL(link.href);
+    setChildren("download-status");
+  } catch (error) {
+    setChildren("download-status", `The export failed: ${error.message}`);
+  }
+}
+
+function createFrame(path) {
+  const frame = createElement("iframe");
+  frame.title = "Explanation";
+  frame.sandbox = "allow-same-origin";
+  frame.src = resolvePath(path);
+  frame.addEventListener("load", () => {
+    const root = frame.contentDocument.documentElement;
+    root.classList.add("embedded");
+    new ResizeObserver(() => (frame.style.height = `${root.offsetHeight}px`)).observe(root);
+  });
+  return frame;
+}
+
+async function loadExplanation(id) {
+  explainedId = id;
+  setChildren("explanation", createElement("p.empty", "Replaying the bundle on this machine. The first time can take a minute."));
+  let content;
+  try {
+    content = [createFrame((await (await fetchResponse(`local/${id}/explanation`)).json()).page)];
+  } catch (error) {
+    const button = createElement("button", "Try again");
+    button.addEventListener("click", () => loadExplanation(id));
+    content = [createElement("pre.error", `No explanation: ${error.message}`), button];
+  }
+  if (explainedId === id) setChildren("explanation", ...content);
+}
+
+function describeFinding({ finding, cause }) {
+  const locations = (finding.locations ?? []).map((location) => [
+    location.client + (location.is_reference ? " (does what the suspect does not)" : ""),
+    createElement("code", formatLocation(location)),
+    location.confidence,
+  ]);
+  const facts = [
+    finding.id,
+    `height ${formatCount(finding.height)}`,
+    `${formatCount(finding.hit_count)} hits`,
+    `${formatCount(finding.atom_count)} atoms, minimized to ${formatCount(finding.minimized_atom_count)}`,
+    cause.is_fork ? "a fork" : "a difference in execution",
+  ];
+  return [
+    createElement("h3", finding.status ? createBadge(finding.status) : "", finding.summary),
+    createElement("p.muted", facts.join(" · ")),
+    finding.merged_into ? createElement("p", "Merged into ", createLink({ item: finding.merged_into }, finding.merged_into)) : "",
+    createElement("h2", "Locations"),
+    locations.length ? createTable(["Client", "Code", "Confidence"], locations) : createElement("p.muted", "No location is known."),
+  ];
+}
+
+function describeReport({ id, report }) {
+  const [title, ...backtrace] = report.message.split("\n");
+  return [
+    createElement("h3", createBadge(report.kind), title),
+    createElement("p.muted", `${id} · not a divergence`),
+    backtrace.length ? createElement("pre", backtrace.join("\n")) : "",
+  ];
+}
+
+export async function updateItem(requestedId, campaign, signal) {
+  const isReport = requestedId.startsWith("report-");
+  const path = `${isReport ? "reports" : "findings"}/${encodeURIComponent(requestedId)}`;
+  let detail;
+  try {
+    detail = await fetchJson(isReport ? path : `${path}?campaign=${campaign.id}`, signal);
+  } catch (error) {
+    if (error.status !== 404) throw error;
+    setChildren("item-summary", createElement("p.empty", `${requestedId} does not exist, or your certificate does not show it.`));
+    return;
+  }
+  // A command must hold the coordinator's id, and never text from a link.
+  const { id } = detail.finding ?? detail;
+  const replay = `forkhunt replay ${id}.bundle${!isReport || detail.report.minimized_scenario ? " --minimized" : ""}`;
+  const commands = {
+    "Export": `forkhunt findings export ${id}`,
+    "Replay": replay,
+    "Test a fix": `${replay} --builds campaign.toml`,
+    ...(hasProxy ? {} : { "Explain": `forkhunt explain ${id}.bundle --html ${id}.html` }),
+  };
+  const commandRows = Object.entries(commands).flatMap(([label, command]) => [createElement("dt", label), createElement("dd", createElement("code", command))]);
+  setChildren("item-summary", ...(isReport ? describeReport : describeFinding)(detail), createElement("dl.commands", ...commandRows));
+  getElement("download").hidden = !hasProxy;
+  getElement("download").onclick = () => downloadBundle(id);
+  if (hasProxy && explainedId !== id) loadExplanation(id);
+}
