@@ -90,13 +90,13 @@ class NodeThread:
 
 
 class ThreadCluster:
-    def __init__(self, directory: Path):
+    def __init__(self, directory: Path, host: str = "127.0.0.1"):
         self.directory = directory
         self.nodes: dict[str, NodeThread] = {}
         # A bound socket that does not listen reserves the port while its node is stopped.
         self._reservations = {name: socket.socket() for name in (*STORAGE_NODES, *COORDINATORS)}
         for reservation in self._reservations.values():
-            reservation.bind(("127.0.0.1", 0))
+            reservation.bind((host, 0))
             reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
         self.addresses = {name: Address(*item.getsockname()) for name, item in self._reservations.items()}
         addresses = list(self.addresses.values())
@@ -202,10 +202,15 @@ class ScriptedWorker:
         while "rerun" in self._cluster.admin.get_campaign(campaign).task_counts:
             self.submit_outcome(self.take_task(tasks.RerunTask), tasks.Explored(ExploreResult(Statistics())))
 
-    def submit_outcome(self, task: tasks.Task, outcome: tasks.Outcome, work_seconds: float = 1.0) -> None:
+    def submit_outcome(
+        self, task: tasks.Task, outcome: tasks.Outcome, work_seconds: float = 1.0, **fields: Any
+    ) -> None:
         self._attempt_count += 1
         attempt = f"{self._name}-{self._attempt_count}"
-        self._post("results", tasks.Submission(self._name, attempt, task, outcome, work_seconds=work_seconds))
+        self._post(
+            "results",
+            tasks.Submission(self._name, attempt, task, outcome, work_seconds=work_seconds, **fields),
+        )
         self._held = [task_id for task_id in self._held if task_id != task.id]
 
     def complete_unit(self, task: tasks.ExploreTask | tasks.ScenarioTask, *bugs: str) -> None:

@@ -1,6 +1,8 @@
 """The dashboard in Chromium, through the proxy, on a cluster with real sockets."""
 
 import re
+import signal
+from urllib.parse import urljoin
 
 import pytest
 from cluster_harness import STORAGE_NODES, ScriptedWorker
@@ -30,14 +32,14 @@ def test_blocked_campaign_shows_untrusted_text_as_text(cluster, start_proxy, pag
 
     expect(page.locator("#verdict-name")).to_have_text("blocked")
     expect(page.locator("#reasons")).to_contain_text("saved findings that reproduce on these builds: 1")
-    expect(page.locator("#reasons")).to_contain_text("coverage of alpha: 12.5% of lines, still growing")
-    for panel in ("#finding-list", "#reports", "#faults"):
+    expect(page.locator("#builds")).to_contain_text("12.5% of lines, still growing")
+    for panel in ("#owners", "#finding-list", "#reports", "#faults"):
         expect(page.locator(panel)).to_contain_text(MARKUP)
     expect(page.locator("#finding-list tbody tr")).to_have_count(1)
-    expect(page.locator("#reports tr", has_text="Stalls").locator("td")).to_have_text(["Stalls", "1", "7"])
+    expect(page.locator("#reports tr", has_text="Stalls").locator("td")).to_have_text(["Stalls", "7"])
     expect(page.locator("#nodes .node", has_text=re.compile(r"-\dready"))).to_have_count(6)
     assert page.locator("main img, main script").count() == 0
-    assert all(requested.startswith(url) for requested in requested_urls)
+    assert all(requested.startswith(urljoin(url, "/")) for requested in requested_urls)
     with pytest.raises(Error, match="TrustedHTML"):
         page.evaluate("document.body.innerHTML = '<b>markup</b>'")
 
@@ -63,7 +65,7 @@ def test_findings_are_paged_filtered_and_limited_to_the_reader(cluster, start_pr
     assert "alpha" not in page.locator("#findings").inner_text()
 
 
-def test_clean_is_withdrawn_when_a_refresh_fails(cluster, start_proxy, page):
+def test_clean_is_withdrawn_when_a_refresh_fails(cluster, start_proxy, proxies, page):
     ScriptedWorker(cluster).run_clean_campaign()
     page.goto(start_proxy())
     verdict = page.locator("#verdict-name")
@@ -72,12 +74,13 @@ def test_clean_is_withdrawn_when_a_refresh_fails(cluster, start_proxy, page):
     cluster.stop_nodes(*STORAGE_NODES[:2])
     expect(verdict).to_have_text("unavailable")
     expect(page).to_have_title(re.compile("^unavailable"))
+    expect(page.get_by_label("Campaign")).to_be_hidden()
     expect(page.locator("#details")).to_have_class("stale")
     expect(page.locator("#nodes .node", has_text="storage-0")).to_contain_text("unavailable")
 
     cluster.start_nodes(*STORAGE_NODES[:2])
     expect(verdict).to_have_text("clean")
-    cluster.nodes["proxy-reader"].pause()
+    proxies[0].send_signal(signal.SIGSTOP)
     expect(verdict).to_have_text("unavailable")
 
 

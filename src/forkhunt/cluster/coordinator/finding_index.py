@@ -70,7 +70,9 @@ class FindingIndex:
         page = list(islice(chain(*selected), query.offset, query.offset + query.limit))
 
         def describe_findings(ids: Iterable[str]) -> list[api.Finding]:
-            findings = (views.describe_finding(self._state, self._state.findings[key], campaign) for key in ids)
+            findings = (
+                views.describe_finding(self._state, self._state.findings[key], campaign) for key in ids
+            )
             return [finding for finding in findings if reader_client in (None, *finding.clients)]
 
         return api.FindingGroups(

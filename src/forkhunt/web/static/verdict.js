@@ -29,7 +29,7 @@ function renderBanner(name, lines) {
 export function withdrawVerdict(name, message, details = "") {
   requestTime = null;
   // The menu of campaigns has verdicts too.
-  if (name !== "no campaign") getElement("campaign").hidden = true;
+  if (!["no campaign", "loading"].includes(name)) getElement("campaign").hidden = true;
   const disclosure = createDisclosure("errors", "Errors by coordinator", createElement("pre", details));
   renderBanner(name, [[message, details && disclosure]]);
 }

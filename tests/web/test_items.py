@@ -1,0 +1,87 @@
+"""From a click on a finding or a report to its explanation, bundle and replay."""
+
+import shlex
+import subprocess
+import sys
+from pathlib import Path
+
+from cluster_harness import ScriptedWorker
+from msgspec import structs
+from playwright.sync_api import expect
+from scripted_results import save_causes, submit_result
+
+from forkhunt.cluster import api
+from forkhunt.cluster.transport.certificates import issue_certificate
+from forkhunt.files.bundle import read_bundle
+from forkhunt.model.finding import Report
+from forkhunt.model.work import ExploreResult, Statistics
+
+BUNDLE_PATH = Path(__file__).parents[1] / "formats" / "bundles" / "simulator-1" / "fork-format-2.bundle"
+MARKUP = '<img src=x onerror="document.title=1">'
+# With an empty cache, an explanation compiles the simulator.
+EXPLANATION_TIMEOUT_MS = 600_000
+
+
+def download_bundle(page, directory):
+    with page.expect_download() as download:
+        page.get_by_role("button", name="Download the bundle").click()
+    download.value.save_as(path := directory / download.value.suggested_filename)
+    return path
+
+
+def test_click_gives_explanation_diagram_location_bundle_and_replay(cluster, start_proxy, page, tmp_path):
+    bundle = read_bundle(BUNDLE_PATH)
+    references = {
+        name: api.BuildReference(build.digest, build.runtime) for name, build in bundle.builds.items()
+    }
+    spec = api.CampaignSpec(
+        api.BuildSet(bundle.protocol, bundle.protocol_version, references), scenario_limit=4
+    )
+    campaign = cluster.admin.start_campaign(spec, bundle.builds).id
+    cause = structs.replace(bundle.cause, summary=MARKUP)
+    [finding] = save_causes(cluster, campaign, [cause], bundle.original, bundle.minimized).values()
+    report = Report("stall", "key", None, f"stopped {MARKUP}", bundle.minimized.scenario)
+    submit_result(cluster, campaign, ExploreResult(Statistics(), reports=(report,)))
+    page.goto(start_proxy())
+
+    page.locator("#owners a").first.click()
+    expect(page.locator("#item h3")).to_contain_text(MARKUP)
+    explanation = page.frame_locator("#explanation iframe")
+    heading = f"Divergence at height {bundle.minimized.height}"
+    expect(explanation.locator("h2").first).to_have_text(heading, timeout=EXPLANATION_TIMEOUT_MS)
+    expect(explanation.locator("th.lane").first).to_be_visible()
+    assert page.locator("main img").count() == explanation.locator("img").count() == 0
+    assert download_bundle(page, tmp_path).name == f"{finding}.bundle"
+    command = shlex.split(page.locator(".commands code", has_text="replay").first.inner_text())
+    replay = subprocess.run([sys.executable, "-m", *command], cwd=tmp_path, capture_output=True, text=True)
+    assert heading in replay.stdout
+    assert "Reproduced in 1 of 1" in replay.stdout
+
+    page.reload()
+    expect(explanation.locator("h2").first).to_have_text(heading)
+    page.go_back()
+    page.locator("#reports a").click()
+    expect(explanation.locator("h2").first).to_have_text("Outcome", timeout=EXPLANATION_TIMEOUT_MS)
+    assert read_bundle(download_bundle(page, tmp_path)).report == report
+
+
+def test_failed_explanation_is_shown_and_the_bundle_still_downloads(cluster, start_proxy, page, tmp_path):
+    ScriptedWorker(cluster).save_finding("bug")
+    page.goto(start_proxy())
+    page.locator("#finding-list a").click()
+    expect(page.locator("#explanation")).to_contain_text("unknown protocol 'fake'")
+    assert read_bundle(download_bundle(page, tmp_path)).cause.signature == "bug"
+
+
+def test_link_to_a_finding_of_another_client_gives_nothing(cluster, start_proxy, page):
+    campaign = ScriptedWorker(cluster).save_finding("bug")
+    [finding] = cluster.list_finding_ids()
+    issue_certificate(cluster.directory / "tls", "beta-team", "reader", "beta")
+    url = start_proxy("beta-team")
+    page.goto(f"{url}#{campaign}?item={finding}")
+
+    expect(page.locator("#item")).to_contain_text("does not exist, or your certificate does not show it")
+    expect(page.get_by_role("button", name="Download the bundle")).to_be_hidden()
+    for name in ("bundle", "explanation"):
+        get_status = "async (url) => (await fetch(url)).status"
+        assert page.evaluate(get_status, f"{url}local/{finding}/{name}") == 404
