@@ -59,3 +59,28 @@ A deny list in the log would take effect at once, but storage nodes do not inter
 pay for a lookup. An X.509 revocation list is checked by OpenSSL in the handshake, in both directions. It is stored in
 `ca.pem`, because a node that lacked a separate file would silently accept revoked peers. The price is a rolling restart,
 which existing connections would need anyway.
+
+## Where an explanation is computed
+
+An explanation replays untrusted builds several times, and needs the protocol's plug-in.
+
+| Option | Outcome |
+|---|---|
+| In a coordinator, or its child process | Not built. That host holds the coordinator's key, has no plug-in, and must answer the gate in milliseconds. |
+| As a worker's task, stored in the log | Not built. It needs a live fleet, which a finished campaign often lacks, and stores a page for each finding that nobody may read. |
+| In a child of the reader's proxy | Chosen. It is `findings export` and `explain` with the reader's identity, so access control has no second implementation. |
+
+Each request exports the bundle again, and the page is cached by the bundle's digest. A report that is minimized later
+therefore gets a new page.
+
+## A link without the token
+
+A cookie is not scoped by port, but local storage is. The page moves the token from its path into local storage, and
+still sends it as the first path segment. The page's files are public and come from the proxy, which also fixed the raw
+JSON after a reload without coordinators. A fixed default port makes a link valid on the recipient's machine.
+
+## Folding merged findings
+
+Hiding every merged finding under its target was the first idea. It can hide one that reproduces under one that is
+fixed, or one team's finding under another's, where a limited reader never sees it. So a finding folds only under a
+target with the same or a worse status and all its clients.

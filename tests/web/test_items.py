@@ -13,6 +13,7 @@ from scripted_results import save_causes, submit_result
 from forkhunt.cluster import api
 from forkhunt.cluster.transport.certificates import issue_certificate
 from forkhunt.files.bundle import read_bundle
+from forkhunt.model.evidence import CauseLocation
 from forkhunt.model.finding import Report
 from forkhunt.model.work import ExploreResult, Statistics
 
@@ -38,13 +39,16 @@ def test_click_gives_explanation_diagram_location_bundle_and_replay(cluster, sta
         api.BuildSet(bundle.protocol, bundle.protocol_version, references), scenario_limit=4
     )
     campaign = cluster.admin.start_campaign(spec, bundle.builds).id
-    cause = structs.replace(bundle.cause, summary=MARKUP)
+    location = CauseLocation("rust", "Vec<img>::restore", "src/lock.rs", 12, "high")
+    cause = structs.replace(bundle.cause, summary=MARKUP, locations=(location,))
     [finding] = save_causes(cluster, campaign, [cause], bundle.original, bundle.minimized).values()
     report = Report("stall", "key", None, f"stopped {MARKUP}", bundle.minimized.scenario)
     submit_result(cluster, campaign, ExploreResult(Statistics(), reports=(report,)))
     page.goto(start_proxy())
 
+    expect(page.locator("#owners code")).to_have_text("Vec<img>::restore at src/lock.rs:12")
     page.locator("#owners a").first.click()
+    expect(page.locator("#item td")).to_have_text(["rust", "Vec<img>::restore at src/lock.rs:12", "high"])
     expect(page.locator("#item h3")).to_contain_text(MARKUP)
     explanation = page.frame_locator("#explanation iframe")
     heading = f"Divergence at height {bundle.minimized.height}"

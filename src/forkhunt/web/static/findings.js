@@ -1,7 +1,7 @@
 // The panels of findings. The coordinator filters and pages, so the page never holds more than one page.
 
 import { createBadge, createDisclosure, createElement, createTable, getElement, setChildren, setOptions } from "./dom.js";
-import { formatCount, formatLocation } from "./format.js";
+import { formatCount, formatLocation, formatQuantity } from "./format.js";
 import { STATUSES, createLink, pushView, readView, replaceView } from "./view.js";
 
 const PAGE_LENGTH = 10;
@@ -35,7 +35,7 @@ function listClients({ reader_client: readerClient, counts }, campaign) {
   return readerClient ? [readerClient] : [...new Set([...Object.keys(campaign.spec.build_set.builds).sort(), ...Object.keys(counts)])];
 }
 
-function createFindingLink({ id, summary, locations: [location] = [] }) {
+function createFindingLink({ id, summary, locations: [location] }) {
   return [createLink({ item: id }, summary), location ? createElement("code", formatLocation(location)) : ""];
 }
 
@@ -88,19 +88,19 @@ function createOwnerCard(client, counts, findings, reports) {
   const hiddenReportCount = reports.length - shownReports.length;
   const idleBadge = openCount ? createBadge("pending", `${formatCount(openCount)} not yet verified`) : createBadge("", "nothing to fix");
   const blockerCount = findingCount + reports.length;
-  const moreLink = createLink({ client, status: "reproduces", page: 1 }, `${formatCount(findingCount - findings.length)} more findings`);
+  const moreLink = createLink({ client, status: "reproduces", page: 1 }, formatQuantity(findingCount - findings.length, "more finding"));
   moreLink.dataset.scrollTarget = "findings";
   return createElement(
     "div.owner",
     createElement("h3", client, blockerCount ? createBadge("reproduces", `${formatCount(blockerCount)} to fix`) : idleBadge),
     ...findings.map((finding) => createElement("div.message", ...createFindingLink(finding))),
     ...shownReports.map(({ id, kind, message }) =>
-      createElement("div.message", createBadge(kind), " ", createLink({ item: id }, message.split("\n")[0])),
+      createElement("div.message.clamped", createBadge(kind), " ", createLink({ item: id }, message.split("\n")[0])),
     ),
     createElement(
       "small",
       findingCount > findings.length ? moreLink : "",
-      hiddenReportCount ? ` ${formatCount(hiddenReportCount)} more reports` : "",
+      hiddenReportCount ? ` ${formatQuantity(hiddenReportCount, "more report")}` : "",
     ),
   );
 }

@@ -6,6 +6,7 @@ const compactFormat = new Intl.NumberFormat("en-US", { notation: "compact", maxi
 // The API leaves out a counter that is 0.
 export const formatCount = (count = 0) => exactFormat.format(count);
 export const formatCompact = (value = 0) => compactFormat.format(value);
+export const formatQuantity = (count, noun) => `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
 export const sumValues = (values) => values.reduce((total, value = 0) => total + value, 0);
 
 export function formatDuration(duration) {

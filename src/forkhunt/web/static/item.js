@@ -2,7 +2,7 @@
 
 import { fetchJson, fetchResponse, resolvePath } from "./api.js";
 import { createBadge, createElement, createTable, getElement, setChildren } from "./dom.js";
-import { formatCount, formatLocation } from "./format.js";
+import { formatCount, formatLocation, formatQuantity } from "./format.js";
 import { createLink } from "./view.js";
 
 const hasProxy = location.protocol === "http:";
@@ -56,7 +56,7 @@ async function loadExplanation(id) {
 }
 
 function describeFinding({ finding, cause }) {
-  const locations = (finding.locations ?? []).map((location) => [
+  const locations = finding.locations.map((location) => [
     location.client + (location.is_reference ? " (does what the suspect does not)" : ""),
     createElement("code", formatLocation(location)),
     location.confidence,
@@ -64,7 +64,7 @@ function describeFinding({ finding, cause }) {
   const facts = [
     finding.id,
     `height ${formatCount(finding.height)}`,
-    `${formatCount(finding.hit_count)} hits`,
+    formatQuantity(finding.hit_count, "hit"),
     `${formatCount(finding.atom_count)} atoms, minimized to ${formatCount(finding.minimized_atom_count)}`,
     cause.is_fork ? "a fork" : "a difference in execution",
   ];

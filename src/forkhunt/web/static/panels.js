@@ -2,7 +2,7 @@
 
 import { summarizeError } from "./api.js";
 import { createBadge, createBar, createElement, createStatistic, createTable, setChildren } from "./dom.js";
-import { formatCompact, formatCount, formatDate, formatDuration, formatLimit, sumValues } from "./format.js";
+import { formatCompact, formatCount, formatDate, formatDuration, formatLimit, formatQuantity, sumValues } from "./format.js";
 import { createLink } from "./view.js";
 
 const MAX_LISTED_REPORTS = 200;
@@ -79,7 +79,7 @@ export function renderReports(reports, { statistics }) {
       "div.report",
       createBadge(kind),
       createElement("b", ` ${client ?? ""}${is_blocking ? " (blocking)" : ""}`),
-      createElement("div.message", createLink({ item: id }, message.split("\n")[0])),
+      createElement("div.message.clamped", createLink({ item: id }, message.split("\n")[0])),
     ),
   );
   const counts = Object.entries(OCCURRENCE_LABELS).map(([counter, label]) => [label, formatCount(statistics[counter])]);
@@ -113,8 +113,8 @@ export function renderNodes({ nodes }) {
     : createCard(
       "fleet",
       workerCount ? createBadge("ready") : createBadge("unavailable", "no workers"),
-      `${formatCount(workerCount)} workers`,
-      `${formatCount(executorCount)} executors`,
+      formatQuantity(workerCount, "worker"),
+      formatQuantity(executorCount, "executor"),
     );
   setChildren("nodes", createElement("h2", "Fleet and storage"), createElement("div.nodes", fleet, ...nodes.map(createServerCard)));
 }
