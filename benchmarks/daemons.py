@@ -11,6 +11,7 @@ import multiprocessing
 import os
 import sys
 from collections import Counter
+from contextlib import suppress
 from functools import cache, partial
 from pathlib import Path
 
@@ -42,8 +43,12 @@ def check_replays(campaign_path: Path, scenario_path: Path, count: int, job_coun
 def read_memory_mib() -> float:
     """Return the proportional set size of this process and its children."""
     children = Path(f"/proc/self/task/{os.getpid()}/children").read_text().split()
-    texts = [Path(f"/proc/{pid}/smaps_rollup").read_text() for pid in ("self", *children)]
-    return sum(int(text.partition("\nPss:")[2].split()[0]) for text in texts) / 1024
+    size_kib = 0
+    for pid in ("self", *children):
+        # A child that has exited has no memory map.
+        with suppress(ProcessLookupError):
+            size_kib += int(Path(f"/proc/{pid}/smaps_rollup").read_text().partition("\nPss:")[2].split()[0])
+    return size_kib / 1024
 
 
 def measure_cost(path: Path, node_count: int, count: int) -> None:

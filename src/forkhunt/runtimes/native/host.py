@@ -55,18 +55,18 @@ class Host:
     def set_scheduler(self, scheduler: Scheduler) -> None:
         self._scheduler = scheduler
         self.get_time = scheduler.get_time
+        # The clock is set only when the first step runs.
+        scheduler.deadlines[self._set_id_prefix] = 0
         self._rpc = RpcClient(self._daemon, self._outbox, scheduler, self._find_local_listener)
 
     def _create_id(self) -> int:
         self._endpoint_count += 1
-        return self._get_id_prefix() << _COUNTER_BITS | self._endpoint_count % (1 << _COUNTER_BITS)
+        return self._id_prefix << _COUNTER_BITS | self._endpoint_count % (1 << _COUNTER_BITS)
 
-    def _get_id_prefix(self) -> int:
-        # The clock is not set before the first step, so the start time is that of the first use.
-        if not self._id_prefix:
-            start_ms = self.get_time() // MILLISECOND_NS & _START_TIME_MASK
-            self._id_prefix = start_ms << _START_TIME_SHIFT - _COUNTER_BITS | self._daemon.seed & _SEED_MASK
-        return self._id_prefix
+    def _set_id_prefix(self) -> None:
+        del self._scheduler.deadlines[self._set_id_prefix]
+        start_ms = self.get_time() // MILLISECOND_NS & _START_TIME_MASK
+        self._id_prefix = start_ms << _START_TIME_SHIFT - _COUNTER_BITS | self._daemon.seed & _SEED_MASK
 
     def _is_local(self, host: str) -> bool:
         return host in (self._own_host, "0.0.0.0") or host.startswith("127.")
@@ -196,8 +196,9 @@ class Host:
 
     def _is_for_twin(self, local_id: int) -> bool:
         """Test whether `local_id` is of another instance of this node that did not start before this one."""
-        prefix, own_prefix = local_id >> _COUNTER_BITS, self._get_id_prefix()
-        return prefix != own_prefix and prefix | _SEED_MASK >= own_prefix
+        prefix = local_id >> _COUNTER_BITS
+        # Until its first step has run, an instance has no prefix and no connection.
+        return prefix != self._id_prefix and prefix | _SEED_MASK >= self._id_prefix > 0
 
     def _handle_syn(self, peer: int, source_id: int, source: Address, destination: Address) -> None:
         start_ms = source_id >> _START_TIME_SHIFT
