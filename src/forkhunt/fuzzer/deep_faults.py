@@ -1,4 +1,4 @@
-"""Faults that take many steps: series of restarts, long lags and late rounds. They know no protocol."""
+"""Faults that take many steps: series of restarts, long lags, late rounds and the like."""
 
 from collections.abc import Callable
 from random import Random
@@ -32,11 +32,15 @@ class DeepFaultGenerator:
         order = shuffle_nodes(random, get_honest_nodes(scenario))
         order.sort(key=lambda node: (node not in entry_nodes, -self._weights[node]))
         self._nodes = sort_nodes({scenario.clients[node]: node for node in order}.values())
+        # Other nodes lose transactions or delay a height when they restart, so they do it more rarely.
+        self._restarted = (
+            sort_nodes(order) if random.random() < tuning.RESTART_ALL_PROBABILITY else self._nodes
+        )
         self.kinds: tuple[Callable[[], list[Rule]], ...] = (
-            self.generate_restarts,
-            self.generate_restarts,
-            self.generate_lag,
-            self.generate_late_rounds,
+            *(self.generate_restarts,) * 5,
+            *(self.generate_lag, self.generate_late_rounds) * 3,
+            self.generate_clock_jumps,
+            self.generate_stale_messages,
         )
 
     def _choose_height(self) -> int:
@@ -70,13 +74,15 @@ class DeepFaultGenerator:
         crash_count = draw_size(random, 2, tuning.MAX_RESTART_COUNT)
         stride = random.choice((0, 0, 1, 1, 2, 3, 4, 5, None, None, None))
         if stride is None:
-            return [self._generate_crash(self._choose_height(), 0, self._nodes) for _ in range(crash_count)]
+            return [
+                self._generate_crash(self._choose_height(), 0, self._restarted) for _ in range(crash_count)
+            ]
         last = self._choose_height()
         if stride:
             heights = range(last, self._heights.start - 1, -stride)[:crash_count]
-            return [self._generate_crash(height, 0, self._nodes) for height in reversed(heights)]
+            return [self._generate_crash(height, 0, self._restarted) for height in reversed(heights)]
         # Recovery writes and syncs too, so rising skips interrupt each recovery, or what follows it.
-        return [self._generate_crash(last, index, self._nodes) for index in range(crash_count)]
+        return [self._generate_crash(last, index, self._restarted) for index in range(crash_count)]
 
     def generate_lag(self) -> list[Rule]:
         """Keep nodes that a quorum can spare away for many heights. Some also restart while they catch up."""
@@ -95,6 +101,32 @@ class DeepFaultGenerator:
             for _ in range(random.choice((0, 0, 1, 3)))
         ]
         return [random.choice((crash, partition, partition, pause)), *restarts]
+
+    def generate_clock_jumps(self) -> list[Rule]:
+        """Move the clocks several times, so that seconds to years pass between heights, or none."""
+        random = self._random
+        nodes = random.choice((self._nodes, *(tuple(range(len(self._weights))),) * 3))
+        return [
+            model.Skew(
+                at=Match(self._choose_height(), type="finalize"),
+                nodes=nodes,
+                offset_ms=random.choice((-1, 1, 1)) * int(1000 * tuning.MAX_CLOCK_JUMP_S ** random.random()),
+            )
+            for _ in range(random.choice((1, 2, 8)))
+        ]
+
+    def generate_stale_messages(self) -> list[Rule]:
+        """Deliver the messages of some heights again, many heights later."""
+        random, last = self._random, self._choose_height()
+        distance = draw_size(random, 2, max(2, last - self._heights.start))
+        first = max(self._heights.start, last - distance)
+        # The duration of a height varies, so several delays are needed to meet one distance.
+        return [
+            model.Duplicate(
+                at=Match(height), delay_ms=int(distance * tuning.FAULTLESS_HEIGHT_MS * random.uniform(1, 1.1))
+            )
+            for height in range(first, min(first + 8, last + 1))
+        ]
 
     def _fail_round(self, height: int, round_number: int, *, is_narrow: bool) -> list[Rule]:
         """Drop a round's first message. If `is_narrow`, a quorum gets it, and a few nodes all its votes."""
@@ -129,6 +161,6 @@ class DeepFaultGenerator:
                 if random.random() < crash_rate:
                     at = Match(height, round_number + 1, random.choice(steps[1:] or steps))
                     rules.append(
-                        generate_disk_fault(random, model.Crash(at=at, nodes=self._nodes, down_ms=1))
+                        generate_disk_fault(random, model.Crash(at=at, nodes=self._restarted, down_ms=1))
                     )
         return rules

@@ -100,7 +100,13 @@ HISTORY_PROBABILITY: Final = 0.9
 DEEP_BYZANTINE_PROBABILITY: Final = 0.25
 LIGHT_CLIENT_PROBABILITY: Final = 0.7
 
-# The number of restart series, lags and late rounds in a deep scenario.
+# The share of the deep scenarios whose episodes restart every honest node, not only the light ones.
+RESTART_ALL_PROBABILITY: Final = 0.15
+
+# About a year.
+MAX_CLOCK_JUMP_S: Final = 1 << 25
+
+# The number of episodes, such as a series of restarts, in a deep scenario.
 EPISODE_COUNTS: Final = (0, 1, 1, 1, 2, 2, 3)
 
 # Just beyond the range of a byte. Rounds get longer, so their cost grows with the square of their count.

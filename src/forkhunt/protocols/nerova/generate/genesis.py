@@ -112,6 +112,10 @@ def limit_byzantine_weight(scenario: Scenario, genesis: Genesis) -> Genesis:
 def generate_history_genesis(random: Random, scenario: Scenario) -> Genesis:
     """Return a genesis with few traits, whose many accounts or rewards give a history more to change."""
     genesis = generate_genesis(random, scenario, choose_item(random, tuning.HISTORY_TRAIT_SHARES))
+    if random.random() < tuning.HISTORY_CAP_PROBABILITY:
+        genesis = limit_byzantine_weight(
+            scenario, _vary_max_validators(random, genesis, len(scenario.stakes))
+        )
     if random.random() < tuning.MANY_ACCOUNTS_PROBABILITY:
         genesis = replace(genesis, account_count=draw_size(random, 32, MAX_GENESIS_ACCOUNTS))
     return (

@@ -13,10 +13,16 @@ from msgspec.structs import replace
 from forkhunt.model.dictionary import draw_size
 from forkhunt.model.scenario import Rule, Scenario
 from forkhunt.protocols.nerova.generate import tuning
-from forkhunt.protocols.nerova.generate.sampling import choose_item, sample_relative, sample_small_value
+from forkhunt.protocols.nerova.generate.sampling import (
+    choose_item,
+    sample_memo_size,
+    sample_relative,
+    sample_small_value,
+)
 from forkhunt.protocols.nerova.generate.swarm import Swarm
 from forkhunt.protocols.nerova.generate.transactions import Batches, add_retry, create_rules, generate_clamp
 from forkhunt.protocols.nerova.inputs.addresses import MAX_NEW_INDEX
+from forkhunt.protocols.nerova.inputs.quantities import format_expression
 from forkhunt.protocols.nerova.inputs.transaction_types import Step, Transaction, find_submits
 from forkhunt.protocols.nerova.wire.codec import MAX_ADDRESS_SIZE, MAX_BLOCK_TRANSACTIONS
 from forkhunt.protocols.nerova.wire.ledger_codec import MAX_MEMO_SIZE, MAX_STEPS
@@ -98,6 +104,7 @@ class _History:
         random, swarm = self.random, self.swarm
         step_count = choose_item(random, (1, 1, 1, 2, MAX_STEPS))
         bases = choose_item(random, ((), (), ("tie",), ("tie", "cutoff", "top")))
+        has_exits = random.random() < 0.25
         kinds = choose_item(random, (("bond",), ("bond", "unbond"), ("bond", "unbond")))
         nodes = choose_item(random, (swarm.nodes, [f"node:{node}" for node in range(swarm.node_count)]))
         while True:
@@ -105,6 +112,8 @@ class _History:
             amount = sample_relative(random, bases) if bases else choose_item(random, (0, 1, 1, 2))
             is_bond = choose_item(random, kinds) == "bond"
             step = Step("bond", node, amount) if is_bond else Step("unbond", amount=amount)
+            if has_exits and not is_bond:
+                step = replace(step, amount="stake")
             yield Transaction(node, steps=(replace(step, count=step_count),))
 
     def iterate_large_transactions(self) -> Iterator[Transaction]:
@@ -119,6 +128,17 @@ class _History:
             steps = (Step(target=target, count=step_count),)
             yield Transaction(sender, fee=fee, memo_size=MAX_MEMO_SIZE, steps=steps)
 
+    def _choose_envelope(self) -> dict[str, object]:
+        """Sometimes return a field for all transactions of a phase."""
+        random = self.random
+        fields: tuple[dict[str, object], ...] = (
+            {"fee": 1},
+            {"fee": sample_small_value(random)},
+            {"memo_size": sample_memo_size(random)},
+            {"expiry": format_expression("block", draw_size(random, 1000, 1 << 20))},
+        )
+        return choose_item(random, fields) if random.random() < tuning.PHASE_ENVELOPE_PROBABILITY else {}
+
     def add_phase(self, heights: range) -> None:
         """Add one phase within `heights`: spread evenly, in full blocks, or all at once."""
         random = self.random
@@ -131,7 +151,9 @@ class _History:
         slack = len(heights) - -(-size // min(rate, MAX_BLOCK_TRANSACTIONS))
         start = heights.start + choose_item(random, (0, max(0, int(slack))))
         noise = choose_item(random, (0, 0, 0.1))
+        envelope = self._choose_envelope()
         for index, transaction in enumerate(islice(choose_item(random, _PHASES)(self), size)):
+            transaction = replace(transaction, **envelope) if envelope else transaction
             batch = self.batches.setdefault(start + int(index / rate), [])
             batch.append(self.swarm.generate_transaction() if random.random() < noise else transaction)
 

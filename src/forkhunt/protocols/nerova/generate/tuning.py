@@ -49,3 +49,9 @@ HISTORY_REWARD_PROBABILITY: Final = 0.35
 
 # A condition on a large amount is only reached if the sender can pay it.
 RICH_SENDER_PROBABILITY: Final = 0.6
+
+# Most phases have plain transactions, which the fewest bugs disturb.
+PHASE_ENVELOPE_PROBABILITY: Final = 0.25
+
+# Only with a cap do the members of the validator set change often.
+HISTORY_CAP_PROBABILITY: Final = 0.1
