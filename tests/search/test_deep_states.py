@@ -127,7 +127,10 @@ def test_continuations_share_a_checkpoint_and_equal_whole_runs(clean_simulator):
     scenarios = generate_continuations(create_generator(), parent)
     first_event = clean_simulator.executed_event_count
     results = [clean_simulator.resume(scenario, [parent.heights]) for scenario in scenarios]
-    assert clean_simulator.executed_event_count - first_event < sum(each.event_count for each in results) / 2
+    saved_count = sum(each.event_count for each in results) - (
+        clean_simulator.executed_event_count - first_event
+    )
+    assert saved_count > 0.99 * (len(scenarios) - 1) * clean_simulator.run(parent).event_count
     assert results == [clean_simulator.run(scenario) for scenario in scenarios]
 
 
