@@ -22,6 +22,7 @@ from forkhunt.protocols.bft.forgery import (
     Forgery,
     VoteList,
     VoteType,
+    list_forge_rules,
 )
 from forkhunt.protocols.bft.interface import BftInterface
 
@@ -118,14 +119,27 @@ def generate_late_entry(random: Random, height: int, nodes: Nodes) -> Rule:
     )
 
 
+def _create_replacement(scenario: Scenario, height: int, block: BlockChoice) -> list[Rule]:
+    at = Match(height, 0, "proposal", scenario.byzantine)
+    return [Drop(at=at, duration_ms=tuning.FIRST_ROUND_MS), Forge(at=at, forgery=ForgedProposal(block=block))]
+
+
 def replace_proposal(protocol: Schedules, scenario: Scenario, height: int, block: BlockChoice) -> Scenario:
     """Make a Byzantine node the first proposer of `height`, and have it propose `block`."""
-    at = Match(height, 0, "proposal", scenario.byzantine)
-    rules: list[Rule] = [
-        Drop(at=at, duration_ms=tuning.FIRST_ROUND_MS),
-        Forge(at=at, forgery=ForgedProposal(block=block)),
-    ]
-    return add_rules(protocol.choose_leader(scenario, height, 0, scenario.byzantine), rules)
+    scenario = protocol.choose_leader(scenario, height, 0, scenario.byzantine)
+    return add_rules(scenario, _create_replacement(scenario, height, block))
+
+
+def _add_proposals(random: Random, protocol: BftInterface, scenario: Scenario, height: int) -> Scenario:
+    """Propose an unusual block at `height`, and at other heights whose proposer happens to be Byzantine."""
+    used = {rule.at.height for rule in list_forge_rules(scenario).values()}
+    free = [other for other in range(1, scenario.heights + 1) if other not in used and other != height]
+    count = min(len(free), random.choice(tuning.OTHER_PROPOSAL_COUNTS))
+    scenario = protocol.choose_leader(scenario, height, 0, scenario.byzantine)
+    for other in (height, *random.sample(free, count)):
+        block = generate_block(random, protocol, None, tuning.PROPOSED_BLOCK_ANOMALY_PROBABILITY)
+        scenario = add_rules(scenario, _create_replacement(scenario, other, block))
+    return scenario
 
 
 def _choose_receivers(random: Random, scenario: Scenario) -> Nodes:
@@ -194,10 +208,7 @@ def generate_forgery(random: Random, protocol: BftInterface, scenario: Scenario)
     """Add one self-contained forgery: proposals, catch-up batches, a block with votes, or edited copies."""
     height, kind = random.randint(1, scenario.heights), choose_weighted(random, tuning.FORGERY_WEIGHTS)
     if kind == "proposal":
-        for other in dict.fromkeys((height, random.randint(1, scenario.heights))):
-            block = generate_block(random, protocol, None, tuning.PROPOSED_BLOCK_ANOMALY_PROBABILITY)
-            scenario = replace_proposal(protocol, scenario, other, block)
-        return scenario
+        return _add_proposals(random, protocol, scenario, height)
     if kind == "blocks" and "blocks" in protocol.message_types:
         return _add_batches(random, protocol, scenario, height)
     if kind == "copy" and protocol.message_layouts:

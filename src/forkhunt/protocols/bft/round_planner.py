@@ -425,10 +425,14 @@ class RoundPlanner:
             for _ in range(random.choice(tuning.CLAIM_COUNTS)):
                 output.add_forgery(start, self._honest, self._generate_claim(offer))
         self._add_proposal(offer, self._honest)
-        has_noise = random.random() < tuning.VOTE_NOISE_PROBABILITY
         for vote_type in ("prevote", "precommit"):
             output.add_votes(vote_type, self._honest, offer.block)
-        votes = ForgedVotes(round=output.round, block=offer.block)
-        for noise in generate_vote_noise(random, self._protocol, votes) if has_noise else ():
-            output.add_forgery(output.create_match("prevote"), self._honest, noise, tuning.LATE_MESSAGE_MS)
+        if random.random() < tuning.VOTE_NOISE_PROBABILITY:
+            # Before the prevotes it can also displace stored state, and after them it meets a full tally.
+            at, delay_ms = output.create_match("prevote"), tuning.LATE_MESSAGE_MS
+            if self._proposer in self._byzantine and random.getrandbits(1):
+                at, delay_ms = start, 0
+            votes = ForgedVotes(round=output.round, block=offer.block)
+            for forgery in (votes, *generate_vote_noise(random, self._protocol, votes)):
+                output.add_forgery(at, self._honest, forgery, delay_ms)
         return PlannedRound("conflicting_proposal")

@@ -68,7 +68,7 @@ class RoundRules:
     def add_crash(self, nodes: Nodes, point: str, skip: int, *, needs_redelivery: bool) -> None:
         """Crash `nodes` at an output of this round. Call it before the round's messages are added."""
         random = self._random
-        disk = random.choice(tuning.CRASH_DISKS)
+        disk = random.choice(tuning.WRITE_CRASH_DISKS if point == "write" else tuning.CRASH_DISKS)
         down_ms = random.choice(tuning.DOWN_TIMES_MS) if point == "precommit" else 1
         self.rules.append(
             Crash(at=self.create_match(point, skip=skip), nodes=nodes, down_ms=down_ms, disk=disk)

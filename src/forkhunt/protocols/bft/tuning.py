@@ -25,7 +25,7 @@ ITEM_SELECTORS: Final = ("*", "0", "-1", "-1", "1")
 WHOLE_CONTAINER_PROBABILITY: Final = 0.2
 WHOLE_ITEM_PROBABILITY: Final = 0.2
 # An edited copy next to its original tests deduplication, and many copies test a capacity.
-COPY_PROBABILITY: Final = 0.5
+COPY_PROBABILITY: Final = 0.4
 MANY_COPIES_PROBABILITY: Final = 0.3
 
 # Single forgeries
@@ -48,6 +48,8 @@ ANOMALY_WEIGHTS: Final[dict[tuple[str, ...], int]] = {
     ("parent_votes", "edits"): 1,
     ("defect",): 1,
 }
+# A decided block tests one anomaly, and the rules for an honest proposer's height cost nothing.
+OTHER_PROPOSAL_COUNTS: Final = (0, 9, 9)
 # One deceived node per client is enough, and leaves a quorum that decides the real block.
 ONE_PER_CLIENT_PROBABILITY: Final = 0.7
 # Real commits before the forged one, and descendants after it.
@@ -151,7 +153,9 @@ CRASH_POINTS: Final = ("prevote", "precommit", "precommit", "sync", "write", "wr
 # A round has a few records to log, and a decision a few more.
 FILE_OPERATION_SKIPS: Final = (0, 0, 1, 2, 3, 4)
 DECISION_SKIPS: Final = (3, 3, 3, 4, 5)
-CRASH_DISKS: Final[tuple[DiskFault, ...]] = ("lose", "lose", "tear", "tear", "tear", "keep", "cache")
+# After a vote or a sync little is unsynced. At a write, the part that survives decides the outcome.
+CRASH_DISKS: Final[tuple[DiskFault, ...]] = ("lose", "lose", "tear", "cache")
+WRITE_CRASH_DISKS: Final[tuple[DiskFault, ...]] = ("lose", "tear", "tear", "tear", "keep", "keep", "cache")
 # A node that stays down until after the round's timeouts needs retransmissions, which are slow.
 DOWN_TIMES_MS: Final = (1, 20, 150)
 # Lockers that decide too, and crash while they record it.
