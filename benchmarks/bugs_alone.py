@@ -34,6 +34,7 @@ ABLATIONS = {
     "no-operands": {"OPERAND_WEIGHT": 0},
     "no-depth": {"DEEP_PROBE_PROBABILITY": 0, "DEEP_MUTANT_SHARE": 0},
     "no-checkpoints": {"CONTINUATION_PROBABILITY": 0},
+    "no-scripts": {"USES_SCRIPTS": False},
     "no-small": {"SMALL_WEIGHT": 0},
 }
 

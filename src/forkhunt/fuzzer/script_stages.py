@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from random import Random
 from typing import Final
 
+from forkhunt.fuzzer import tuning
 from forkhunt.fuzzer.lifting.stage import ATTEMPT_COST, LiftingStage
 from forkhunt.fuzzer.loop import ClusterStage, Stage
 from forkhunt.fuzzer.run_counter import RunCounter
@@ -57,7 +58,7 @@ class ScriptStages:
 def create_script_stages(request: ExploreRequest, counter: RunCounter) -> ScriptStages | None:
     """Return the stages, if the strategy, the plug-in and the builds allow them."""
     is_allowed = request.options.strategy == "guided" and request.event_budget >= _MIN_EVENT_BUDGET
-    scripting = get_scripting(counter.simulator) if is_allowed else None
+    scripting = get_scripting(counter.simulator) if is_allowed and tuning.USES_SCRIPTS else None
     return ScriptStages(request, counter, scripting) if scripting else None
 
 

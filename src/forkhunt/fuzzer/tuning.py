@@ -116,8 +116,9 @@ MAX_ROUND_COUNT: Final = 270
 # Converts a lag in heights to a duration. With a slower protocol, the lag has fewer heights.
 FAULTLESS_HEIGHT_MS: Final = 220
 
-# Only benchmarks switch it off, to measure its gain (journal/search.md).
+# Only benchmarks switch these off, to measure the gain of each (journal/search.md).
 USES_DICTIONARY: Final = True
+USES_SCRIPTS: Final = True
 
 # Probes add about a third to the cost of a deep run.
 DEEP_PROBE_PROBABILITY: Final = 0.3
