@@ -12,7 +12,7 @@ from forkhunt.files.loading import load_campaign
 from forkhunt.files.plugins import load_protocol
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.model import abi
-from forkhunt.model.scenario import MAX_UINT64, Corrupt, Crash, Drop, Forge, Match, Partition, Scenario
+from forkhunt.model.scenario import MAX_UINT64, Corrupt, Crash, Drop, Forge, Match, Partition, Pause, Scenario
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.model.work import SearchOptions
 from forkhunt.protocols.bft.forgery import (
@@ -105,9 +105,25 @@ def test_libraries_and_plugin_agree_on_the_proposers(run_cluster, stakes):
 
 
 def test_largest_cluster_catches_up_within_the_fuel_limit(run_cluster):
-    trace = run_cluster(Partition(nodes=(1,), duration_ms=1000), node_count=64, heights=2)
+    trace = run_cluster(Partition(nodes=(1,), duration_ms=3000), node_count=64, heights=8)
 
     assert trace.values[1] == trace.values[0]
+
+
+def test_backlog_of_a_paused_node_stays_within_the_fuel_limit(run_cluster):
+    trace = run_cluster(
+        Pause(nodes=(1,), duration_ms=15_000), stakes=(99, 1, *[99] * 8), node_count=10, heights=80
+    )
+
+    assert trace.values[1] == trace.values[0]
+
+
+def test_recovery_of_many_rounds_stays_within_the_fuel_limit(run_cluster):
+    crash = Crash(at=Match(1, 40, "precommit"), nodes=(1,), down_ms=1)
+    rules = [Drop(at=Match(1, number, "proposal"), duration_ms=20_000) for number in range(41)]
+    trace = run_cluster(crash, *rules, node_count=10, heights=1)
+
+    assert trace.list_votes("prevote", 1, 41, 1) == [trace.values[1][1]]
 
 
 def test_isolated_node_catches_up_in_several_batches(run_cluster):

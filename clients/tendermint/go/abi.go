@@ -3,6 +3,7 @@
 package main
 
 import (
+	"bytes"
 	"encoding/binary"
 	"unsafe"
 )
@@ -68,13 +69,13 @@ func handleRecord(kind, argument uint16, payload []byte) {
 	case kindStart:
 		current = startNode(byte(argument), decodeGenesis(payload))
 	case kindMessage:
-		current.handleMessage(argument, payload)
+		current.backlog = append(current.backlog, peerMessage{argument, bytes.Clone(payload)})
 	case kindTimer:
 		current.handleTimer(argument)
 	default:
 		return
 	}
-	current.processPending()
+	current.processBacklog()
 }
 
 // emitRecord appends an outbox record whose payload is words, then data.

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/cometbft/cometbft/internal/consensus"
@@ -21,7 +20,7 @@ func (n *node) handleMessage(peer uint16, data []byte) {
 	case head.kind == typeBlocks:
 		n.handleBlocks(peer, head.height, data[headerSize:])
 	case head.height == n.height+1 && len(n.futureMessages) < maxBufferedCount:
-		n.futureMessages = append(n.futureMessages, peerMessage{peer, bytes.Clone(data)})
+		n.futureMessages = append(n.futureMessages, peerMessage{peer, data})
 	case head.height != n.height:
 	case head.kind == typeProposal:
 		n.handleProposal(peer, head, data)
@@ -187,6 +186,7 @@ func (n *node) handleBlocks(peer uint16, firstHeight int64, data []byte) {
 
 // applyCommit verifies, saves and applies a block as the block sync reactor does.
 func (n *node) applyCommit(entry commit) bool {
+	n.workCount += len(n.nodeIndexes)
 	state, block := n.stepper.GetState(), n.getBlock(entry.value)
 	signatures := slices.Repeat([]types.CommitSig{types.NewCommitSigAbsent()}, len(n.nodeIndexes))
 	for vote := range slices.Chunk(entry.votes, voteSize) {

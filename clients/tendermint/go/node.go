@@ -20,12 +20,15 @@ import (
 const (
 	consensusTimer = iota
 	gossipTimer
+	backlogTimer
 )
 
 const (
 	gossipIntervalMs = 300
 	// The limit on buffered messages of the next height, and on buffered proposals of later rounds.
 	maxBufferedCount = 512
+	// How many votes or log entries the node handles in one millisecond. It keeps steps within the fuel limit.
+	maxWorkCount = 64
 )
 
 var consensusConfig = config.ConsensusConfig{
@@ -94,13 +97,18 @@ type node struct {
 	validatorIndexes [256]int32
 	nodeIndexes      []byte
 	reportedState    [2]uint64
+	// Messages wait here during recovery, and once workCount has reached its limit for workTime.
+	backlog      []peerMessage
+	isRecovering bool
+	workCount    int
+	workTime     time.Time
 }
 
 func startNode(index byte, parameters genesis) *node {
 	store := openBlockStore()
 	backend.Verify = store.verifySignature
 	state := createState(parameters, store.LoadSeenCommit(store.Height()))
-	n := &node{index: index, lastHeight: parameters.lastHeight, store: store}
+	n := &node{index: index, lastHeight: parameters.lastHeight, store: store, isRecovering: true}
 	n.indexValidators(state.Validators)
 	n.wal = openWriteAheadLog(store.Height(), n.replayFrame)
 	pool, evidence := &mempool.NopMempool{}, sm.EmptyEvidencePool{}
@@ -114,7 +122,6 @@ func startNode(index byte, parameters genesis) *node {
 	machine.SetEventBus(eventBus)
 	machine.SetPrivValidator(openSigner(index, store))
 	n.startHeight()
-	panicOnError(n.stepper.Recover(len(n.wal.frames)))
 	return n
 }
 
@@ -129,7 +136,7 @@ func (n *node) indexValidators(validators *types.ValidatorSet) {
 }
 
 func (n *node) startHeight() {
-	buffered := n.futureMessages
+	n.backlog = append(n.futureMessages, n.backlog...)
 	n.heightState = heightState{
 		height: n.stepper.Height, blocks: map[value]*localBlock{}, hasVote: map[signedMessage]bool{},
 	}
@@ -137,9 +144,6 @@ func (n *node) startHeight() {
 	emitRecord(kindSetTimer, gossipTimer, nil, gossipIntervalMs)
 	// Each applied block starts a goroutine that updates the mempool.
 	runtime.Gosched()
-	for _, message := range buffered {
-		n.handleMessage(message.peer, message.data)
-	}
 }
 
 func (n *node) isFinished() bool { return n.height > n.lastHeight }
@@ -184,7 +188,9 @@ func (n *node) replayFrame(kind byte, data []byte) {
 
 func (n *node) handleTimer(timer uint16) {
 	switch {
-	case n.isFinished():
+	case n.isFinished() || timer == backlogTimer:
+	case n.isRecovering:
+		emitRecord(kindSetTimer, timer, nil, 1)
 	case timer == consensusTimer:
 		n.stepper.FireTimeout()
 	default:
@@ -196,10 +202,39 @@ func getPeerID(peer uint16) p2p.ID { return p2p.ID(rune('0' + peer)) }
 
 // deliverMessage hands a peer's message to CometBFT, after the check that the reactor makes.
 func (n *node) deliverMessage(peer uint16, message consensus.Message) {
+	n.workCount++
 	if message.ValidateBasic() == nil {
 		n.stepper.Deliver(message, getPeerID(peer))
 		n.processPending()
 	}
+}
+
+// processBacklog continues the recovery, and then handles messages, as far as maxWorkCount allows.
+func (n *node) processBacklog() {
+	if now := time.Now(); now.Sub(n.workTime) >= time.Millisecond {
+		n.workTime, n.workCount = now, 0
+	}
+	if n.isRecovering && n.workCount < maxWorkCount {
+		n.wal.frameBudget = maxWorkCount
+		panicOnError(n.stepper.ReplayLog())
+		n.workCount += maxWorkCount - n.wal.frameBudget
+		if n.isRecovering = len(n.wal.frames) > 0; !n.isRecovering {
+			n.stepper.StartRounds()
+		}
+	}
+	for !n.isRecovering {
+		n.processPending()
+		if len(n.backlog) == 0 {
+			return
+		}
+		if n.workCount >= maxWorkCount {
+			break
+		}
+		message := n.backlog[0]
+		n.backlog = n.backlog[1:]
+		n.handleMessage(message.peer, message.data)
+	}
+	emitRecord(kindSetTimer, backlogTimer, nil, 1)
 }
 
 // processPending runs until CometBFT needs a message or a timeout.

@@ -72,8 +72,10 @@ type writeAheadLog struct {
 	file      *frameFile
 	endHeight int64
 	// The frames that remain to be replayed, and the unread part of the current entry.
-	frames      [][]byte
-	entry       bytes.Reader
+	frames [][]byte
+	entry  bytes.Reader
+	// Read reports io.EOF after this many more frames.
+	frameBudget int
 	replayFrame func(kind byte, data []byte)
 }
 
@@ -89,7 +91,7 @@ func openWriteAheadLog(endHeight int64, replayFrame func(kind byte, data []byte)
 }
 
 func (wal *writeAheadLog) reset(endHeight int64) {
-	wal.endHeight = endHeight
+	wal.endHeight, wal.frames = endHeight, nil
 	wal.file.clear()
 	wal.file.appendFrame([]byte{frameEndHeight}, littleEndian.AppendUint64(nil, uint64(endHeight)))
 }
@@ -123,7 +125,8 @@ func (wal *writeAheadLog) SearchForEndHeight(
 
 // Read returns CometBFT's entries. It replays the adapter's frames when it reaches them.
 func (wal *writeAheadLog) Read(buffer []byte) (int, error) {
-	for wal.entry.Len() == 0 && len(wal.frames) > 0 {
+	for wal.entry.Len() == 0 && len(wal.frames) > 0 && wal.frameBudget > 0 {
+		wal.frameBudget--
 		kind, data := wal.frames[0][0], wal.frames[0][1:]
 		wal.frames = wal.frames[1:]
 		if kind == frameEntry {
