@@ -26,6 +26,7 @@ def run_gate(cluster, tmp_path):
         options = ["--cluster", cluster.directory, "--junit", junit, "--markdown", markdown]
         exit_code = run_command(["gate", *arguments, *map(str, options)])
         root = ElementTree.parse(junit).getroot()
+        assert (root.get("skipped"), root[0].get("skipped")) == (None, str(len(root.findall(".//skipped"))))
         counts = [int(root.get(name)) for name in ("tests", "failures", "errors")]
         return exit_code, counts, root, markdown.read_text()
 

@@ -55,11 +55,13 @@ def test_worker_exports_its_tasks(cluster):
     )
     cluster.start_campaign(scenario_limit=4)
 
-    def count_units():
+    def count_units(result="completed"):
         content = ConnectionPool(tls, address, "worker").send_request("GET", "/metrics", None, TIMEOUT_S)
-        return parse_samples(content).get(("worker_tasks_total", "explore", "completed"))
+        return parse_samples(content).get(("worker_tasks_total", "explore", result))
 
     wait_until(count_units)
+    # ForkhuntTasksFail sees a first burst of failures only if the series exists before it.
+    assert count_units("failed") == 0
 
 
 @pytest.mark.parametrize("log_format", ["json", "text"])

@@ -59,7 +59,8 @@ def format_junit(report: GateReport) -> str:
     root.append(suite)
     paths = {"tests": "testcase", "failures": "*/failure", "errors": "*/error", "skipped": "*/skipped"}
     for attribute, path in paths.items():
-        for element in (root, suite):
+        # Jenkins's junit-10.xsd allows `skipped` on a suite, but not on the root.
+        for element in (suite,) if attribute == "skipped" else (root, suite):
             element.set(attribute, str(len(suite.findall(path))))
     ElementTree.indent(root)
     return f'<?xml version="1.0" encoding="UTF-8"?>\n{ElementTree.tostring(root, encoding="unicode")}\n'

@@ -5,11 +5,10 @@ import logging
 import secrets
 import socket
 import time
-from collections import Counter
 from collections.abc import Sequence
 from contextlib import AsyncExitStack, suppress
 from pathlib import Path
-from typing import Final, NamedTuple
+from typing import Final, NamedTuple, get_args
 
 import msgspec
 from msgspec import structs
@@ -98,8 +97,12 @@ class Agent:
         self._suspended_count = 0
         self._consecutive_failure_count = 0
         self._has_capacity = asyncio.Event()
-        # By kind of task and result.
-        self._task_counts: Counter[tuple[str, str]] = Counter()
+        # By kind of task and result. Prometheus's `increase` misses the first step of a new series.
+        self._task_counts = {
+            (tasks.get_kind(task_type), result): 0
+            for task_type in get_args(tasks.Task)
+            for result in ("completed", "failed")
+        }
         self._cpu_seconds = 0.0
         # By campaign: what this worker has submitted, and need not send again.
         self._saved_coverage: dict[str, Coverage] = {}
