@@ -2,15 +2,21 @@
 
 import json
 import re
+from contextlib import closing
 from pathlib import Path
 
 import pytest
+from cluster_harness import COORDINATORS, STORAGE_NODES, ThreadCluster
 
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
 from forkhunt.cli.main import run_command
+from forkhunt.cluster.admin.campaigns import load_spec
 from forkhunt.explain.analysis import explain_bundle
 from forkhunt.explain.diagram import MAX_LANE_COUNT, create_lanes, create_rows
 from forkhunt.explain.replay import format_fix_reasons
+from forkhunt.explain.steps import RecordDecoder
+from forkhunt.explain.timeline import TimelineRecorder
+from forkhunt.files.loading import load_scenario
 from forkhunt.model.work import RECHECK_EVENT_BUDGET
 from forkhunt.simulator.simulator import create_simulator
 from forkhunt.triage.fix_verification import FixVerifier
@@ -64,6 +70,20 @@ action = "forge"
 at = { height = 1, type = "proposal" }
 receivers = [0]
 forgery = { kind = "votes", types = ["precommit"], block = { round = 0, variant = 1 } }
+"""
+FORGED_COPY = """\
+version = 1
+protocol = "nerova"
+heights = 1
+clients = ["c", "c", "c", "c"]
+stakes = [1, 1, 1, 1]
+byzantine = [3]
+
+[[rules]]
+action = "forge"
+at = { height = 1, type = "prevote", senders = [3] }
+receivers = [0]
+forgery = { kind = "votes", types = ["prevote"], block = { round = 0 } }
 """
 CRASH_WITHIN_A_STEP = """\
 version = 1
@@ -167,12 +187,64 @@ def test_crash_within_a_step_does_not_hide_a_later_deviation(run_text, simulate,
 def test_suggested_command_stops_at_the_deviating_step(run_text, simulate, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     output = run_text("explain", simulate(read_witness("lock-lost-on-restart")))
-    run_text(*re.search(r"inspect: +forkhunt (.*)", output)[1].split())
+    inspection = run_text(*re.search(r"inspect: +forkhunt (.*)", output)[1].split())
+    assert "No divergence" not in inspection
+    assert re.search(r"node 1 \(rust\):\n(  .*\n)*  sends h1 r1 prevote for block", inspection)
+    assert "The divergence at height 1 comes later" in inspection
     last_step = json.loads(Path("trace.jsonl").read_text().splitlines()[-1])
     assert last_step["node"] == 1
     assert any(
         record.get("text", "").startswith("h1 r1 prevote for block") for record in last_step["outputs"]
     )
+
+
+def test_difference_line_gives_each_side_its_own_result(run_text, simulate):
+    [line] = re.findall(r"Difference: (.*)", run_text("explain", simulate(read_witness("expiry-signed"))))
+    assert re.fullmatch(r"result EXPIRED on [^(]+ \(c\); result OK on [^(]+ \(go, rust\)", line)
+
+
+def test_forged_copy_of_a_message_that_the_client_sent_is_marked(
+    run_text, clean_builds, clean_simulator, tmp_path
+):
+    (tmp_path / "scenario.toml").write_text(FORGED_COPY)
+    trace = run_text("simulate", clean_builds / "campaign.toml", tmp_path / "scenario.toml", "--trace", "-")
+    steps = [json.loads(line) for line in trace.splitlines()]
+    forged = [
+        (step["node"], each["payload"]) for step in steps for each in step["inputs"] if "forged" in each
+    ]
+    [(receiver, payload)] = set(forged)
+    assert receiver == 0
+    assert any(each["payload"] == payload for step in steps if step["node"] == 3 for each in step["outputs"])
+    assert any(each["payload"] == payload for step in steps if step["node"] == 1 for each in step["inputs"])
+
+    scenario = load_scenario(tmp_path / "scenario.toml")
+    recorder = TimelineRecorder(RecordDecoder(clean_simulator.protocol, scenario), range(1, 2), 0)
+    clean_simulator.run(scenario, on_step=recorder.record_step)
+    assert {(event.node, event.peer) for event in recorder.events if event.is_injected} == {(0, 3)}
+
+
+def test_page_marks_every_forged_vote_and_explains_the_lanes(run_text, tmp_path):
+    run_text("explain", STORED_BUNDLES / "fork.bundle", "--html", tmp_path / "page.html")
+    page = (tmp_path / "page.html").read_text()
+    assert re.search(r"receives forged h93 r1 prevote for block 6782c364 from node 1", page)
+    assert re.search(r"<span>forged h93 r1 prevote for block 6782c364", page)
+    legend = dict(re.findall(r'<i class="swatch (\S+)"></i>([^<,]+)', page))
+    assert legend == {
+        "side-0": "finalized block 6782c364",
+        "side-1": "finalized block f9ba9dba",
+        "byzantine": "Byzantine nodes",
+    }
+
+
+def test_replay_takes_the_builds_of_a_campaign_id(run_text, simulate, clean_builds, tmp_path):
+    bundle_path = simulate(read_witness("expiry-signed"))
+    with closing(ThreadCluster(tmp_path / "cluster")) as cluster:
+        cluster.start_nodes(*STORAGE_NODES, *COORDINATORS)
+        cluster.wait_until_ready()
+        campaign = cluster.admin.start_campaign(*load_spec(clean_builds / "campaign.toml")).id
+        output = run_text("replay", bundle_path, "--builds", campaign, "--cluster", cluster.directory)
+    assert output == run_text("replay", bundle_path, "--builds", clean_builds / "campaign.toml")
+    assert "Fixed." in output
 
 
 def test_diagram_of_64_nodes_stays_small(run_text, simulate, tmp_path):

@@ -2,9 +2,11 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
+from contextlib import suppress
 from pathlib import Path
 from typing import get_args
 
@@ -179,6 +181,31 @@ def test_run_lists_blocking_reports_apart_from_the_stalls_of_the_protocol(cluste
     ]
     assert "do not block" in other
     assert other.splitlines()[1:] == ["report-1 (stall): all nodes stopped", "  report-1.bundle"]
+
+
+def test_run_in_a_terminal_shows_a_bar_and_ends_with_one_screen(tmp_path):
+    campaign = write_campaign(tmp_path / "input", Behavior(bugs={f"bug-{index}": 8 for index in range(12)}))
+    command = [sys.executable, "-m", "forkhunt", "run", campaign, "--data-dir", "data", *ENGINE_OPTIONS]
+    environment = {**os.environ, "TERM": "xterm", "COLUMNS": "80", "LINES": "14"}
+    reader, terminal = os.openpty()
+    with subprocess.Popen(
+        command, stdout=terminal, stderr=terminal, env=environment, cwd=tmp_path
+    ) as process:
+        os.close(terminal)
+        chunks = []
+        # The read fails with EIO once no process has the terminal open.
+        with suppress(OSError), os.fdopen(reader, "rb", buffering=0) as file:
+            while chunk := file.read(1 << 16):
+                chunks.append(chunk)
+    # The last escape sequence erases the bar.
+    progress, _, summary = b"".join(chunks).decode().rpartition("\x1b[2K")
+    lines = summary.splitlines()
+    assert process.returncode == 1
+    assert re.search(r"100%.* findings, finished, 40 scenarios", progress)
+    assert sum(len(range(0, len(line) or 1, 80)) for line in lines) < 14  # A long line wraps.
+    assert "verdict: blocked" in lines
+    assert re.search(r"finding-\w+  alpha has the bug bug-\d+\s+and \d+ more", summary)
+    assert (tmp_path / lines[-1].removeprefix("Next: forkhunt explain ")).exists()
 
 
 def test_gate_imports_no_slow_library():

@@ -1,9 +1,12 @@
 """`forkhunt run`."""
 
 import math
+import shutil
 import signal
+import sys
 import time
 from collections.abc import Callable
+from contextlib import nullcontext
 from pathlib import Path
 from typing import Annotated, Any, Final
 
@@ -12,9 +15,16 @@ from msgspec import structs
 
 from forkhunt.cli import cluster_options as options
 from forkhunt.cli import output
+from forkhunt.cli.run_display import format_summary, show_progress_bar
 from forkhunt.cluster.admin.campaigns import load_spec
 from forkhunt.cluster.admin.local_run import CampaignResult, run_campaign
-from forkhunt.cluster.admin.text import format_finding, format_progress, format_report, format_verdict
+from forkhunt.cluster.admin.text import (
+    format_finding,
+    format_progress,
+    format_report,
+    format_totals,
+    format_verdict,
+)
 from forkhunt.cluster.api import EXIT_CODES, CampaignStatus, Finding
 from forkhunt.cluster.host.processes import get_core_count
 from forkhunt.cluster.worker.jobs import DEFAULT_ENGINE
@@ -55,7 +65,10 @@ def run_campaign_file(
     for number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(number, signal.default_int_handler)
     result = run_with_progress(path, directory, job_count, duration, scenario_count, seed, strategy, engine)
-    output.print_result(describe_result(result), format_result(result), as_json)
+    text = (
+        format_summary(result, shutil.get_terminal_size()) if sys.stdout.isatty() else format_result(result)
+    )
+    output.print_result(describe_result(result), text, as_json)
     raise typer.Exit(EXIT_CODES[result.status.verdict.verdict])
 
 
@@ -75,7 +88,9 @@ def run_with_progress(
         raise InputError(f"{path} sets neither duration nor scenarios; give --duration or --scenarios")
     job_count = job_count or get_core_count()
     output.print_progress(f"{spec.get_id()}: {', '.join(builds)} on {job_count} executors")
-    return run_campaign(spec, builds, directory, job_count, ProgressPrinter().print_status, engine)
+    display = show_progress_bar() if sys.stderr.isatty() else nullcontext(ProgressPrinter().print_status)
+    with display as report_progress:
+        return run_campaign(spec, builds, directory, job_count, report_progress, engine)
 
 
 class ProgressPrinter:
@@ -118,12 +133,7 @@ def describe_result(result: CampaignResult) -> dict[str, Any]:
 
 def format_result(result: CampaignResult) -> str:
     """Return the readable report, which ends with the verdict."""
-    statistics = result.status.statistics
-    lines = [
-        f"{statistics.scenario_count:,} scenarios, {statistics.delivery_count:,} deliveries, "
-        f"{statistics.lag_count:,} with lag, {statistics.stall_count:,} with a stall",
-        f"{result.wall_seconds:.1f} s, {result.cpu_seconds:.1f} CPU seconds",
-    ]
+    lines = format_totals(result.status, result.wall_seconds, result.cpu_seconds)
     for finding in result.findings:
         lines += ["", format_finding(finding), f"  {result.bundles[finding.id]}"]
     for is_blocking, heading in _REPORT_HEADINGS.items():
@@ -131,5 +141,4 @@ def format_result(result: CampaignResult) -> str:
             lines += ["", heading]
             for report in reports:
                 lines += [format_report(report), f"  {result.bundles[report.id]}"]
-    verdict = structs.replace(result.status.verdict, findings=[], report_counts={})
-    return "\n".join([*lines, "", f"verdict: {format_verdict(verdict)}"])
+    return "\n".join([*lines, "", f"verdict: {format_verdict(result.status.verdict, lists_items=False)}"])

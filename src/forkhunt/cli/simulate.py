@@ -1,11 +1,13 @@
 """`forkhunt simulate`: one scenario, without a cluster."""
 
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from forkhunt.cli.output import JsonOption, print_result
+from forkhunt.cli.output import JsonOption
+from forkhunt.cli.tracing import LogOption, TraceOption, Tracer
 from forkhunt.explain.outcome import convert_result, format_result
 from forkhunt.files.bundle import write_bundle
 from forkhunt.files.loading import load_campaign, load_scenario
@@ -19,18 +21,23 @@ def run_simulate(
     bundle_path: Annotated[
         Path | None, typer.Option("--output", metavar="BUNDLE", help="Save the divergence or report.")
     ] = None,
+    log_node: LogOption = None,
+    trace_path: TraceOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Run one scenario. Exits with 0 whether or not it diverges."""
     from forkhunt.simulator.simulator import create_simulator
 
+    tracer = Tracer(trace_path, log_node, as_json)
     campaign, builds = load_campaign(campaign_path)
     scenario = load_scenario(scenario_path, builds)
     if scenario.protocol != campaign.protocol:
         raise InputError(f"{scenario_path} is for protocol {scenario.protocol!r}, not {campaign.protocol!r}")
+    tracer.validate_node(scenario)
     protocol = load_protocol(campaign.protocol)
     simulator = create_simulator(protocol, builds)
-    result = simulator.run(scenario)
+    with ExitStack() as stack:
+        result = simulator.run(scenario, on_step=tracer.create_callback(stack, protocol, scenario))
     lines = format_result(result, scenario, protocol)
     written_path = None
     if bundle_path is not None:
@@ -42,4 +49,4 @@ def run_simulate(
         lines.append(
             f"Wrote {bundle_path}." if bundle else f"Nothing to report, so {bundle_path} was not written."
         )
-    print_result(convert_result(result) | {"bundle": written_path}, "\n".join(lines), as_json)
+    tracer.print_outcome(convert_result(result) | {"bundle": written_path}, lines)

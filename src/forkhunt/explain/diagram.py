@@ -109,10 +109,11 @@ def create_rows(explanation: Explanation, lanes: Sequence[Lane]) -> list[Row]:
             event.kind == "receive" and (message := (event.peer, event.payload)) not in delivered[event.node]
         ):
             delivered[event.node].add(message)
-            if message in sends and event.time_ms - sends[message][0] <= max_latency_ms:
+            is_sent = message in sends and not event.is_injected
+            if is_sent and event.time_ms - sends[message][0] <= max_latency_ms:
                 row = sends[message][1]
             else:
-                row = join_row(event, event.peer, is_late=message in sends)
+                row = join_row(event, event.peer, is_late=is_sent)
             row.received[lane_indexes[event.node]] += 1
         elif event.kind in ("submit", "finalize", "crash", "restart"):
             join_row(event, event.node)

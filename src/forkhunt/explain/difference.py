@@ -121,12 +121,10 @@ def _create_comparison(decoder: RecordDecoder, step: TraceStep, reactions: Mappi
     for client, reaction in reactions.items():
         clients_by_reaction.setdefault(reaction, []).append(client)
     # With shadows, a step has one input.
-    kind = step.inputs[0][0]
-    text = (
-        "restarts" if kind == abi.START and step.time_ms else decoder.format_record(step.node, step.inputs[0])
-    )
+    record = step.inputs[0]
+    text = decoder.format_record(step.node, record, is_forged=record in step.forged_inputs)
     return Comparison(
         step.time_ms,
-        text,
+        "restarts" if record[0] == abi.START and step.time_ms else text,
         {", ".join(sorted(clients)): reaction for reaction, clients in clients_by_reaction.items()},
     )

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from itertools import zip_longest
 from typing import Any, Final
 
-from forkhunt.explain.wording import format_equivocation, format_evidence, format_labels
+from forkhunt.explain.wording import format_equivocation, format_evidence
 from forkhunt.files.bundle import Bundle
 from forkhunt.model.formatter import format_indexes, format_nodes
 from forkhunt.model.protocol import Protocol
@@ -52,7 +52,8 @@ def convert_divergence(divergence: Divergence) -> dict[str, Any]:
 def format_result(result: RunResult, scenario: Scenario, protocol: Protocol) -> list[str]:
     """Return the lines that describe `result`."""
     lines = [line for divergence in result.divergences for line in format_divergence(divergence, protocol)]
-    lines = lines or ["No divergence."]
+    if not lines and result.ending != "stopped":
+        lines.append("No divergence.")
     diverging_nodes = {node for each in result.divergences for side in each.sides for node in side.nodes}
     if labelled := sorted(diverging_nodes.intersection(scenario.byzantine)):
         lines.append(
@@ -91,9 +92,13 @@ def format_divergence(divergence: Divergence, protocol: Protocol) -> list[str]:
     differences = set()
     for side in divergence.sides[1:]:
         difference = compare_values(protocol, first, side)
-        # Only a difference with an expected label has a direction.
-        suffix = f" on {format_nodes(side.nodes)}" if difference.expected_label else ""
-        differences.add(format_labels(difference) + suffix)
+        # The order of the sides says nothing about which is right, so each is named with its own label.
+        labels = [(difference.expected_label, first), (difference.label, side)]
+        differences.update(
+            [f"{label} on {format_nodes(each.nodes)} ({', '.join(each.clients)})" for label, each in labels]
+            if difference.expected_label
+            else [difference.label]
+        )
     return [*lines, f"  Difference: {'; '.join(sorted(differences))}"]
 
 

@@ -72,9 +72,10 @@ def _add_diagram(parent: Element, explanation: Explanation) -> None:
         "h2",
         f"Messages at height {first}" if first == last else f"Messages at heights {first} to {last}",
     )
-    legend = _add(parent, "p", classes="legend")
-    for classes, text in _LEGEND:
-        _add(legend, "i", classes=classes).tail = text
+    for entries in (_list_lane_colors(explanation, lanes), _LEGEND):
+        legend = _add(parent, "p", classes="legend")
+        for classes, text in entries:
+            _add(legend, "i", classes=classes).tail = escape_line(text)
     marked = _find_marked_row(explanation, rows)
     end = len(rows) if marked is None else min(len(rows), marked + _MAX_ROW_COUNT // 2)
     shown = range(max(0, end - _MAX_ROW_COUNT), end)
@@ -88,7 +89,7 @@ def _add_diagram(parent: Element, explanation: Explanation) -> None:
     header = _add(_add(table, "thead"), "tr")
     _add(header, "th", "ms", "time")
     for lane in lanes:
-        cell = _add(header, "th", classes="lane byzantine" if lane.is_byzantine else f"lane side-{lane.side}")
+        cell = _add(header, "th", classes=f"lane {_get_lane_color(lane)}")
         _add(cell, "b", _format_group(lane.nodes), title=format_nodes(lane.nodes))
         _add(cell, "span", "Byzantine" if lane.is_byzantine else ", ".join(lane.clients))
     _add(header, "th", "Event")
@@ -103,6 +104,21 @@ def _add_diagram(parent: Element, explanation: Explanation) -> None:
     if any(len(lane.nodes) > 1 for lane in lanes):
         _add(parent, "h2", "Lanes, from the left")
         _add_lines(parent, [f"{', '.join(lane.clients)}: {format_nodes(lane.nodes)}" for lane in lanes])
+
+
+def _get_lane_color(lane: Lane) -> str:
+    return "byzantine" if lane.is_byzantine else f"side-{lane.side}"
+
+
+def _list_lane_colors(explanation: Explanation, lanes: Sequence[Lane]) -> list[tuple[str, str]]:
+    """Return the classes and the meaning of each color that a lane has."""
+    sides = explanation.divergence.sides if explanation.divergence else ()
+    format_value = explanation.decoder.formatter.format_value
+    meanings = {f"side-{index}": f"finalized {format_value(side.value)}" for index, side in enumerate(sides)}
+    meanings["side-None"] = "honest nodes with no value, or with several" if sides else "honest nodes"
+    meanings["byzantine"] = "Byzantine nodes"
+    colors = set(map(_get_lane_color, lanes))
+    return [(f"swatch {color}", meaning) for color, meaning in meanings.items() if color in colors]
 
 
 def _find_marked_row(explanation: Explanation, rows: Sequence[Row]) -> int | None:

@@ -58,6 +58,9 @@ def describe_replay(opened: OpenBundle, replay: Replay) -> tuple[dict[str, Any],
     lines = format_result(result, opened.scenario, opened.protocol)
     if result.ending != "stopped":
         lines.append(f"Reproduced in {reproduced_count} of {replay_count} replays.")
+    elif is_own_builds and opened.reproduction and not output["diverged"]:
+        height = opened.reproduction.height
+        lines.append(f"The divergence at height {height} comes later; the run reaches it without --stop-at.")
     if check is None:
         return output, lines
     evidence = None

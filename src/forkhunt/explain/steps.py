@@ -70,13 +70,13 @@ class RecordDecoder:
                 return f"{_format_position(height, round_number)}, {self.formatter.format_state(code)}"
         return ""
 
-    def format_record(self, node: int, record: AbiRecord) -> str:
+    def format_record(self, node: int, record: AbiRecord, *, is_forged: bool = False) -> str:
         """Describe an input, a send or a finalization of `node`, as a predicate."""
         kind, argument, payload = record
         content = self.format_content(node, record)
         match kind:
             case abi.MESSAGE:
-                return f"receives {content} from node {argument}"
+                return f"receives {'forged ' * is_forged}{content} from node {argument}"
             case abi.SEND:
                 return f"sends {content}"
             case abi.FINALIZE:
@@ -85,14 +85,28 @@ class RecordDecoder:
                 return f"is handed {content}"
         return f"handles {content}" if kind == abi.TIMER else "starts"
 
+    def format_step(self, step: TraceStep) -> list[str]:
+        """Return a heading, and a line for each distinct input, send and finalization of `step`."""
+        outputs = [record for record in step.outputs if record[0] in (abi.SEND, abi.FINALIZE)]
+        lines = (
+            f"  {self.format_record(step.node, record, is_forged=record in step.forged_inputs)}"
+            for record in (*step.inputs, *outputs)
+            if record[0] != abi.FILE
+        )
+        return [f"At {step.time_ms} ms, node {step.node} ({step.client}):", *dict.fromkeys(lines)]
+
     def convert_step(self, step: TraceStep) -> dict[str, Any]:
         """Return the JSON object for `step`."""
         fields = step._asdict() | {
-            "inputs": [self._convert_record(step.node, record) for record in step.inputs],
+            "inputs": [
+                self._convert_record(step.node, record)
+                | ({"forged": True} if record in step.forged_inputs else {})
+                for record in step.inputs
+            ],
             "outputs": [self._convert_record(step.node, record) for record in step.outputs],
             "log": step.log.decode(errors="replace"),
         }
-        del fields["shadow_outputs"]
+        del fields["shadow_outputs"], fields["forged_inputs"]
         return fields
 
     def _convert_record(self, node: int, record: AbiRecord) -> dict[str, Any]:

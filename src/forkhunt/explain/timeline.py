@@ -19,7 +19,7 @@ class Event(NamedTuple):
     """What `node` saw or did. `text` decodes `payload`.
 
     `peer` is the sender of a received message, and the receiver of a sent one or `abi.BROADCAST`. A
-    message `is_injected` if its sender's client never sent it: a rule forged or corrupted it.
+    message `is_injected` if a rule forged or corrupted it.
     """
 
     time_ms: int
@@ -45,7 +45,6 @@ class TimelineRecorder:
         self.weights = tuple(decoder.protocol.get_initial_weights(decoder.formatter.scenario))
         self.log: deque[str] = deque(maxlen=_MAX_LOG_LINES)
         self._finalized_heights: dict[int, int] = {}
-        self._sent_hashes: set[int] = set()
 
     def record_step(self, step: TraceStep) -> None:
         """Append the events of `step`."""
@@ -65,11 +64,8 @@ class TimelineRecorder:
         for record in (*step.inputs, *step.outputs):
             kind, argument, payload = record
             if kind in (abi.MESSAGE, abi.SEND):
-                sender = argument if kind == abi.MESSAGE else decoder.identities[node]
-                if kind == abi.SEND:
-                    self._sent_hashes.add(hash((sender, payload)))
                 height, _ = decoder.get_position(kind, payload)
-                is_injected = hash((sender, payload)) not in self._sent_hashes
+                is_injected = record in step.forged_inputs
                 is_catching_up = not decoder.is_vote(payload) and height < self.heights.stop
                 if height in self.heights or (is_working and (is_injected or is_catching_up)):
                     text = decoder.format_content(node, record)

@@ -91,6 +91,8 @@ class Run:
         self.wipes: list[tuple[int, int]] = []
         self.failures: list[ClientFailure] = []
         self.adversary_calls: list[AdversaryCall] = []
+        # Only in a traced run. By (sender, message): a bit for each node to which a rule has injected it.
+        self.injection_targets: dict[tuple[int, bytes], int] = {}
         self._adversary: Adversary | None = None
 
     def start(self, shadows: Mapping[int, Sequence[str]]) -> None:
@@ -266,6 +268,10 @@ class Run:
             history = MessageHistory(self.memory)
             if not (is_unchecked and self.protocol.has_forged_signature(self.scenario, history, data)):
                 entries.inject_message(self.memory.states, row_index, sender, get_address(data), len(data))
+                if self.memory["is_single_stepping"]:
+                    row, known = self.memory.rows[row_index], self.injection_targets.get((sender, data), 0)
+                    low, high = (int(row[name]) & MAX_UINT64 for name in ("targets_low", "targets_high"))
+                    self.injection_targets[sender, data] = known | low | high << 64
 
     def _create_raw_message(self, rule: Corrupt | Inject, record_index: int) -> tuple[int, bytes]:
         if isinstance(rule, Inject):

@@ -18,6 +18,7 @@ class TraceStep(NamedTuple):
 
     `outputs` ends where a crash cut the batch. `event_count` is the run's total after this step.
     `shadow_outputs` has, by client name, what each running shadow of the node made of the same inputs.
+    `forged_inputs` are the messages that a rule has injected to the node, even if a client also sent them.
     """
 
     step_index: int
@@ -30,6 +31,7 @@ class TraceStep(NamedTuple):
     has_crashed: bool
     log: bytes
     shadow_outputs: dict[str, list[AbiRecord]]
+    forged_inputs: list[AbiRecord]
 
 
 def read_step(run: Run) -> TraceStep | None:
@@ -39,13 +41,14 @@ def read_step(run: Run) -> TraceStep | None:
     if node == state.NONE:
         return None
     row = memory.nodes[node]
+    inputs = abi.decode_records(memory.scratch[8 : 8 + memory["inbox_length"]].tobytes())
     return TraceStep(
         step_index=memory["step_count"] - 1,
         event_count=memory["event_count"],
         time_ms=memory["now"],
         node=node,
         client=run.client_names[row["client"]],
-        inputs=abi.decode_records(memory.scratch[8 : 8 + memory["inbox_length"]].tobytes()),
+        inputs=inputs,
         outputs=_read_outbox(row),
         has_crashed=bool(row["status"] == state.DOWN),
         log=run.instances[node].read_log(),
@@ -54,6 +57,11 @@ def read_step(run: Run) -> TraceStep | None:
             for shadow in memory.nodes[row["first_shadow"] :][: row["shadow_count"]]
             if shadow["status"] == state.RUNNING
         },
+        forged_inputs=[
+            record
+            for record in inputs
+            if record[0] == abi.MESSAGE and run.injection_targets.get(record[1:], 0) >> node & 1
+        ],
     )
 
 

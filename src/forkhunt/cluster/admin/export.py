@@ -9,6 +9,7 @@ from typing import Any
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.api import BuildSet
 from forkhunt.files.bundle import Bundle, write_bundle
+from forkhunt.model.build import Build
 
 
 class Exporter:
@@ -30,12 +31,16 @@ class Exporter:
             bundle = self._create_bundle(finding.build_set, cause=finding.cause, finding_id=item_id, **forms)
         write_bundle(path, bundle)
 
-    def _create_bundle(self, build_set: BuildSet, **content: Any) -> Bundle:
+    def download_builds(self, build_set: BuildSet) -> dict[str, Build]:
+        """Return the builds of `build_set` by client name."""
         for build in build_set.builds.values():
             if build.digest not in self._paths:
                 self._client.download_build(build.digest, self._directory / build.digest)
                 self._paths[build.digest] = self._directory / build.digest
-        builds = build_set.locate_builds(self._paths)
+        return build_set.locate_builds(self._paths)
+
+    def _create_bundle(self, build_set: BuildSet, **content: Any) -> Bundle:
+        builds = self.download_builds(build_set)
         return Bundle(
             protocol=build_set.protocol, protocol_version=build_set.protocol_version, builds=builds, **content
         )

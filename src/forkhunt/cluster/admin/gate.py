@@ -48,10 +48,15 @@ def find_campaign(client: ClusterClient, campaign: str) -> CampaignStatus:
     return reply
 
 
+def is_campaign_id(campaign: str) -> bool:
+    """Test whether the argument `campaign` is an id, and not the path of a file."""
+    return campaign.startswith("campaign-") and not Path(campaign).is_file()
+
+
 def _create_query(
     client: ClusterClient, campaign: str, *, needs_status: bool, accepts_related: bool = True
 ) -> Callable[[], Reply]:
-    if campaign.startswith("campaign-") and not Path(campaign).is_file():
+    if is_campaign_id(campaign):
         return partial(client.get_campaign if needs_status else client.get_verdict, campaign)
     if Path(campaign).exists():
         return _create_file_query(client, Path(campaign), accepts_related)

@@ -45,12 +45,16 @@ def format_coverage(summary: CoverageSummary) -> str:
     return ", ".join([*shares, "still growing" if summary.is_growing else "no longer growing"])
 
 
-def format_verdict(verdict: Verdict) -> str:
-    """Return the verdict's name on the first line, and what lies behind it on the others."""
+def format_verdict(verdict: Verdict, *, lists_items: bool = True) -> str:
+    """Return the verdict's name on the first line, and what lies behind it on the others.
+
+    `lists_items` adds the ids of the findings and the counts of the reports.
+    """
     lines: list[str] = [verdict.verdict]
     lines += [f"  {format_reason(reason)}" for reason in verdict.reasons]
-    lines += [f"  {finding}" for finding in verdict.findings]
-    lines += [f"  {kind} reports: {count}" for kind, count in sorted(verdict.report_counts.items())]
+    if lists_items:
+        lines += [f"  {finding}" for finding in verdict.findings]
+        lines += [f"  {kind} reports: {count}" for kind, count in sorted(verdict.report_counts.items())]
     lines += [f"  {description}: {count:,}" for description, count in list_notices(verdict)]
     lines += [f"  coverage of {name}: {format_coverage(item)}" for name, item in verdict.coverage.items()]
     lines += [f"  waived by {waiver.actor}: {waiver.subject}: {waiver.reason}" for waiver in verdict.waivers]
@@ -70,6 +74,16 @@ def format_progress(status: CampaignStatus) -> str:
         f"{state}: {elapsed} s, {scenarios} scenarios, {status.verdict.finding_count} findings, "
         f"tasks: {tasks or 'none'}"
     )
+
+
+def format_totals(status: CampaignStatus, wall_seconds: float, cpu_seconds: float) -> list[str]:
+    """Return two lines on the work and the cost of a finished run."""
+    statistics = status.statistics
+    return [
+        f"{statistics.scenario_count:,} scenarios, {statistics.delivery_count:,} deliveries, "
+        f"{statistics.lag_count:,} with lag, {statistics.stall_count:,} with a stall",
+        f"{wall_seconds:.1f} s, {cpu_seconds:.1f} CPU seconds",
+    ]
 
 
 def format_finding(finding: Finding) -> str:

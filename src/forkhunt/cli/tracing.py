@@ -1,0 +1,80 @@
+"""The options with which `simulate` and `replay` show the steps of a run."""
+
+import json
+import sys
+from collections.abc import Callable
+from contextlib import ExitStack
+from functools import partial
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any, Final
+
+import typer
+
+from forkhunt.cli.output import print_progress, print_result
+from forkhunt.model.errors import InputError
+from forkhunt.model.protocol import Protocol
+from forkhunt.model.scenario import Scenario
+
+if TYPE_CHECKING:
+    from forkhunt.simulator.trace import TraceStep
+
+STANDARD_OUTPUT: Final = Path("-")
+
+LogOption = Annotated[
+    int | None, typer.Option("--log", metavar="NODE", min=0, help="Show what this node logs.")
+]
+TraceOption = Annotated[
+    Path | None,
+    typer.Option("--trace", metavar="FILE", help="Write each step as a line of JSON; - is stdout."),
+]
+
+
+class Tracer:
+    """Writes the trace, and collects the log of `log_node`."""
+
+    def __init__(self, trace_path: Path | None, log_node: int | None, as_json: bool):
+        if as_json and trace_path == STANDARD_OUTPUT:
+            raise InputError("--json and --trace - both need stdout; give --trace a file")
+        self._trace_path, self._log_node, self._as_json = trace_path, log_node, as_json
+        self._log: list[str] = []
+        self._format_last_step: Callable[[], list[str]] = list
+
+    def validate_node(self, scenario: Scenario) -> None:
+        """Raise InputError unless `scenario` has the node whose log was requested."""
+        instance_count = len(scenario.clients) + len(scenario.twins)
+        if self._log_node is not None and self._log_node >= instance_count:
+            raise InputError(f"--log {self._log_node}: the scenario's nodes are 0 to {instance_count - 1}")
+
+    def create_callback(
+        self, stack: ExitStack, protocol: Protocol, scenario: Scenario
+    ) -> Callable[["TraceStep"], None] | None:
+        """Return the `on_step` of a run, or None if no option needs its steps. `stack` closes the file."""
+        from forkhunt.explain.steps import RecordDecoder, format_log_lines
+
+        if self._trace_path is None and self._log_node is None:
+            return None
+        decoder = RecordDecoder(protocol, scenario)
+        trace_file = sys.stdout if self._trace_path == STANDARD_OUTPUT else None
+        if self._trace_path and not trace_file:
+            trace_file = stack.enter_context(self._trace_path.open("w", encoding="ascii"))
+
+        def print_step(step: "TraceStep") -> None:
+            self._format_last_step = partial(decoder.format_step, step)
+            if trace_file:
+                print(json.dumps(decoder.convert_step(step)), file=trace_file)
+            if step.node == self._log_node:
+                self._log.extend(format_log_lines(step))
+
+        return print_step
+
+    def print_outcome(self, output: dict[str, Any], lines: list[str]) -> None:
+        """Print the JSON object `output` or the `lines`, with the log; on stderr if the trace has stdout."""
+        if output["ending"] == "stopped":
+            lines = [*self._format_last_step(), *lines]
+        if self._log_node is not None:
+            output = output | {"log": self._log}
+            lines = [*(self._log or [f"Node {self._log_node} logged nothing."]), *lines]
+        if self._trace_path == STANDARD_OUTPUT:
+            print_progress("\n".join(lines))
+        else:
+            print_result(output, "\n".join(lines), self._as_json)
