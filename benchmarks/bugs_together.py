@@ -157,6 +157,7 @@ def print_trial(report: dict, bugs: list[PlantedBug], prefix: str, *, is_verbose
     id_counts = [len(findings_by_bug[bug.name]) for bug in bugs if findings_by_bug[bug.name]]
     found_count, by_kind = max(1, len(id_counts)), report["cpu_seconds_by_kind"]
     shares = {kind: f"{seconds / report['cpu_seconds']:.1%}" for kind, seconds in by_kind.items()}
+    linked_count = sum(bool(each.get("merged_into")) for each in report["reports"])
     triage_share = sum(by_kind.get(kind, 0) for kind in TRIAGE_KINDS) / report["cpu_seconds"]
     print(
         f"saved {len(saved)} of {len(bugs)} bugs ({len(id_counts)} with forms that need another bug too)",
@@ -165,7 +166,7 @@ def print_trial(report: dict, bugs: list[PlantedBug], prefix: str, *, is_verbose
         f"{len(by_id) / found_count:.2f} ids (at most {max(id_counts, default=0)})",
         f"\nfindings with two bugs: {sum(len(names) > 1 for names in bugs_by_group.values())}",
         f"\npatched function among the first three locations: {located_count / found_count:.0%}",
-        f"\nreports: {len(report['reports'])}",
+        f"\nreports: {len(report['reports'])}, linked: {linked_count}",
         f"\nCPU: triage {triage_share:.1%}; {shares}",
         flush=True,
     )

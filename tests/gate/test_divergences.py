@@ -3,6 +3,8 @@
 import pytest
 from gate_harness import INPUTS, call_command, call_json_command, wait_until
 
+FOUR_NODES = "[search]\nnode_counts = [4]\nnode_count_weights = [1]\n"
+
 
 def count_hits(gate, campaign, client):
     return sum(
@@ -50,6 +52,28 @@ def test_hit_is_not_counted_under_a_client_on_the_correct_side(gate, workspace):
     campaign = gate.complete_campaign(workspace.write_campaign(workspace.build_clients("c-4099")))
     gate.assert_verdict(campaign, "blocked")
     assert list_reproducing_clients(gate, campaign) == {"c"}
+
+
+def test_finding_of_the_search_does_not_reproduce_on_its_corrected_client(gate, workspace):
+    builds = workspace.build_clients("go-small-boundary", "c-65536")
+    path = workspace.write_campaign(builds, "scenarios = 1000", FOUR_NODES)
+    campaign = gate.complete_campaign(path, workspace.write_transfers(128))
+    # Whether or not the search has met this amount.
+    gate.submit_scenarios(campaign, workspace.write_transfers(65536))
+    gate.wait_until_settled(campaign)
+    assert list_reproducing_clients(gate, campaign) == {"c", "go"}
+
+    path = workspace.write_campaign(workspace.build_clients("c-65536"), tables=FOUR_NODES)
+    campaign = gate.complete_campaign(path)
+    gate.assert_verdict(campaign, "blocked")
+    assert list_reproducing_clients(gate, campaign) == {"c"}
+
+
+def test_divergence_that_a_minimization_meets_is_kept(gate, workspace):
+    path = workspace.write_campaign(workspace.build_clients("go-small-boundary", "c-65536"), "scenarios = 3")
+    # C is wrong for this amount, and Go for a smaller one that the minimizer tries.
+    campaign = gate.complete_campaign(path, workspace.write_transfers(65536))
+    assert list_reproducing_clients(gate, campaign) == {"c", "go"}
 
 
 @pytest.mark.parametrize("name", ["over-budget.toml", "byzantine-c.toml"])

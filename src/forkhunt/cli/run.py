@@ -136,8 +136,13 @@ def format_result(result: CampaignResult) -> str:
     lines = format_totals(result.status, result.wall_seconds, result.cpu_seconds)
     for finding in result.findings:
         lines += ["", format_finding(finding), f"  {result.bundles[finding.id]}"]
+        lines += [
+            f"  {format_report(report)}" for report in result.reports if report.merged_into == finding.id
+        ]
+    finding_ids = {finding.id for finding in result.findings}
+    unlinked = [report for report in result.reports if report.merged_into not in finding_ids]
     for is_blocking, heading in _REPORT_HEADINGS.items():
-        if reports := [report for report in result.reports if report.is_blocking == is_blocking]:
+        if reports := [report for report in unlinked if report.is_blocking == is_blocking]:
             lines += ["", heading]
             for report in reports:
                 lines += [format_report(report), f"  {result.bundles[report.id]}"]

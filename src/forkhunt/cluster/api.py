@@ -265,7 +265,10 @@ class FindingDetail(Struct):
 
 
 class ReportSummary(Struct):
-    """A deduplicated report. `is_blocking` says that it forbids `clean` unless it is waived."""
+    """A deduplicated report. `is_blocking` says that it forbids `clean` unless it is waived.
+
+    `merged_into` is the finding, or else the other report, that has the same cause.
+    """
 
     id: str
     kind: ReportKind
@@ -273,6 +276,8 @@ class ReportSummary(Struct):
     client: str | None
     message: str
     is_blocking: bool = False
+    merged_into: str | None = None
+    locations: tuple[CauseLocation, ...] = ()
 
 
 class ReportList(Struct):

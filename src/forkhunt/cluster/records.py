@@ -226,6 +226,7 @@ class ReportMinimized(BaseRecord):
     build_set: str
     report: Position
     is_kept: bool
+    cause: Cause | None = None
 
 
 class DecisionMade(BaseRecord):

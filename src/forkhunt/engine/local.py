@@ -21,7 +21,7 @@ from forkhunt.observers.leaders import observe_leaders
 from forkhunt.simulator.result import Hit
 from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator, create_simulator
 from forkhunt.triage import reproduction as replays
-from forkhunt.triage.analysis import analyze_hit, localize_cause
+from forkhunt.triage.analysis import analyze_hit, diagnose_report, localize_cause
 from forkhunt.triage.fix_verification import FixVerifier
 from forkhunt.triage.inputs.replay import apply_recorded_inputs
 from forkhunt.triage.minimize.reports import minimize_report
@@ -105,7 +105,8 @@ class LocalEngine:
 
     def minimize_report(self, report: Report) -> Report:
         """Return the blocking `report` with a `minimized_scenario`, which is its own if none is smaller."""
-        return replays.attach_report_inputs(self.simulator, minimize_report(self.simulator, report))
+        minimized = replays.attach_report_inputs(self.simulator, minimize_report(self.simulator, report))
+        return structs.replace(minimized, cause=diagnose_report(self.simulator, minimized))
 
     def recheck(self, request: work.RecheckRequest, old_builds: Mapping[str, Build]) -> work.RecheckResult:
         """Test whether a finding that was saved on `old_builds` is fixed on these builds."""

@@ -44,13 +44,13 @@ class Evidence(Record):
     """The result of one analysis. Its switch indexes hold only for the builds that `builds_key` names.
 
     `interventions` has the best first. `features` has (switch, weight) for the suspect's sites that the
-    minimized hit reached and few passing tapes do. `trace_digest` is that of the hit.
+    minimized hit reached and few passing tapes do. `hit_key` tells one analysis from another.
     """
 
     builds_key: str
     client: str
     kind: DifferenceKind
-    trace_digest: str
+    hit_key: str
     interventions: tuple[Intervention, ...] = ()
     features: tuple[tuple[int, int], ...] = ()
 

@@ -77,7 +77,8 @@ class Report(Record):
     """Anything notable that is not a divergence. Reports with equal `kind` and `key` are duplicates.
 
     `is_attributed` marks a stall or lag that experiments tied to `client`. `simulator_version` is that of
-    the run which gave the report. `inputs` and `minimized_inputs` are as in `Reproduction`.
+    the run which gave the report. `inputs` and `minimized_inputs` are as in `Reproduction`. Minimization adds
+    a `cause` if it finds evidence inside the build.
     """
 
     kind: ReportKind
@@ -90,6 +91,7 @@ class Report(Record):
     inputs: bytes = b""
     minimized_scenario: bytes | None = None
     minimized_inputs: bytes = b""
+    cause: Cause | None = None
 
     @property
     def is_blocking(self) -> bool:

@@ -18,7 +18,8 @@ _STRONG_SIMILARITY: Final = 0.5
 def measure_similarity(left: Evidence, right: Evidence, *, of_heavier: bool = False) -> float:
     """Return the weight of the shared features, as a share of the lighter set. Two empty sets are equal."""
     totals = [sum(weight for _, weight in each.features) for each in (left, right)]
-    shared = sum(weight for _, weight in set(left.features) & set(right.features))
+    weights = dict(right.features)
+    shared = sum(min(weight, weights.get(switch, 0)) for switch, weight in left.features)
     total = max(totals) if of_heavier else min(totals)
     return shared / total if total else float(not any(totals))
 

@@ -5,20 +5,22 @@ from collections.abc import Sequence
 from msgspec import structs
 
 from forkhunt.model.behavior import Behavior
-from forkhunt.model.finding import Cause
+from forkhunt.model.finding import Cause, Report
 from forkhunt.model.grouping import assign_signature, derive_signature, measure_similarity
+from forkhunt.model.scenario_codec import decode_scenario
 from forkhunt.model.work import Analysis
 from forkhunt.observers.symptoms import list_symptoms
 from forkhunt.simulator.result import Hit
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
 from forkhunt.triage.attribution import add_stake_share, create_cause, derive_outside_cause, find_behavior
-from forkhunt.triage.causes.differences import Difference
+from forkhunt.triage.causes.differences import Difference, find_first_difference
 from forkhunt.triage.causes.inspector import Inspector, get_inspector
 from forkhunt.triage.causes.matching import Matcher
 from forkhunt.triage.duplicates import DuplicateFinder, list_trigger_matches
 from forkhunt.triage.minimize.goals import DivergenceGoal
 from forkhunt.triage.minimize.minimizer import Minimizer
+from forkhunt.triage.reports import find_reported_deviation, run_report_scenario
 from forkhunt.triage.reproduction import attach_inputs, create_reproduction
 
 
@@ -106,7 +108,7 @@ class _Investigation:
         cause = create_cause(
             simulator.protocol, minimal.scenario, (difference.client,), behavior, is_fork=is_fork
         )
-        evidence = inspector.collect_features(simulator, minimal, difference)
+        evidence = inspector.collect_features(simulator, minimal.scenario, difference)
         for known in self._known_causes:
             found = inspector.get_evidence(known)
             if (
@@ -133,8 +135,34 @@ def localize_cause(simulator: Simulator, hit: Hit, cause: Cause) -> Cause:
     ]
     if inspector is None or not own:
         return structs.replace(cause, evidence=None)
-    evidence, locations = inspector.diagnose(own[0], inspector.collect_features(simulator, hit, own[0]))
+    evidence, locations = inspector.diagnose(
+        own[0], inspector.collect_features(simulator, hit.scenario, own[0])
+    )
     return structs.replace(cause, evidence=evidence, locations=locations)
+
+
+def diagnose_report(simulator: Simulator, report: Report) -> Cause | None:
+    """Return the cause of the minimized `report`, if its client differs from the others in that run."""
+    inspector = get_inspector(simulator)
+    if inspector is None or report.client is None or report.kind == "nondeterminism":
+        return None
+    scenario = decode_scenario(report.minimized_scenario or report.scenario, simulator.protocol)
+    deviation = None
+    if report.kind == "deviation":
+        deviation = find_reported_deviation(
+            scenario, run_report_scenario(simulator, scenario, report), report
+        )
+    tapes = [tape for tape in inspector.record_tapes(simulator, scenario) if tape.client == report.client]
+    tapes = [tape for tape in tapes if deviation is None or tape.node == deviation.node]
+    difference = find_first_difference(inspector.replayers, tapes, deviation.height if deviation else None)
+    if difference is None:
+        return None
+    evidence, locations = inspector.diagnose(
+        difference, inspector.collect_features(simulator, scenario, difference)
+    )
+    behavior = deviation.behavior if deviation else Behavior("fork")
+    cause = Cause("", "", (report.client,), behavior, is_fork=True, evidence=evidence, locations=locations)
+    return structs.replace(cause, signature=derive_signature(cause))
 
 
 def _adopt_signature(

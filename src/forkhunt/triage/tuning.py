@@ -14,15 +14,16 @@ MIN_STEP_FUEL: Final = 1 << 19
 MAX_STEP_FUEL: Final = 1 << 26
 # One that changes more passing tapes forces a decision that many bugs can get wrong.
 MAX_BROKEN_COUNT: Final = 70
+MAX_SEARCHED_REFERENCE_COUNT: Final = 2
 # Each costs a replay for every hit of an unknown cause.
 MAX_KEPT_INTERVENTIONS: Final = 8
 
 # Features: the sites that a minimized hit reaches. One that no passing tape reaches has the highest weight.
 MAX_FEATURE_WEIGHT: Final = 100
 MIN_FEATURE_WEIGHT: Final = 3
-MAX_FEATURE_COUNT: Final = 64
-# Runs that lack one rule of a minimized scenario show which sites the bug does not need.
-MAX_NEAR_RUN_COUNT: Final = 8
+MAX_FEATURE_COUNT: Final = 48
+# Runs that lack a rule of a minimized scenario, or simplify one, show which sites the bug does not need.
+MAX_NEAR_RUN_COUNT: Final = 12
 # A hit that reaches this share of a cause's features is its ambiguous duplicate.
 MIN_CONTAINED_SHARE: Final = 0.9
 # Minimizing any other hit must not add more than this share, or it can slip to that cause.

@@ -28,7 +28,10 @@ def list_notices(verdict: Verdict) -> list[tuple[str, int]]:
 def format_report(report: ReportSummary) -> str:
     """Return one line on a report."""
     title = format_report_title(report.kind, report.client)
-    return f"{report.id} ({title}{', blocking' if report.is_blocking else ''}): {report.message}"
+    notes = [title, *["blocking"] * report.is_blocking]
+    notes += [f"same cause as {report.merged_into}"] if report.merged_into else []
+    notes += [f"in {each.function}" for each in report.locations[:1] if each.confidence == "high"]
+    return f"{report.id} ({', '.join(notes)}): {report.message}"
 
 
 def format_coverage(summary: CoverageSummary) -> str:
@@ -94,6 +97,7 @@ def format_finding(finding: Finding) -> str:
         f"{finding.hit_count:,} hits",
         f"{finding.atom_count} atoms, minimized to {finding.minimized_atom_count}",
     ]
+    details += [] if finding.stake_share is None else [f"{finding.stake_share:.0%} of the stake"]
     details += [f"merged into {finding.merged_into}"] if finding.merged_into else []
     status = f" ({finding.status})" if finding.status else ""
     return f"{finding.id}{status}: {finding.summary}\n  {'; '.join(details)}"

@@ -3,7 +3,7 @@
 import time
 
 from forkhunt.cluster.api import Decision, DecisionRequest
-from forkhunt.cluster.coordinator import gate, views
+from forkhunt.cluster.coordinator import gate, grouping, views
 from forkhunt.cluster.coordinator.state import CoordinatorState
 from forkhunt.cluster.transport.errors import RequestError
 
@@ -27,9 +27,9 @@ def create_decision(state: CoordinatorState, request: DecisionRequest, actor: st
 def _validate_merge(state: CoordinatorState, source: str, target: str) -> str:
     for finding in (source, target):
         views.get_finding(state, finding, None)
-    if current := views.get_merge_target(state, source):
+    if current := grouping.get_merge_target(state, source):
         raise RequestError(409, f"{source} is already merged into {current}")
-    if source in views.list_merge_chain(state, target):
+    if source in grouping.list_merge_chain(state, target):
         raise RequestError(409, f"merging {source} into {target} would form a cycle")
     return target
 

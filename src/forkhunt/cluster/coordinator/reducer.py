@@ -87,6 +87,8 @@ def apply_record(state: CoordinatorState, position: Position, record: records.Lo
             builds = state.builds[record.build_set]
             first = builds.minimized_reports.get(record.id, record.report)
             builds.minimized_reports[record.id] = min(first, record.report)
+            if record.cause and record.report <= first:
+                builds.report_causes[record.id] = record.cause
             if record.is_kept:
                 reruns.keep_batch(builds, "minimized_report", stream, record.report)
         case records.DecisionMade(decision=decision) if decision.id not in state.decisions:

@@ -321,7 +321,9 @@ class _SubmissionWriter:
         if (added := self._builds.reports.get(task.report_id)) and not self._is_repeated:
             is_kept = added.is_kept and report.minimized_scenario not in (None, report.scenario)
             position = self._log.append_payload(report)
-            self._log.append_record(records.ReportMinimized(added.id, self._builds.id, position, is_kept))
+            self._log.append_record(
+                records.ReportMinimized(added.id, self._builds.id, position, is_kept, report.cause)
+            )
 
     def _extend_corpus(self, name: str, entries: Iterable[CorpusEntry]) -> None:
         feed = self._state.feeds.get(name)

@@ -117,6 +117,7 @@ class BuildState(Struct):
     cpu_seconds: dict[str, float] = {}
     # By report id: the payload that replaces the first.
     minimized_reports: dict[str, Position] = {}
+    report_causes: dict[str, Cause] = {}
     # By series id: the scenarios that this set keeps, and how far it has rerun those of other sets.
     series: dict[str, Series] = {}
     rerun_cursors: dict[str, RerunCursor] = {}

@@ -18,6 +18,7 @@ from forkhunt.cluster.api import (
     Verdict,
 )
 from forkhunt.cluster.coordinator import reruns
+from forkhunt.cluster.coordinator.grouping import get_merge_target, link_reports
 from forkhunt.cluster.coordinator.reports import find_reports
 from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState
 from forkhunt.cluster.records import OccurrenceSaved, ReportAdded
@@ -129,20 +130,6 @@ def describe_finding(
     )
 
 
-def get_merge_target(state: CoordinatorState, finding: str) -> str | None:
-    """Return the finding that `finding` is merged into. Of concurrent merges, the lowest id counts."""
-    merges = state.merges.get(finding)
-    return merges[min(merges)] if merges else None
-
-
-def list_merge_chain(state: CoordinatorState, finding: str) -> list[str]:
-    """Return `finding`, the finding that it is merged into, and so on."""
-    chain = [finding]
-    while (target := get_merge_target(state, chain[-1])) and target not in chain:
-        chain.append(target)
-    return chain
-
-
 def list_decisions(state: CoordinatorState, finding: str) -> list[Decision]:
     """Return the merges from or into `finding`, and the splits that revoke them."""
     merges = {item.id for item in state.decisions.values() if finding in (item.subject, item.target)}
@@ -152,11 +139,14 @@ def list_decisions(state: CoordinatorState, finding: str) -> list[Decision]:
 
 def list_reports(state: CoordinatorState, campaign: CampaignState, client: str | None) -> list[ReportSummary]:
     """Return the reports on the builds of `campaign`."""
-    return [
-        ReportSummary(report.id, report.kind, report.key, name, report.message, is_blocking)
-        for report, name, is_blocking, _ in find_reports(state, campaign)
-        if _is_report_visible(report, client)
-    ]
+    builds = state.builds[campaign.build_set]
+    links, summaries = link_reports(state, builds), []
+    for report, name, is_blocking, _ in find_reports(state, campaign):
+        if _is_report_visible(report, client):
+            cause = builds.report_causes.get(report.id)
+            fields = report.id, report.kind, report.key, name, report.message, is_blocking
+            summaries.append(ReportSummary(*fields, links.get(report.id), cause.locations if cause else ()))
+    return summaries
 
 
 def get_report(state: CoordinatorState, report_id: str, client: str | None) -> ReportAdded:

@@ -128,11 +128,6 @@ class _TapeComparison:
             whole = whole._replace(start=found.step + 1)
         return None
 
-    def find_earlier(self) -> Difference | None:
-        """Return the first difference at any height."""
-        difference = self._compare(self._tape.client, OBSERVED, 0, self._end).locate()
-        return difference and self._compare(difference.client, OBSERVED, 0, difference.step + 1).locate()
-
 
 def _list_execution_differences(
     replayers: Mapping[str, BuildReplayer], tapes: Sequence[Tape], divergence: Divergence
@@ -166,6 +161,24 @@ def _list_execution_differences(
         foreign = [index for index in comparisons if tapes[index].client != client]
         if difference := find_first(foreign, client):
             yield difference
+
+
+def find_first_difference(
+    replayers: Mapping[str, BuildReplayer], tapes: Sequence[Tape], height: int | None
+) -> Difference | None:
+    """Return the earliest difference of a tape's own build in consensus at `height`, or else of any kind."""
+    if height is not None and (
+        found := _select_sample(_TapeComparison(replayers, tape, height).find_consensus() for tape in tapes)
+    ):
+        return found[0]
+    differences = []
+    for tape in tapes:
+        digests = {name: replayer.replay_tape(tape) for name, replayer in replayers.items()}
+        references = tuple(name for name in digests if name != tape.client)
+        if whole := Difference(tape, tape.client, references, OBSERVED, digests, 0).locate():
+            prefixes = {name: each[: whole.step + 1] for name, each in digests.items()}
+            differences.append(whole._replace(tape=tape.truncate(whole.step + 1), digests=prefixes))
+    return next(iter(_select_sample(differences)), None)
 
 
 def _select_sample(differences: Iterable[Difference | None]) -> list[Difference]:
@@ -210,4 +223,4 @@ def list_differences(
         if tape is not last_tapes.get(tape.node, tape)
     )
     writes = _select_sample(each.find_write() for each in crashed)
-    return writes or found or _select_sample(each.find_earlier() for each in comparisons)
+    return writes or found or list(filter(None, [find_first_difference(replayers, honest, None)]))

@@ -1,8 +1,10 @@
 """Looks inside one set of builds: recognizes known causes in a hit, and gathers evidence for new ones."""
 
-from collections.abc import Sequence
+from collections import deque
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from functools import cached_property
+from itertools import islice
 from typing import Final, NamedTuple
 from weakref import WeakKeyDictionary
 
@@ -15,6 +17,8 @@ from forkhunt.model.evidence import CauseLocation, Evidence
 from forkhunt.model.finding import Cause
 from forkhunt.model.identity import hash_keys
 from forkhunt.model.scenario import Scenario
+from forkhunt.model.scenario_codec import encode_scenario
+from forkhunt.model.triggers import remove_rules
 from forkhunt.observers.symptoms import list_symptoms
 from forkhunt.observers.tapes.recording import Tape, TapeRecorder
 from forkhunt.runtimes.wasm.runtime import WasmRuntime
@@ -78,47 +82,64 @@ class Inspector:
         replayer = self.replayers[difference.client]
         return replayer.count_executions(difference.tape, [difference.step + 1], difference.switches)[0]
 
-    def _count_near_tapes(
-        self, simulator: Simulator, hit: Hit, difference: Difference
-    ) -> NDArray[np.float64]:
-        """Return the share of the node's tapes that reach each site, in runs that lack a rule and pass."""
-        scenario, replayer = hit.scenario, self.replayers[difference.client]
-        rules = scenario.rules
-        variants = [
-            rules[:index] + rules[index + 1 :] for index in range(min(len(rules), tuning.MAX_NEAR_RUN_COUNT))
-        ]
-        reached = []
-        for variant in dict.fromkeys([(), *variants]) if rules else ():
+    def _list_near_tapes(
+        self, simulator: Simulator, scenario: Scenario, difference: Difference
+    ) -> Iterator[list[Tape]]:
+        """Yield the tapes of the differing node in runs a little simpler than `scenario`, and agree."""
+        limit = tuning.MAX_NEAR_RUN_COUNT
+        removals = [remove_rules(scenario, [index]) for index in range(len(scenario.rules))[-limit:]]
+        # The smallest simplifications come last.
+        simplifications = deque(islice(simulator.protocol.simplify_payloads(scenario), 10 * limit), limit)
+        for variant in (*removals, *simplifications):
             with suppress(InputError):
-                result, tapes = self._recorder.record_run(simulator, structs.replace(scenario, rules=variant))
-                own = (tape for tape in tapes if tape.node == difference.tape.node)
-                counts = [replayer.count_executions(tape, [len(tape.steps)])[0] for tape in own]
-                if counts and not result.divergences:
-                    reached.append(np.any(counts, axis=0))
-        return np.mean(reached, axis=0) if reached else np.zeros(len(replayer.sites))
+                result, tapes = self._recorder.record_run(simulator, variant)
+                if not result.divergences:
+                    yield [tape for tape in tapes if tape.node == difference.tape.node]
 
-    def collect_features(self, simulator: Simulator, hit: Hit, difference: Difference) -> Evidence:
-        """Return the evidence of the minimized `hit` that needs no search."""
+    def _weigh_sites(
+        self, simulator: Simulator, scenario: Scenario, difference: Difference
+    ) -> NDArray[np.float64]:
+        """Return, from 0 to 1, how specific to `scenario` each of the suspect's sites is."""
         client = difference.client
         counts = self._baseline.get_counts(client, client)
         rarities = 1 - np.log1p(np.count_nonzero(counts, axis=1)) / np.log1p(counts.shape[1])
-        weights = np.round(tuning.MAX_FEATURE_WEIGHT * rarities**1.5).astype(int)
-        relevance = weights * (self.count_executions(difference) != 0)
-        relevance = relevance * (1 - self._count_near_tapes(simulator, hit, difference)) ** 2
-        switches = np.argsort(-relevance, kind="stable")[: tuning.MAX_FEATURE_COUNT]
-        switches = switches[relevance[switches] >= tuning.MIN_FEATURE_WEIGHT]
-        features = tuple((int(switch), int(weights[switch])) for switch in switches)
-        return Evidence(self.builds_key, client, difference.kind, hit.result.trace_digest, (), features)
+        runs = (
+            Baseline(self.replayers, tapes)
+            for tapes in self._list_near_tapes(simulator, scenario, difference)
+            if tapes
+        )
+        reached = [run.get_counts(client, client).any(axis=1) for run in runs]
+        absences = 1 - np.mean(reached, axis=0) if reached else 1
+        return np.asarray(rarities * absences * (self.count_executions(difference) != 0))
+
+    def collect_features(self, simulator: Simulator, scenario: Scenario, difference: Difference) -> Evidence:
+        """Return the evidence of the minimized `scenario` that needs no search."""
+        weights = np.round(tuning.MAX_FEATURE_WEIGHT * self._weigh_sites(simulator, scenario, difference))
+        # A line can have many sites, which would crowd out the others.
+        frames = self.replayers[difference.client].frames
+        best: dict[object, tuple[int, int]] = {}
+        for switch in np.argsort(-weights, kind="stable")[
+            : np.count_nonzero(weights >= tuning.MIN_FEATURE_WEIGHT)
+        ].tolist():
+            best.setdefault(
+                frames[switch] if frames[switch][0].line else switch, (switch, int(weights[switch]))
+            )
+        features = tuple(best.values())[: tuning.MAX_FEATURE_COUNT]
+        return Evidence(
+            self.builds_key,
+            difference.client,
+            difference.kind,
+            hash_keys(encode_scenario(scenario), difference.tape.seed),
+            (),
+            features,
+        )
 
     def diagnose(self, difference: Difference, evidence: Evidence) -> Diagnosis:
         """Add interventions to the `evidence` of `difference`, and rank the locations."""
-        interventions = find_interventions(self.replayers, self._baseline, difference)
-        executed = np.flatnonzero(self.count_executions(difference))
-        locations = rank_locations(
-            self.replayers, self._baseline, difference.client, interventions, evidence.features, executed
-        )
+        search = find_interventions(self.replayers, self._baseline, difference)
+        locations = rank_locations(self.replayers, self._baseline, difference, search, evidence.features)
         return Diagnosis(
-            structs.replace(evidence, interventions=select_interventions(interventions)), locations
+            structs.replace(evidence, interventions=select_interventions(search.interventions)), locations
         )
 
 

@@ -1,6 +1,8 @@
 """Searches for switches that remove a difference: in the suspect, or in a reference."""
 
 from collections.abc import Mapping
+from enum import IntEnum
+from typing import NamedTuple
 
 import numpy as np
 
@@ -12,7 +14,20 @@ from forkhunt.triage.causes.differences import Difference
 from forkhunt.triage.causes.replays import BuildReplayer, Switches
 
 
-def is_repaired(
+class Effect(IntEnum):
+    """What switches do to a difference. BREAKS: the build fails, or differs at an earlier step."""
+
+    BREAKS, NONE, CHANGES, REPAIRS = range(4)
+
+
+class SearchResult(NamedTuple):
+    """`interventions` has the best first. The suspect's `influential` switches change the output."""
+
+    interventions: list[Intervention]
+    influential: list[int]
+
+
+def measure_effect(
     replayer: BuildReplayer,
     difference: Difference,
     switches: Switches,
@@ -20,7 +35,7 @@ def is_repaired(
     is_local: bool = False,
     is_complete: bool = False,
     fuel_limit: int = tuning.MAX_STEP_FUEL,
-) -> bool:
+) -> Effect:
     """Test whether `switches` give the build of `replayer` the digest of the other side of `difference`.
 
     `is_local` sets them only for the step that differs. `is_complete` also compares the steps after it.
@@ -28,15 +43,32 @@ def is_repaired(
     is_suspect, column = replayer.client == difference.client, difference.column
     own, step = difference.digests[replayer.client], difference.step
     others = difference.references if is_suspect else (difference.client,)
-    base = difference.switches if is_suspect else ()
+    base, effect = difference.switches if is_suspect else (), Effect.BREAKS
     for expected in {difference.get_digest(name): difference.digests[name] for name in others}.values():
         with replayer.open_tape(difference.tape, base if is_local else base + switches, fuel_limit) as player:
             # An earlier difference can have another cause, so either digest is allowed there.
-            if player.advance(step, own, expected, column):
-                with replayer.set_switches(switches):
-                    if player.advance(len(own) if is_complete else step + 1, expected, expected, column):
-                        return True
-    return False
+            if not player.advance(step, own, expected, column):
+                continue
+            with replayer.set_switches(switches):
+                if not player.advance(step + 1):
+                    continue
+                effect = Effect.NONE if player.digests[step, column] == own[step, column] else Effect.CHANGES
+                if player.digests[step, column] == expected[step, column] and (
+                    not is_complete or player.advance(len(own), expected, expected, column)
+                ):
+                    return Effect.REPAIRS
+    return effect
+
+
+def is_repaired(
+    replayer: BuildReplayer, difference: Difference, intervention: Intervention, *, is_complete: bool = False
+) -> bool:
+    """Test whether `intervention`, which is for the build of `replayer`, removes `difference`."""
+    switches, is_local = intervention.switches, intervention.is_local
+    return (
+        measure_effect(replayer, difference, switches, is_local=is_local, is_complete=is_complete)
+        == Effect.REPAIRS
+    )
 
 
 def _choose_fuel_limit(replayer: BuildReplayer, difference: Difference) -> int:
@@ -44,7 +76,7 @@ def _choose_fuel_limit(replayer: BuildReplayer, difference: Difference) -> int:
     fuel_limit = tuning.MIN_STEP_FUEL
     while fuel_limit < tuning.MAX_STEP_FUEL:
         with replayer.open_tape(difference.tape, (), fuel_limit // 2) as player:
-            if player.advance(difference.step + 1):
+            if player.advance(difference.step + (difference.get_digest(replayer.client) != FAILED)):
                 break
         fuel_limit *= 2
     return fuel_limit
@@ -52,45 +84,43 @@ def _choose_fuel_limit(replayer: BuildReplayer, difference: Difference) -> int:
 
 def _search_build(
     replayer: BuildReplayer, baseline: Baseline, difference: Difference, *, is_local: bool = False
-) -> list[Intervention]:
-    """Return all interventions in one build, the best first."""
-    if difference.get_digest(replayer.client) == FAILED:
-        return []
+) -> SearchResult:
     base = difference.switches if replayer.client == difference.client else ()
     before, during = replayer.count_executions(difference.tape, [difference.step, difference.step + 1], base)
     executed = np.flatnonzero(during[: replayer.comparison_switch_count] if is_local else before | during)
     fuel_limit = _choose_fuel_limit(replayer, difference)
     ranked = []
+    influential: list[int] = []
     for switches in dict.fromkeys(
         group for switch in executed for group in replayer.list_groups(int(switch))
     ):
-        if is_repaired(replayer, difference, switches, is_local=is_local, fuel_limit=fuel_limit):
+        effect = measure_effect(replayer, difference, switches, is_local=is_local, fuel_limit=fuel_limit)
+        if effect >= Effect.CHANGES and len(switches) == 1:
+            influential += switches
+        if effect == Effect.REPAIRS:
             broken_count = baseline.count_broken_tapes(replayer.client, difference.client, switches)
-            is_complete = is_repaired(replayer, difference, switches, is_local=is_local, is_complete=True)
+            intervention = Intervention(replayer.client, switches, broken_count, is_local)
+            is_complete = is_repaired(replayer, difference, intervention, is_complete=True)
             # Of equals, the one that passing tapes exercise most removes the fault for the most inputs.
             use_count = baseline.count_reaching_tapes(replayer.client, difference.client, switches)
-            rank = broken_count, not is_complete, -use_count, -len(switches)
-            ranked.append((rank, Intervention(replayer.client, switches, broken_count, is_local)))
-    return [intervention for _, intervention in sorted(ranked, key=lambda pair: pair[0])]
+            ranked.append(((broken_count, not is_complete, -use_count, -len(switches)), intervention))
+    return SearchResult([each for _, each in sorted(ranked, key=lambda pair: pair[0])], influential)
 
 
 def find_interventions(
     replayers: Mapping[str, BuildReplayer], baseline: Baseline, difference: Difference
-) -> list[Intervention]:
-    """Return the interventions for `difference`, the best first. An exact one ends the search."""
-    suspect, found = replayers[difference.client], []
-    # The smallest reference is the cheapest.
-    for replayer in (
-        suspect,
-        *sorted(map(replayers.__getitem__, difference.references), key=BuildReplayer.get_size),
-    ):
-        found += _search_build(replayer, baseline, difference)
-        if any(each.is_exact for each in found):
-            break
-    found.sort(key=lambda each: each.broken_count)
+) -> SearchResult:
+    """Search the suspect and, unless it has an exact intervention, the references."""
+    suspect = replayers[difference.client]
+    found, influential = _search_build(suspect, baseline, difference)
+    # Any switch that makes a reference fail would resemble a suspect that fails.
+    if not any(each.is_exact for each in found) and difference.get_digest(suspect.client) != FAILED:
+        for name in difference.references[: tuning.MAX_SEARCHED_REFERENCE_COUNT]:
+            found += _search_build(replayers[name], baseline, difference).interventions
+        found.sort(key=lambda each: each.broken_count)
     if difference.column == OBSERVED and not any(each.is_exact for each in found):
-        found += _search_build(suspect, baseline, difference, is_local=True)
-    return found
+        found += _search_build(suspect, baseline, difference, is_local=True).interventions
+    return SearchResult(found, influential)
 
 
 def select_interventions(interventions: list[Intervention]) -> tuple[Intervention, ...]:

@@ -15,13 +15,19 @@ from forkhunt.model.evidence import CauseLocation, Intervention
 from forkhunt.runtimes.wasm.locations import Location
 from forkhunt.triage import tuning
 from forkhunt.triage.causes.baseline import Baseline
+from forkhunt.triage.causes.differences import Difference
+from forkhunt.triage.causes.interventions import SearchResult
 from forkhunt.triage.causes.replays import BuildReplayer
 
 # Weights, which were chosen on labelled hits (journal/signatures.md). An exact intervention weighs 1.
 _BROKEN_COUNT_SCALE: Final = 8
 _LOCAL_WEIGHT: Final = 0.05
 _CALLER_WEIGHT: Final = 0.7
-_FEATURE_WEIGHT: Final = 0.15
+_FEATURE_WEIGHT: Final = 0.3
+_INFLUENCE_WEIGHT: Final = 0.02
+# For a site that does not run in the differing step, and again if its switch does not change the output.
+_UNRELATED_WEIGHT: Final = 0.4
+_NAME_WEIGHT: Final = 0.65
 # A function's further evidence adds this share of its weight, so that size alone does not win.
 _REPETITION_WEIGHT: Final = 0.1
 
@@ -80,8 +86,10 @@ def _score_counterparts(
         for own in replayers[suspect].frames[executed[index]][:2]:
             best[own.function] = agreements[index], own
     for agreement, own in best.values():
-        similarity = (agreement + _measure_name_similarity(own.function, frame.function)) / 2
-        yield own._replace(line=None), _weigh_intervention(intervention) * similarity**2
+        similarity = (1 - _NAME_WEIGHT) * agreement + _NAME_WEIGHT * _measure_name_similarity(
+            own.function, frame.function
+        )
+        yield own._replace(line=None), _weigh_intervention(intervention) * similarity**3
 
 
 def _rank_functions(*sources: _Scores) -> list[tuple[float, Location]]:
@@ -92,7 +100,7 @@ def _rank_functions(*sources: _Scores) -> list[tuple[float, Location]]:
         by_function = defaultdict(list)
         for frame, score in dict(sorted(source, key=lambda pair: pair[1])).items():
             by_function[frame.function].append(score)
-            if score > best.get(frame.function, (0.0,))[0]:
+            if score > best.get(frame.function, (-1.0,))[0]:
                 best[frame.function] = score, frame
         for function, scores in by_function.items():
             first, *others = sorted(scores, reverse=True)
@@ -123,12 +131,16 @@ def _get_confidence(
 def rank_locations(
     replayers: Mapping[str, BuildReplayer],
     baseline: Baseline,
-    suspect: str,
-    interventions: Sequence[Intervention],
+    difference: Difference,
+    search: SearchResult,
     features: Sequence[tuple[int, int]],
-    executed: NDArray[np.intp],
 ) -> tuple[CauseLocation, ...]:
     """Return the suspect's likeliest functions. If a reference has the best intervention, it comes third."""
+    suspect, interventions, step = difference.client, search.interventions, difference.step
+    before, during = replayers[suspect].count_executions(
+        difference.tape, [step, step + 1], difference.switches
+    )
+    executed, influential = np.flatnonzero(before | during), set(search.influential)
 
     def score_interventions(client: str) -> _Scores:
         for each in interventions:
@@ -137,17 +149,31 @@ def rank_locations(
 
     def score_features() -> _Scores:
         for switch, weight in features:
-            yield from _score_frames(
-                replayers[suspect], (switch,), _FEATURE_WEIGHT * weight / tuning.MAX_FEATURE_WEIGHT
+            factor = (1 if switch in influential else _UNRELATED_WEIGHT) * (
+                1 if during[switch] else _UNRELATED_WEIGHT
             )
+            yield from _score_frames(
+                replayers[suspect], (switch,), _FEATURE_WEIGHT * factor * weight / tuning.MAX_FEATURE_WEIGHT
+            )
+
+    def score_influence() -> _Scores:
+        # Code that runs in every step is seldom what makes this one differ.
+        for switch in search.influential:
+            share = int(during[switch] != 0) / (1 + int(before[switch])) / (1 + np.log1p(during[switch]))
+            yield from _score_frames(replayers[suspect], (switch,), _INFLUENCE_WEIGHT * share)
 
     def create_location(client: str, frame: Location) -> CauseLocation:
         own = [each for each in interventions if each.client == client]
         confidence = _get_confidence(own, replayers[client], frame.function)
         return CauseLocation(client, frame.function, frame.file, frame.line, confidence, client != suspect)
 
-    sources = [score_interventions(suspect), score_features()]
-    references = [each for each in interventions if each.client != suspect][: tuning.MAX_COUNTERPART_COUNT]
+    sources = [score_interventions(suspect), score_features(), score_influence()]
+    by_function = {
+        (each.client, replayers[each.client].frames[each.switches[0]][0].function): each
+        for each in reversed(interventions)
+        if each.client != suspect
+    }
+    references = sorted(by_function.values(), key=interventions.index)[: tuning.MAX_COUNTERPART_COUNT]
     sources.append(
         pair
         for each in references

@@ -86,11 +86,11 @@ class Matcher:
             if (
                 is_eligible
                 and (is_exact or evidence.kind == difference.kind)
-                and is_repaired(replayer, difference, each.switches, is_local=each.is_local)
+                and is_repaired(replayer, difference, each)
             ):
                 return CauseMatch(
                     cause,
-                    not (is_exact and is_repaired(replayer, difference, each.switches, is_complete=True)),
+                    not (is_exact and is_repaired(replayer, difference, each, is_complete=True)),
                 )
         return None
 

@@ -82,10 +82,6 @@ class BuildReplayer:
             groups[self._get_line_key(switch)].append(switch)
         return {key: tuple(group) for key, group in groups.items()}
 
-    def get_size(self) -> int:
-        """Return the size of the build's code."""
-        return load_source_map(self._runtime.build).end
-
     def list_groups(self, switch: int) -> Iterator[Switches]:
         """Yield `switch` alone, with the relations of equal outcome, and with the copies of its line."""
         yield (switch,)
