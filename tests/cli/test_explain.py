@@ -317,3 +317,16 @@ def test_deviation_report_is_minimized_and_replayed_with_shadows(run_text, simul
     for options in ([], ["--minimized"]):
         result = json.loads(run_text("replay", path, "--repeat", 2, "--json", *options))
         assert (result["diverged"], result["reproduced_count"]) == (False, 2)
+
+
+def test_explanation_marks_the_transaction_the_state_and_the_function(run_text, simulate, tmp_path):
+    minimized = tmp_path / "minimized.bundle"
+    output = json.loads(
+        run_text("minimize", simulate(read_witness("expiry-signed")), "--output", minimized, "--json")
+    )
+    assert output["locations"][0].items() >= {"client": "c", "function": "execute_transaction"}.items()
+    assert json.loads(run_text("explain", minimized, "--json"))["locations"] == output["locations"]
+    text = run_text("explain", minimized)
+    assert re.search(r"=> Block \d+, transaction 0: .*EXPIRED \(the first result that differs\)", text)
+    assert re.search(r"State that differs: .*results", text)
+    assert re.search(r"c: execute_transaction at \S*transaction\.c:\d+ \(high confidence\)", text)

@@ -54,7 +54,7 @@ def test_campaign_finds_the_missing_sync(project):
 
     [finding] = report["findings"]
     explanation = run_forkhunt(f"explain {finding['bundle']}", project, 0)
-    assert explanation["cause"]["summary"] == "next forks, given: crash"
+    assert explanation["cause"]["summary"] == "next: forks (crash)"
 
 
 def test_debugging_commands_tell_the_builds_apart(project):

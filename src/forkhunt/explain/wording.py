@@ -51,9 +51,7 @@ def format_summary(cause: Cause) -> str:
         format_behavior(cause.behavior) if cause.is_fork else f"computes {format_labels(cause.behavior)}"
     )
     if cause.evidence and cause.evidence.kind == "storage":
-        predicate = (
-            f"writes its files differently, and {'forks' if cause.is_fork else predicate} after a restart"
-        )
+        predicate = "writes its files differently, and diverges after a restart"
     detail = cause.locations[0].function if cause.locations else "; ".join(format_trigger(cause.trigger))
     suffix = f" ({_shorten_text(detail, MAX_SUMMARY_LENGTH // 2)})" if detail else ""
     statement = f"{' and '.join(cause.clients) or 'every build'}: {predicate}"

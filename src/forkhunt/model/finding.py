@@ -72,6 +72,12 @@ class Cause(Record):
         """Whether an intervention removes the fault and changes next to nothing else."""
         return self.evidence is not None and self.evidence.is_exact
 
+    @property
+    def has_own_repair(self) -> bool:
+        """Whether such an intervention is in the suspect itself."""
+        interventions = self.evidence.interventions if self.evidence else ()
+        return any(each.is_exact and each.client in self.clients for each in interventions)
+
 
 class Report(Record):
     """Anything notable that is not a divergence. Reports with equal `kind` and `key` are duplicates.

@@ -9,8 +9,8 @@ from forkhunt.model.evidence import Evidence
 from forkhunt.model.finding import Cause
 from forkhunt.model.identity import hash_keys
 
-# The least similarity of features that joins two causes (journal/signatures.md): with an equal symptom or
-# function and no exact intervention on either side, and otherwise.
+# The least similarity of features that joins two causes (journal/signatures.md): if their symptoms or
+# functions agree, and otherwise.
 _WEAK_SIMILARITY: Final = 0.2
 _STRONG_SIMILARITY: Final = 0.5
 
@@ -35,6 +35,13 @@ def _share_intervention(left: Evidence, right: Evidence) -> bool:
     )
 
 
+def _is_ranked_high(cause: Cause, other: Cause) -> bool:
+    """Test whether the first function of `cause` is one of the first two of `other`."""
+    return not {each.function for each in cause.locations[:1]}.isdisjoint(
+        each.function for each in other.locations[:2]
+    )
+
+
 def is_same_bug(left: Cause, right: Cause) -> bool:
     """Test whether an intervention ties two causes. Only that is reliable enough to merge two findings."""
     first, second = left.evidence, right.evidence
@@ -53,19 +60,23 @@ def is_same_cause(left: Cause, right: Cause) -> bool:
     if (first.client, first.kind) != (second.client, second.kind):
         return False
     similarity = measure_similarity(first, second)
-    functions, lines = (
-        {getattr(each.locations[0], key) for each in (left, right) if each.locations}
-        for key in ("function", "line")
-    )
-    if first.is_exact and second.is_exact:
-        return len(functions) == 1 and (len(lines) == 1 or similarity >= _STRONG_SIMILARITY)
+    if left.has_own_repair and right.has_own_repair:
+        one, other = left.locations[0], right.locations[0]
+        return one.function == other.function and (one.line == other.line or similarity >= _STRONG_SIMILARITY)
+    is_near = _is_ranked_high(left, right) or _is_ranked_high(right, left)
+    is_alike = left.behavior == right.behavior
     if first.is_exact or second.is_exact:
-        return len(functions) == 1 and similarity >= _STRONG_SIMILARITY
+        # A symptom that names both results is specific.
+        is_specific = is_alike and bool(left.behavior.expected_label)
+        return is_near and (
+            is_specific or similarity >= (_WEAK_SIMILARITY if is_alike else _STRONG_SIMILARITY)
+        )
     if first.kind in ("consensus", "recovery"):
         # A wrong tally shows in whichever decision it changes first, on any path.
         return True
-    is_related = len(functions) == 1 or left.behavior == right.behavior
-    return similarity >= (_WEAK_SIMILARITY if is_related else _STRONG_SIMILARITY)
+    return (is_near and is_alike) or similarity >= (
+        _WEAK_SIMILARITY if is_near or is_alike else _STRONG_SIMILARITY
+    )
 
 
 def derive_signature(cause: Cause) -> str:

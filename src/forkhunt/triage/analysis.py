@@ -1,12 +1,12 @@
 """Turns a divergence into a minimized scenario and a cause (docs/triage.md)."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from msgspec import structs
 
 from forkhunt.model.behavior import Behavior
 from forkhunt.model.finding import Cause, Report
-from forkhunt.model.grouping import assign_signature, derive_signature, measure_similarity
+from forkhunt.model.grouping import assign_signature, derive_signature, is_same_cause, measure_similarity
 from forkhunt.model.scenario_codec import decode_scenario
 from forkhunt.model.work import Analysis
 from forkhunt.observers.symptoms import list_symptoms
@@ -44,62 +44,67 @@ class _Investigation:
             causes += [cause] if cause else []
         return remainders, causes
 
-    def _minimize(self, hit: Hit, kept: Difference | None) -> Hit:
-        """Return the smallest hit in which the client of `kept` still differs, and not by a known cause."""
-        suspect, matcher = kept.client if kept else None, self._matcher
-        # The simplest inputs often have a frequent bug, with the same client and symptom.
-        shares = matcher.measure_reached_shares(kept) if kept and kept.kind == "execution" else {}
-        limits = {
-            cause: share + tuning.MAX_GAINED_SHARE
-            for cause, share in shares.items()
-            if max(shares.values()) < tuning.MIN_CONTAINED_SHARE
-        }
-
-        def is_unknown(difference: Difference) -> bool:
-            reached = matcher.measure_reached_shares(difference) if limits else {}
-            is_gained = any(share > limits.get(cause, 1) for cause, share in reached.items())
-            return not is_gained and not matcher.match_exactly(difference)
-
-        def has_difference(smaller: Hit) -> bool:
-            differences = self._inspector.list_differences(self._simulator, smaller)
-            return any(is_unknown(each) for each in differences if each.client == suspect)
-
-        goal = DivergenceGoal(self._simulator, hit, has_difference if suspect else None, suspect)
+    def _minimize(self, hit: Hit, suspect: str | None, has_fault: Callable[[Hit], bool] | None) -> Hit:
+        goal = DivergenceGoal(self._simulator, hit, has_fault, suspect)
         Minimizer(goal).minimize()
         self.other_hits += goal.other_hits.values()
         return Hit(goal.scenario, goal.result, goal.divergence)
 
-    def minimize_hit(self, hit: Hit) -> Hit | Cause:
-        """Return `hit` minimized to a bug without a known exact intervention, or else its known cause."""
+    def _create_fault_test(self, kept: Difference) -> Callable[[Hit], bool]:
+        """Return a test of whether the client of `kept` still differs, and not by a known cause."""
+        matcher = self._matcher
+        # The simplest inputs often have a frequent bug, with the same client and symptom.
+        shares = matcher.measure_reached_shares(kept) if kept.kind == "execution" else {}
+        if max(shares.values(), default=0) >= tuning.MIN_CONTAINED_SHARE:
+            shares = {}
+
+        def is_unknown(difference: Difference) -> bool:
+            reached = matcher.measure_reached_shares(difference) if shares else {}
+            gains = (share - shares.get(cause, 1) for cause, share in reached.items())
+            return max(gains, default=0) <= tuning.MAX_GAINED_SHARE and not matcher.match_exactly(difference)
+
+        def has_fault(smaller: Hit) -> bool:
+            differences = self._inspector.list_differences(self._simulator, smaller)
+            return any(is_unknown(each) for each in differences if each.client == kept.client)
+
+        return has_fault
+
+    def find_cause(self, hit: Hit) -> tuple[Hit | None, Cause]:
+        """Return the minimized `hit` and its cause, or None and the known cause that explains it."""
         remainders, causes = self._split_differences(hit)
         if causes and not remainders:
-            return causes[0]
-        return self._minimize(hit, remainders[0] if remainders else None)
-
-    def find_cause(self, minimal: Hit) -> tuple[Hit | None, Cause]:
-        """Return the final form of `minimal` and its cause, or None and the known cause that explains it."""
-        remainders, causes = self._split_differences(minimal)
-        is_fork = list_symptoms(self._simulator.protocol, minimal.divergence)[0].is_fork
-        if causes or len({each.client for each in remainders}) > 1:
-            if remainders and not is_fork and (cause := self.diagnose(minimal, remainders)).is_exact:
-                return minimal, cause
-            # The difference that was kept can be harmless, or an effect of an imperfect repair.
-            minimal = self._minimize(minimal, None)
-            remainders, causes = self._split_differences(minimal)
-        if causes and (is_fork or not remainders):
             return None, causes[0]
-        return minimal, self.diagnose(minimal, remainders) if remainders else derive_outside_cause(
+        suspect = remainders[0].client if remainders else None
+        # Testing each step for the fault is costly, so that is done only if this slips to another one.
+        minimal = self._minimize(hit, suspect, None)
+        if remainders and not (has_fault := self._create_fault_test(remainders[0]))(minimal):
+            guarded = self._minimize(hit, suspect, has_fault)
+            remainders, causes = self._split_differences(guarded)
+            is_fork = list_symptoms(self._simulator.protocol, guarded.divergence)[0].is_fork
+            # Next to a known or another client's difference, the one that was kept can be harmless.
+            is_alone = not causes and all(each.client == suspect for each in remainders)
+            if remainders and (is_alone or not is_fork):
+                cause = self._diagnose(guarded, remainders[0])
+                if is_alone or cause.is_exact:
+                    self.other_hits.append(minimal)
+                    return guarded, cause
+        remainders, causes = self._split_differences(minimal)
+        if causes and not remainders:
+            return None, causes[0]
+        return minimal, self._diagnose(minimal, remainders[0]) if remainders else derive_outside_cause(
             self._simulator, minimal
         )
 
-    def diagnose(self, minimal: Hit, differences: Sequence[Difference]) -> Cause:
-        """Return the cause of the first of `differences`. In a tie, an exact intervention decides."""
-        causes = []
-        for reading in differences[0].list_readings():
-            causes.append(self._diagnose_difference(minimal, reading))
-            if causes[-1].locations[:1] and causes[-1].locations[0].confidence == "high":
-                return causes[-1]
-        return causes[0]
+    def _diagnose(self, minimal: Hit, difference: Difference) -> Cause:
+        """Return the cause of `difference`. In a tie, prefer a known bug, and then an exact intervention."""
+
+        def compute_rank(cause: Cause) -> tuple[bool, bool]:
+            return any(is_same_cause(cause, other) for other in self._known_causes), cause.has_own_repair
+
+        return max(
+            (self._diagnose_difference(minimal, each) for each in difference.list_readings()),
+            key=compute_rank,
+        )
 
     def _diagnose_difference(self, minimal: Hit, difference: Difference) -> Cause:
         simulator, inspector = self._simulator, self._inspector
@@ -184,8 +189,7 @@ def analyze_hit(simulator: Simulator, hit: Hit, known_causes: Sequence[Cause]) -
     minimal: Hit | None
     if inspector := get_inspector(simulator):
         investigation = _Investigation(simulator, inspector, known_causes)
-        outcome = investigation.minimize_hit(hit)
-        minimal, cause = (None, outcome) if isinstance(outcome, Cause) else investigation.find_cause(outcome)
+        minimal, cause = investigation.find_cause(hit)
         other_hits = investigation.other_hits
     else:
         goal = DivergenceGoal(simulator, hit)
@@ -194,15 +198,14 @@ def analyze_hit(simulator: Simulator, hit: Hit, known_causes: Sequence[Cause]) -
         cause = derive_outside_cause(simulator, minimal)
     if minimal is not None:
         cause = _adopt_signature(simulator, minimal, add_stake_share(simulator, minimal, cause), known_causes)
-        if inspector and cause.is_exact:
-            # The hit can hold a second bug, or have slipped to this one.
-            outcome = _Investigation(simulator, inspector, [*known_causes, cause]).minimize_hit(hit)
-            other_hits += [outcome] if isinstance(outcome, Hit) and outcome.scenario != hit.scenario else []
+    # Each of these can lead to more, so those from a known bug must be much smaller than `hit`.
+    is_new = all(other.signature != cause.signature for other in known_causes)
     finder = DuplicateFinder(simulator, [*known_causes, cause])
     candidates = tuple(
         attach_inputs(simulator, create_reproduction(*other))
-        for other in other_hits
-        if finder.match_hit(simulator, other) is None
+        for other in {each.scenario: each for each in other_hits}.values()
+        if (is_new or other.result.event_count < hit.result.event_count // 2)
+        and finder.match_hit(simulator, other) is None
     )
     minimized = minimal and attach_inputs(simulator, create_reproduction(*minimal))
     return Analysis(cause, minimized, None, candidates, minimal is not None and cause not in known_causes)

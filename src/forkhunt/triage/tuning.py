@@ -14,6 +14,9 @@ MIN_STEP_FUEL: Final = 1 << 19
 MAX_STEP_FUEL: Final = 1 << 26
 # One that changes more passing tapes forces a decision that many bugs can get wrong.
 MAX_BROKEN_COUNT: Final = 70
+# The steps that a search replays in one build, unless that leaves fewer sites than the minimum.
+MAX_SEARCHED_STEP_COUNT: Final = 200_000
+MIN_SEARCHED_SITE_COUNT: Final = 40
 MAX_SEARCHED_REFERENCE_COUNT: Final = 2
 # Each costs a replay for every hit of an unknown cause.
 MAX_KEPT_INTERVENTIONS: Final = 8

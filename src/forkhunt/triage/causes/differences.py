@@ -65,9 +65,9 @@ class Difference(NamedTuple):
         digests = {**self.digests, self.client: replayer.replay_tape(self.tape, switches)}
         return self._replace(digests=digests, switches=switches).locate()
 
-    def list_readings(self) -> list["Difference"]:
+    def list_readings(self, *, doubts_majority: bool = False) -> list["Difference"]:
         """Return this, and in a tie also the same disagreement with each reference as the suspect."""
-        names = self.references if self.margin == 1 else ()
+        names = self.references if self.margin == 1 or doubts_majority else ()
         return [self, *(self._replace(client=name, references=(self.client,), switches=()) for name in names)]
 
 
@@ -109,9 +109,14 @@ class _TapeComparison:
         references = (name for name in difference.references if self._digests[name][step, FINALIZED] > 0)
         return difference._replace(references=tuple(references)).locate()
 
-    def find_consensus(self) -> Difference | None:
-        """Return the earliest difference at the height, if a message or a decision differs too."""
+    def find_consensus(self, reference: str | None = None) -> Difference | None:
+        """Return the earliest difference at the height, if a message or a decision differs too.
+
+        With a `reference`, the other builds are ignored.
+        """
         difference = self._compare(self._tape.client, OBSERVED, min(self._start, self._end), self._end)
+        references = (name for name in difference.references if reference in (None, name))
+        difference = difference._replace(references=tuple(references))
         if difference.find_step(PUBLISHED) is None:
             return None
         own = set(difference.digests[difference.client][difference.start :, PUBLISHED].tolist())
@@ -223,4 +228,8 @@ def list_differences(
         if tape is not last_tapes.get(tape.node, tape)
     )
     writes = _select_sample(each.find_write() for each in crashed)
-    return writes or found or list(filter(None, [find_first_difference(replayers, honest, None)]))
+    if writes or found:
+        return writes or found
+    # Two bugs can make two builds wrong in the same way.
+    pairs = (each.find_consensus(name) for each in comparisons for name in replayers if is_fork)
+    return _select_sample(pairs) or list(filter(None, [find_first_difference(replayers, honest, None)]))

@@ -88,6 +88,10 @@ def _search_build(
     base = difference.switches if replayer.client == difference.client else ()
     before, during = replayer.count_executions(difference.tape, [difference.step, difference.step + 1], base)
     executed = np.flatnonzero(during[: replayer.comparison_switch_count] if is_local else before | during)
+    # A long tape has budget only for some sites. Those that few passing tapes reach are the likeliest.
+    reach_counts = np.count_nonzero(baseline.get_counts(replayer.client, difference.client)[executed], axis=1)
+    limit = max(tuning.MIN_SEARCHED_SITE_COUNT, tuning.MAX_SEARCHED_STEP_COUNT // (difference.step + 1))
+    executed = np.sort(executed[np.argsort(reach_counts, kind="stable")[:limit]])
     fuel_limit = _choose_fuel_limit(replayer, difference)
     ranked = []
     influential: list[int] = []

@@ -122,10 +122,13 @@ class Matcher:
 
     def match_exactly(self, difference: Difference) -> CauseMatch | None:
         """Return the cause whose exact intervention removes `difference`, alone or with those of others."""
-        for reading in difference.list_readings():
+        # A reference that a known repair brings to the suspect's side shows that the majority is wrong.
+        for reading in difference.list_readings(doubts_majority=True):
             remainder, cause = self.remove_known_part(reading)
             if remainder is None and cause is not None:
                 return CauseMatch(cause)
+            if reading is not difference and difference.margin > 1:
+                continue
             for each in (reading, remainder) if remainder and cause else (reading,):
                 match = self._match_interventions(each, is_exact=True)
                 # An incomplete repair of the first difference leaves the remainder to be explained.

@@ -48,7 +48,7 @@ class Goal(ABC):
 class DivergenceGoal(Goal):
     """The same symptom at the same height, and the same fault.
 
-    `has_fault` tests that from inside the builds. Without it, a fork must keep its deviation.
+    `has_fault` tests that from inside the builds. Without a `suspect`, a fork must keep its deviation.
     """
 
     def __init__(
@@ -66,7 +66,7 @@ class DivergenceGoal(Goal):
         )
         self._symptom = next(own, symptoms[0])
         self._deviation: Deviation | None = None
-        self._needs_deviation = self._symptom.is_fork and has_fault is None
+        self._needs_deviation = self._symptom.is_fork and suspect is None
         if self._symptom.is_fork:
             self.seed_count, self.suspect = tuning.FORK_SEED_COUNT, suspect
         # The last, and so the smallest, divergence of each other kind that a rejected scenario had.

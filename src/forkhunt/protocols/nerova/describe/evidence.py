@@ -1,5 +1,6 @@
 """Classifies messages and finalized values for signatures and reports."""
 
+from collections.abc import Sequence
 from typing import Final
 
 from forkhunt.model.protocol import INSTEAD_OF, OTHER_DECISION
@@ -42,6 +43,15 @@ def describe_value_difference(expected: tuple[bytes, bytes], actual: tuple[bytes
 def get_result_codes(detail: bytes) -> bytes:
     """Return the result code of each transaction in the `detail` of a finalization."""
     return detail[_RESULTS_OFFSET:]
+
+
+def list_differing_parts(details: Sequence[bytes]) -> list[str]:
+    """Name every part of the state whose digest differs between the `details` of one block."""
+    parts = _SECTIONS | {"results": 1}
+    digests = {
+        name: {detail[index * _ID_SIZE :][:_ID_SIZE] for detail in details} for name, index in parts.items()
+    }
+    return [name for name, distinct in digests.items() if len(distinct) > 1]
 
 
 def get_result_name(detail: bytes, index: int) -> str:

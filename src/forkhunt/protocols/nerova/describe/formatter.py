@@ -116,6 +116,15 @@ class NerovaFormatter(BftFormatter):
                 ]
                 text = f"Block {block.height}, transaction {index}: {self.format_transaction(transaction)}"
                 transaction_lines.append((bool(others), f"{text} -> {results['expected']}{''.join(others)}"))
+        # The first with another result, or else the last: a minimized chain ends with the one that matters.
+        culprit = next((index for index, (differs, _) in enumerate(transaction_lines) if differs), -1)
+        if transaction_lines:
+            differs, text = transaction_lines[culprit]
+            note = (
+                "the first result that differs" if differs else "the last transaction before the difference"
+            )
+            transaction_lines[culprit] = True, f"=> {text} ({note})"
+        parts = evidence.list_differing_parts([detail for _, detail in values.values()])
         # Of many transactions, the ones with differing results and the latest ones matter most.
         ranking = sorted(range(len(transaction_lines)), key=lambda index: transaction_lines[index][0])
         signers = [codec.decode_vote(vote).signer for vote in block.parent_certificate.votes]
@@ -124,6 +133,7 @@ class NerovaFormatter(BftFormatter):
             f"Block {height}: proposer {self._format_address(block.proposer)}, timestamp {block.timestamp}, "
             f"parent certificate of {format_nodes(signers)}",
             *(transaction_lines[index][1] for index in sorted(ranking[-_MAX_LISTED_COUNT:])),
+            f"State that differs: {', '.join(parts) or 'only the root'}",
             "Expected changes: " + _join_first(list(self._format_changes(before, _list_state(ledger)))),
             f"The plug-in's reference ledger agrees with {'; '.join(matching) or 'no side'}.",
         ]

@@ -1,0 +1,74 @@
+"""The coordinator gives one bug one id, merges findings that evidence ties later, and links reports."""
+
+import fake_engine
+import pytest
+from msgspec import structs
+
+from forkhunt.cluster import api, tasks
+from forkhunt.model.evidence import CauseLocation, Evidence, Intervention
+from forkhunt.model.finding import Report
+from forkhunt.model.work import Analysis, ExploreResult, Statistics
+
+
+def create_cause(signature, *switches):
+    interventions = tuple(Intervention("alpha", (switch,), 0) for switch in switches)
+    evidence = Evidence("builds", "alpha", "execution", signature, interventions, ((switches[0], 100),))
+    location = CauseLocation("alpha", f"function_{switches[0]}", "ledger.c", switches[0], "high")
+    return structs.replace(fake_engine.create_cause(signature), evidence=evidence, locations=(location,))
+
+
+@pytest.fixture
+def analyze(cluster, worker):
+    """Return a function that completes the analysis of a new candidate, by a worker that knows no cause."""
+    campaign = worker.run_clean_campaign()
+
+    def complete_analysis(cause):
+        cluster.admin.submit_scenarios(campaign, [repr(cause).encode()])
+        worker.complete_unit(worker.take_task(tasks.ScenarioTask), "bug")
+        minimized = fake_engine.create_reproduction(b"minimized", "bug", 2)
+        analysis = Analysis(cause, minimized, has_new_trigger=True)
+        worker.submit_outcome(worker.take_task(tasks.AnalyzeTask), tasks.Analyzed(analysis))
+        while "confirm" in cluster.admin.get_campaign(campaign).task_counts:
+            worker.complete_confirmation(worker.take_task(tasks.ConfirmTask))
+        return list(cluster.admin.list_findings(campaign))
+
+    complete_analysis.campaign = campaign
+    return complete_analysis
+
+
+def test_concurrent_analyses_of_one_bug_share_an_id(analyze):
+    analyze(create_cause("a", 1, 2))
+    (finding,) = analyze(create_cause("b", 2, 3))
+    assert (finding.signature, finding.hit_count, finding.locations[0].function) == ("a", 2, "function_1")
+
+
+def test_second_bug_with_the_same_signature_gets_its_own_id(analyze):
+    analyze(create_cause("a", 1))
+    assert [finding.merged_into for finding in analyze(create_cause("a", 2))] == [None, None]
+
+
+def test_later_evidence_merges_findings_until_an_admin_splits_them(cluster, analyze):
+    analyze(create_cause("a", 1))
+    analyze(create_cause("b", 2))
+    first, second = analyze(create_cause("c", 1, 2))
+    assert (first.merged_into, second.merged_into) == (None, first.id)
+    (merge,) = cluster.admin.get_finding(second.id, None).decisions
+    assert merge.actor == "forkhunt"
+
+    cluster.admin.make_decision(api.DecisionRequest("split-1", "split", merge.id, "two bugs"))
+    assert [finding.merged_into for finding in analyze(create_cause("d", 2, 1))] == [None, None]
+
+
+def test_report_is_linked_to_the_finding_of_its_bug(cluster, worker, analyze):
+    for key, switch in (("same bug", 1), ("other bug", 2)):
+        report = Report("deviation", key, "alpha", key, key.encode())
+        cluster.admin.submit_scenarios(analyze.campaign, [key.encode()])
+        result = ExploreResult(Statistics(), reports=(report,))
+        worker.submit_outcome(worker.take_task(tasks.ScenarioTask), tasks.Explored(result))
+        minimized = structs.replace(report, cause=create_cause(key, switch))
+        worker.submit_outcome(worker.take_task(tasks.MinimizeTask), tasks.Minimized(minimized))
+
+    (finding,) = analyze(create_cause("a", 1))
+
+    links = {report.key: report.merged_into for report in cluster.admin.list_reports(analyze.campaign)}
+    assert links == {"same bug": finding.id, "other bug": None}

@@ -1,0 +1,134 @@
+"""Evidence from inside real builds: tapes, interventions and the functions that they name."""
+
+from random import Random
+
+import pytest
+from msgspec import structs
+from test_causes import analyze_witness, create_submissions, find_candidates, load_witness, match_scenario
+
+from forkhunt.explain.wording import MAX_SUMMARY_LENGTH, format_summary
+from forkhunt.fuzzer.steering import choose_retry
+from forkhunt.model.grouping import is_same_cause
+from forkhunt.model.scenario_codec import encode_scenario
+from forkhunt.model.work import RecheckRequest
+from forkhunt.observers.tapes.recording import TapeRecorder
+from forkhunt.protocols.nerova.inputs.transaction_types import Transaction
+from forkhunt.triage.unit_result import UnitResultBuilder
+
+BUGS = ["expiry-signed", "transaction-trailing-bytes", "lock-round-zero", "held-out-06", "held-out-14"]
+
+
+@pytest.fixture(scope="module")
+def engine(build_clients, load_engine):
+    return load_engine(build_clients(BUGS))
+
+
+def test_recording_changes_no_run_and_gives_each_start_a_tape(clean_simulator):
+    scenario = load_witness("lock-lost-on-restart")
+    result, tapes = TapeRecorder().record_run(clean_simulator, scenario)
+    assert result == clean_simulator.run(scenario)
+    assert {tape.node for tape in tapes if not tape.is_restart} == set(range(len(scenario.clients)))
+    assert any(tape.is_restart for tape in tapes)
+
+
+@pytest.mark.parametrize(
+    ("name", "client", "function", "file"),
+    [
+        ("expiry-signed", "c", "execute_transaction", "transaction.c"),
+        ("lock-round-zero", "go", "Node.choosePrevote", "consensus.go"),
+    ],
+)
+def test_exact_intervention_names_the_patched_function(engine, name, client, function, file):
+    cause = analyze_witness(engine, name).cause
+    first = cause.locations[0]
+    assert (first.client, first.function, first.confidence) == (client, function, "high")
+    assert first.file.endswith(file)
+    assert first.line > 0
+    assert cause.summary.startswith(f"{client}: ")
+    assert cause.summary.endswith(f"({function})")
+    assert (cause.stake_share is not None) == cause.is_fork
+
+
+def test_missing_check_names_a_reference_and_the_suspect(engine):
+    locations = analyze_witness(engine, "transaction-trailing-bytes").cause.locations[:3]
+    assert ("c", "decode_transaction") in [(each.client, each.function) for each in locations]
+    assert [each.confidence for each in locations if each.is_reference and each.client != "c"] == ["high"]
+
+
+def test_wrong_write_is_blamed_on_the_build_that_wrote_it(engine):
+    cause = analyze_witness(engine, "held-out-14").cause
+    assert (cause.clients, cause.evidence.kind) == (("c",), "storage")
+    assert "ledger_write_snapshot" in [each.function for each in cause.locations[:3]]
+
+
+def test_summary_fits_one_line(engine):
+    cause = analyze_witness(engine, "expiry-signed").cause
+    long_location = structs.replace(cause.locations[0], function="f" * 300)
+    summary = format_summary(structs.replace(cause, clients=("c" * 300,), locations=(long_location,)))
+    assert len(summary) == MAX_SUMMARY_LENGTH
+
+
+def test_two_known_bugs_in_one_block_are_a_duplicate(build_clients, load_engine):
+    engine = load_engine(build_clients(["memo-size-cap", "expiry-signed"]))
+    known = [analyze_witness(engine, name).cause for name in ("expiry-signed", "memo-size-cap")]
+    scenario = create_submissions(Transaction(expiry="max"), Transaction(memo_size=210))
+    first, second = scenario.rules
+    scenario = structs.replace(scenario, rules=(first, structs.replace(second, at=first.at)))
+    # A Rust proposer leaves the long memo out.
+    variants = (structs.replace(scenario, seed=seed) for seed in range(20))
+    scenario = next(each for each in variants if len(engine.simulator.run(each).divergences[0].sides) == 3)
+    assert match_scenario(engine, scenario, known) is not None
+    # With either unknown, the three-way split must stay a candidate, and lead to the unknown bug.
+    for cause, other in (known, known[::-1]):
+        (candidate,) = find_candidates(engine, scenario, [cause])
+        assert engine.analyze(candidate, [cause]).cause.signature == other.signature
+
+
+def test_wrong_tally_matches_ambiguously_and_is_sampled(engine):
+    cause, scenario = analyze_witness(engine, "held-out-06").cause, load_witness("held-out-06")
+    assert (cause.clients, cause.is_exact) == (("c",), False)
+    assert match_scenario(engine, scenario, [cause]) == (cause, True)
+    candidate_counts = []
+    for known in ([cause], [cause] * 1000):
+        builder = UnitResultBuilder(engine.simulator, known)
+        builder.add_run(scenario, engine.simulator.run(scenario), is_unique=True)
+        builder.promote_ambiguous_sample(Random(1), 1.0)
+        candidate_counts.append(len(builder.candidates))
+    assert candidate_counts == [1, 0]
+
+
+def test_recheck_keeps_the_signature_and_finds_the_intervention_again(engine, build_clients, load_engine):
+    analysis = analyze_witness(engine, "expiry-signed")
+    rebuilt = load_engine(build_clients(["expiry-signed"]))
+    request = RecheckRequest(analysis.cause, (analysis.minimized,), 1, 200_000)
+    cause = rebuilt.recheck(request, engine.simulator.builds).cause
+    assert cause.evidence.builds_key != analysis.cause.evidence.builds_key
+    assert match_scenario(rebuilt, load_witness("expiry-signed"), [cause]) == (cause, False)
+    fresh = analyze_witness(rebuilt, "expiry-signed").cause
+    assert cause.signature == fresh.signature == analysis.cause.signature
+
+
+def test_deviation_report_has_the_cause_of_the_finding(engine):
+    scenario = load_witness("lock-round-zero")
+    finding = analyze_witness(engine, "lock-round-zero").cause
+    deviating = engine.simulator.run(scenario).divergences[0].sides[0].nodes
+    # One deviating node is too few for a fork.
+    variants = (
+        structs.replace(
+            scenario,
+            clients=tuple("go" if index == node else "rust" for index in range(len(scenario.clients))),
+        )
+        for node in (*deviating, *range(len(scenario.clients)))
+    )
+    reports = (
+        report for each in variants for report in engine.run_scenarios([encode_scenario(each)], ()).reports
+    )
+    report = next(report for report in reports if report.kind == "deviation")
+    assert is_same_cause(engine.minimize_report(report).cause, finding)
+
+
+def test_retry_drops_only_the_block_of_the_known_hit(engine):
+    cause = analyze_witness(engine, "expiry-signed").cause
+    scenario = create_submissions(Transaction(), Transaction(expiry="max"), Transaction())
+    retries = {choose_retry(Random(seed), scenario, cause, 3) for seed in range(20)}
+    assert retries == {None, structs.replace(scenario, rules=scenario.rules[::2])}
