@@ -10,7 +10,7 @@ from typing import Annotated, Final, NamedTuple, get_args
 from msgspec import Meta, Struct
 
 from forkhunt.cluster import api
-from forkhunt.cluster.coordinator import tuning, views
+from forkhunt.cluster.coordinator import grouping, tuning, views
 from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState
 from forkhunt.model.finding import Cause
 
@@ -123,9 +123,9 @@ class FindingIndex:
 
     def _find_fold_target(self, builds: BuildState, finding: str, status: api.FindingStatus) -> str | None:
         """Return the last finding in the merge chain, unless it would hide the `status` or a client."""
-        target = views.list_merge_chain(self._state, finding)[-1]
+        target = grouping.list_merge_chain(self._state, finding)[-1]
         # Concurrent merges can form a cycle, which has no last finding.
-        if target == finding or views.get_merge_target(self._state, target):
+        if target == finding or grouping.get_merge_target(self._state, target):
             return None
         target_status = views.get_finding_status(self._state, builds, target)
         has_clients = set(self._get_cause(finding).clients) <= set(self._get_cause(target).clients)
