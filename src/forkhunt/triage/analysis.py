@@ -97,19 +97,23 @@ class _Investigation:
 
     def _diagnose(self, minimal: Hit, difference: Difference) -> Cause:
         """Return the cause of `difference`. In a tie, prefer a known bug, and then an exact intervention."""
+        readings = [
+            (each, find_behavior(self._simulator, minimal, each.client))
+            for each in difference.list_readings()
+        ]
+        known = {(cause.clients, cause.behavior) for cause in self._known_causes}
+        causes = []
+        for reading, behavior in sorted(readings, key=lambda pair: ((pair[0].client,), pair[1]) not in known):
+            causes.append(cause := self._diagnose_difference(minimal, reading, behavior, is_first=not causes))
+            if cause.has_own_repair or any(is_same_cause(cause, other) for other in self._known_causes):
+                return cause
+        return causes[0]
 
-        def compute_rank(cause: Cause) -> tuple[bool, bool]:
-            return any(is_same_cause(cause, other) for other in self._known_causes), cause.has_own_repair
-
-        return max(
-            (self._diagnose_difference(minimal, each) for each in difference.list_readings()),
-            key=compute_rank,
-        )
-
-    def _diagnose_difference(self, minimal: Hit, difference: Difference) -> Cause:
+    def _diagnose_difference(
+        self, minimal: Hit, difference: Difference, behavior: Behavior, *, is_first: bool
+    ) -> Cause:
         simulator, inspector = self._simulator, self._inspector
         is_fork = list_symptoms(simulator.protocol, minimal.divergence)[0].is_fork
-        behavior: Behavior = find_behavior(simulator, minimal, difference.client)
         cause = create_cause(
             simulator.protocol, minimal.scenario, (difference.client,), behavior, is_fork=is_fork
         )
@@ -126,7 +130,9 @@ class _Investigation:
                 return structs.replace(
                     cause, signature=known.signature, evidence=evidence, locations=known.locations
                 )
-        evidence, locations = inspector.diagnose(difference, evidence)
+        # The references cost most, and have already been searched for a hit like this one.
+        is_familiar = not is_first or self._matcher.match_loosely(difference, [behavior]) is not None
+        evidence, locations = inspector.diagnose(difference, evidence, searches_references=not is_familiar)
         cause = structs.replace(cause, evidence=evidence, locations=locations)
         return structs.replace(cause, signature=derive_signature(cause))
 

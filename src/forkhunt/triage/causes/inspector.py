@@ -134,9 +134,13 @@ class Inspector:
             features,
         )
 
-    def diagnose(self, difference: Difference, evidence: Evidence) -> Diagnosis:
+    def diagnose(
+        self, difference: Difference, evidence: Evidence, *, searches_references: bool = True
+    ) -> Diagnosis:
         """Add interventions to the `evidence` of `difference`, and rank the locations."""
-        search = find_interventions(self.replayers, self._baseline, difference)
+        search = find_interventions(
+            self.replayers, self._baseline, difference, searches_references=searches_references
+        )
         locations = rank_locations(self.replayers, self._baseline, difference, search, evidence.features)
         return Diagnosis(
             structs.replace(evidence, interventions=select_interventions(search.interventions)), locations

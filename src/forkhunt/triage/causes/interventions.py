@@ -112,13 +112,21 @@ def _search_build(
 
 
 def find_interventions(
-    replayers: Mapping[str, BuildReplayer], baseline: Baseline, difference: Difference
+    replayers: Mapping[str, BuildReplayer],
+    baseline: Baseline,
+    difference: Difference,
+    *,
+    searches_references: bool,
 ) -> SearchResult:
     """Search the suspect and, unless it has an exact intervention, the references."""
     suspect = replayers[difference.client]
     found, influential = _search_build(suspect, baseline, difference)
     # Any switch that makes a reference fail would resemble a suspect that fails.
-    if not any(each.is_exact for each in found) and difference.get_digest(suspect.client) != FAILED:
+    if (
+        searches_references
+        and not any(each.is_exact for each in found)
+        and difference.get_digest(suspect.client) != FAILED
+    ):
         for name in difference.references[: tuning.MAX_SEARCHED_REFERENCE_COUNT]:
             found += _search_build(replayers[name], baseline, difference).interventions
         found.sort(key=lambda each: each.broken_count)
