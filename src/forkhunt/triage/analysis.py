@@ -102,7 +102,7 @@ class _Investigation:
             for each in difference.list_readings()
         ]
         known = {(cause.clients, cause.behavior) for cause in self._known_causes}
-        causes = []
+        causes: list[Cause] = []
         for reading, behavior in sorted(readings, key=lambda pair: ((pair[0].client,), pair[1]) not in known):
             causes.append(cause := self._diagnose_difference(minimal, reading, behavior, is_first=not causes))
             if cause.has_own_repair or any(is_same_cause(cause, other) for other in self._known_causes):
