@@ -75,7 +75,10 @@ def test_two_known_bugs_in_one_block_are_a_duplicate(build_clients, load_engine)
     first, second = scenario.rules
     scenario = structs.replace(scenario, rules=(first, structs.replace(second, at=first.at)))
     # A Rust proposer leaves the long memo out.
-    variants = (structs.replace(scenario, seed=seed) for seed in range(20))
+    variants = (
+        structs.replace(scenario, clients=(*scenario.clients[shift:], *scenario.clients[:shift]))
+        for shift in range(3)
+    )
     scenario = next(each for each in variants if len(engine.simulator.run(each).divergences[0].sides) == 3)
     assert match_scenario(engine, scenario, known) is not None
     # With either unknown, the three-way split must stay a candidate, and lead to the unknown bug.

@@ -42,6 +42,11 @@ class _Investigation:
             remainder, cause = self._matcher.remove_known_part(difference)
             remainders.append(remainder or difference)
             causes += [cause] if cause else []
+        # A build with a known bug in this hit is no reference.
+        faulty = {client for cause in causes for client in cause.clients}
+        for index, each in enumerate(remainders):
+            references = tuple(name for name in each.references if name not in faulty)
+            remainders[index] = each._replace(references=references or each.references)
         return remainders, causes
 
     def _minimize(self, hit: Hit, suspect: str | None, has_fault: Callable[[Hit], bool] | None) -> Hit:

@@ -27,7 +27,7 @@ _FEATURE_WEIGHT: Final = 0.3
 _INFLUENCE_WEIGHT: Final = 0.02
 # For a site that does not run in the differing step, and again if its switch does not change the output.
 _UNRELATED_WEIGHT: Final = 0.4
-_NAME_WEIGHT: Final = 0.65
+_NAME_WEIGHT: Final = 0.6
 # A function's further evidence adds this share of its weight, so that size alone does not win.
 _REPETITION_WEIGHT: Final = 0.1
 
@@ -76,7 +76,7 @@ def _score_counterparts(
     """Score the suspect's code that runs as often, on each passing tape, and is named as in the reference."""
     reference, switch = replayers[intervention.client], intervention.switches[0]
     # The frame that matters can be a caller of the innermost one.
-    frame = max(_score_frames(reference, intervention.switches, 1), key=lambda pair: pair[1])[0]
+    names = [frame.function for frame in reference.frames[switch][:2]]
     site_switches = [index for index, site in enumerate(reference.sites) if site is reference.sites[switch]]
     expected = baseline.get_counts(reference.client, suspect)[site_switches].sum(axis=0, dtype=np.int32)
     counts = baseline.get_counts(suspect, suspect)[executed].astype(np.int32)
@@ -86,9 +86,9 @@ def _score_counterparts(
         for own in replayers[suspect].frames[executed[index]][:2]:
             best[own.function] = agreements[index], own
     for agreement, own in best.values():
-        similarity = (1 - _NAME_WEIGHT) * agreement + _NAME_WEIGHT * _measure_name_similarity(
-            own.function, frame.function
-        )
+        name_similarity = max(_measure_name_similarity(own.function, name) for name in names)
+        # Counts that are only close mean little.
+        similarity = (1 - _NAME_WEIGHT) * agreement**4 + _NAME_WEIGHT * name_similarity
         yield own._replace(line=None), _weigh_intervention(intervention) * similarity**3
 
 
@@ -168,12 +168,13 @@ def rank_locations(
         return CauseLocation(client, frame.function, frame.file, frame.line, confidence, client != suspect)
 
     sources = [score_interventions(suspect), score_features(), score_influence()]
-    by_function = {
-        (each.client, replayers[each.client].frames[each.switches[0]][0].function): each
-        for each in reversed(interventions)
-        if each.client != suspect
-    }
-    references = sorted(by_function.values(), key=interventions.index)[: tuning.MAX_COUNTERPART_COUNT]
+    # The copies of a line have no one caller, so the interventions at single sites stand for them.
+    by_chain: dict[object, Intervention] = {}
+    for each in interventions:
+        chains = {replayers[each.client].frames[switch] for switch in each.switches}
+        if each.client != suspect and len(chains) == 1:
+            by_chain.setdefault(chains.pop(), each)
+    references = list(by_chain.values())[: tuning.MAX_COUNTERPART_COUNT]
     sources.append(
         pair
         for each in references
@@ -182,10 +183,9 @@ def rank_locations(
     ranked = _rank_functions(*sources)[: tuning.MAX_LOCATION_COUNT]
     locations = [create_location(suspect, frame) for _, frame in ranked]
     if (
-        references
-        and references[0] is interventions[0]
-        and references[0].broken_count <= tuning.MAX_BROKEN_COUNT
+        interventions
+        and (client := interventions[0].client) != suspect
+        and interventions[0].broken_count <= tuning.MAX_BROKEN_COUNT
     ):
-        client = references[0].client
         locations.insert(2, create_location(client, _rank_functions(score_interventions(client))[0][1]))
     return tuple(locations)

@@ -61,10 +61,12 @@ class DivergenceGoal(Goal):
         super().__init__(simulator, hit.scenario, hit.result, hit.divergence.height)
         self.divergence, self._has_fault = hit.divergence, has_fault
         symptoms = list_symptoms(simulator.protocol, hit.divergence)
-        own = (
+        # With three sides, the suspect has a symptom against each of the others.
+        own = [
             each for each in symptoms if suspect in each.side.clients and each.is_fork == symptoms[0].is_fork
-        )
-        self._symptom = next(own, symptoms[0])
+        ]
+        self._symptoms = own or symptoms[:1]
+        self._symptom = self._symptoms[0]
         self._deviation: Deviation | None = None
         self._needs_deviation = self._symptom.is_fork and suspect is None
         if self._symptom.is_fork:
@@ -93,7 +95,8 @@ class DivergenceGoal(Goal):
             result = simulator.resume(scenario, heights, observers=[observe_leaders])
         else:
             result = simulator.run(scenario, observers=[observe_leaders])
-        divergence = find_symptom(simulator.protocol, result, self.height, self._symptom)
+        found = (find_symptom(simulator.protocol, result, self.height, each) for each in self._symptoms)
+        divergence = next(filter(None, found), None)
         # The test runs the scenario again, which would discard the checkpoints of a large one.
         is_tested = result.event_count < tuning.LARGE_EVENT_COUNT
         if divergence is None or (
