@@ -9,7 +9,7 @@ from cluster_harness import STORAGE_NODES, ScriptedWorker
 from fake_engine import COVERAGE
 from playwright.sync_api import Error, expect
 
-from forkhunt.cluster import tasks
+from forkhunt.cluster import api, tasks
 from forkhunt.cluster.transport.certificates import issue_certificate
 from forkhunt.model.finding import Report
 from forkhunt.model.work import ExploreResult, Statistics
@@ -111,3 +111,31 @@ def test_page_stays_on_its_campaign_and_fails_over(cluster, start_proxy, page):
     expect(verdict).to_have_text("blocked")
     page.goto(f"{url}#campaign-unknown")
     expect(verdict).to_have_text("no campaign")
+
+
+def test_page_from_a_coordinator_offers_commands_and_runs_no_build(cluster, page):
+    ScriptedWorker(cluster).save_finding("bug")
+    origin, identity = (
+        f"https://{cluster.addresses['coordinator-0']}",
+        cluster.directory / "tls" / "reader.pem",
+    )
+    page = page.context.browser.new_page(
+        client_certificates=[{"origin": origin, "certPath": identity, "keyPath": identity}],
+        ignore_https_errors=True,  # The certificate names "coordinator", and no address.
+    )
+    page.goto(origin)
+    page.locator("#finding-list a").click()
+    expect(page.locator(".commands")).to_contain_text("forkhunt explain finding-")
+    expect(page.get_by_role("button", name="Download the bundle")).to_be_hidden()
+    expect(page.locator("#explanation")).to_be_empty()
+
+
+def test_finding_that_reproduces_is_not_hidden_under_a_target_that_does_not(cluster, start_proxy, page):
+    worker = ScriptedWorker(cluster)
+    for bug in ("old", "new"):
+        worker.save_finding(bug)
+    ids = {finding.signature: finding.id for finding in cluster.admin.list_findings()}
+    cluster.admin.make_decision(api.DecisionRequest("merge", "merge", ids["new"], "one bug", ids["old"]))
+    page.goto(start_proxy())
+    expect(page.locator("#owners a")).to_have_text(["alpha has the bug new"])
+    expect(page.locator("#finding-list tbody tr")).to_have_count(2)

@@ -108,7 +108,8 @@ class FindingIndex:
             for finding in ids[start : start + tuning.FINDINGS_PER_STEP]:
                 if not (status := views.get_finding_status(self._state, builds, finding)):
                     continue
-                if is_folded and (target := self._find_fold_target(builds, finding, status)):
+                is_merged = finding in self._state.merges
+                if is_folded and is_merged and (target := self._find_fold_target(builds, finding, status)):
                     merged[target].append(finding)
                     continue
                 for client in (None, *(self._get_cause(finding).clients or [UNATTRIBUTED])):
