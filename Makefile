@@ -11,7 +11,9 @@ PARALLEL_MAKE = $(MAKE) --no-print-directory --jobs --keep-going --output-sync=t
 
 .PHONY: setup demo test lint lock $(LINT_CHECKS) $(TEST_CHECKS)
 
+# Fills the cache of compiled code, so that the first run does not wait for it.
 setup: $(INSTALLED)
+	$(BIN)/python -c "from forkhunt.runtimes.precompilation import compile_package; compile_package()"
 
 demo: $(INSTALLED)
 	$(BIN)/forkhunt demo

@@ -29,7 +29,7 @@ _started_packages: Final[set[Path]] = set()
 
 def start_precompilation(package_directory: Path, lock_path: Path) -> None:
     """Start the processes, unless there is no spare core or those of another caller hold `lock_path`."""
-    process_count = min(len(os.sched_getaffinity(0)) - 1, _MAX_PROCESS_COUNT)
+    process_count = _count_processes(1)
     if not process_count or package_directory in _started_packages:
         return
     _started_packages.add(package_directory)
@@ -47,6 +47,10 @@ def start_precompilation(package_directory: Path, lock_path: Path) -> None:
         atexit.register(_stop_processes, process, os.getpid())
 
 
+def _count_processes(busy_core_count: int) -> int:
+    return min(len(os.sched_getaffinity(0)) - busy_core_count, _MAX_PROCESS_COUNT)
+
+
 def _stop_processes(process: subprocess.Popen[bytes], owner_id: int) -> None:
     """Nothing may write to the cache after the command, whose caller can then delete it."""
     if os.getpid() == owner_id and process.poll() is None:
@@ -54,9 +58,12 @@ def _stop_processes(process: subprocess.Popen[bytes], owner_id: int) -> None:
         process.wait()
 
 
-def compile_package(directory: str, process_count: int) -> None:
-    """Compile the entry points of the package in `directory`."""
+def compile_package(
+    directory: str = str(Path(__file__).parents[1]), process_count: int | None = None
+) -> None:
+    """Compile the entry points of the package in `directory`. By default, with one process for each core."""
     gc.disable()
+    _started_packages.add(Path(directory))
     root = Path(directory).parent
     sys.path.append(str(root))
     # The simulator has the largest entry point, and is last in the alphabet.
@@ -64,7 +71,7 @@ def compile_package(directory: str, process_count: int) -> None:
         if any(map(path.read_bytes().__contains__, _MARKERS)):
             import_module(".".join(path.relative_to(root).with_suffix("").parts))
     # Each fork has one thread, and no lock that another could hold.
-    with multiprocessing.get_context("fork").Pool(process_count) as pool:
+    with multiprocessing.get_context("fork").Pool(process_count or _count_processes(0)) as pool:
         pool.map(_compile_entry_point, range(len(ENTRY_POINTS)), chunksize=1)
 
 

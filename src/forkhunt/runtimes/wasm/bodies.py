@@ -3,10 +3,11 @@
 from collections.abc import Sequence
 from typing import Final, NamedTuple
 
+import numba
 import numpy as np
 from numpy.typing import NDArray
 
-from forkhunt.runtimes.compilation import compile_function
+from forkhunt.runtimes.compilation import compile_entry, compile_function
 from forkhunt.runtimes.wasm import templates as code
 from forkhunt.runtimes.wasm.decoder import read_unsigned, skip_instruction, skip_integer
 from forkhunt.runtimes.wasm.jumps import DISPATCH_SIZE, resolve_jump, track_blocks
@@ -153,7 +154,11 @@ def _write_instruction(output: _Output, section: bytes, start: int, end: int) ->
     return opcode != code.TABLE_SET and subcode not in _TABLE_WRITES
 
 
-@compile_function
+_BYTES, _VECTOR, _MATRIX = numba.typeof(b""), numba.int64[::1], numba.int64[:, ::1]
+_OUTPUT = numba.types.NamedTuple([numba.uint8[::1], *[_VECTOR] * 3, _MATRIX, _BYTES, _MATRIX], _Output)
+
+
+@compile_entry(_OUTPUT, _BYTES, _VECTOR, numba.boolean[::1])
 def _write_bodies(
     output: _Output,
     section: bytes,

@@ -2,7 +2,9 @@
 
 from typing import Final
 
-from forkhunt.runtimes.compilation import compile_function
+import numba
+
+from forkhunt.runtimes.compilation import compile_entry, compile_function
 from forkhunt.runtimes.wasm import templates as code
 
 # The number of integer immediates of each instruction with the 0xFC prefix.
@@ -45,7 +47,7 @@ def _skip_simd_instruction(section: bytes, offset: int) -> int:
     return offset + has_lane
 
 
-@compile_function
+@compile_entry(numba.typeof(b""))
 def skip_instruction(section: bytes, offset: int) -> int:
     """Return the offset after the instruction at `offset`."""
     opcode = section[offset]
