@@ -96,12 +96,13 @@ def run_cluster(request, engine):
 def test_libraries_and_plugin_agree_on_the_proposers(run_cluster, stakes):
     fields = {"stakes": stakes, "heights": 12, "genesis": Genesis(rotation_offset=5)}
     scenario = create_scenario(CLIENTS * 2, **fields)
-    values = run_cluster(**fields).values[1]
+    restart = Crash(at=Match(5, type="finalize"), nodes=(0, 1, 2, 3), down_ms=1)
+    proposals = {
+        tuple(key) for name, *key, _ in run_cluster(restart, **fields).messages if name == "proposal"
+    }
 
-    # An honest block starts with its proposer, its defect and its round.
-    assert [BLOCK.unpack(values[height])[:3] for height in range(1, 13)] == [
-        (TENDERMINT.get_proposer(scenario, stakes, height, 0), 0, 0) for height in range(1, 13)
-    ]
+    positions = {(height, 0) for height in range(1, 13)} | {proposal[:2] for proposal in proposals}
+    assert proposals == {(*each, TENDERMINT.get_proposer(scenario, stakes, *each)) for each in positions}
 
 
 def test_largest_cluster_catches_up_within_the_fuel_limit(run_cluster):
@@ -124,6 +125,13 @@ def test_recovery_of_many_rounds_stays_within_the_fuel_limit(run_cluster):
     trace = run_cluster(crash, *rules, node_count=10, heights=1)
 
     assert trace.list_votes("prevote", 1, 41, 1) == [trace.values[1][1]]
+
+
+def test_restart_on_a_long_chain_stays_within_the_fuel_limit(run_cluster):
+    crash = Crash(at=Match(4000, type="finalize"), nodes=(1,), down_ms=1)
+    trace = run_cluster(crash, node_count=2, stakes=(2, 5), heights=4003)
+
+    assert len(trace.values[1]) == 4003
 
 
 def test_isolated_node_catches_up_in_several_batches(run_cluster):

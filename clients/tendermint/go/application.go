@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"time"
@@ -24,8 +25,8 @@ const (
 // getVoteTime returns the timestamp of every vote of height, since the wire has none.
 func getVoteTime(height int64) time.Time { return time.Unix(1e9+height, 0).UTC() }
 
-// createState returns the state after the block that lastCommit is for, or the genesis state.
-func createState(parameters genesis, lastCommit *types.Commit) sm.State {
+// createState returns the state after the last decision, or the genesis state if that is empty.
+func createState(parameters genesis, last decision) sm.State {
 	document := &types.GenesisDoc{ChainID: chainID, GenesisTime: getVoteTime(0)}
 	for index, power := range parameters.powers {
 		if power > 0 {
@@ -34,15 +35,20 @@ func createState(parameters genesis, lastCommit *types.Commit) sm.State {
 	}
 	state, err := sm.MakeGenesisState(document)
 	panicOnError(err)
-	for range int64(parameters.rotationOffset) + lastCommit.Height {
+	if height := last.commit.Height; height == 0 {
+		for range parameters.rotationOffset {
+			state.Validators.IncrementProposerPriority(1)
+		}
+	} else {
+		for position, validator := range state.Validators.Validators {
+			validator.ProposerPriority = int64(littleEndian.Uint64(last.priorities[8*position:]))
+		}
+		state.LastBlockHeight, state.LastBlockID = height, last.commit.BlockID
+		state.LastBlockTime, state.LastValidators = getVoteTime(height-1), state.Validators.Copy()
 		state.Validators.IncrementProposerPriority(1)
-	}
-	state.NextValidators = state.Validators.CopyIncrementProposerPriority(1)
-	if lastCommit.Height > 0 {
-		state.LastBlockHeight, state.LastBlockID = lastCommit.Height, lastCommit.BlockID
-		state.LastBlockTime, state.LastValidators = getVoteTime(lastCommit.Height-1), state.Validators.Copy()
 		state.LastResultsHash = sm.TxResultsHash(transactionResults)
 	}
+	state.NextValidators = state.Validators.CopyIncrementProposerPriority(1)
 	return state
 }
 
@@ -73,30 +79,41 @@ func createBlock(state *sm.State, lastCommit *types.Commit, content value) *loca
 	return &localBlock{block, parts.GetPart(0), types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}}
 }
 
+// decision is one frame of the chain file. priorities has each validator's proposer priority at that height.
 type decision struct {
-	value  value
-	commit *types.Commit
+	value      value
+	priorities []byte
+	commit     *types.Commit
+}
+
+func decodeDecision(frame []byte) decision {
+	commitOffset := 9 + 8*int(frame[8])
+	var encoded proto.Commit
+	panicOnError(encoded.Unmarshal(frame[commitOffset:]))
+	seenCommit, err := types.CommitFromProto(&encoded)
+	panicOnError(err)
+	return decision{value(littleEndian.Uint64(frame)), frame[9:commitOffset], seenCommit}
 }
 
 // blockStore keeps each decided value with its commit. Methods that consensus never calls are absent.
 type blockStore struct {
 	sm.BlockStore
-	file      *frameFile
-	decisions []decision
+	file     *frameFile
+	frames   [][]byte
+	last     decision
+	getState func() *sm.State
 	// By block hash, for the current height.
 	values map[string]value
 }
 
+// openBlockStore decodes only the last frame, so that a long chain fits the fuel limit.
 func openBlockStore() *blockStore {
 	file, frames := openFile(chainFile)
-	store := &blockStore{file: file, values: map[string]value{}}
-	for _, frame := range frames {
-		var encoded proto.Commit
-		panicOnError(encoded.Unmarshal(frame[8:]))
-		seenCommit, err := types.CommitFromProto(&encoded)
-		panicOnError(err)
-		store.decisions = append(store.decisions, decision{value(littleEndian.Uint64(frame)), seenCommit})
-		reportDecision(store.Height(), frame[:8])
+	store := &blockStore{file: file, frames: frames, values: map[string]value{}}
+	store.last.commit = &types.Commit{}
+	if len(frames) > 0 {
+		store.last = decodeDecision(frames[len(frames)-1])
+		reportDecision(store.Height(), frames[len(frames)-1][:8])
 	}
 	return store
 }
@@ -105,28 +122,31 @@ func (store *blockStore) getValue(hash []byte) value {
 	if content, isKnown := store.values[string(hash)]; isKnown || len(hash) == 0 {
 		return content
 	}
-	if height := store.Height(); height > 0 && string(store.LoadSeenCommit(height).BlockID.Hash) == string(hash) {
-		return store.decisions[height-1].value
+	if !bytes.Equal(store.last.commit.BlockID.Hash, hash) {
+		panic(fmt.Sprintf("block hash %X belongs to no value", hash))
 	}
-	panic(fmt.Sprintf("block hash %X belongs to no value", hash))
+	return store.last.value
 }
 
-func (store *blockStore) Height() int64                  { return int64(len(store.decisions)) }
+func (store *blockStore) Height() int64                  { return int64(len(store.frames)) }
 func (*blockStore) LoadBlockMeta(int64) *types.BlockMeta { return nil }
 
-func (store *blockStore) LoadSeenCommit(height int64) *types.Commit {
-	if height == 0 {
-		return &types.Commit{}
-	}
-	return store.decisions[height-1].commit
-}
+// LoadSeenCommit is only called for the last height.
+func (store *blockStore) LoadSeenCommit(int64) *types.Commit { return store.last.commit }
 
 func (store *blockStore) SaveBlock(block *types.Block, _ *types.PartSet, seenCommit *types.Commit) {
+	validators := store.getState().Validators.Validators
+	frame := append(bytes.Clone(block.Txs[0]), byte(len(validators)))
+	for _, validator := range validators {
+		frame = littleEndian.AppendUint64(frame, uint64(validator.ProposerPriority))
+	}
+	store.last = decision{value(littleEndian.Uint64(frame)), frame[9:], seenCommit}
 	encoded, err := seenCommit.ToProto().Marshal()
 	panicOnError(err)
-	store.file.appendFrame(block.Txs[0], encoded)
+	frame = append(frame, encoded...)
+	store.file.appendFrame(nil, frame)
 	store.file.sync()
-	store.decisions = append(store.decisions, decision{value(littleEndian.Uint64(block.Txs[0])), seenCommit})
+	store.frames = append(store.frames, frame)
 }
 
 // stateStore saves nothing, because createState derives the state from the last commit.

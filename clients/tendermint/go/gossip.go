@@ -144,9 +144,10 @@ func (n *node) sendStatus(receiver uint16) {
 
 func (n *node) handleStatus(peer uint16, status header) {
 	if status.height < n.height {
+		n.workCount += maxCommitCount
 		reply := header{typeBlocks, n.index, 0, status.height}.appendTo(nil)
-		for _, entry := range n.store.decisions[status.height-1 : min(n.height-1, status.height-1+maxCommitCount)] {
-			reply = n.convertDecision(entry).appendTo(reply)
+		for _, frame := range n.store.frames[status.height-1 : min(n.height-1, status.height-1+maxCommitCount)] {
+			reply = n.convertDecision(decodeDecision(frame)).appendTo(reply)
 		}
 		emitRecord(kindSend, peer, reply)
 	} else if status.height == n.height && status.round < n.stepper.Round {

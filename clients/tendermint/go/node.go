@@ -107,7 +107,7 @@ type node struct {
 func startNode(index byte, parameters genesis) *node {
 	store := openBlockStore()
 	backend.Verify = store.verifySignature
-	state := createState(parameters, store.LoadSeenCommit(store.Height()))
+	state := createState(parameters, store.last)
 	n := &node{index: index, lastHeight: parameters.lastHeight, store: store, isRecovering: true}
 	n.indexValidators(state.Validators)
 	n.wal = openWriteAheadLog(store.Height(), n.replayFrame)
@@ -118,6 +118,7 @@ func startNode(index byte, parameters genesis) *node {
 	n.stepper = consensus.NewStepper(machine, n.wal, func(delay time.Duration) {
 		emitRecord(kindSetTimer, consensusTimer, nil, uint64(max(delay.Milliseconds(), 1)))
 	})
+	store.getState = n.stepper.ChainState
 	machine.SetLogger(failureLogger{})
 	machine.SetEventBus(eventBus)
 	machine.SetPrivValidator(openSigner(index, store))
@@ -166,7 +167,7 @@ func (n *node) getBlock(content value) *localBlock {
 }
 
 func (n *node) addBlock(content value) {
-	block := createBlock(n.stepper.ChainState(), n.store.LoadSeenCommit(n.height-1), content)
+	block := createBlock(n.stepper.ChainState(), n.store.last.commit, content)
 	n.blocks[content], n.store.values[string(block.id.Hash)] = block, content
 }
 
