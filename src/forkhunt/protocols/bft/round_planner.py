@@ -65,6 +65,7 @@ class HeightSetting(NamedTuple):
     weights: Sequence[int]
     order: list[int]
     has_shifted: bool
+    has_split: bool
 
 
 class RoundPlanner:
@@ -77,7 +78,7 @@ class RoundPlanner:
         self._weights, self._honest = setting.weights, sort_nodes(get_honest_nodes(scenario))
         self._has_other_weights = tuple(self._weights) != tuple(protocol.get_initial_weights(scenario))
         self._needed = protocol.get_quorum(sum(self._weights)) - self._sum_weights(scenario.byzantine)
-        if random.random() < tuning.HALVED_QUORUM_PROBABILITY:
+        if setting.has_split and random.random() < tuning.HALVED_QUORUM_PROBABILITY:
             self._needed = (self._sum_weights(self._honest) + 1) // 2
         probability = (
             tuning.SHIFTED_PREFIX_GROUP_PROBABILITY

@@ -88,7 +88,7 @@ def plan_height(
     weights = protocol.predict_weights(scenario, height)
     earlier_weights = protocol.predict_weights(scenario, height - 2)
     order = _order_nodes(random, scenario, weights, earlier_weights)
-    setting = HeightSetting(height, weights, order, weights != earlier_weights)
+    setting = HeightSetting(height, weights, order, weights != earlier_weights, "split" in kinds)
     planner = RoundPlanner(random, protocol, scenario, setting)
     for kind in kinds:
         for _ in range(1 + tuning.MAX_WAITING_ROUNDS):
