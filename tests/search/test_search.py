@@ -99,7 +99,11 @@ def test_feedback_finds_a_masked_bug_more_often_and_its_hits_replay(
     bug: str,
     seed_count: int,
     factor: int,
+    monkeypatch: pytest.MonkeyPatch,
 ) -> None:
+    # The other stages would leave about 20 scenarios in a unit, too few for a burst.
+    monkeypatch.setattr("forkhunt.engine.local.create_assisting_stages", lambda *_: {})
+    monkeypatch.setattr("forkhunt.engine.local.create_script_stages", lambda *_: None)
     engine = load_engine(build_clients([bug]))
     hit_counts: Counter[str] = Counter()
     for strategy in ("guided", "unguided"):

@@ -78,7 +78,8 @@ class RoundPlanner:
         self._weights, self._honest = setting.weights, sort_nodes(get_honest_nodes(scenario))
         self._has_other_weights = tuple(self._weights) != tuple(protocol.get_initial_weights(scenario))
         self._needed = protocol.get_quorum(sum(self._weights)) - self._sum_weights(scenario.byzantine)
-        if setting.has_split and random.random() < tuning.HALVED_QUORUM_PROBABILITY:
+        self._is_halved = setting.has_split and random.random() < tuning.HALVED_QUORUM_PROBABILITY
+        if self._is_halved:
             self._needed = (self._sum_weights(self._honest) + 1) // 2
         probability = (
             tuning.SHIFTED_PREFIX_GROUP_PROBABILITY
@@ -369,7 +370,7 @@ class RoundPlanner:
         """Give the quorum one block and the rest another, which the quorum gets too after a restart."""
         random, output, quorum, minority = self._random, self.output, self.quorum, self.minority
         first, second = BlockChoice(output.round, 1), BlockChoice(output.round, 2)
-        point = random.choice(tuning.SPLIT_CRASH_POINTS)
+        point = None if self._is_halved else random.choice(tuning.SPLIT_CRASH_POINTS)
         for block, side in ((first, quorum), (second, minority)):
             output.add_forgery(output.create_start_match(), side, self._create_proposal(RoundBlock(block)))
         if point != "prevote":

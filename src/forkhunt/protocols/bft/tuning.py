@@ -93,7 +93,7 @@ SHIFTED_ALIGNED_CLIENTS_PROBABILITY: Final = 0.6
 # How the quorum and the minority differ. A lock bug needs its client in the quorum, and a tally bug outside.
 ORDER_WEIGHTS: Final = {"client_first": 3, "client_last": 5, "heaviest_first": 3, "random": 9}
 # In a split round. If the threshold is too low, two halves of the honest power are the likeliest to reach it.
-HALVED_QUORUM_PROBABILITY: Final = 0.4
+HALVED_QUORUM_PROBABILITY: Final = 0.25
 
 # The rounds of a height. Two earlier rounds give every order of two locks, and more give longer chains.
 EARLIER_ROUND_COUNT_WEIGHTS: Final = (28, 20, 34, 13, 5)
@@ -161,7 +161,7 @@ DOWN_TIMES_MS: Final = (1, 20, 150)
 # Lockers that decide too, and crash while they record it.
 INTERRUPTED_DECISION_PROBABILITY: Final = 0.14
 # In a split round, a restart between two proposals tests for a second vote.
-SPLIT_CRASH_POINTS: Final = (None, None, None, "prevote", "prevote", "precommit", "sync")
+SPLIT_CRASH_POINTS: Final = (None, None, "prevote", "prevote", "precommit", "sync")
 # A restart loses stored messages, so they arrive again this much later.
 REDELIVERY_MS: Final = 100
 
