@@ -142,8 +142,10 @@ class LiftingStage:
             if harness.fork_height or (hints := harness.interpreter.list_hints()) == script.hints:
                 break
             script = structs.replace(script, hints=hints)
-        has_difference = any(not lead.script or lead.difference.is_like(each) for each in harness.differences)
-        return _Trial(script, placement, harness, score + _DIFFERENCE_SCORE * has_difference)
+        if harness.differences:
+            is_like = not lead.script or any(map(lead.difference.is_like, harness.differences))
+            score += _DIFFERENCE_SCORE if is_like else _DIFFERENCE_SCORE // 2
+        return _Trial(script, placement, harness, score)
 
     def _draw_variant(self, parent: Script | None) -> Script:
         sampler = self._sampler
@@ -163,22 +165,26 @@ class LiftingStage:
         """Climb toward a fork from the lead's script, or from new ones. Return as `_add_scenario` does."""
         random, cost_limit = self._random, self.executor.cost + ATTEMPT_COST
         pool: list[_Trial] = []
-        variant_count = 0
+        variant_count, other_fork = 0, None
         while self.executor.cost < cost_limit or variant_count < _MIN_VARIANT_COUNT:
             variant_count += 1
             parent, placement = lead.script, self._draw_placement(lead.difference)
-            if pool and random.random() < (0.7 if pool[0].score >= _DIFFERENCE_SCORE else 0.3):
+            if pool and random.random() < (0.7 if pool[0].score >= _DIFFERENCE_SCORE // 2 else 0.3):
                 parent, placement = random.choice(pool[: random.randint(1, _POOL_SIZE)])[:2]
             trial = self._run_trial(self._draw_variant(parent), placement, lead)
-            # A fork without the lead's difference has another cause, which has a lead of its own.
-            if trial.harness.fork_height and (not lead.script or trial.score >= _DIFFERENCE_SCORE):
-                if attempt_count := self._add_scenario(
-                    export_scenario(self._refine_fork(trial, lead).harness)
-                ):
-                    return attempt_count
-            elif not trial.harness.fork_height:
+            if not trial.harness.fork_height:
                 pool = sorted([trial, *pool], key=lambda each: -each.score)[:_POOL_SIZE]
+            elif lead.script and trial.score < _DIFFERENCE_SCORE:
+                other_fork = trial
+            elif attempt_count := self._add_fork(trial, lead):
+                return attempt_count
+        # A fork with another symptom can be the same bug's, or a frequent bug's that must not end the search.
+        if other_fork is not None:
+            self._add_fork(other_fork, lead)
         return 0
+
+    def _add_fork(self, trial: _Trial, lead: Lead) -> int:
+        return self._add_scenario(export_scenario(self._refine_fork(trial, lead).harness))
 
     def _refine_fork(self, trial: _Trial, lead: Lead) -> _Trial:
         """Return a fork with fewer operations, in which the suspect holds as little stake as it can."""

@@ -17,6 +17,8 @@ _RATES: Final = (0.15, 0.4, 0.4, 1.0)
 _COMMON_WEIGHT, _COMMON_RATE = 20, 0.6
 # Scales the weight of a field that a known difference needs, so that it does not hide the others.
 _AVOIDED_WEIGHT: Final = 0.3
+# A capacity limit is often the product of several counts, so some scripts raise many of them at once.
+_BULK_PROBABILITY, _BULK_WEIGHT = 0.1, 5
 _MAX_CHILD_COUNT: Final = 6
 _BOUNDARY_BITS: Final = (*range(7, 64, 7), 8, 15, 16, 24, 31, 32, 32, 53, 62, 63, 63, 64, 64)
 
@@ -43,6 +45,7 @@ class ItemSampler:
         """Enable another subset of the fields and children."""
         low, high = _DENSITY_RANGE
         self._density = low * (high / low) ** self.random.random() if density is None else density
+        self._is_bulk = density is None and self.random.random() < _BULK_PROBABILITY
         self._enabled: dict[str, tuple[list[tuple[str, Field, float]], list[tuple[str, float]]]] = {}
 
     def create_item(self, kind: str, *children: Item, **fields: int) -> Item:
@@ -62,6 +65,8 @@ class ItemSampler:
         match field.domain:
             case "choice" | "index":
                 return 1 + int(random.random() * field.limit)
+            case "count" if self._is_bulk and random.random() < 0.5:
+                return field.limit - random.getrandbits(1)
             case "count":
                 return min(self._draw_count(field.limit), field.limit)
             case "offset":
@@ -98,7 +103,9 @@ class ItemSampler:
             [
                 (name, field, max(random.choice(_RATES), _COMMON_RATE * (field.weight >= _COMMON_WEIGHT)))
                 for name, field in fields.items()
-                if is_enabled(name, field.weight)
+                if is_enabled(
+                    name, field.weight * (_BULK_WEIGHT if self._is_bulk and field.domain == "count" else 1)
+                )
             ],
             [(name, random.choice(_RATES)) for name, weight in children.items() if is_enabled(name, weight)],
         )

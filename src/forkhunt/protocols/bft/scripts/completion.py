@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import Final
 
 from forkhunt.protocols.bft.scripts.chain import PRECOMMIT, PREVOTE, Block, Commit, Target
+from forkhunt.protocols.bft.scripts.grammar import Share
 from forkhunt.protocols.bft.scripts.voting import Voting
 
 # How many of the subject's last heights and votes can hold its mistake.
@@ -82,6 +83,25 @@ def _deliver_commits(
     for observer, commit in zip(observers, commits, strict=False):
         voting.catch_up(observer, height)
         voting.harness.deliver_messages((observer,), [voting.chain.encode_batch(height, [commit])])
+
+
+def split_round(voting: Voting, height: int, round_number: int, members: int) -> None:
+    """Give two groups a block each, and every vote for it. The bits of `members` select the subject's group.
+
+    This forks builds whose threshold is too low, or whose weights are stale.
+    """
+    voting.leader_hints.setdefault((height, round_number), False)
+    weights = voting.get_weights(height)
+    honest = [node for node in voting.order if weights[node] and node not in voting.byzantine]
+    first = [voting.subject, *(node for index, node in enumerate(honest) if members >> index % 16 & 1)]
+    groups = first, [node for node in honest if node not in first]
+    for slot, group in enumerate(groups):
+        block = voting.get_block(height, slot)
+        if nodes := voting.advance_nodes(group, height, round_number):
+            voting.harness.deliver_messages(nodes, voting.list_proposals(height, round_number, block))
+            for step in (PREVOTE, PRECOMMIT):
+                votes = voting.find_votes(Target(step, height, round_number, block.id), Share.ALL)
+                voting.deliver_votes(nodes, votes)
 
 
 def complete_fork(voting: Voting, observers: Sequence[int]) -> int:

@@ -6,7 +6,7 @@ from typing import Final
 from msgspec import structs
 
 from forkhunt.model.scripts import LOOP, Field, Item, Kind, Sampler
-from forkhunt.protocols.bft.scripts.chain import PRECOMMIT
+from forkhunt.protocols.bft.scripts.chain import PRECOMMIT, PREVOTE
 
 
 class Share(IntEnum):
@@ -87,7 +87,9 @@ ROUND_GRAMMAR: Final = {
         {"slot": _SLOT, "path": Field("choice", 2, 4), "share": Field("choice", max(Share), 0.3)},
         {"block": 3},
     ),
+    # Only lifting generates these two.
     "certify": Kind({"slot": _SLOT}),
+    "split": Kind({"members": Field("index", 1 << 16)}),
     "catch_up": Kind({"earlier": Field("count", 8, 3), "height": _RARE_OFFSET, "edit": _EDIT}, {"commit": 4}),
     "commit": Kind(
         {
@@ -107,6 +109,7 @@ ROUND_GRAMMAR: Final = {
             "disk": Field("choice", 3, 15),
             "output": Field("choice", 4, 8),
             "skip": Field("choice", 4, 15),
+            "is_sweeping": Field("choice", weight=0),
             "torn_length": Field("count", 300, 2),
         }
     ),
@@ -123,8 +126,10 @@ def _create_padded(sampler: Sampler, kind: str, **fields: int) -> Item:
     entries = [
         sampler.mutate_item(sampler.create_item("entries")) for _ in range(random.choice((0, 1, 1, 1, 2)))
     ]
-    share = random.choice((Share.COALITION, Share.COALITION, Share.BELOW_QUORUM))
-    return sampler.create_item(kind, *entries, share=share, **fields)
+    shares = (
+        (Share.NONE, *Share) if kind == "block" else (Share.COALITION, Share.COALITION, Share.BELOW_QUORUM)
+    )
+    return sampler.create_item(kind, *entries, share=random.choice(shares), **fields)
 
 
 def generate_round(sampler: Sampler, index: int) -> list[Item]:
@@ -164,6 +169,21 @@ def generate_round_change(sampler: Sampler) -> Item:
     )
 
 
+def create_step_crash(sampler: Sampler, **fields: int) -> Item:
+    """Return a crash within one of the next steps."""
+    random = sampler.random
+    output, skip = random.choice((1, 2, 3, 3, 4, 4)), random.choice((0, 0, 0, 1, 1, 2, 3))
+    return sampler.create_item("crash", output=output, skip=skip, disk=random.randrange(4), **fields)
+
+
+def generate_interrupted_round(sampler: Sampler, proposal: Item) -> list[Item]:
+    """Return a round that would decide `proposal`, with a crash while the node handles one of its steps."""
+    slot = proposal.fields.get("slot", 0)
+    operations = [proposal, _create_votes(sampler, PREVOTE, slot), _create_votes(sampler, PRECOMMIT, slot)]
+    operations.insert(sampler.random.choice((0, 1, 2, 2)), create_step_crash(sampler))
+    return [sampler.create_item("wait"), *operations]
+
+
 def _generate_decision(sampler: Sampler) -> list[Item]:
     random, create = sampler.random, sampler.create_item
     slot, draw = random.choice((0, 0, 1, 2)), random.random()
@@ -188,6 +208,8 @@ def _generate_height(sampler: Sampler) -> list[Item]:
 
 
 def _create_full_decision(sampler: Sampler) -> Item:
+    if sampler.random.random() < 0.12:
+        return sampler.create_item("decide", _create_padded(sampler, "block"))
     transactions = [sampler.create_item("transaction") for _ in range(sampler.random.choice(_BLOCK_SIZES))]
     return sampler.create_item("decide", sampler.create_item("block", *transactions))
 
@@ -241,6 +263,9 @@ def generate_operations(sampler: Sampler) -> list[Item]:
             operations += [sampler.create_item("wait"), sampler.create_item("proposal")]
             operations += map(_shift_height, generate_round(sampler, 0))
             operations += [sampler.create_item("decide")]
+        elif random.random() < 0.1:
+            operations += generate_interrupted_round(sampler, sampler.create_item("proposal"))
+            operations += generate_continuation(sampler)
         for _ in range(random.choice((1, 1, 1, 2))):
             operations += _generate_height(sampler)
             operations += _generate_decision(sampler)
@@ -265,8 +290,11 @@ def generate_loop_body(sampler: Sampler) -> list[Item]:
     """Return operations that add a height, a round, a restart or table entries each time."""
     random, create = sampler.random, sampler.create_item
     draw = random.random()
-    if draw < 0.2:
+    if draw < 0.12:
         body = [create("decide")]
+    elif draw < 0.22:
+        body = [create_step_crash(sampler, is_sweeping=1), _create_full_decision(sampler)]
+        body += [create("decide")] * random.randrange(3)
     elif draw < 0.55:
         body = [_create_full_decision(sampler)]
     elif draw < 0.65:

@@ -18,7 +18,7 @@ from forkhunt.protocols.bft.scripts.chain import (
     SentVote,
     Target,
 )
-from forkhunt.protocols.bft.scripts.completion import complete_fork
+from forkhunt.protocols.bft.scripts.completion import complete_fork, split_round
 from forkhunt.protocols.bft.scripts.entries import add_entries
 from forkhunt.protocols.bft.scripts.grammar import MAX_ROUND_COUNT, Share
 from forkhunt.protocols.bft.scripts.voting import MAX_ROUND_ATTEMPTS, Voting
@@ -27,6 +27,8 @@ LEADER_HINT, PREVOTE_HINT = "leader", "prevotes"
 _DISK_FAULTS: Final[tuple[DiskFault, ...]] = ("lose", "tear", "keep", "cache")
 # By the field "output" of a crash, less one. None is any message.
 _OUTPUT_TYPES: Final = (None, "finalize", "sync", "write")
+# A sweeping crash comes one output later each time. A prime meets every phase of a periodic snapshot.
+_SWEEP_PERIOD: Final = 7
 _TORN_FILE_COUNT: Final = 4
 # Values of the field "path" of a decision.
 _WITHOUT_PREVOTES, _BY_CATCH_UP = 1, 2
@@ -159,7 +161,10 @@ class RoundInterpreter(Interpreter):
     def _crash(self, item: Item) -> None:
         fields, at = item.fields, Match()
         if output := fields.get("output"):
-            at = Match(type=_OUTPUT_TYPES[output - 1], senders=self._receivers, skip=fields.get("skip", 0))
+            skip = fields.get("skip", 0)
+            if "is_sweeping" in fields:
+                skip = (skip + len(self._crash_heights)) % _SWEEP_PERIOD
+            at = Match(type=_OUTPUT_TYPES[output - 1], senders=self._receivers, skip=skip)
         disk, torn_writes = _DISK_FAULTS[fields.get("disk", 0)], tuple[TornWrite, ...]()
         if (length := fields.get("torn_length")) and disk != "cache":
             torn_writes = tuple(TornWrite(file, length) for file in range(_TORN_FILE_COUNT))
@@ -314,6 +319,9 @@ class RoundInterpreter(Interpreter):
         voting.collect_votes(Target(PRECOMMIT, height, round_number, block.id))
         voting.prefers_subject = False
 
+    def _split(self, item: Item) -> None:
+        split_round(self._voting, *self._leave_pause(), item.fields.get("members", 0))
+
     def _create_commit(self, item: Item, height: int) -> Commit:
         voting, fields = self._voting, item.fields
         current_height, current_round = self._get_position({})
@@ -376,6 +384,7 @@ _HANDLERS: Final[dict[str, Callable[[RoundInterpreter, Item], None]]] = {
     "next_round": RoundInterpreter._end_round,
     "decide": RoundInterpreter._decide,
     "certify": RoundInterpreter._certify,
+    "split": RoundInterpreter._split,
     "catch_up": RoundInterpreter._catch_up,
     "submit": RoundInterpreter._submit,
     "status": RoundInterpreter._send_status,

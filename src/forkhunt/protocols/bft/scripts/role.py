@@ -11,16 +11,14 @@ from forkhunt.model.protocol import Wire
 from forkhunt.model.scenario import SCENARIO_VERSION, Nodes, Scenario
 from forkhunt.model.scripts import Cast, Harness, Interpreter, Item, Sampler, Script, Scripting
 from forkhunt.protocols.bft.scripts import grammar
+from forkhunt.protocols.bft.scripts.adaptation import adapt_script
 from forkhunt.protocols.bft.scripts.chain import Chain
-from forkhunt.protocols.bft.scripts.entries import COALITION_SIGNERS
 from forkhunt.protocols.bft.scripts.interpreter import LEADER_HINT, RoundInterpreter
-from forkhunt.protocols.bft.scripts.layouts import Layout, Roles, assign_roles, choose_coalition
+from forkhunt.protocols.bft.scripts.layouts import Roles, assign_roles, choose_coalition
 from forkhunt.protocols.bft.scripts.voting import Voting
 
 # A search for a proposer seed meets about this many choices of one node in three.
 _MAX_LEADER_HINTS: Final = 8
-_MINIMAL_LAYOUTS: Final = (Layout.SMALL_SUBJECT, Layout.PIVOTAL_HELPER)
-_LAYOUTS: Final = (*Layout, Layout.DRAWN, Layout.SMALL_SUBJECT, Layout.PIVOTAL_SUBJECT)
 
 # The height, the round, and the nodes of which one should propose.
 LeaderChoice = tuple[int, int, Nodes]
@@ -29,19 +27,6 @@ LeaderChoice = tuple[int, int, Nodes]
 @lru_cache(maxsize=256)
 def _get_roles(fields: tuple[tuple[str, int], ...]) -> Roles:
     return assign_roles(dict(fields))
-
-
-def _set_fields(item: Item, **fields: int) -> Item:
-    return structs.replace(
-        item, fields={name: value for name, value in (item.fields | fields).items() if value}
-    )
-
-
-def _use_coalition(item: Item) -> Item:
-    """Let the coalition sign the extra entries that honest nodes never would."""
-    if item.kind == "entries":
-        return _set_fields(item, signers=COALITION_SIGNERS)
-    return structs.replace(item, children=tuple(map(_use_coalition, item.children)))
 
 
 class RoundScripting(Scripting, Wire):
@@ -70,49 +55,7 @@ class RoundScripting(Scripting, Wire):
         return grammar.generate_loop_body(sampler)
 
     def adapt_script(self, sampler: Sampler, script: Script, *, is_minimal_stake: bool) -> Script:
-        random, setup, operations = sampler.random, script.setup, list(script.operations)
-        if is_minimal_stake or "layout" not in setup.fields or random.random() < 0.4:
-            setup = _set_fields(
-                setup, layout=random.choice(_MINIMAL_LAYOUTS if is_minimal_stake else _LAYOUTS)
-            )
-        for name in ("role_seed", "seed"):
-            if random.random() < (0.8 if setup.fields.get("layout") == Layout.SMALL_TOTAL else 0.25):
-                setup = _set_fields(setup, **{name: random.getrandbits(30)})
-        if random.random() < 0.2:
-            operations = [_use_coalition(operation) for operation in operations]
-        draw = random.random()
-        if draw < 0.5:
-            # Other nodes follow the subject's votes, and it does not learn that they did.
-            rate = random.choice((0.3, 0.6, 1.0))
-            for index, operation in reversed(list(enumerate(operations))):
-                is_current = (
-                    operation.kind in ("proposal", "votes")
-                    and not {"height", "round", "is_nil"} & operation.fields.keys()
-                )
-                is_followed = any(each.kind == "certify" for each in operations[index + 1 : index + 2])
-                if is_current and not is_followed and random.random() < rate:
-                    operations.insert(
-                        index + 1, _set_fields(Item("certify"), slot=operation.fields.get("slot", 0))
-                    )
-        elif draw < 0.65:
-            index = random.choice((len(operations), random.randint(0, len(operations))))
-            operations[index:index] = [
-                grammar.generate_round_change(sampler),
-                *grammar.generate_round(sampler, 1),
-            ]
-        elif draw < 0.75:
-            index = random.randint(0, len(operations))
-            operations[index:index] = random.choice(
-                ([Item("wait")], [Item("decide")], grammar.generate_round(sampler, 0))
-            )
-        # A script that was found with the subject as the proposer seldom needs that.
-        keeps_subject, keeps_hints = random.random() < 0.3, random.random() < 0.9
-        hints = tuple(
-            hint if keeps_subject else structs.replace(hint, fields=hint.fields | {"is_subject": 0})
-            for hint in script.hints
-            if keeps_hints
-        )
-        return Script(setup, tuple(operations), hints)
+        return adapt_script(sampler, script, is_minimal_stake=is_minimal_stake)
 
     def create_cast(self, script: Script, *, is_within_budget: bool) -> Cast:
         roles = _get_roles(tuple(script.setup.fields.items()))

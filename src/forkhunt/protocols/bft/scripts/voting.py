@@ -314,7 +314,7 @@ class Voting:
             return
         if block_id:
             self.harness.deliver_messages(
-                nodes, self._list_proposals(height, round_number, self.blocks[block_id])
+                nodes, self.list_proposals(height, round_number, self.blocks[block_id])
             )
         elif idle := self._list_silent(nodes, PREVOTE, height, round_number):
             self.harness.wait_for_timer(idle, self.chain.round_timers)
@@ -330,7 +330,7 @@ class Voting:
         voted = {signer for signer, _ in self.sent_votes.get((step, height, round_number), ())}
         return [node for node in nodes if node not in voted]
 
-    def _list_proposals(self, height: int, round_number: int, block: Block) -> list[bytes]:
+    def list_proposals(self, height: int, round_number: int, block: Block) -> list[bytes]:
         """Return the proposals of `block` in that round: the script's own, then the best justified one."""
         proposer = self.get_proposer(height, round_number)
         if proposer not in self.byzantine:

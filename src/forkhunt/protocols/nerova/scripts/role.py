@@ -16,12 +16,15 @@ from forkhunt.protocols.nerova.scripts.transactions import ADDRESS_COUNT, TRANSA
 from forkhunt.protocols.nerova.wire.ledger_codec import MAX_GENESIS_ACCOUNTS
 
 _ACCOUNT_COUNT: Final = 4
+# With a reward, every mistake in a parent's certificate shows. A prime leaves remainders.
+_BLOCK_REWARD: Final = 10_007
 _SETUP: Final = Kind(
     STAKE_FIELDS
     | {
         "seed": Field("index", 1 << 30, 0),
         "chain_id": Field("integer", weight=0.5),
-        "reward": Field("integer", weight=6),
+        "reward": Field("integer", weight=4),
+        "has_no_reward": Field("choice", weight=2),
         "max_validators": Field("count", MAX_NODES, 3),
         "address_style": Field("choice", len(ADDRESS_STYLES) - 1, 4),
         "node_balance": Field("integer", weight=2),
@@ -78,7 +81,7 @@ class NerovaScripting(RoundScripting):
             chain_id=fields.get("chain_id", 0),
             proposer_seed=fields.get("seed", 0),
             proposers=tuple(ProposerChoice(*leader) for leader in leaders),
-            block_reward=fields.get("reward", 0),
+            block_reward=fields.get("reward", _BLOCK_REWARD) * ("has_no_reward" not in fields),
             max_validators=fields.get("max_validators", MAX_NODES),
             address_style=ADDRESS_STYLES[fields.get("address_style", 0)],
             node_balance=fields.get(

@@ -29,7 +29,7 @@ ADDRESS_COUNT: Final = 3 * _GROUP_SIZE
 _STEP_KINDS: Final[tuple[StepKind, ...]] = ("transfer", "bond", "unbond", "close")
 # Values of the field "series": each repetition takes the next new address, node or created account.
 _NEW_SERIES, _NODE_SERIES, _CREATED_SERIES = 1, 2, 3
-_SERIES: Final = Field("choice", 3, 6)
+_SERIES: Final = Field("choice", 3, 10)
 _DEFAULT_STEP: Final = Item("step")
 _MAX_TRANSACTION_COUNT: Final = 300
 
