@@ -39,7 +39,7 @@ class Trial(NamedTuple):
 
 def run_scripts_alone(engine: LocalEngine, request: ExploreRequest) -> ExploreResult:
     builder = UnitResultBuilder(engine.simulator, request.known)
-    stages = create_script_stages(request, builder)
+    stages = create_script_stages(request, builder, engine.repairer.repair_builds)
     while builder.compute_cost() < request.event_budget and not builder.candidates:
         stages.run_iteration()
     engine.stage_cpu_seconds = stages.cpu_seconds

@@ -31,11 +31,11 @@ def item(kind, *children, **fields):
 
 
 class Stages:
-    def __init__(self, simulator, seed=1, corpus=()):
+    def __init__(self, simulator, seed=1, corpus=(), repaired=None):
         self.simulator, self.builder = simulator, UnitResultBuilder(simulator, ())
         self.store = LeadStore(simulator.digests, simulator.protocol.script_grammar, corpus)
-        self.single_node = SingleNodeStage(Random(seed), self.builder, self.store)
-        self.lifting = LiftingStage(Random(seed), self.builder, self.store)
+        self.single_node = SingleNodeStage(Random(seed), self.builder, self.store, repaired)
+        self.lifting = LiftingStage(Random(seed), self.builder, self.store, repaired)
 
     def run_until(self, stage, is_done, cost_limit):
         while not is_done() and stage.executor.cost < cost_limit:
@@ -52,6 +52,10 @@ class Stages:
                 break
             self.run_until(self.single_node, lambda: False, cost_limit)
         return self.builder.new_hits[0].scenario
+
+
+def is_explained(store, difference, features, *, needs_depth):
+    return any(store.list_explanations(difference, features, needs_depth=needs_depth))
 
 
 def generate_scripts(protocol, count):
@@ -193,24 +197,43 @@ def test_known_lead_is_seldom_minimized_again(build_clients, load_engine):
     assert later.single_node.executor.execution_count < 4 * first.single_node.executor.execution_count
 
 
+def test_search_goes_on_past_a_known_cause_of_the_same_build(build_clients, load_engine):
+    engine = load_engine(build_clients(["expiry-signed", "transaction-trailing-bytes"]))
+    frequent = item("decide", item("block", item("transaction", expiry=1 << 63)))
+    first = Stages(engine.simulator)
+    first.add_script(frequent)
+    first.lift_leads()
+    repaired = engine.repairer.repair_builds([engine.analyze(first.builder.candidates[0], ()).cause])
+
+    faults = [item("transaction", fault=fault) for fault in range(1, 30)]
+    later = Stages(engine.simulator, corpus=first.store.new_entries, repaired=repaired)
+    later.add_script(frequent, item("decide", item("block", *faults)))
+    *_, lead = later.store.leads.values()
+    assert "transaction.fault" in lead.features
+    assert not any(feature.startswith("transaction.expiry") for feature in lead.features)
+    assert later.lift_leads().rules[0].transaction.fault
+    assert engine.repairer.repair_builds(()) is None
+
+
 def test_leads_and_attempts_pass_through_the_corpus_of_equal_builds():
     lead = Lead(Difference("vote", {"c": "symptom"}), ("crash x1",), Script(item("setup"), (item("crash"),)))
     store = LeadStore({"c": "1"}, "grammar", ())
     assert store.add_lead(lead)
     assert not store.add_lead(lead)
     store.add_attempts(key := next(iter(store.leads)), 1)
-    assert not store.is_explained(lead.difference, frozenset(lead.features), needs_depth=False)
+    assert not is_explained(store, lead.difference, frozenset(lead.features), needs_depth=False)
     store.add_attempts(key, 2, has_forked=True)
     later = LeadStore({"c": "1"}, "grammar", store.new_entries)
     assert (list(later.leads.values()), list(later.attempt_counts.values())) == ([lead], [3])
-    assert later.is_explained(lead.difference, frozenset({"crash x1", "wait x1"}), needs_depth=False)
-    assert not later.is_explained(lead.difference, frozenset({"wait x1"}), needs_depth=False)
-    assert not later.is_explained(
+    assert is_explained(later, lead.difference, frozenset({"crash x1", "wait x1"}), needs_depth=False)
+    assert not is_explained(later, lead.difference, frozenset({"wait x1"}), needs_depth=False)
+    assert not is_explained(
+        later,
         structs.replace(lead.difference, symptoms={"go": "symptom"}),
         frozenset(lead.features),
         needs_depth=False,
     )
-    assert not later.is_explained(lead.difference, frozenset(lead.features), needs_depth=True)
+    assert not is_explained(later, lead.difference, frozenset(lead.features), needs_depth=True)
     assert not LeadStore({"c": "2"}, "grammar", store.new_entries).leads
     assert not LeadStore({"c": "1"}, "another grammar", store.new_entries).leads
 

@@ -5,6 +5,7 @@ from typing import Final
 
 from msgspec import structs
 
+from forkhunt.engine.repairs import Repairer
 from forkhunt.explain.replay import format_fix_reasons
 from forkhunt.explain.wording import add_report_message, add_summary, format_nondeterminism
 from forkhunt.files.plugins import load_protocol
@@ -38,6 +39,7 @@ class LocalEngine:
         self.simulator = simulator
         # A search stage that has its own probed runtimes calls `coverage.add_runtime`.
         self.coverage = CoverageCollector(simulator)
+        self.repairer = Repairer(simulator)
         self.stage_cpu_seconds: dict[str, float] = {}
 
     def explore(self, request: work.ExploreRequest) -> work.ExploreResult:
@@ -53,7 +55,7 @@ class LocalEngine:
         builder = UnitResultBuilder(simulator, request.known, request.known_reports)
         stage = ClusterStage(request, builder)
         stages = {stage: 1.0, **create_assisting_stages(request, builder, stage)}
-        if scripts := create_script_stages(request, builder):
+        if scripts := create_script_stages(request, builder, self.repairer.repair_builds):
             add_script_stages(stages, scripts)
         spent_share = run_stages(stages, request, builder)
         self.stage_cpu_seconds = scripts.cpu_seconds if scripts else {}

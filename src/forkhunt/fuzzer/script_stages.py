@@ -1,7 +1,7 @@
 """The single-node and lifting stages, which share their part of a work unit by the leads that wait."""
 
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Mapping
 from random import Random
 from typing import Final
 
@@ -13,17 +13,24 @@ from forkhunt.fuzzer.single_node.execution import get_scripting
 from forkhunt.fuzzer.single_node.leads import LeadStore
 from forkhunt.fuzzer.single_node.stage import SingleNodeStage
 from forkhunt.model.behavior import Deviation
+from forkhunt.model.finding import Cause
 from forkhunt.model.scripts import Scripting
 from forkhunt.model.work import ExploreRequest
+from forkhunt.runtimes.interface import Runtime
 
 # Relative to the clusters of the campaign's sizes, which must keep half of the CPU. Costs only estimate CPU
 # time, so the two sum to less than 1.
 _SCRIPT_RATIO, _SMALL_CLUSTER_RATIO = 0.6, 0.25
 # Lifting gets this part while new leads wait, and half as much at this backlog.
-_MAX_LIFTING_PART: Final = 0.7
+_MAX_LIFTING_PART: Final = 0.55
 _HALF_BACKLOG: Final = 0.3
 # One iteration would take most of a shorter unit.
 _MIN_EVENT_BUDGET: Final = 200_000
+# An intervention can be wrong in states that triage did not try, so some units do without.
+_REPAIR_PROBABILITY: Final = 0.9
+
+# Returns the builds with those of the causes switched off that can be, or None if none can.
+RepairFunction = Callable[[Iterable[Cause]], Mapping[str, Runtime] | None]
 
 
 class ScriptStages:
@@ -31,11 +38,18 @@ class ScriptStages:
 
     is_small = True
 
-    def __init__(self, request: ExploreRequest, counter: RunCounter, scripting: Scripting) -> None:
+    def __init__(
+        self,
+        request: ExploreRequest,
+        counter: RunCounter,
+        scripting: Scripting,
+        repair_builds: RepairFunction,
+    ) -> None:
         random, self._counter = Random(f"scripts {request.seed}"), counter
         self.store = LeadStore(counter.simulator.digests, scripting.script_grammar, request.corpus)
-        self._single_node = SingleNodeStage(random, counter, self.store)
-        self._lifting = LiftingStage(random, counter, self.store)
+        repaired = repair_builds(request.known) if random.random() < _REPAIR_PROBABILITY else None
+        self._single_node = SingleNodeStage(random, counter, self.store, repaired)
+        self._lifting = LiftingStage(random, counter, self.store, repaired)
         self.cpu_seconds = dict.fromkeys((self._single_node.name, self._lifting.name), 0.0)
         # Lifting earns its part of what both stages spend. Without a debt, every unit would start with it.
         self._lifting_credit = -random.random() * ATTEMPT_COST
@@ -55,11 +69,13 @@ class ScriptStages:
         self._lifting_credit += (part - (stage is self._lifting)) * (self._counter.compute_cost() - cost)
 
 
-def create_script_stages(request: ExploreRequest, counter: RunCounter) -> ScriptStages | None:
+def create_script_stages(
+    request: ExploreRequest, counter: RunCounter, repair_builds: RepairFunction
+) -> ScriptStages | None:
     """Return the stages, if the strategy, the plug-in and the builds allow them."""
     is_allowed = request.options.strategy == "guided" and request.event_budget >= _MIN_EVENT_BUDGET
     scripting = get_scripting(counter.simulator) if is_allowed and tuning.USES_SCRIPTS else None
-    return ScriptStages(request, counter, scripting) if scripting else None
+    return ScriptStages(request, counter, scripting, repair_builds) if scripting else None
 
 
 def add_script_stages(weights: dict[Stage, float], scripts: ScriptStages) -> None:

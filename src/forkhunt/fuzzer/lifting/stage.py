@@ -2,20 +2,18 @@
 
 from collections import Counter
 from collections.abc import Iterable
-from random import Random
 from typing import Final, NamedTuple
 
 from msgspec import structs
 
 from forkhunt.fuzzer.lifting.stake_share import compute_stake_share
-from forkhunt.fuzzer.run_counter import RunCounter
 from forkhunt.fuzzer.single_node.comparison import Difference
-from forkhunt.fuzzer.single_node.dictionary import load_dictionary
-from forkhunt.fuzzer.single_node.execution import Executor, Placement, add_scripted_run, export_scenario
+from forkhunt.fuzzer.single_node.execution import Placement, add_scripted_run, export_scenario
 from forkhunt.fuzzer.single_node.harness import ScriptHarness
-from forkhunt.fuzzer.single_node.leads import MAX_ATTEMPT_COUNT, Lead, LeadStore
+from forkhunt.fuzzer.single_node.leads import MAX_ATTEMPT_COUNT, Lead
 from forkhunt.fuzzer.single_node.minimization import minimize_script
-from forkhunt.fuzzer.single_node.sampling import ItemSampler, mutate_items
+from forkhunt.fuzzer.single_node.sampling import mutate_items
+from forkhunt.fuzzer.single_node.script_stage import ScriptStage
 from forkhunt.model.behavior import Deviation
 from forkhunt.model.identity import encode_behavior
 from forkhunt.model.scenario import Scenario
@@ -47,19 +45,12 @@ class _Trial(NamedTuple):
     score: int
 
 
-class LiftingStage:
-    """It adds forks to `counter`, and its attempts to `store`."""
+class LiftingStage(ScriptStage):
+    """It adds forks to the counter, and its attempts to the store."""
 
     name = "lift"
-
-    def __init__(self, random: Random, counter: RunCounter, store: LeadStore) -> None:
-        self._random, self._counter, self._store = random, counter, store
-        self._names = counter.simulator.client_names
-        self.executor = Executor(counter.simulator.protocol, counter.simulator.runtimes)
-        self._scripting = self.executor.scripting
-        dictionary = load_dictionary(tuple(counter.simulator.builds.values()))
-        self._sampler = ItemSampler(random, self._scripting.script_grammar, dictionary, store.needed_options)
-        self._priorities: tuple[int, dict[int, float]] = -1, {}
+    # The priorities by key, and the number of the store's new entries for which they hold.
+    _priorities: tuple[int, dict[int, float]] = -1, {}
 
     def add_deviations(self, deviations: Iterable[Deviation]) -> None:
         """Make a lead of each node's first deviation in a cluster run."""
@@ -79,7 +70,7 @@ class LiftingStage:
         key = self._random.choices([None, *priorities], [_UNDIRECTED_PRIORITY, *priorities.values()])[0]
         if key is None:
             self._search_fork(Lead(Difference("vote", dict.fromkeys(self._names, ""))))
-        else:
+        elif self._is_lead_open(key):
             lead = self._store.leads[key]
             is_transplanted = not self._store.attempt_counts[key] and lead.difference.kind == "execution"
             attempt_count = (is_transplanted and self._transplant_lead(lead)) or self._search_fork(lead)
@@ -98,6 +89,7 @@ class LiftingStage:
                     key: priority / (1 + count) ** 2 / symptom_counts[symptoms[key]] ** 0.5
                     for key, count in store.attempt_counts.items()
                     if count < MAX_ATTEMPT_COUNT
+                    and key not in store.retired_keys
                     and (priority := _KIND_PRIORITIES.get(store.leads[key].difference.kind, 1.0))
                 },
             )
@@ -206,7 +198,7 @@ class LiftingStage:
                 best = other
             return is_better
 
-        grammar, placement = self._scripting.script_grammar, trial.placement
+        grammar, placement = self._grammar, trial.placement
         minimize_script(grammar, best.script, lambda script: try_script(script, placement))
         minimal, placement = best.script, placement._replace(helper=placement.reference)
         for _ in range(_STAKE_VARIANT_COUNT * (measure_share(best) > _MINIMAL_STAKE_SHARE)):

@@ -1,7 +1,7 @@
 """Leads: minimized differences, and the lifting spent on each. Work units share them through the corpus."""
 
 import hashlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from functools import lru_cache
 from typing import Final
 
@@ -27,6 +27,8 @@ class Lead(Record):
     features: tuple[str, ...] = ()
     script: Script | None = None
     cost: int = 0
+    # The build whose timers drove `script`.
+    primary: str = ""
 
 
 class _StoredLead(Record):
@@ -56,7 +58,10 @@ def _decode_lead(data: bytes, scope: bytes) -> tuple[int, Lead] | None:
 
 
 class LeadStore:
-    """`leads` and `attempt_counts` are by key. Feature `key + N` records attempt N, and `key - 1` a fork."""
+    """`leads` and `attempt_counts` are by key. A lead is retired once a known cause is shown to explain it.
+
+    The feature `key + N` records attempt N, `key - 1` a fork, and `key - 2` the retirement.
+    """
 
     def __init__(self, digests: Mapping[str, str], grammar: object, corpus: Iterable[CorpusEntry]) -> None:
         self._scope = hashlib.sha256(repr((sorted(digests.items()), grammar)).encode()).digest()[:8]
@@ -67,6 +72,7 @@ class LeadStore:
         self.needed_options: set[str] = set()
         self._feature_sets: dict[tuple[str, str], dict[int, frozenset[str]]] = {}
         self._lifted_keys: set[int] = set()
+        self.retired_keys: set[int] = set()
         entries = [entry for entry in corpus if entry.lead is not None]
         features = {feature for entry in entries for feature in entry.features}
         for entry in entries:
@@ -74,17 +80,18 @@ class LeadStore:
                 key, lead = decoded
                 self._register_lead(key, lead)
                 self._lifted_keys |= {key} if key - 1 in features else set()
+                self.retired_keys |= {key} if key - 2 in features else set()
                 while key + self.attempt_counts[key] + 1 in features:
                     self.attempt_counts[key] += 1
 
-    def add_lead(self, lead: Lead) -> bool:
-        """Keep `lead`, unless one with its symptoms and features is known. Return whether it is new."""
+    def add_lead(self, lead: Lead) -> int | None:
+        """Keep `lead`, unless one with its symptoms and features is known. Return its key if it is new."""
         if (key := _compute_key(self._scope, lead)) in self.leads:
-            return False
+            return None
         self._register_lead(key, lead)
         stored = _StoredLead(self._scope, msgspec.Raw(msgspec.msgpack.encode(lead)))
         self.new_entries.append(CorpusEntry(b"", (key,), msgspec.msgpack.encode(stored)))
-        return True
+        return key
 
     def add_attempts(self, key: int, count: int, *, has_forked: bool = False) -> None:
         """Record `count` more attempts to lift a lead."""
@@ -96,24 +103,37 @@ class LeadStore:
         if start < end:
             self.new_entries.append(CorpusEntry(b"", tuple(range(key + start + 1, key + end + 1)), b""))
 
-    def count_leads(self, difference: Difference) -> int:
-        """Return how many scripts are known for a symptom of `difference`."""
-        return max(len(self._feature_sets.get(pair, ())) for pair in difference.symptoms.items())
+    def retire_lead(self, key: int) -> None:
+        """Record that a lead shows no difference once the known causes are switched off."""
+        if key not in self.retired_keys:
+            self.retired_keys.add(key)
+            self.new_entries.append(CorpusEntry(b"", (key - 2,), b""))
 
-    def is_explained(self, difference: Difference, features: frozenset[str], *, needs_depth: bool) -> bool:
-        """Test whether a script with `features` has all that a known lead with this symptom needs.
+    def count_leads(self, difference: Difference) -> int:
+        """Return how many scripts, other than retired ones, are known for a symptom of `difference`."""
+        return max(
+            len(self._feature_sets.get(pair, {}).keys() - self.retired_keys)
+            for pair in difference.symptoms.items()
+        )
+
+    def list_explanations(
+        self, difference: Difference, features: frozenset[str], *, needs_depth: bool
+    ) -> Iterator[int]:
+        """Yield the key of each lead with this symptom that needs no more than a script's `features`.
 
         A lead without a loop does not explain a script that `needs_depth`. Nor does one that failed to
         lift, since many scripts exceed the fault budget, until the symptom has many leads.
         """
         has_many_leads = self.count_leads(difference) >= _MAX_UNLIFTED_COUNT
-        return any(
-            needed <= features
-            and (not needs_depth or LOOP_FEATURE in needed)
-            and (has_many_leads or key in self._lifted_keys or not self.attempt_counts[key])
-            for pair in difference.symptoms.items()
-            for key, needed in self._feature_sets.get(pair, {}).items()
-        )
+        for pair in difference.symptoms.items():
+            for key, needed in self._feature_sets.get(pair, {}).items():
+                is_failed = self.attempt_counts[key] and key not in self._lifted_keys
+                if (
+                    needed <= features
+                    and (not needs_depth or LOOP_FEATURE in needed)
+                    and (has_many_leads or not is_failed)
+                ):
+                    yield key
 
     def _register_lead(self, key: int, lead: Lead) -> None:
         self.leads[key], self.attempt_counts[key] = lead, 0

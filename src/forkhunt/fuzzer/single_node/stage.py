@@ -1,18 +1,18 @@
 """The single-node stage: generates scripts, and turns the differences that they show into leads."""
 
+from collections import Counter
 from collections.abc import Callable, Sequence
-from random import Random
+from functools import cached_property
 from typing import Final
 
 from msgspec import structs
 
-from forkhunt.fuzzer.run_counter import RunCounter
 from forkhunt.fuzzer.single_node.comparison import Difference
-from forkhunt.fuzzer.single_node.dictionary import load_dictionary
 from forkhunt.fuzzer.single_node.execution import Checkpoint, Executor, add_scripted_run, export_scenario
-from forkhunt.fuzzer.single_node.leads import Lead, LeadStore
+from forkhunt.fuzzer.single_node.leads import MAX_ATTEMPT_COUNT, Lead
 from forkhunt.fuzzer.single_node.minimization import describe_script, minimize_script
-from forkhunt.fuzzer.single_node.sampling import ItemSampler, mutate_items
+from forkhunt.fuzzer.single_node.sampling import mutate_items
+from forkhunt.fuzzer.single_node.script_stage import ScriptStage
 from forkhunt.model.scripts import LOOP, Item, Script
 from forkhunt.observers.deviations import run_with_shadows
 
@@ -41,22 +41,18 @@ def _shorten_loop(item: Item) -> Item:
     return structs.replace(item, fields={"count": _SHORT_LOOP_COUNT}) if is_long else item
 
 
-class SingleNodeStage:
-    """It adds reports to `counter`, and leads to `store`."""
+class SingleNodeStage(ScriptStage):
+    """It adds reports to the counter, and leads to the store."""
 
     name = "single_node"
 
-    def __init__(self, random: Random, counter: RunCounter, store: LeadStore) -> None:
-        self._random, self._counter, self._store = random, counter, store
-        self.executor = Executor(counter.simulator.protocol, counter.simulator.runtimes)
-        self._scripting, self._grammar = self.executor.scripting, self.executor.scripting.script_grammar
-        dictionary = load_dictionary(tuple(counter.simulator.builds.values()))
-        self._sampler = ItemSampler(random, self._grammar, dictionary, store.needed_options)
-        self._paid_costs = dict.fromkeys(("explained", "minor"), 0)
+    @cached_property
+    def _paid_costs(self) -> Counter[str]:
+        return Counter()
 
     def run_iteration(self) -> None:
         """Execute a batch of short scripts, or one deep state and its continuations."""
-        cost, names = self.executor.cost, self._counter.simulator.client_names
+        cost, names = self.executor.cost, self._names
         self._sampler.reset_swarm()
         origin = self.executor.create_origin(
             self._scripting.generate_setup(self._sampler), self._random.sample(names, len(names))
@@ -156,7 +152,8 @@ class SingleNodeStage:
             if any(map(difference.is_like, harness.differences)):
                 script, cost, needs_depth = short, harness.cost, False
         features = describe_script(self._grammar, script)
-        if self._store.is_explained(difference, features, needs_depth=needs_depth):
+        keys = self._store.list_explanations(difference, features, needs_depth=needs_depth)
+        if any(not self._is_repaired or self._is_lead_open(key) for key in keys):
             estimate = _MINIMIZATION_RUN_COUNT * cost
             self._spend_share(
                 "explained", _EXPLAINED_SHARE, estimate, lambda: self._add_lead(script, clients, difference)
@@ -185,20 +182,29 @@ class SingleNodeStage:
         )
         found = find_difference(script) or difference
         # The other builds tell which of the two is alone.
-        names = [*compared, *(name for name in self._counter.simulator.client_names if name not in compared)]
+        names = [*compared, *(name for name in self._names if name not in compared)]
         harness = executor.compare_builds(script, names)
         found = next(filter(found.is_like, harness.differences), found)
         script = structs.replace(script, hints=harness.interpreter.list_hints())
-        lead = Lead(found, tuple(sorted(describe_script(self._grammar, script))), script, harness.cost)
+        lead = Lead(
+            found, tuple(sorted(describe_script(self._grammar, script))), script, harness.cost, names[0]
+        )
         is_reportable = found.kind == "failure" or (
             found.kind in ("vote", "decision") and found.is_comparable
         )
-        if (
-            self._store.add_lead(lead)
-            and is_reportable
-            and self._store.count_leads(found) <= _MAX_REPORTED_LEADS
-        ):
+        if (key := self._store.add_lead(lead)) is None:
+            return
+        if self._is_repaired and not self._is_genuine(script, names, found):
+            # An intervention caused it. The lead then only explains later differences.
+            self._store.add_attempts(key, MAX_ATTEMPT_COUNT, has_forked=True)
+        elif is_reportable and self._store.count_leads(found) <= _MAX_REPORTED_LEADS:
             self._report_difference(script, next(iter(found.symptoms)))
+
+    def _is_genuine(self, script: Script, clients: Sequence[str], difference: Difference) -> bool:
+        executor = Executor(self.executor.protocol, self._counter.simulator.runtimes)
+        differences = executor.compare_builds(script, clients).differences
+        self.executor.cost += executor.cost
+        return any(not difference.symptoms.keys().isdisjoint(each.symptoms) for each in differences)
 
     def _report_difference(self, script: Script, suspect: str) -> None:
         """Repeat the execution in the simulator, where shadows confirm it and make it a report."""
