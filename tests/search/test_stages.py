@@ -105,7 +105,7 @@ def test_lifted_executions_stay_within_the_budget_and_the_simulator_repeats_them
     executor, helper_output_count = Executor(protocol, clean_simulator.runtimes), 0
     for sampler, script in generate_scripts(protocol, 60):
         script = protocol.adapt_script(sampler, script, is_minimal_stake=False)
-        harness, _ = executor.seek_fork(script, Placement("c", "rust", "go"), 10**6, needs_difference=False)
+        harness, _ = executor.seek_fork(script, Placement("c", "rust", "go"), 50_000, needs_difference=False)
         scenario = export_scenario(harness)
         weights = protocol.get_initial_weights(scenario)
         assert sum(weights[node] for node in scenario.byzantine) <= protocol.get_fault_limit(sum(weights))

@@ -94,6 +94,8 @@ class Run:
         # Only in a traced run. By (sender, message): a bit for each node to which a rule has injected it.
         self.injection_targets: dict[tuple[int, bytes], int] = {}
         self._adversary: Adversary | None = None
+        # It searches each record once, however many raw messages are checked against it.
+        self._raw_history = MessageHistory(memory)
 
     def start(self, shadows: Mapping[int, Sequence[str]]) -> None:
         """Reset the kernel to time 0, and start every instance. `shadows` is as in `Simulator.run`."""
@@ -265,7 +267,7 @@ class Run:
             data = whole[: self.memory["message_size"]]
             # The adversary has checked its own messages, but not their prefixes.
             is_unchecked = isinstance(rule, Corrupt | Inject) or len(data) < len(whole)
-            history = MessageHistory(self.memory)
+            history = self._raw_history
             if not (is_unchecked and self.protocol.has_forged_signature(self.scenario, history, data)):
                 entries.inject_message(self.memory.states, row_index, sender, get_address(data), len(data))
                 if self.memory["is_single_stepping"]:

@@ -10,7 +10,7 @@ from forkhunt.fuzzer.run_counter import RunCounter
 from forkhunt.fuzzer.single_node.harness import Delivery, ExecutionEndedError, ScriptHarness
 from forkhunt.model.finding import Cause
 from forkhunt.model.protocol import Protocol
-from forkhunt.model.scenario import MAX_RULES, Drop, Inject, Match, Network, Rule, Scenario
+from forkhunt.model.scenario import Drop, Inject, Match, Network, Rule, Scenario
 from forkhunt.model.scripts import LOOP, Cast, Item, Script, Scripting
 from forkhunt.runtimes.interface import Runtime
 from forkhunt.simulator.result import RunResult
@@ -23,6 +23,8 @@ _PROBE_COUNT: Final = 4
 _EXECUTION_COST: Final = 40
 _CAST_COST: Final = 120
 _OPERATION_COST: Final = 8
+# A finding is replayed hundreds of times, and each injected message takes about 30 microseconds.
+_MAX_RULE_COUNT: Final = 12_000
 _NETWORK: Final = Network(latency_ms=1, jitter_ms=0, batch_ms=1)
 # Keeps the nodes isolated while the last inputs take effect.
 _ISOLATION_MARGIN_MS: Final = 10
@@ -181,7 +183,7 @@ def export_scenario(harness: ScriptHarness, clients: Sequence[str] = ()) -> Scen
             ]
         else:
             rules.append(action)
-    if len(rules) > MAX_RULES:
+    if len(rules) > _MAX_RULE_COUNT:
         return None
     scenario = harness.cast.scenario
     return structs.replace(
