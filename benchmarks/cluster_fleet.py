@@ -156,7 +156,10 @@ def run_benchmark(directory: Path, arguments: argparse.Namespace) -> None:
             else:
                 time.sleep(10)
         first_starts = {part.agent: part.start for part in reversed(read_parts(directory))}
-        print(f"every agent has its builds after {max(first_starts.values()) - started_at:.1f} s")
+        print(f"every agent searches after {max(first_starts.values()) - started_at:.1f} s")
+        last_download_at = max(path.stat().st_mtime for path in directory.glob("agents/*/builds"))
+        download_s = last_download_at - time.time() + time.monotonic() - started_at
+        print(f"every agent has its builds after {download_s:.1f} s")
         time.sleep(arguments.seconds / 4)
         measure_steady_state(local, campaign, arguments)
         print(f"first verdict after a fault: {measure_failover(local, client, campaign)}")

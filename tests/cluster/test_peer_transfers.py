@@ -8,7 +8,7 @@ from contextlib import AsyncExitStack
 import msgspec
 import pytest
 from aiohttp import web
-from cluster_harness import TIMEOUT_S, ThreadCluster, create_spec
+from cluster_harness import TIMEOUT_S, ThreadCluster, create_spec, wait_until
 
 from forkhunt.cluster.admin.campaigns import create_build_set
 from forkhunt.cluster.config import Address, Cluster
@@ -194,3 +194,12 @@ def test_saved_build_is_not_uploaded_again(cluster, monkeypatch, tmp_path):
         (cluster.directory / f"storage-{index}/builds/{DIGEST}").write_bytes(b"damaged")
     cluster.admin.start_campaign(create_spec(builds, seed=0), builds)
     assert uploads == [DIGEST, other.digest, DIGEST]
+
+
+def test_idle_worker_downloads_the_builds_of_an_open_campaign(cluster, monkeypatch):
+    monkeypatch.setattr(tuning, "INITIAL_UNIT_WINDOW", 0)
+    campaign = cluster.start_campaign(duration_s=3600)
+    cluster.start_worker("idle")
+    builds = cluster.admin.get_campaign(campaign).spec.build_set.builds.values()
+    wait_until(lambda: all((cluster.directory / "idle/builds" / item.digest).exists() for item in builds))
+    assert not cluster.admin.get_campaign(campaign).statistics.scenario_count

@@ -176,10 +176,11 @@ class Assignment(Struct):
 
 
 class PollReply(Struct):
-    """The worker must poll again within `interval_s`."""
+    """The worker must poll again within `interval_s`. An idle one downloads `upcoming_builds` meanwhile."""
 
     assignments: list[Assignment]
     interval_s: float
+    upcoming_builds: list[BuildSet] = []
 
 
 class FeedRequest(Struct):

@@ -77,7 +77,13 @@ class Scheduler:
         finally:
             if self._waiters.get(poll.worker) is waiter:
                 del self._waiters[poll.worker]
-        return PollReply(assignments, interval_s)
+        # Otherwise each round of the slow start would wait for its own downloads.
+        upcoming_builds = [
+            campaign.spec.build_set
+            for campaign in (self._state.campaigns.values() if poll.free_count and not assignments else ())
+            if campaign.close_reason is None and poll.campaign in (None, campaign.id)
+        ]
+        return PollReply(assignments, interval_s, upcoming_builds)
 
     def request_pass(self) -> None:
         """Let waiting workers have the tasks that have just been added."""
