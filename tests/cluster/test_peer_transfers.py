@@ -180,6 +180,25 @@ def test_tracker_limits_transfers_and_expires_leases(monkeypatch):
     assert asyncio.run(request_leases()) == (1, ["192.0.2.1", None, "192.0.2.1"])
 
 
+def test_worker_with_a_task_precedes_an_earlier_prefetch(monkeypatch):
+    monkeypatch.setattr(tuning, "MAX_WORKER_TRANSFERS", 1)
+    monkeypatch.setattr(tuning, "TRANSFER_SLOT_TIMEOUT_S", 0.05)
+    names = []
+
+    async def request_leases():
+        build_tracker = tracker.BuildTracker(1)
+
+        async def request_lease(name):
+            request = SourceRequest(name, None, [], [DIGEST], is_prefetch=name == "idle")
+            await build_tracker.lease_source(request, "127.0.0.1", "worker")
+            names.append(name)
+
+        await asyncio.gather(*map(request_lease, ["first", "idle", "busy"]))
+
+    asyncio.run(request_leases())
+    assert names == ["first", "busy", "idle"]
+
+
 def test_saved_build_is_not_uploaded_again(cluster, monkeypatch, tmp_path):
     uploads = record_calls(monkeypatch, "receive_build")
     (tmp_path / "build").write_bytes(CONTENT)

@@ -200,6 +200,8 @@ class SourceRequest(Struct):
     accepts_peers: bool = True
     finished_lease: str = ""
     has_failed: bool = False
+    # No task of the worker waits for builds, so other requests precede this one.
+    is_prefetch: bool = False
 
 
 class PeerEndpoint(Struct, frozen=True):

@@ -10,6 +10,7 @@ import time
 from collections import Counter, OrderedDict
 from contextlib import suppress
 from dataclasses import dataclass, field
+from operator import attrgetter
 from typing import NamedTuple
 
 from forkhunt.cluster.coordinator import tuning
@@ -73,7 +74,7 @@ class BuildTracker:
         return waiter.reply.result() if waiter.reply.done() else None
 
     def _grant_leases(self) -> None:
-        for waiter in list(self._waiters):
+        for waiter in sorted(self._waiters, key=attrgetter("request.is_prefetch")):
             has_coordinator_slot = self._coordinator_lease_count < self._max_coordinator_lease_count
             if not has_coordinator_slot and not self._idle_workers:
                 return

@@ -15,7 +15,7 @@ from msgspec import structs
 from prometheus_client import Metric
 
 from forkhunt.cluster import tasks
-from forkhunt.cluster.api import MAX_BODY_SIZE, BuildSet
+from forkhunt.cluster.api import MAX_BODY_SIZE
 from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import Assignment, Explored, ExploreTask, Failed, Outcome
@@ -121,7 +121,7 @@ class Agent:
                 for build_set in reply.upcoming_builds:
                     if (build_set_id := build_set.get_id()) not in self._prefetched_ids:
                         self._prefetched_ids.add(build_set_id)
-                        group.create_task(self._prefetch_builds(build_set))
+                        group.create_task(self._builds.prefetch_builds(build_set))
                 if not self._count_free_executors():
                     self._has_capacity.clear()
                     with suppress(TimeoutError):
@@ -151,11 +151,6 @@ class Agent:
             interval_s=self._link.poll_interval_s,
         )
         return await self._link.send_poll(poll)
-
-    async def _prefetch_builds(self, build_set: BuildSet) -> None:
-        # The first task on these builds gets the same error, and reports it.
-        with suppress(RequestError, OSError):
-            await self._builds.fetch_builds(build_set)
 
     async def _run_assignment(self, assignment: Assignment) -> None:
         task = assignment.task

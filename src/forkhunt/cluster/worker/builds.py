@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import AsyncIterable, AsyncIterator, Collection
+from contextlib import suppress
 from functools import lru_cache, partial
 from pathlib import Path
 from typing import Final
@@ -50,6 +51,7 @@ class WorkerBuilds:
         self._port = port
         # The verified builds, by digest.
         self._paths: dict[str, Path] = {}
+        self._waiting_task_count = 0
         self._get_lock = lru_cache(_MAX_CONCURRENT_BUILD_SETS)(lambda _digests: asyncio.Lock())
 
     def get_route(self) -> Route:
@@ -58,6 +60,18 @@ class WorkerBuilds:
 
     async def fetch_builds(self, build_set: BuildSet) -> dict[str, Build]:
         """Return the local builds by client name. A cached file is verified at its first use."""
+        self._waiting_task_count += 1
+        try:
+            return build_set.locate_builds(await self._fetch_paths(build_set))
+        finally:
+            self._waiting_task_count -= 1
+
+    async def prefetch_builds(self, build_set: BuildSet) -> None:
+        """Download builds that no task needs yet. An error recurs in the first task, which reports it."""
+        with suppress(RequestError, OSError):
+            await self._fetch_paths(build_set)
+
+    async def _fetch_paths(self, build_set: BuildSet) -> dict[str, Path]:
         digests = frozenset(build.digest for build in build_set.builds.values())
         async with self._get_lock(digests):
             paths = self._paths
@@ -66,7 +80,7 @@ class WorkerBuilds:
                     if path := await self._store.verify_blob(digest):
                         paths[digest] = _prepare_build(path)
                 await self._download_builds(digests, paths)
-        return build_set.locate_builds(paths)
+        return paths
 
     def clear_verified_builds(self) -> None:
         """Verify each cached build again at its next use."""
@@ -94,6 +108,7 @@ class WorkerBuilds:
                 accepts_peers=failure_count < MAX_PEER_FAILURES,
                 finished_lease=lease.id if lease else "",
                 has_failed=lease is not None and lease.digest not in paths,
+                is_prefetch=not self._waiting_task_count,
             )
             lease = await self._link.lease_source(request)
             if not needed:
