@@ -101,7 +101,10 @@ def test_libraries_and_plugin_agree_on_the_proposers(run_cluster, stakes):
         tuple(key) for name, *key, _ in run_cluster(restart, **fields).messages if name == "proposal"
     }
 
-    positions = {(height, 0) for height in range(1, 13)} | {proposal[:2] for proposal in proposals}
+    # A Malachite node with a quorum of its own finalizes before it sends, so the crash cuts height 5.
+    positions = {(height, 0) for height in range(1, 13) if height != 5} | {
+        proposal[:2] for proposal in proposals
+    }
     assert proposals == {(*each, TENDERMINT.get_proposer(scenario, stakes, *each)) for each in positions}
 
 
