@@ -2,6 +2,7 @@
 
 from typing import Final, Literal
 
+from forkhunt.model.behavior import Behavior
 from forkhunt.model.scenario import Record
 
 # Where the suspect first differs: in a finalized value, in consensus, as it restarts, or in a file.
@@ -44,7 +45,8 @@ class Evidence(Record):
     """The result of one analysis. Its switch indexes hold only for the builds that `builds_key` names.
 
     `interventions` has the best first. `features` has (switch, weight) for the suspect's sites that the
-    minimized hit reached and few passing tapes do. `hit_key` tells one analysis from another.
+    minimized hit reached and few passing tapes do. `symptoms` are those of the hit before minimization.
+    `hit_key` tells one analysis from another.
     """
 
     builds_key: str
@@ -53,6 +55,7 @@ class Evidence(Record):
     hit_key: str
     interventions: tuple[Intervention, ...] = ()
     features: tuple[tuple[int, int], ...] = ()
+    symptoms: tuple[Behavior, ...] = ()
 
     @property
     def is_exact(self) -> bool:

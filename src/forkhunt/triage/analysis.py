@@ -5,8 +5,10 @@ from collections.abc import Callable, Sequence
 from msgspec import structs
 
 from forkhunt.model.behavior import Behavior
+from forkhunt.model.evidence import Evidence
 from forkhunt.model.finding import Cause, Report
 from forkhunt.model.grouping import assign_signature, derive_signature, is_same_cause, measure_similarity
+from forkhunt.model.identity import hash_keys
 from forkhunt.model.scenario_codec import decode_scenario
 from forkhunt.model.work import Analysis
 from forkhunt.observers.symptoms import list_symptoms
@@ -31,6 +33,7 @@ class _Investigation:
         self._simulator, self._inspector, self._known_causes = simulator, inspector, known_causes
         self._matcher = Matcher(inspector, known_causes)
         self.other_hits: list[Hit] = []
+        self.has_minimized = False
 
     def _split_differences(self, hit: Hit) -> tuple[list[Difference], list[Cause]]:
         """Return the differences of `hit` without their known parts, and the causes of those parts."""
@@ -52,6 +55,7 @@ class _Investigation:
     def _minimize(self, hit: Hit, suspect: str | None, has_fault: Callable[[Hit], bool] | None) -> Hit:
         goal = DivergenceGoal(self._simulator, hit, has_fault, suspect)
         Minimizer(goal).minimize()
+        self.has_minimized = True
         self.other_hits += goal.other_hits.values()
         return Hit(goal.scenario, goal.result, goal.divergence)
 
@@ -86,8 +90,11 @@ class _Investigation:
             guarded = self._minimize(hit, suspect, has_fault)
             remainders, causes = self._split_differences(guarded)
             is_fork = list_symptoms(self._simulator.protocol, guarded.divergence)[0].is_fork
-            # Next to a known or another client's difference, the one that was kept can be harmless.
+            # Next to another difference, the one that a fork kept can be harmless.
             is_alone = not causes and all(each.client == suspect for each in remainders)
+            if not is_fork:
+                remainders = [each for each in remainders if each.client == suspect]
+                is_alone = all(suspect not in cause.clients for cause in causes)
             if remainders and (is_alone or not is_fork):
                 cause = self._diagnose(guarded, remainders[0])
                 if is_alone or cause.is_exact:
@@ -181,6 +188,14 @@ def diagnose_report(simulator: Simulator, report: Report) -> Cause | None:
     return structs.replace(cause, signature=derive_signature(cause))
 
 
+def _add_analysis(simulator: Simulator, hit: Hit, cause: Cause, evidence: Evidence) -> Cause:
+    """Return `cause` as the result of analyzing `hit`. Fewer hits are sampled the more of these there are."""
+    symptoms = list_symptoms(simulator.protocol, hit.divergence)
+    own = tuple(each.difference for each in symptoms if each.side.clients == cause.clients)
+    hit_key = hash_keys(hit.result.trace_digest, hit.divergence.height)
+    return structs.replace(cause, evidence=structs.replace(evidence, hit_key=hit_key, symptoms=own))
+
+
 def _adopt_signature(
     simulator: Simulator, minimal: Hit, cause: Cause, known_causes: Sequence[Cause]
 ) -> Cause:
@@ -202,6 +217,8 @@ def analyze_hit(simulator: Simulator, hit: Hit, known_causes: Sequence[Cause]) -
         investigation = _Investigation(simulator, inspector, known_causes)
         minimal, cause = investigation.find_cause(hit)
         other_hits = investigation.other_hits
+        if cause.evidence and investigation.has_minimized:
+            cause = _add_analysis(simulator, hit, cause, cause.evidence)
     else:
         goal = DivergenceGoal(simulator, hit)
         Minimizer(goal).minimize()
@@ -219,4 +236,4 @@ def analyze_hit(simulator: Simulator, hit: Hit, known_causes: Sequence[Cause]) -
         and finder.match_hit(simulator, other) is None
     )
     minimized = minimal and attach_inputs(simulator, create_reproduction(*minimal))
-    return Analysis(cause, minimized, None, candidates, minimal is not None and cause not in known_causes)
+    return Analysis(cause, minimized, None, candidates, cause not in known_causes)

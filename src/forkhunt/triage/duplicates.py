@@ -11,7 +11,7 @@ from forkhunt.observers.tapes.recording import Tape
 from forkhunt.simulator.result import Hit
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.attribution import truncate_scenario
-from forkhunt.triage.causes.inspector import get_inspector
+from forkhunt.triage.causes.inspector import Inspector, get_inspector
 from forkhunt.triage.causes.matching import CauseMatch, Matcher
 from forkhunt.triage.substitution import is_explained
 
@@ -65,22 +65,39 @@ class DuplicateFinder:
         ]
         # The divergences of one run share its tapes.
         self._recorded: tuple[Simulator, Scenario, list[Tape]] | None = None
+        self._earlier_cause: Cause | None = None
+
+    def _match_differences(
+        self, simulator: Simulator, hit: Hit, inspector: Inspector, matcher: Matcher
+    ) -> CauseMatch | None:
+        if self._recorded is None or self._recorded[:2] != (simulator, hit.scenario):
+            self._recorded = simulator, hit.scenario, inspector.record_tapes(simulator, hit.scenario)
+            self._earlier_cause = None
+        symptoms = list_symptoms(simulator.protocol, hit.divergence)
+        differences = inspector.list_differences(simulator, hit, self._recorded[2])
+        matches: list[CauseMatch] = []
+        for each in differences:
+            behaviors = [symptom.difference for symptom in symptoms]
+            if match := matcher.match_exactly(each) or matcher.match_loosely(each, behaviors):
+                matches.append(match)
+            elif each.kind == "execution":
+                return None
+        if matches:
+            # Next to a known bug that can cause the fork, another difference is usually harmless.
+            best = min(matches, key=lambda match: not match.is_ambiguous)
+            return CauseMatch(best.cause, best.is_ambiguous or len(matches) < len(differences))
+        # Once a client has diverged, it has no reference, and its nodes can part again.
+        if self._earlier_cause and all(
+            each.margin == 1 and (each.kind == "storage" or not symptoms[0].is_fork) for each in differences
+        ):
+            return CauseMatch(self._earlier_cause, is_ambiguous=True)
+        return None
 
     def match_hit(self, simulator: Simulator, hit: Hit) -> CauseMatch | None:
-        """Return the cause of `hit`, which `simulator` ran, if known causes explain all its differences."""
-        if (inspector := self._inspector) and (matcher := self._matcher):
-            if self._recorded is None or self._recorded[:2] != (simulator, hit.scenario):
-                self._recorded = simulator, hit.scenario, inspector.record_tapes(simulator, hit.scenario)
-            behaviors = [each.difference for each in list_symptoms(simulator.protocol, hit.divergence)]
-            matches = []
-            for difference in inspector.list_differences(simulator, hit, self._recorded[2]):
-                if not (
-                    match := matcher.match_exactly(difference) or matcher.match_loosely(difference, behaviors)
-                ):
-                    break
-                matches.append(match)
-            else:
-                if matches:
-                    return max(matches, key=lambda match: match.is_ambiguous)
+        """Return the cause of `hit`, which `simulator` ran, if it is known."""
+        inspector, matcher = self._inspector, self._matcher
+        if inspector and matcher and (match := self._match_differences(simulator, hit, inspector, matcher)):
+            self._earlier_cause = match.cause
+            return match
         causes = list_trigger_matches(simulator, hit, self._outside_causes) if self._outside_causes else []
         return CauseMatch(causes[0], is_ambiguous=True) if causes else None

@@ -29,6 +29,8 @@ MAX_FEATURE_COUNT: Final = 48
 MAX_NEAR_RUN_COUNT: Final = 12
 # A hit that reaches this share of a cause's features is its ambiguous duplicate.
 MIN_CONTAINED_SHARE: Final = 0.9
+# The features that this share of a cause's analyses have form a further, more general set.
+MIN_COMMON_SHARE: Final = 0.7
 # Minimizing any other hit must not add more than this share, or it can slip to that cause.
 MAX_GAINED_SHARE: Final = 0.1
 # A minimized hit that is this similar to a cause without an exact intervention gets no search of its own.

@@ -221,11 +221,12 @@ class _SubmissionWriter:
                 records.CandidateUnreproduced(self._builds.id, task.id, message[:MAX_MESSAGE_LENGTH])
             )
             return
+        # Another worker can have analyzed the same bug meanwhile.
+        known_causes = grouping.list_causes(self._state, self._builds)
+        cause = assign_signature(analysis.cause, known_causes) if analysis.minimized else analysis.cause
+        if analysis.has_new_trigger and self._count_hits(cause.signature, 0) in self._builds.saved:
+            self._log.append_record(records.TriggerLearned(self._builds.id, cause))
         if analysis.minimized:
-            # Another worker can have analyzed the same bug meanwhile.
-            cause = assign_signature(analysis.cause, grouping.list_causes(self._state, self._builds))
-            if analysis.has_new_trigger and self._count_hits(cause.signature, 0) in self._builds.saved:
-                self._log.append_record(records.TriggerLearned(self._builds.id, cause))
             self._add_occurrence(cause, candidate, task.candidate, analysis.minimized, task.finder)
             if task.rerun_of is None and analysis.minimized.scenario != candidate.scenario:
                 self._keep_hits([analysis.minimized.scenario])

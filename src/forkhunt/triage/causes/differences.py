@@ -228,6 +228,8 @@ def list_differences(
         if tape is not last_tapes.get(tape.node, tape)
     )
     writes = _select_sample(each.find_write() for each in crashed)
+    # Files also differ between builds whose states already do, which leaves no majority.
+    writes = [each for each in writes if each.margin == len(replayers) - 1]
     if writes or found:
         return writes or found
     # Two bugs can make two builds wrong in the same way.

@@ -17,7 +17,6 @@ from forkhunt.model.evidence import CauseLocation, Evidence
 from forkhunt.model.finding import Cause
 from forkhunt.model.identity import hash_keys
 from forkhunt.model.scenario import Scenario
-from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.triggers import remove_rules
 from forkhunt.observers.symptoms import list_symptoms
 from forkhunt.observers.tapes.recording import Tape, TapeRecorder
@@ -129,7 +128,7 @@ class Inspector:
             self.builds_key,
             difference.client,
             difference.kind,
-            hash_keys(encode_scenario(scenario), difference.tape.seed),
+            "",
             (),
             features,
         )

@@ -3,7 +3,10 @@
 A shared client and symptom is never enough: a rare bug can have both in common with a frequent one.
 """
 
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
+from functools import cached_property
+from itertools import chain
 from typing import NamedTuple
 
 from forkhunt.model.behavior import Behavior
@@ -21,6 +24,14 @@ class CauseMatch(NamedTuple):
 
     cause: Cause
     is_ambiguous: bool = False
+
+
+class _Profile(NamedTuple):
+    cause: Cause
+    client: str
+    kind: str
+    symptoms: set[Behavior]
+    features: tuple[tuple[int, int], ...]
 
 
 class Matcher:
@@ -94,31 +105,52 @@ class Matcher:
                 )
         return None
 
-    def measure_reached_shares(self, difference: Difference) -> dict[Cause, float]:
-        """Return how much of each cause's features `difference` reaches, if they are all its evidence."""
+    @cached_property
+    def _profiles(self) -> list[_Profile]:
+        """The feature sets of the causes that have no better evidence: of each analysis, and of most."""
+        groups: defaultdict[tuple[str, str, str], list[tuple[Cause, Evidence]]] = defaultdict(list)
+        for cause, evidence in self._known:
+            if not any(each.is_exact or each.is_local for each in evidence.interventions):
+                groups[cause.signature, evidence.client, evidence.kind].append((cause, evidence))
+        profiles = []
+        for (_, client, kind), members in groups.items():
+            symptoms = {
+                symptom for cause, evidence in members for symptom in (cause.behavior, *evidence.symptoms)
+            }
+            feature_sets = list(dict.fromkeys(evidence.features for _, evidence in members))
+            counts = Counter(switch for features in feature_sets for switch, _ in features)
+            limit = tuning.MIN_COMMON_SHARE * len(feature_sets)
+            common = tuple(pair for pair in dict(chain(*feature_sets)).items() if counts[pair[0]] >= limit)
+            profiles += [
+                _Profile(members[0][0], client, kind, symptoms, each)
+                for each in (*feature_sets, *filter(None, [common]))
+            ]
+        return profiles
+
+    def measure_reached_shares(self, difference: Difference) -> dict[int, float]:
+        """Return, by index of each feature set that applies to `difference`, the share that it reaches."""
+        key = difference.client, difference.kind
         eligible = {
-            cause: evidence.features
-            for cause, evidence in self._known
-            if (evidence.client, evidence.kind) == (difference.client, difference.kind)
-            and not any(each.is_exact or each.is_local for each in evidence.interventions)
+            index: each.features
+            for index, each in enumerate(self._profiles)
+            if (each.client, each.kind) == key
         }
         counts = self._inspector.count_executions(difference) if eligible else ()
         return {
-            cause: 1
+            index: 1
             - sum(weight for switch, weight in features if not counts[switch])
             / max(1, sum(weight for _, weight in features))
-            for cause, features in eligible.items()
+            for index, features in eligible.items()
         }
 
     def _match_features(self, difference: Difference, behaviors: Sequence[Behavior]) -> CauseMatch | None:
         shares = self.measure_reached_shares(difference)
-        causes = (cause for cause in shares if difference.kind != "execution" or cause.behavior in behaviors)
-        best = max(causes, key=shares.__getitem__, default=None)
-        return (
-            CauseMatch(best, is_ambiguous=True)
-            if best and shares[best] >= tuning.MIN_CONTAINED_SHARE
-            else None
-        )
+        for index in sorted(shares, key=shares.__getitem__, reverse=True):
+            profile = self._profiles[index]
+            has_symptom = difference.kind != "execution" or not profile.symptoms.isdisjoint(behaviors)
+            if has_symptom and shares[index] >= tuning.MIN_CONTAINED_SHARE:
+                return CauseMatch(profile.cause, is_ambiguous=True)
+        return None
 
     def match_exactly(self, difference: Difference) -> CauseMatch | None:
         """Return the cause whose exact intervention removes `difference`, alone or with those of others."""
