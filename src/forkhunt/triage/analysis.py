@@ -96,23 +96,27 @@ class _Investigation:
                 remainders = [each for each in remainders if each.client == suspect]
                 is_alone = all(suspect not in cause.clients for cause in causes)
             if remainders and (is_alone or not is_fork):
-                cause = self._diagnose(guarded, remainders[0])
+                cause = self._diagnose(guarded, remainders)
                 if is_alone or cause.is_exact:
                     self.other_hits.append(minimal)
                     return guarded, cause
         remainders, causes = self._split_differences(minimal)
         if causes and not remainders:
             return None, causes[0]
-        return minimal, self._diagnose(minimal, remainders[0]) if remainders else derive_outside_cause(
-            self._simulator, minimal
-        )
+        if not remainders:
+            return minimal, derive_outside_cause(self._simulator, minimal)
+        return minimal, self._diagnose(minimal, remainders)
 
-    def _diagnose(self, minimal: Hit, difference: Difference) -> Cause:
-        """Return the cause of `difference`. In a tie, prefer a known bug, and then an exact intervention."""
-        readings = [
-            (each, find_behavior(self._simulator, minimal, each.client))
-            for each in difference.list_readings()
-        ]
+    def _diagnose(self, minimal: Hit, differences: Sequence[Difference]) -> Cause:
+        """Return the cause of the first difference. In a tie, prefer a known bug, and then a repair."""
+        first = differences[0]
+        tied = first.list_readings() if first.kind == "execution" else [first]
+        if first.kind != "execution" and first.margin == 1:
+            # A build can cause a fork only on its own nodes.
+            tied += {
+                each.client: each for each in reversed(differences) if each.client != first.client
+            }.values()
+        readings = [(each, find_behavior(self._simulator, minimal, each.client)) for each in tied]
         known = {(cause.clients, cause.behavior) for cause in self._known_causes}
         causes: list[Cause] = []
         for reading, behavior in sorted(readings, key=lambda pair: ((pair[0].client,), pair[1]) not in known):
