@@ -78,6 +78,25 @@ class _Investigation:
 
         return has_fault
 
+    def _diagnose_guarded(self, guarded: Hit, minimal: Hit, suspect: str) -> Cause | None:
+        """Return the cause of `guarded`, if it is not just a form of the bug that `minimal` slipped to."""
+        remainders, causes = self._split_differences(guarded)
+        own = [each for each in remainders if each.client == suspect]
+        if list_symptoms(self._simulator.protocol, guarded.divergence)[0].is_fork:
+            # Next to another difference, the one that a fork kept can be harmless.
+            return (
+                self._diagnose(guarded, own) if own and len(own) == len(remainders) and not causes else None
+            )
+        if not own:
+            return None
+        # Within one client, only an exact intervention tells a rare bug from a rare form of a frequent one.
+        slipped = self._inspector.list_differences(self._simulator, minimal)
+        has_known_part = any(suspect in cause.clients for cause in causes) or any(
+            each.client == suspect and not self._matcher.match_exactly(each) for each in slipped
+        )
+        cause = self._diagnose(guarded, own)
+        return cause if cause.is_exact or not has_known_part else None
+
     def find_cause(self, hit: Hit) -> tuple[Hit | None, Cause]:
         """Return the minimized `hit` and its cause, or None and the known cause that explains it."""
         remainders, causes = self._split_differences(hit)
@@ -88,18 +107,9 @@ class _Investigation:
         minimal = self._minimize(hit, suspect, None)
         if remainders and not (has_fault := self._create_fault_test(remainders[0]))(minimal):
             guarded = self._minimize(hit, suspect, has_fault)
-            remainders, causes = self._split_differences(guarded)
-            is_fork = list_symptoms(self._simulator.protocol, guarded.divergence)[0].is_fork
-            # Next to another difference, the one that a fork kept can be harmless.
-            is_alone = not causes and all(each.client == suspect for each in remainders)
-            if not is_fork:
-                remainders = [each for each in remainders if each.client == suspect]
-                is_alone = all(suspect not in cause.clients for cause in causes)
-            if remainders and (is_alone or not is_fork):
-                cause = self._diagnose(guarded, remainders)
-                if is_alone or cause.is_exact:
-                    self.other_hits.append(minimal)
-                    return guarded, cause
+            if cause := self._diagnose_guarded(guarded, minimal, remainders[0].client):
+                self.other_hits.append(minimal)
+                return guarded, cause
         remainders, causes = self._split_differences(minimal)
         if causes and not remainders:
             return None, causes[0]
