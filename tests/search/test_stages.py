@@ -23,7 +23,7 @@ from forkhunt.triage.reports import is_report_reproduced
 from forkhunt.triage.unit_result import UnitResultBuilder
 
 TESTS = Path(__file__).parents[1]
-CONFORMING_PATCHES = sorted((TESTS / "triage/conforming_patches").glob("*.patch"))
+DISK_VARIANTS = ["batched-writes", "deferred-snapshots", "extra-snapshot", "extra-syncs", "split-writes"]
 
 
 def item(kind, *children, **fields):
@@ -80,9 +80,11 @@ def list_outputs(simulator, scenario, end_ms):
     return result, outputs
 
 
-@pytest.mark.parametrize("patch", [None, *CONFORMING_PATCHES], ids=lambda path: path and path.stem)
-def test_conforming_builds_do_not_differ(build_clients, load_engine, patch):
-    stages = Stages(load_engine(build_clients(patches=[patch] if patch else [])).simulator)
+@pytest.mark.parametrize("name", [None, *DISK_VARIANTS])
+def test_conforming_builds_do_not_differ(build_clients, load_engine, name):
+    stages = Stages(
+        load_engine(build_clients(patches=[TESTS / f"triage/patches/{name}.patch"] if name else [])).simulator
+    )
     stages.run_until(stages.single_node, lambda: False, 800_000)
     assert stages.single_node.executor.execution_count > 50
     assert [lead for lead in stages.store.leads.values() if lead.difference.is_comparable] == []

@@ -23,7 +23,7 @@ from forkhunt.runtimes.interface import Runtime
 _SCRIPT_RATIO, _SMALL_CLUSTER_RATIO = 0.6, 0.25
 # Lifting gets this part while new leads wait, and half as much at this backlog.
 _MAX_LIFTING_PART: Final = 0.55
-_HALF_BACKLOG: Final = 0.3
+_HALF_BACKLOG: Final = 0.5
 # One iteration would take most of a shorter unit.
 _MIN_EVENT_BUDGET: Final = 200_000
 # An intervention can be wrong in states that triage did not try, so some units do without.

@@ -32,6 +32,7 @@ _CANDIDATE_ATTEMPTS: Final = 12
 _DUPLICATE_ATTEMPTS: Final = 6
 # Relative to a new lead: the priority of a search without one, for bugs that no build is alone in.
 _UNDIRECTED_PRIORITY: Final = 0.02
+_LIFTED_PRIORITY: Final = 0.05
 _KIND_PRIORITIES: Final = {"failure": 0.0, "proposal": 0.2}
 _STAKE_VARIANT_COUNT: Final = 24
 _MINIMAL_STAKE_SHARE: Final = 0.02
@@ -75,7 +76,7 @@ class LiftingStage(ScriptStage):
             is_transplanted = not self._store.attempt_counts[key] and lead.difference.kind == "execution"
             attempt_count = (is_transplanted and self._transplant_lead(lead)) or self._search_fork(lead)
             self._store.add_attempts(key, attempt_count or 1, has_forked=attempt_count > 0)
-        self._counter.add_cost(self.executor.cost - cost)
+        self._charge_cost(cost)
 
     def _get_priorities(self) -> dict[int, float]:
         """A lead loses priority with its own attempts, and more slowly with those of its symptom."""
@@ -86,7 +87,10 @@ class LiftingStage(ScriptStage):
             self._priorities = (
                 len(store.new_entries),
                 {
-                    key: priority / (1 + count) ** 2 / symptom_counts[symptoms[key]] ** 0.5
+                    key: priority
+                    * (_LIFTED_PRIORITY if key in store.lifted_keys else 1)
+                    / (1 + count) ** 2
+                    / symptom_counts[symptoms[key]] ** 0.5
                     for key, count in store.attempt_counts.items()
                     if count < MAX_ATTEMPT_COUNT
                     and key not in store.retired_keys

@@ -24,7 +24,7 @@ from forkhunt.runtimes.interface import Runtime
 from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.run import derive_seed
 
-# Costs in events of a cluster run, which take about as long.
+# Costs, in about a microsecond each.
 _START_COST: Final = 110
 _STEP_COST: Final = 9
 _MESSAGE_COST: Final = 2

@@ -71,7 +71,7 @@ class LeadStore:
         # The KIND.NAME of each option that a lead needs.
         self.needed_options: set[str] = set()
         self._feature_sets: dict[tuple[str, str], dict[int, frozenset[str]]] = {}
-        self._lifted_keys: set[int] = set()
+        self.lifted_keys: set[int] = set()
         self.retired_keys: set[int] = set()
         entries = [entry for entry in corpus if entry.lead is not None]
         features = {feature for entry in entries for feature in entry.features}
@@ -79,7 +79,7 @@ class LeadStore:
             if entry.lead and (decoded := _decode_lead(entry.lead, self._scope)):
                 key, lead = decoded
                 self._register_lead(key, lead)
-                self._lifted_keys |= {key} if key - 1 in features else set()
+                self.lifted_keys |= {key} if key - 1 in features else set()
                 self.retired_keys |= {key} if key - 2 in features else set()
                 while key + self.attempt_counts[key] + 1 in features:
                     self.attempt_counts[key] += 1
@@ -95,8 +95,8 @@ class LeadStore:
 
     def add_attempts(self, key: int, count: int, *, has_forked: bool = False) -> None:
         """Record `count` more attempts to lift a lead."""
-        if has_forked and key not in self._lifted_keys:
-            self._lifted_keys.add(key)
+        if has_forked and key not in self.lifted_keys:
+            self.lifted_keys.add(key)
             self.new_entries.append(CorpusEntry(b"", (key - 1,), b""))
         start = self.attempt_counts[key]
         self.attempt_counts[key] = end = min(start + count, MAX_ATTEMPT_COUNT)
@@ -127,7 +127,7 @@ class LeadStore:
         has_many_leads = self.count_leads(difference) >= _MAX_UNLIFTED_COUNT
         for pair in difference.symptoms.items():
             for key, needed in self._feature_sets.get(pair, {}).items():
-                is_failed = self.attempt_counts[key] and key not in self._lifted_keys
+                is_failed = self.attempt_counts[key] and key not in self.lifted_keys
                 if (
                     needed <= features
                     and (not needs_depth or LOOP_FEATURE in needed)

@@ -1,7 +1,9 @@
 """What the single-node and lifting stages have in common."""
 
+import math
 from collections.abc import Mapping
 from random import Random
+from typing import Final
 
 from forkhunt.fuzzer.run_counter import RunCounter
 from forkhunt.fuzzer.single_node.dictionary import load_dictionary
@@ -9,6 +11,9 @@ from forkhunt.fuzzer.single_node.execution import Executor
 from forkhunt.fuzzer.single_node.leads import LeadStore
 from forkhunt.fuzzer.single_node.sampling import ItemSampler
 from forkhunt.runtimes.interface import Runtime
+
+# Measured against the events of a campaign's cluster runs, with their probes and shadows.
+_EVENTS_PER_COST: Final = 0.6
 
 
 class ScriptStage:
@@ -29,6 +34,10 @@ class ScriptStage:
         dictionary = load_dictionary(tuple(simulator.builds.values()))
         self._sampler = ItemSampler(random, self._grammar, dictionary, store.needed_options)
         self._open_keys: set[int] = set()
+
+    def _charge_cost(self, start_cost: int) -> None:
+        """Add the executor's cost since `start_cost` to the unit's."""
+        self._counter.add_cost(math.ceil(_EVENTS_PER_COST * (self.executor.cost - start_cost)))
 
     def _is_lead_open(self, key: int) -> bool:
         """Test whether a lead still shows its difference on the repaired builds, and retire it if not."""

@@ -21,10 +21,10 @@ _BATCH_SIZE: Final = 8
 _BATCH_COST: Final = 20_000
 # The stage's shares by the cost of one iteration: a batch, then states up to 60, 400 and 2,000 heights deep.
 _DEPTH_SHARES: Final = {_BATCH_COST: 0.5, 40_000: 0.2, 250_000: 0.17, 1_500_000: 0.13}
-# Shares of the stage's cost. "explained" minimizes differences that a known lead could explain, and "minor"
-# continues from states that differ only in their STATE reports.
-_EXPLAINED_SHARE: Final = 0.25
-_MINOR_SHARE: Final = 0.1
+# Shares of the stage's cost. "explained" minimizes differences that a known lead could explain, "frequent"
+# others of a symptom that has many leads, and "minor" continues from states that differ only in STATE reports.
+_SHARES: Final = {"explained": 0.15, "frequent": 0.35, "minor": 0.1}
+_FREQUENT_LEAD_COUNT: Final = 5
 _MINOR_CONTINUATION_COUNT: Final = 30
 # The share of a deep iteration that reaching the state may take. Its continuations get the rest.
 _LOOP_SHARE: Final = 0.5
@@ -65,14 +65,14 @@ class SingleNodeStage(ScriptStage):
                 self.continue_script(origin, self._generate_operations())
         else:
             self._explore_depth(origin, depth)
-        self._counter.add_cost(self.executor.cost - cost)
+        self._charge_cost(cost)
         self._counter.counts["script_count"] = self.executor.execution_count
 
-    def _spend_share(self, account: str, share: float, estimate: int, action: Callable[[], None]) -> None:
-        """Call `action`, whose cost is about `estimate`, as often as `share` of the stage's cost pays for."""
+    def _spend_share(self, account: str, estimate: int, action: Callable[[], None]) -> None:
+        """Call `action`, whose cost is about `estimate`, as often as the share of `account` pays for."""
         cost = self.executor.cost
         # Few units last long enough to save up for an expensive action, so credit buys a chance instead.
-        credit, self._paid_costs[account] = share * (cost - self._paid_costs[account]), cost
+        credit, self._paid_costs[account] = _SHARES[account] * (cost - self._paid_costs[account]), cost
         if self._random.random() * estimate < credit:
             action()
             self._paid_costs[account] = self.executor.cost
@@ -120,7 +120,6 @@ class SingleNodeStage(ScriptStage):
             length = harness.minor_difference_index
             self._spend_share(
                 "minor",
-                _MINOR_SHARE,
                 _MINOR_CONTINUATION_COUNT * harness.cost,
                 lambda: self._follow_minor_difference(base, operations[:length]),
             )
@@ -153,10 +152,11 @@ class SingleNodeStage(ScriptStage):
                 script, cost, needs_depth = short, harness.cost, False
         features = describe_script(self._grammar, script)
         keys = self._store.list_explanations(difference, features, needs_depth=needs_depth)
-        if any(not self._is_repaired or self._is_lead_open(key) for key in keys):
-            estimate = _MINIMIZATION_RUN_COUNT * cost
+        is_explained = any(not self._is_repaired or self._is_lead_open(key) for key in keys)
+        if is_explained or self._store.count_leads(difference) >= _FREQUENT_LEAD_COUNT:
+            account = "explained" if is_explained else "frequent"
             self._spend_share(
-                "explained", _EXPLAINED_SHARE, estimate, lambda: self._add_lead(script, clients, difference)
+                account, _MINIMIZATION_RUN_COUNT * cost, lambda: self._add_lead(script, clients, difference)
             )
         else:
             self._add_lead(script, clients, difference)
