@@ -22,7 +22,7 @@ _BATCH_COST: Final = 20_000
 # The stage's shares by the cost of one iteration: a batch, then states up to 60, 400 and 2,000 heights deep.
 _DEPTH_SHARES: Final = {_BATCH_COST: 0.5, 40_000: 0.2, 250_000: 0.17, 1_500_000: 0.13}
 # Shares of the stage's cost. "explained" minimizes differences that a known lead could explain, "frequent"
-# others of a symptom that has many leads, and "minor" continues from states that differ only in STATE reports.
+# others of a symptom that has many leads, and "minor" continues from states that differ only in STATE.
 _SHARES: Final = {"explained": 0.15, "frequent": 0.35, "minor": 0.1}
 _FREQUENT_LEAD_COUNT: Final = 5
 _MINOR_CONTINUATION_COUNT: Final = 30
