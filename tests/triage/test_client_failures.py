@@ -5,6 +5,8 @@ import shutil
 import pytest
 import wasmtime
 
+from forkhunt.model.scenario import Scenario
+from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.work import ExploreRequest, SearchOptions
 
 STEPS = {
@@ -30,3 +32,19 @@ def test_failing_build_is_reported_while_the_others_are_compared(clean_builds, l
     assert reason in failures[0].message
     assert (result.statistics.scenario_count, result.candidates) == (12, ())
     assert result.statistics.compared_counts["go"] > result.statistics.compared_counts["broken"] == 0
+
+
+def test_long_step_that_ends_is_not_reported(clean_builds, load_engine, tmp_path):
+    directory = shutil.copytree(clean_builds, tmp_path / "builds")
+    module = """(module (memory (export "memory") 3) (global $count (mut i32) (i32.const 100000000))
+        (func (export "forkhunt_inbox") (result i32) (i32.const 0))
+        (func (export "forkhunt_step") (param i32) (result i64)
+            (loop $again
+                (global.set $count (i32.sub (global.get $count) (i32.const 1)))
+                (br_if $again (i32.gt_s (global.get $count) (i32.const 0))))
+            (i64.const 0)))"""
+    (directory / "c.wasm").write_bytes(wasmtime.wat2wasm(module))
+    scenario = Scenario(version=1, protocol="nerova", heights=1, clients=("go", "c"), stakes=(9, 1))
+    result = load_engine(directory).run_scenarios([encode_scenario(scenario)], ())
+    assert result.statistics.client_failure_count == 1
+    assert "client_failure" not in {report.kind for report in result.reports}

@@ -5,7 +5,7 @@ instead, and the builds that changed act differently in the state that mattered.
 """
 
 from collections.abc import Mapping, Sequence
-from itertools import chain
+from itertools import chain, islice
 from typing import Literal, NamedTuple
 
 from msgspec import structs
@@ -23,6 +23,7 @@ from forkhunt.simulator.run import Run
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.simulator.state import MAX_SHADOWS
 from forkhunt.triage.binding import Binding, bind_scenario, list_bindings
+from forkhunt.triage.failure_checks import is_failure_confirmed
 from forkhunt.triage.inputs.replay import apply_recorded_inputs
 from forkhunt.triage.reports import ObservedReport
 from forkhunt.triage.reproduction import find_divergence
@@ -84,7 +85,8 @@ def _list_halts(
     """Return the first client failure in `result`, or a stall that is specific to one build."""
     if is_stalled(result) and (client := attribute_stall(simulator, scenario, result)):
         return [FixReason("stall", (client,), ending=result.ending)]
-    return list(result.failures[:1])
+    confirmed = (each for each in result.failures if is_failure_confirmed(simulator, scenario, each))
+    return list(islice(confirmed, 1))
 
 
 class FixVerifier:

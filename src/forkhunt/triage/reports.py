@@ -16,6 +16,7 @@ from forkhunt.simulator.result import ClientFailure, Equivocation, RunResult
 from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator
 from forkhunt.triage import tuning
 from forkhunt.triage.deviation_checks import confirm_deviation, get_minority_client, list_confirmed_deviations
+from forkhunt.triage.failure_checks import is_failure_confirmed
 from forkhunt.triage.reproduction import attach_report_inputs
 from forkhunt.triage.stalls import attribute_stall, is_stalled, list_slowest_clients
 from forkhunt.triage.substitution import has_exact_shadows, substitute_client
@@ -105,8 +106,16 @@ class ReportCollector:
 
     def add_run(self, scenario: Scenario, result: RunResult) -> None:
         """Collect the reports of one run. Its deviations come from a run with shadows, if any."""
+        # Many nodes of a client fail alike, so each identity is tested once.
+        tested = set(self._seen)
         for identity, evidence in _list_evident_reports(result):
-            self._add_report(identity, scenario, evidence)
+            if identity in tested:
+                continue
+            tested.add(identity)
+            if not isinstance(evidence, ClientFailure) or is_failure_confirmed(
+                self.simulator, scenario, evidence
+            ):
+                self._add_report(identity, scenario, evidence)
         if is_stalled(result):
             self._attribute_stall(scenario, result)
         if not result.divergences and not result.failures and has_exact_shadows(self.simulator):

@@ -107,3 +107,6 @@ MAX_ROUNDED_NODE_COUNT: Final = 10
 ROUNDING_COUNT: Final = 3
 # Round numbers and integer widths, so that a minimal stake shows which overflow a bug needs.
 STAKE_LIMITS: Final = (100, 1000, 1 << 20, 1 << 28, 1 << 32, 1 << 60, 1 << 63)
+
+# A node that runs out of fuel is reported only if it also fails with this multiple: a few seconds of work.
+RETRY_FUEL_FACTOR: Final = 32

@@ -4,6 +4,7 @@ from functools import cached_property
 from typing import Final, NamedTuple
 
 import numpy as np
+from msgspec import structs
 from numpy.typing import NDArray
 
 from forkhunt.files.build_settings import read_settings
@@ -99,10 +100,12 @@ class WasmRuntime:
     # The cache key of `_plan_instrumentation`.
     _variant = ""
 
-    def __init__(self, build: Build) -> None:
+    def __init__(self, build: Build, *, fuel_factor: int = 1) -> None:
+        """Each step gets `fuel_factor` times the fuel in the settings of `build`."""
         self.build = build
         try:
-            self.execution = read_settings(build).execution
+            execution = read_settings(build).execution
+            self.execution = structs.replace(execution, fuel=fuel_factor * execution.fuel)
             self._compiled = self._load_module()
             booted_slot, initial_slot = self._create_slot(), Slot(self._compiled, self.execution)
         except InputError as error:
