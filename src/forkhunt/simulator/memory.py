@@ -17,19 +17,21 @@ from forkhunt.simulator.state import (
 )
 
 _MAP_NORESERVE: Final = 0x4000
+# Every this many runs, the pages of the records are freed. Otherwise those of the longest run ever stay.
+TRIM_INTERVAL: Final = 1024
 Table = NDArray[Any]
 # The compiled type of `KernelMemory.states`.
 STATES_TYPE: Final = numba.typeof(np.empty(0, STATE))
 
 
-def _reserve(size: int) -> NDArray[np.uint8]:
+def _reserve(size: int) -> mmap.mmap:
     """Reserve address space. Pages cost memory only once they are written."""
     flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | _MAP_NORESERVE
     mapping = mmap.mmap(-1, size, flags=flags)
     # Client steps evict the TLB. Kernels without huge pages refuse this call.
     with suppress(OSError):
         mapping.madvise(mmap.MADV_HUGEPAGE)
-    return np.frombuffer(mapping, np.uint8)
+    return mapping
 
 
 def get_address(data: bytes) -> int:
@@ -46,8 +48,10 @@ class KernelMemory:
     """One state record, reused by every run, and array views of its parts."""
 
     def __init__(self) -> None:
-        self._bytes = _reserve(STATE.itemsize)
-        self.arena = _reserve(ARENA_CAPACITY)
+        self._state_mapping, self._arena_mapping = _reserve(STATE.itemsize), _reserve(ARENA_CAPACITY)
+        self._bytes = np.frombuffer(self._state_mapping, np.uint8)
+        self.arena = np.frombuffer(self._arena_mapping, np.uint8)
+        self._reset_count = 0
         fields = self._bytes.view(STATE)
         # Compiled code reads any record's fields as attributes, and plain Python only a recarray's.
         self.states = cast("KernelStates", fields.view(np.recarray) if numba.config.DISABLE_JIT else fields)
@@ -70,6 +74,18 @@ class KernelMemory:
         self.step_digests: Table = fields["step_digests"][0]
         self.seen_features: Table = fields["seen_features"][0]
         self.new_features: Table = fields["new_features"][0]
+
+    def reset_state(self) -> None:
+        """Clear the header for a run from time 0, which invalidates all records and payloads."""
+        self.header[:] = 0
+        self._reset_count += 1
+        if self._reset_count % TRIM_INTERVAL == 0:
+            self._arena_mapping.madvise(mmap.MADV_DONTNEED)
+            # Only whole pages of the table, because its neighbors persist.
+            offset = self.records.ctypes.data - self._bytes.ctypes.data
+            padding = -offset % mmap.PAGESIZE
+            length = (self.records.nbytes - padding) // mmap.PAGESIZE * mmap.PAGESIZE
+            self._state_mapping.madvise(mmap.MADV_DONTNEED, offset + padding, length)
 
     def __getitem__(self, name: str) -> int:
         """Read a scalar."""

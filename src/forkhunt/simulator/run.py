@@ -101,7 +101,7 @@ class Run:
         """Reset the kernel to time 0, and start every instance. `shadows` is as in `Simulator.run`."""
         memory, scenario, layout = self.memory, self.scenario, self.protocol.header_layout
         identities = [*range(len(scenario.clients)), *scenario.twins]
-        memory.header[:] = 0
+        memory.reset_state()
         memory.update(zip(layout._fields[:-1], layout[:-1], strict=True))
         # The builds of one campaign have equal options. Only a check of a fix can mix campaigns.
         executions = [runtime.execution for runtime in self.runtimes.values()]
