@@ -51,12 +51,9 @@ A refusal took 1.1 s, because the plug-in was loaded before the builds were chec
 
 ### Not fixed
 
-- **An empty cache costs 39 s**, once for each machine and release. numba compiles 118 functions 189 times, since it
-  specializes on integer literals, and no function takes more than 2 s. Stripping the literals and dropping the C
-  wrappers cut the CPU time from 44 s (42 to 49) to 37 s (36 to 37). That patches numba's dispatcher, so it was not worth
-  16%. Only shipping compiled code would remove the wait.
+- An empty cache cost 39 s, and stripping literals alone gained 16%. [start-up.md](start-up.md) has the fix.
 - Each bundle compresses its builds again, at about 75 MB/s, so a campaign with many findings on large builds exports slowly.
-- `campaign start` reads a whole build into memory, and uploads it even if the cluster has it.
+- `campaign start` reads a whole build into memory to upload it.
 - A campaign's reports have no pages, and every verdict counts them again.
 
 ## turmoil
@@ -89,3 +86,4 @@ In that hour the agent reached 63 MiB and the largest coordinator 79, and the st
 The change adds 47,000 page faults to 19 million deliveries (80,000 against 33,000). The search took 27.9 to 30.2 s with it
 and 20.7 to 32.1 s without, so the noise hides its cost; the share of system time stayed at 10%. No other interval was tried.
 The remaining growth was not broken down. The pool's high-water mark and the corpus are the known candidates.
+[start-up.md](start-up.md#executor-memory) has the breakdown.

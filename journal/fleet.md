@@ -67,7 +67,7 @@ The larger chunks were reverted. Those runs sent each build two to three times. 
 stayed when the hedge delay was raised: the simulated workers' cache forgot each download, so every executor repeated it.
 With that fixed, the rate was 1.5 agents a second.
 Unlimited transfers were not measured. Workers that serve each other would remove the limit, but need a listening port
-on every machine. That is not built.
+on every machine. [start-up.md](start-up.md#builds-between-workers) describes that design.
 
 ## Findings per bug
 

@@ -1,0 +1,84 @@
+# Start-up: compilation, build transfers, long confirmations and executor memory
+
+The local machine had 32 cores and a load average of 30 to 60 throughout, so its wall times are inflated.
+
+## An empty cache
+
+numba optimized and emitted every function by itself, with two wrappers, again inside each caller, and again for each
+combination of literal arguments. Now a callee is only translated to LLVM IR, once. Each entry point links the IR that it
+reaches, and is optimized and emitted as one module (`runtimes/linking.py`). The first miss also starts processes that
+compile all entry points (`runtimes/precompilation.py`), under one lock for each function.
+
+| `forkhunt simulate` with an empty cache | Wall seconds | CPU seconds |
+|---|---|---|
+| Before, three runs that alternated with the third row | 54, 43, 74 | 51, 37, 49 |
+| Linking alone, one run at a load average of about 12 | 22 | 26 |
+| Linking and parallel processes | 15, 20, 17 | 32, unknown, 31 |
+| The same, with the rewriter's two functions as entry points; one run | 16 | 28 |
+| After `make setup` has filled the cache (12 s); one run | 4.2 | 7.1 |
+
+In one run the CPU time of the parallel processes was not counted. About 6 core-seconds of each row are wasmtime's.
+**The target of 5 s is missed with a really empty cache.** The kernel is one entry point of 57 functions, and takes 6.9 s
+alone. After linking, the 18 core-seconds of numba were: lowering 5.0, type inference 3.2, the untyped passes about 3.5,
+LLVM's optimization 3.3 and code generation 1.6. The profile is flat below that: no Python function has more than 6%.
+
+- A lower optimization level first could gain at most the 4.9 s of LLVM, and needs a second compilation. Not built.
+- Translating one entry point's callees in parallel needs their types before the caller is typed. Not built.
+- Compiled code in the wheel would need a generic CPU and numba at build time. Not built.
+- A narrower cache key needs a digest of every global that compiled code can reach. Not built.
+
+The cost: `linking.py` extends numba's internal classes, so numba is pinned to a minor version.
+
+Steady state is unchanged. 80 generated scenarios gave equal trace digests. Alternating runs took 1.7 to 3.8 s for either
+version, which showed nothing. Running both versions at once on one core cancels that noise: 4.55 and 4.56, 3.09 and 3.10,
+3.93 and 3.89 core-seconds, old and new.
+
+## Builds between workers
+
+The three coordinators sent 504 GB in 686 s. Now the scheduling coordinator leases a source for each download, and a worker
+serves one at a time, so copies double with each transfer. Whole files suffice: ten doublings take 16 s at 1.6 s each.
+Random peers without leases were rejected on reasoning: a thousand workers would handshake with the first few holders.
+
+| Real machines: 97 one-core workers, one run each | Seconds until all have five builds of 100 MB |
+|---|---|
+| No peers | 73 of 97 after 171 s, with a head start: some still had tasks of the run before |
+| Each coordinator tracks the workers that read from it | 73. The three swarms ended after 26, 46 and 73 s. |
+| One tracker, which leases the slots of all coordinators | 48. The median was 28, and 90% had ended after 34. |
+
+A swarm most likely waited for its coordinator to fill its cache from storage nodes that shared one core with it. The
+tail of the last row probably has the same cause. The upload took 25 to 48 s there. Its hedge after 5 s sends a build
+to several coordinators, which was not changed.
+
+| 1,000 simulated agents; each transfer waits 1.6 s | All have the builds after | Agents that search after 21 s |
+|---|---|---|
+| Peers | 64.5 s | 68 |
+| And idle workers prefetch | 48, 48, 46 s | 0 and 2, in the two runs that were read |
+| And workers with a task go first (chosen) | 55, 44, 32 s | 32 and 47, likewise |
+
+I had not expected the slow start to matter, but only 64 workers got a task, and each round waited for its own
+downloads. Prefetching fixed that and starved the first tasks, hence the priority. Neither was run on real machines.
+
+## Long confirmations
+
+Two tasks of 50 replays made each 2-million-event finding wait 127 s, on any number of cores. An occurrence now records
+its number of tasks, one for each 30 million events, so stored occurrences keep their two. Only two tasks avoid the
+finder's machine: in a local cluster of two agents, the others could otherwise use only half of the cores.
+
+Four such findings make 56 tasks of 7 or 8 replays. At the earlier 2.5 s for both forms, and 2.5 s to start a process,
+that is two rounds of 20 to 23 s on 32 cores. **This is computed, not measured**, and leaves out the analysis.
+
+## Executor memory
+
+A thread in the executor logged `smaps`, `mallinfo2` and object counts once a minute. It found no leak, but several
+high-water marks, which rise ever more rarely. From minute 5 to minute 27 of the old code:
+
+| Part | Growth | Change |
+|---|---|---|
+| Pooled instances, 272 to 347 slots | About 20 MiB of private pages, and a part of the next two rows | Slots that 16,384 starts did not need are freed. The count now moves between 237 and 307. |
+| Anonymous memory beside them: Python objects, the corpus (711 to 1,362 entries), bounded caches | About 10 MiB | None |
+| The C heap | 14 MiB; 246 MiB of it were free but resident | `malloc_trim` after each task. Thread arenas fell from 220 to 108 MiB. |
+| The kernel's records | 12 MiB, in two steps | Freed every 1,024 runs |
+
+The split of the first two rows is an estimate. A run of the newer search, with the first and third changes, had 903 MiB
+at minute 5 and 929 at minute 25. Its kernel went from 218 to 253 MiB in steps, as its runs are longer, which prompted
+the fourth change. That change has a unit test only. **No run of two hours was made.** The corpus still grows to its limit.
