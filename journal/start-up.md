@@ -80,5 +80,7 @@ high-water marks, which rise ever more rarely. From minute 5 to minute 27 of the
 | The kernel's records | 12 MiB, in two steps | Freed every 1,024 runs |
 
 The split of the first two rows is an estimate. A run of the newer search, with the first and third changes, had 903 MiB
-at minute 5 and 929 at minute 25. Its kernel went from 218 to 253 MiB in steps, as its runs are longer, which prompted
-the fourth change. That change has a unit test only. **No run of two hours was made.** The corpus still grows to its limit.
+at minute 5, 929 at minute 25 and 989 at minute 28, so it is not shown to be flat. The last rise was mostly in the
+anonymous and image-backed mappings that hold the instances, at a steady number of slots. Its kernel went from 218 to
+256 MiB in steps, as its runs are longer, which prompted the fourth change.
+That change has a unit test only. **No run of two hours was made.** The corpus still grows to its limit.
