@@ -84,3 +84,7 @@ JSON after a reload without coordinators. A fixed default port makes a link vali
 Hiding every merged finding under its target was the first idea. It can hide one that reproduces under one that is
 fixed, or one team's finding under another's, where a limited reader never sees it. So a finding folds only under a
 target with the same or a worse status and all its clients.
+
+The page now makes one more request for each client with findings. At a load average of 55 to 60, the gate's p99 with
+five pages open was 51 to 67 ms before (six rounds), and 55 to 60 ms after (three rounds). It was 68 to 94 ms in an
+earlier run of three rounds, in which the scan followed the merge chain of every finding, merged or not.

@@ -6,6 +6,7 @@ An explanation runs untrusted builds, so it gets a process of its own, and never
 import asyncio
 import hashlib
 import sys
+import threading
 from pathlib import Path
 from subprocess import DEVNULL, PIPE
 from tempfile import TemporaryDirectory
@@ -27,13 +28,13 @@ class Explainer:
     def __init__(self, exporter: Exporter):
         self.pages: dict[str, bytes] = {}
         self._exporter = exporter
-        self._export_lock = asyncio.Lock()
+        # The thread of an export continues after its request is cancelled.
+        self._export_lock = threading.Lock()
         self._explain_lock = asyncio.Lock()
 
     async def export_bundle(self, item_id: str) -> bytes:
         """Return the bundle of a finding or report. A coordinator checks each time that it is visible."""
-        async with self._export_lock:
-            return await asyncio.to_thread(self._read_bundle, item_id)
+        return await asyncio.to_thread(self._read_bundle, item_id)
 
     async def explain_item(self, item_id: str) -> str:
         """Return the key in `pages` of the explanation of a finding or report."""
@@ -48,7 +49,7 @@ class Explainer:
         return digest
 
     def _read_bundle(self, item_id: str) -> bytes:
-        with TemporaryDirectory(prefix="forkhunt-") as directory:
+        with self._export_lock, TemporaryDirectory(prefix="forkhunt-") as directory:
             path = Path(directory, "bundle")
             self._exporter.export_bundle(item_id, path)
             return path.read_bytes()

@@ -46,7 +46,10 @@ async def serve_proxy(
             # The first coordinator schedules, so reads go to it last.
             coordinators = connect_coordinators(session, cluster)[::-1]
             application = _create_application(token, coordinators, Explainer(exporter))
-            runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.01)
+            # Without cancellation, a request that the browser has abandoned would outlive `session`.
+            runner = web.AppRunner(
+                application, access_log=None, shutdown_timeout=0.01, handler_cancellation=True
+            )
             await runner.setup()
             try:
                 await web.SockSite(runner, listener).start()
