@@ -69,3 +69,64 @@ bugs, cumulative, counting only forms that diverge with their bug alone. Runs of
 - Forbidding a fork's minimization to introduce known deviations gave 36 bugs, no better, and was left out.
 
 In real campaigns of 2 core-hours, these changes together took the median from 37 to 40 bugs. Findings per bug stayed near 3.
+
+## Values, capacities and long histories
+
+Two thirds of a new set of bugs need a value, a long history, a capacity limit, several restarts or late rounds. To tune
+without it, `benchmarks/patches/canaries.patch` plants 52 such conditions in the C client. They only log, so one search
+times them all. The same model wrote them and the search, so they show what is reachable and little more. The machine had
+a load of 40 to 100 on 32 cores: treat time ratios under 2 as noise.
+
+The search before this work met 9, 11 and 8 of them in 80 core-seconds. Each row below has three seeds, the new generators,
+and no script stages (`benchmarks/canaries.py --cap 80`). Times are geometric means of medians, and a miss counts as 80.
+
+| Feedback | 15 values: met | Seconds | 37 others: met | Seconds |
+|---|---|---|---|---|
+| None (`unguided`) | 3, 2, 2 | 66 | 26, 31, 31 | 10 |
+| Dictionary | 6, 6, 5 | 48 | 31, 28, 30 | 14 |
+| Operands | 11, 10, 9 | 20 | 26, 29, 30 | 12 |
+| High-water marks and checkpoints | 3, 2, 1 | 60 | 23, 28, 29 | 13 |
+| All three | 10, 10, 7 | 23 | 28, 25, 28 | 13 |
+
+The last four rows also have shadows and the protocol-state corpus.
+
+- **The generator gave most of the gain again.** Histories and deep faults alone meet about 30 conditions.
+- **The target of 3 times is met only for values** (2.9, limited by the cap). On the 31 conditions that take `unguided` over
+  10 seconds, all feedback is 1.8 times faster. On the other 21 it is 1.7 times slower: shadows and probes cost time there.
+- **The solver beats replacing operands.** Two equal steps give each comparison's slope, so sums, sizes, quotients and range
+  checks need no separate mechanism, and the distance probes are unused. It needs tiny scenarios, because a site keeps only
+  its last eight operands. Alone it meets 12 or 13 value conditions in 10 core-seconds. Two conditions joined without a
+  branch (a fee and an amount), and three on one address, were never met.
+- **The dictionary adds nothing measurable to the solver.** It stays because it also works in deep and large runs, which
+  the solver does not see. It holds about 110 constants, and Go's compiler hides some, such as 256, from the scan.
+
+### High-water marks: no gain shown
+
+The deep stage alone, for 110 to 130 core-seconds. "Beyond" counts five conditions at or past the generator's largest sizes.
+
+| Parents | Met | Beyond |
+|---|---|---|
+| None | 37, 40 | 1, 1 |
+| Late entries, marks at powers of 2 | 36 | 0 |
+| Holders of a mark, weighted by its level squared | 30 | 0 |
+| Holders of a mark, each once (chosen) | 38, 38, 39 | 1, 3, 2 |
+
+- Marks at powers of 4 were my first choice. A mutant doubles its parent, so half of the steps earned no mark and were lost.
+- Weighting by level chose runs of thousands of empty heights, and runs per second fell to a third.
+- A checkpoint saves less than I expected. Python still encodes every rule, and a node's first restart replays all of its
+  file operations. Its gain was not measured apart from the marks.
+- They stay, at under a third of one stage, because nothing else passes the generator's limits. A campaign of hours should
+  decide whether they are worth it.
+
+### Costs
+
+- `compile_rules` sorted its rows once for each rule, and the prediction copied all accounts for each transaction. An undo
+  log and resuming from the previous prediction leave the bytes and features of 2,792 scenarios unchanged.
+- A small cluster is cheaper than its message count suggests only without Python: an ordinary scenario of 4 to 7 nodes takes
+  about 12 ms, mostly in the adversary and in restarts. So a run's cost now counts its rules and output bytes.
+- Frequent bugs end deep runs early. With all 43 seeded bugs, 79% of them diverged, and only 38% of their heights came before
+  the first divergence. Plain genesis and feature sets are now more common. No mechanism learns which features to avoid.
+- Minimizing a capacity bug takes a run for each of hundreds of transactions: 11 core-seconds to over 25. Simplifying every
+  field of each took longer still, so large workloads are simplified in bulk.
+- The series of restarts found a real bug in the example client of the protocol guide. After a process crash it reported
+  values that it had not synced.

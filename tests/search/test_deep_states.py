@@ -8,7 +8,7 @@ from msgspec import structs
 
 from forkhunt.files.plugins import load_protocol
 from forkhunt.fuzzer import tuning
-from forkhunt.fuzzer.corpus import Corpus, Pool
+from forkhunt.fuzzer.corpus import LEVEL_BIT_COUNT, Corpus, Pool
 from forkhunt.fuzzer.deep_faults import DeepFaultGenerator
 from forkhunt.fuzzer.deep_generator import (
     generate_continuations,
@@ -150,6 +150,16 @@ def test_high_water_marks_keep_only_deeper_runs_across_units(clean_simulator, mo
     mutants = [each for each in (search.choose_scenario() for _ in range(30)) if each.seed == PLAIN.seed]
     assert max(mutant.heights for mutant in mutants) > 200
     assert not any(map(search.is_unique, mutants))
+
+
+def test_only_holders_of_a_high_water_mark_are_deep_parents(clean_simulator):
+    corpus, random = Corpus(clean_simulator), Random(1)
+    for seed, marks in enumerate(([(1, 1), (2, 5)], [(1, 2)], [(1, 3), (3, 1)])):
+        features = Pool.DEEP_STATES.tag_features(
+            counter << LEVEL_BIT_COUNT | level for counter, level in marks
+        )
+        corpus.add_scenario(structs.replace(PLAIN, seed=seed), features)
+    assert {corpus.choose_record_holder(random, Pool.DEEP_STATES).seed for _ in range(40)} == {0, 2}
 
 
 def test_parents_with_late_features_are_preferred_and_mutants_keep_their_timing(clean_simulator):

@@ -8,12 +8,16 @@ from functools import lru_cache
 from random import Random
 from typing import Final
 
+import numpy as np
+
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import decode_clients, decode_scenario, encode_scenario
 from forkhunt.model.work import CorpusEntry
 from forkhunt.simulator.simulator import Simulator
 
 FEATURE_BIT_COUNT: Final = 56
+# The low bits of a high-water mark, which hold its level.
+LEVEL_BIT_COUNT: Final = 6
 
 
 class Pool(IntEnum):
@@ -24,9 +28,10 @@ class Pool(IntEnum):
 
     CLUSTERS = 0
     SMALL_CLUSTERS = 1
-    # These scenarios are long and repetitive, so their entries are compressed.
     DEEP_STATES = 2
     OPERANDS = 3
+    # The bursts that deep scenarios started. Its entries are no parents.
+    BURSTS = 4
 
     def tag_features(self, features: Iterable[int]) -> list[int]:
         """Return `features`, of at most `FEATURE_BIT_COUNT` bits, as features of this pool."""
@@ -34,12 +39,16 @@ class Pool(IntEnum):
         return [tag | feature for feature in features]
 
 
+# Their scenarios are long and repetitive.
+_COMPRESSED_POOLS: Final = (Pool.DEEP_STATES, Pool.BURSTS)
+
+
 def _get_pool(entry: CorpusEntry) -> int:
     return entry.features[0] >> FEATURE_BIT_COUNT if entry.features else Pool.CLUSTERS
 
 
 def _unpack_scenario(pool: int, data: bytes) -> bytes:
-    return zlib.decompress(data) if pool == Pool.DEEP_STATES else data
+    return zlib.decompress(data) if pool in _COMPRESSED_POOLS else data
 
 
 # Consecutive work units share nearly all of their corpus.
@@ -60,6 +69,8 @@ class Corpus:
         self.new_entries: list[CorpusEntry] = []
         self._parents: defaultdict[tuple[int, int | None], list[bytes]] = defaultdict(list)
         self._pool_features: defaultdict[int, list[int]] = defaultdict(list)
+        # By entry of a pool: where its features end in `_pool_features`.
+        self._feature_ends: defaultdict[int, list[int]] = defaultdict(list)
         names = frozenset(simulator.client_names)
         for entry in (entry for entry in entries if entry.lead is None):
             clients, node_count = _read_clients(pool := _get_pool(entry), entry.scenario)
@@ -70,6 +81,7 @@ class Corpus:
     def _insert_entry(self, pool: int, node_count: int, entry: CorpusEntry) -> None:
         self.features.update(entry.features)
         self._pool_features[pool] += entry.features
+        self._feature_ends[pool].append(len(self._pool_features[pool]))
         for key in (node_count, None):
             self._parents[pool, key].append(entry.scenario)
 
@@ -81,7 +93,7 @@ class Corpus:
         """Add `scenario` if some of `features`, which are of one pool, are new. Return whether they are."""
         if new_features := tuple(feature for feature in features if feature not in self.features):
             pool, data = new_features[0] >> FEATURE_BIT_COUNT, encode_scenario(scenario)
-            entry = CorpusEntry(zlib.compress(data, 1) if pool == Pool.DEEP_STATES else data, new_features)
+            entry = CorpusEntry(zlib.compress(data, 1) if pool in _COMPRESSED_POOLS else data, new_features)
             self.new_entries.append(entry)
             self._insert_entry(pool, len(scenario.clients), entry)
         return bool(new_features)
@@ -90,5 +102,21 @@ class Corpus:
         """Return a scenario of `pool`, if it has one. The later a feature was first seen, the rarer it is."""
         if not (parents := self._parents[pool, node_count]):
             return None
-        data = parents[max(random.randrange(len(parents)) for _ in range(3))]
+        return self._decode_parent(pool, parents[max(random.randrange(len(parents)) for _ in range(3))])
+
+    def choose_record_holder(self, random: Random, pool: Pool) -> Scenario | None:
+        """Return a scenario that holds a high-water mark of `pool` now."""
+        features = np.array(self._pool_features[pool], np.int64)
+        if not len(features):
+            return None
+        order = np.argsort(features, kind="stable")
+        counters = features[order] >> LEVEL_BIT_COUNT
+        records = order[np.append(counters[1:] != counters[:-1], True)]
+        holders = np.searchsorted(self._feature_ends[pool], records, side="right")
+        # Most records belong to the one longest run, so each holder counts once.
+        return self._decode_parent(
+            pool, self._parents[pool, None][random.choice(np.unique(holders).tolist())]
+        )
+
+    def _decode_parent(self, pool: Pool, data: bytes) -> Scenario:
         return decode_scenario(_unpack_scenario(pool, data), self._protocol)

@@ -77,7 +77,7 @@ def generate_deep_scenario(generator: Generator, node_count: int, max_heights: i
 def _repeat_rules(random: Random, scenario: Scenario, max_heights: int) -> Scenario:
     """Append a copy of some heights with their rules, which doubles whatever they count."""
     heights = sorted(rule.at.height for rule in scenario.rules if rule.at.height) or [scenario.heights]
-    start, end = random.choice(((heights[0], heights[-1]), sorted(random.choices(heights, k=2))))
+    start, end = sorted(random.choices(heights, k=2)) if random.random() < 0.3 else (heights[0], heights[-1])
     end, offset = min(end, start + max_heights), scenario.heights - start
     copies = [
         structs.replace(rule, at=structs.replace(rule.at, height=rule.at.height + offset))
@@ -91,7 +91,7 @@ def mutate_deep_scenario(generator: Generator, parent: Scenario, max_heights: in
     """Return `parent` with more heights, or with other faults. It keeps its seed, and so its timing."""
     random, draw = generator.random, generator.random.random()
     can_grow = parent.heights < 2 * max_heights and len(parent.rules) < tuning.MAX_DEEP_RULE_COUNT
-    if can_grow and draw < 0.35:
+    if can_grow and draw < 0.5:
         return _repeat_rules(random, parent, max_heights)
     if can_grow and draw < 0.8:
         heights = parent.heights + draw_size(

@@ -58,7 +58,8 @@ class DeepSearch(Search):
             or self.random.random() >= tuning.CONTINUATION_PROBABILITY
         ):
             return
-        if parent := self._choose_parent():
+        # A restart reads the whole history again, so a checkpoint saves little of a very long one.
+        if (parent := self._choose_parent()) and parent.heights <= tuning.MAX_CHECKPOINT_HEIGHT:
             self.continuations = generate_continuations(self._generator, parent)
             self._checkpoint_height = parent.heights
             self._count_size(parent, is_mutant=True)
@@ -70,9 +71,8 @@ class DeepSearch(Search):
         node_counts = self._generator.options.node_counts
         if min(node_counts) > tuning.MAX_DEEP_PARENT_NODE_COUNT:
             return None
-        parent = self.corpus.choose_parent(self.random, self._pool)
-        # The pool also records bursts, with scenarios of any kind.
-        if parent is None or not _can_be_parent(parent) or len(parent.clients) not in node_counts:
+        parent = self.corpus.choose_record_holder(self.random, self._pool)
+        if parent is None or len(parent.clients) not in node_counts:
             return None
         self._parent_seeds.add(parent.seed)
         return parent

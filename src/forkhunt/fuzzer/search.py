@@ -49,6 +49,8 @@ class Search:
     ) -> None:
         self._simulator, self._strategy = simulator, options.strategy
         self.corpus, self._pool = corpus, pool
+        # A burst's features are no high-water marks, and its scenario can be of any kind.
+        self._burst_pool = Pool.BURSTS if pool == Pool.DEEP_STATES else pool
         self._is_guided = options.strategy == "guided"
         has_dictionary = self._is_guided and corpus.is_started and tuning.USES_DICTIONARY
         self.random = DictionaryRandom(seed, load_dictionary(simulator) if has_dictionary else ())
@@ -142,11 +144,11 @@ class Search:
 
     def _record_bursts(self, target: BurstTarget, burst_indexes: Iterable[int]) -> None:
         self.corpus.add_scenario(
-            target.scenario, self._pool.tag_features(map(target.compute_feature, burst_indexes))
+            target.scenario, self._burst_pool.tag_features(map(target.compute_feature, burst_indexes))
         )
 
     def _count_bursts(self, target: BurstTarget) -> int:
-        features = self._pool.tag_features(map(target.compute_feature, range(_MAX_BURSTS)))
+        features = self._burst_pool.tag_features(map(target.compute_feature, range(_MAX_BURSTS)))
         return len(self.corpus.features.intersection(features))
 
     def _start_burst(self, scenario: Scenario, deviations: Sequence[Deviation]) -> None:

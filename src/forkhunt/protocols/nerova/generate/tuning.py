@@ -25,8 +25,8 @@ HISTORY_FEATURE_DENSITIES: Final = (0.0, 0.0, 0.08, 0.08, 0.2, 0.4)
 # The share of the constants, small values and memo sizes that come from the builds' own comparisons.
 DICTIONARY_PROBABILITY: Final = 0.25
 
-# Enough to create every `new` address. The prediction costs about as much as the run.
-MAX_PHASE_TRANSACTIONS: Final = 1024
+# Just beyond a table of 1,024 entries. A minimizer needs a run for each transaction, so more cost minutes.
+MAX_PHASE_TRANSACTIONS: Final = 1100
 MIN_PHASE_TRANSACTIONS: Final = 12
 
 # Each phase of a history ends with a few transactions on the addresses of the first ones.
