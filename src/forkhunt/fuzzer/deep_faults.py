@@ -151,7 +151,9 @@ class DeepFaultGenerator:
         if not steps:
             return self.generate_restarts()
         rules: list[Rule] = []
-        round_count = draw_size(random, 1, tuning.MAX_ROUND_COUNT)
+        round_count = draw_size(
+            random, 1, min(tuning.MAX_ROUND_COUNT, tuning.MAX_NODE_ROUNDS // len(self._weights))
+        )
         # A narrow round can end in a decision, so a long series has few.
         narrow_rate, crash_rate = (random.choice((0, 1, 3)) / (round_count + 1) for _ in range(2))
         height_count = random.choice((1, 1, 1 + tuning.MAX_ROUND_COUNT // (8 * round_count)))

@@ -113,6 +113,9 @@ EPISODE_COUNTS: Final = (0, 1, 1, 1, 2, 2, 3)
 MAX_RESTART_COUNT: Final = 270
 MAX_ROUND_COUNT: Final = 270
 
+# The rounds of a height times the node count. Its messages grow with the square of both.
+MAX_NODE_ROUNDS: Final = 1100
+
 # Converts a lag in heights to a duration. With a slower protocol, the lag has fewer heights.
 FAULTLESS_HEIGHT_MS: Final = 220
 
