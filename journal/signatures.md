@@ -53,3 +53,37 @@ default transfer kept the symptom. A simplification may now not introduce a know
 had over half of its features, or the known cause needs a coincidence (it diverges in at most 20% of varied contexts).
 That costs some of the merging that normal forms gave: 2.26 findings per cause before and 2.32 after, with 28 bugs planted
 (one campaign of 0.7 core-hours each). An extra finding costs a merge command, and a hidden one costs a chain split.
+
+## Triggers replaced by evidence from inside the build
+
+Everything above describes the input, and on 26 unseen bugs it gave 3.5 to 11.4 findings a bug, with half of the CPU in
+analysis. Triggers now remain only for builds that cannot be probed, and for stored findings.
+
+**Outputs are more comparable than the specification demands.** On 400 tapes, the three clean builds agreed at every step on
+messages, `STATE`, each timer, the bytes of each file, and the order of file operations and sends. So a wrong write shows at the
+step that makes it, and no disk model is needed in the replay. Channels are still calibrated, as other clients may differ. The
+step-by-step comparison that was rejected above works once known bugs are repaired first, and harmless differences rank last.
+
+**Interventions.** A tape replays in 0.1 to 0.7 ms, and a search of one build takes 1 to 3 s. With each of 48 bugs alone and up
+to 6 hits each, every bug got one id. Skipped stores and calls gave exact interventions where comparisons gave none
+(`held-out-11`, and in a reference `held-out-14` and `lock-lost-on-restart`). No exact one exists for the wrong tallies, two swapped
+calls (`held-out-01`, `held-out-09`), a stale field (`held-out-08`) or a wrong sort (`held-out-12`).
+
+**Wrong tallies** get *local* interventions, which are set only in the differing step. They name the decision that went wrong,
+and work on unminimized hits. They do not separate two tallies of one client, so those share a finding.
+
+What failed, mostly in campaigns with 24 bugs at once:
+
+| Attempt | Result | Now |
+|---|---|---|
+| Test every minimization step for the fault | Half of a minimization's time | Minimize freely, and start over with the test only after a slip |
+| Minimize the hit again with its new cause known, for a second bug | `lock-table-full` was analyzed 14 times, at 5 to 80 s | Other divergences of a known bug must be half its size |
+| Diagnose every reading of a tie in every build | 9 searches for one hit | Known bugs first, and references only for an unfamiliar hit |
+| Forbid a minimization to match an inexact cause | It evaded the threshold, and ended in another form of that bug | Forbid a gain in its features, and accept the result only with an exact intervention |
+| Features against runs without each rule | 64 features, nearly all of which any transaction has | Also against the plug-in's simplifications |
+| 90% of one analysis's features | Raw hits of the same bug reached 82 to 89% | Also the features that most analyses share, and the raw hits' symptoms |
+| The last differing write | Two ids for `held-out-04` | The first |
+| A fork is a duplicate only if all differences are known | Harmless tallies sent frequent forks to analysis | It is an ambiguous duplicate |
+| Analyze every hit that known causes do not fully explain | 58% of the CPU, and not falling: hits with several known bugs cost 5 to 50 s each | They are ambiguous duplicates if their symptom is known |
+
+Not tried: tracing values across builds, searching on repaired builds, and splitting by which later builds fix which hits.

@@ -205,9 +205,9 @@ def diagnose_report(simulator: Simulator, report: Report) -> Cause | None:
 def _add_analysis(simulator: Simulator, hit: Hit, cause: Cause, evidence: Evidence) -> Cause:
     """Return `cause` as the result of analyzing `hit`. Fewer hits are sampled the more of these there are."""
     symptoms = list_symptoms(simulator.protocol, hit.divergence)
-    own = tuple(each.difference for each in symptoms if each.side.clients == cause.clients)
+    behaviors = tuple(dict.fromkeys(each.difference for each in symptoms))
     hit_key = hash_keys(hit.result.trace_digest, hit.divergence.height)
-    return structs.replace(cause, evidence=structs.replace(evidence, hit_key=hit_key, symptoms=own))
+    return structs.replace(cause, evidence=structs.replace(evidence, hit_key=hit_key, symptoms=behaviors))
 
 
 def _adopt_signature(

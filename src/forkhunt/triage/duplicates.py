@@ -10,7 +10,7 @@ from forkhunt.observers.symptoms import are_related, find_symptom, list_symptoms
 from forkhunt.observers.tapes.recording import Tape
 from forkhunt.simulator.result import Hit
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.triage.attribution import truncate_scenario
+from forkhunt.triage.attribution import find_joining_clients, truncate_scenario
 from forkhunt.triage.causes.inspector import Inspector, get_inspector
 from forkhunt.triage.causes.matching import CauseMatch, Matcher
 from forkhunt.triage.substitution import is_explained
@@ -26,6 +26,10 @@ def _needs_trigger(simulator: Simulator, hit: Hit, cause: Cause) -> bool:
     symptom = next((each for each in related if set(each.side.clients) <= set(cause.clients)), None)
     indexes = match_trigger(cause.trigger, describe_scenario(protocol, scenario))
     if symptom is None or indexes is None:
+        return False
+    # If another client would join the side, another side is wrong. Those present have shown that they do not.
+    present = {name for each in symptoms for name in each.side.clients}.union(cause.clients)
+    if find_joining_clients(simulator, scenario, hit.divergence.height, symptom.side, present):
         return False
     result = simulator.run(remove_rules(scenario, indexes)) if indexes else None
     return result is None or find_symptom(protocol, result, hit.divergence.height, symptom) is None
@@ -75,23 +79,24 @@ class DuplicateFinder:
             self._earlier_cause = None
         symptoms = list_symptoms(simulator.protocol, hit.divergence)
         differences = inspector.list_differences(simulator, hit, self._recorded[2])
-        matches: list[CauseMatch] = []
-        for each in differences:
-            behaviors = [symptom.difference for symptom in symptoms]
-            if match := matcher.match_exactly(each) or matcher.match_loosely(each, behaviors):
-                matches.append(match)
-            elif each.kind == "execution":
-                return None
-        if matches:
+        behaviors = [symptom.difference for symptom in symptoms]
+        found = [
+            matcher.match_exactly(each) or matcher.match_loosely(each, behaviors) for each in differences
+        ]
+        matches = [match for match in found if match]
+        unmatched = [each for each, match in zip(differences, found, strict=True) if not match]
+        if matches and all(each.kind != "execution" for each in unmatched):
             # Next to a known bug that can cause the fork, another difference is usually harmless.
             best = min(matches, key=lambda match: not match.is_ambiguous)
-            return CauseMatch(best.cause, best.is_ambiguous or len(matches) < len(differences))
-        # Once a client has diverged, it has no reference, and its nodes can part again.
-        if self._earlier_cause and all(
-            each.margin == 1 and (each.kind == "storage" or not symptoms[0].is_fork) for each in differences
+            return CauseMatch(best.cause, best.is_ambiguous or bool(unmatched))
+        if (
+            not symptoms[0].is_fork
+            and self._earlier_cause
+            and all(each.kind != "execution" for each in unmatched)
         ):
+            # Once a client has diverged, it has no reference, and its nodes can part again.
             return CauseMatch(self._earlier_cause, is_ambiguous=True)
-        return None
+        return matcher.match_entangled(unmatched, behaviors)
 
     def match_hit(self, simulator: Simulator, hit: Hit) -> CauseMatch | None:
         """Return the cause of `hit`, which `simulator` ran, if it is known."""

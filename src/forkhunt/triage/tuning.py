@@ -50,6 +50,9 @@ SAMPLED_NODE_COUNT: Final = 2
 # (SCALE / (SCALE + n)) ** EXPONENT. So analyses never end, but their share of the CPU falls.
 PROMOTION_SCALE: Final = 4
 PROMOTION_EXPONENT: Final = 3
+# A hit with more rules and heights, or more events, is sampled proportionally less often.
+CHEAP_HIT_SIZE: Final = 40
+CHEAP_HIT_EVENT_COUNT: Final = 40_000
 # A work unit tests each kind of deviation this often, since most that fail once fail for the same reason.
 MAX_CONFIRMATION_ATTEMPTS: Final = 3
 # A search around a finding starts with runs that change only the seed, since a rebuild can just move a race.

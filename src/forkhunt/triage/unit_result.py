@@ -18,6 +18,12 @@ from forkhunt.triage.reports import ReportCollector, add_deviations
 from forkhunt.triage.reproduction import attach_inputs, create_reproduction
 
 
+def _estimate_cost(hit: Hit) -> float:
+    """Return the cost of analyzing `hit`, which is 1 for a short run with few rules."""
+    size = len(hit.scenario.rules) + hit.divergence.height
+    return max(1, size / tuning.CHEAP_HIT_SIZE, hit.result.event_count / tuning.CHEAP_HIT_EVENT_COUNT)
+
+
 class UnitResultBuilder(RunCounter):
     """Also keeps one report of each kind and key, and sorts hits into duplicates and candidates."""
 
@@ -63,13 +69,10 @@ class UnitResultBuilder(RunCounter):
         """Make some ambiguous duplicates candidates instead: their evidence could also fit a rarer bug."""
         for signature in dict.fromkeys(cause.signature for cause, _ in list(self._ambiguous_hits)):
             rate = tuning.PROMOTION_SCALE / (tuning.PROMOTION_SCALE + self._analysis_counts[signature])
-            if random.random() < unit_share * rate**tuning.PROMOTION_EXPONENT:
-                ambiguous = [
-                    (cause, hit) for cause, hit in self._ambiguous_hits if cause.signature == signature
-                ]
-                # Short runs are cheap to analyze.
-                weights = [1 / hit.result.event_count for _, hit in ambiguous]
-                self._promote_hit(*random.choices(ambiguous, weights)[0])
+            ambiguous = [(cause, hit) for cause, hit in self._ambiguous_hits if cause.signature == signature]
+            cause, hit = random.choices(ambiguous, [1 / _estimate_cost(hit) for _, hit in ambiguous])[0]
+            if random.random() * _estimate_cost(hit) < unit_share * rate**tuning.PROMOTION_EXPONENT:
+                self._promote_hit(cause, hit)
 
     def promote_ambiguous_hits(self) -> None:
         """Make every ambiguous duplicate a candidate instead."""

@@ -41,6 +41,10 @@ class Matcher:
         self._inspector = inspector
         self._known = [(cause, found) for cause in known_causes if (found := inspector.get_evidence(cause))]
 
+    @property
+    def _full_margin(self) -> int:
+        return min(2, len(self._inspector.replayers) - 1)
+
     def __bool__(self) -> bool:
         return bool(self._known)
 
@@ -177,3 +181,27 @@ class Matcher:
             ):
                 return match
         return None
+
+    def match_entangled(
+        self, differences: Sequence[Difference], behaviors: Sequence[Behavior]
+    ) -> CauseMatch | None:
+        """Return a known cause with the client and symptom, if known bugs obscure all of `differences`.
+
+        Such hits are frequent, costly to analyze and seldom new, and a new bug has plain hits too.
+        """
+        if not all(
+            each.margin < self._full_margin or self.remove_known_part(each)[1] for each in differences
+        ):
+            return None
+        clients, is_fork = {each.client for each in differences}, behaviors[0].is_other_decision
+        causes = [
+            cause
+            for cause, evidence in self._known
+            if evidence.client in clients and cause.is_fork == is_fork
+        ]
+        seen = {
+            symptom for cause, evidence in self._known for symptom in (cause.behavior, *evidence.symptoms)
+        }
+        if not causes or not (is_fork or seen.issuperset(behaviors)):
+            return None
+        return CauseMatch(max(causes, key=lambda cause: cause.behavior in behaviors), is_ambiguous=True)
