@@ -160,7 +160,7 @@ def print_trial(report: dict, bugs: list[PlantedBug], prefix: str, *, is_verbose
     linked_count = sum(bool(each.get("merged_into")) for each in report["reports"])
     triage_share = sum(by_kind.get(kind, 0) for kind in TRIAGE_KINDS) / report["cpu_seconds"]
     print(
-        f"saved {len(saved)} of {len(bugs)} bugs ({len(id_counts)} with forms that need another bug too)",
+        f"saved {len(saved)} of {len(bugs)} bugs ({len(id_counts)} if forms that need two bugs count)",
         f"in {report['cpu_seconds'] / 3600:.2f} core-hours and {report['scenario_count']} scenarios",
         f"\nfor each bug: {len(bugs_by_group) / found_count:.2f} unmerged findings,",
         f"{len(by_id) / found_count:.2f} ids (at most {max(id_counts, default=0)})",

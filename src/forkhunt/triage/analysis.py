@@ -24,6 +24,7 @@ from forkhunt.triage.minimize.goals import DivergenceGoal
 from forkhunt.triage.minimize.minimizer import Minimizer
 from forkhunt.triage.reports import find_reported_deviation, run_report_scenario
 from forkhunt.triage.reproduction import attach_inputs, create_reproduction
+from forkhunt.triage.substitution import substitute_client
 
 
 class _Investigation:
@@ -51,6 +52,21 @@ class _Investigation:
             references = tuple(name for name in each.references if name not in faulty)
             remainders[index] = each._replace(references=references or each.references)
         return remainders, causes
+
+    def _select_necessary(self, minimal: Hit, differences: Sequence[Difference]) -> list[Difference]:
+        """Return `differences`, but for a fork without those of a client that any other can replace in it."""
+        simulator, (scenario, _, divergence) = self._simulator, minimal
+        if not list_symptoms(simulator.protocol, divergence)[0].is_fork:
+            return list(differences)
+
+        def is_necessary(client: str) -> bool:
+            variants = (
+                substitute_client(scenario, client, name) for name in simulator.client_names if name != client
+            )
+            return any(simulator.run(each).get_divergence(divergence.height) is None for each in variants)
+
+        necessary = set(filter(is_necessary, dict.fromkeys(each.client for each in differences)))
+        return [each for each in differences if each.client in necessary]
 
     def _minimize(self, hit: Hit, suspect: str | None, has_fault: Callable[[Hit], bool] | None) -> Hit:
         goal = DivergenceGoal(self._simulator, hit, has_fault, suspect)
@@ -81,7 +97,7 @@ class _Investigation:
     def _diagnose_guarded(self, guarded: Hit, minimal: Hit, suspect: str) -> Cause | None:
         """Return the cause of `guarded`, if it is not just a form of the bug that `minimal` slipped to."""
         remainders, causes = self._split_differences(guarded)
-        own = [each for each in remainders if each.client == suspect]
+        own = self._select_necessary(guarded, [each for each in remainders if each.client == suspect])
         if list_symptoms(self._simulator.protocol, guarded.divergence)[0].is_fork:
             # Next to another difference, the one that a fork kept can be harmless.
             return (
@@ -111,6 +127,7 @@ class _Investigation:
                 self.other_hits.append(minimal)
                 return guarded, cause
         remainders, causes = self._split_differences(minimal)
+        remainders = self._select_necessary(minimal, remainders) or ([] if causes else remainders)
         if causes and not remainders:
             return None, causes[0]
         if not remainders:

@@ -229,7 +229,8 @@ def list_differences(
     )
     writes = _select_sample(each.find_write() for each in crashed)
     # Files also differ between builds whose states already do, which leaves no majority.
-    writes = [each for each in writes if each.margin == len(replayers) - 1]
+    # Without a difference in execution, though, only its files can explain a restarted node's value.
+    writes = [each for each in writes if each.margin == len(replayers) - 1] or ([] if is_fork else writes)
     if writes or found:
         return writes or found
     # Two bugs can make two builds wrong in the same way.
