@@ -95,7 +95,7 @@ def test_wrong_tally_matches_ambiguously_and_is_sampled(engine):
     for known in ([cause], [cause] * 1000):
         builder = UnitResultBuilder(engine.simulator, known)
         builder.add_run(scenario, engine.simulator.run(scenario), is_unique=True)
-        builder.promote_ambiguous_sample(Random(1), 1.0)
+        builder.promote_ambiguous_sample(Random(1), 100.0)
         candidate_counts.append(len(builder.candidates))
     assert candidate_counts == [1, 0]
 

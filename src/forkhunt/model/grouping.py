@@ -57,8 +57,13 @@ def is_same_cause(left: Cause, right: Cause) -> bool:
         return False
     if is_same_bug(left, right):
         return True
-    if (first.client, first.kind) != (second.client, second.kind):
+    if first.client != second.client:
         return False
+    if first.kind != second.kind:
+        # A decoder's fault shows in execution, and also in what the node relays and proposes.
+        return (
+            left.behavior == right.behavior and _is_ranked_high(left, right) and _is_ranked_high(right, left)
+        )
     similarity = measure_similarity(first, second)
     if left.has_own_repair and right.has_own_repair:
         one, other = left.locations[0], right.locations[0]

@@ -105,4 +105,5 @@ class DuplicateFinder:
             self._earlier_cause = match.cause
             return match
         causes = list_trigger_matches(simulator, hit, self._outside_causes) if self._outside_causes else []
-        return CauseMatch(causes[0], is_ambiguous=True) if causes else None
+        # Without comparable outputs, an analysis has no better evidence than this experiment.
+        return CauseMatch(causes[0], simulator.protocol.has_comparable_outputs) if causes else None
