@@ -106,7 +106,8 @@ def split_round(voting: Voting, height: int, round_number: int, members: int) ->
 
 def complete_fork(voting: Voting, observers: Sequence[int]) -> int:
     """Hand the observers every certificate that exists or can be obtained. Return the score."""
-    last_height = voting.harness.get_state(voting.subject).height
+    # A faulty build can report any height.
+    last_height = max(1, min(voting.harness.get_state(voting.subject).height, voting.finalized_height + 1))
     heights = range(max(1, last_height - _HEIGHT_COUNT), last_height + 1)
     unjustified = [
         height for height in heights[:-1] if voting.find_commit(height, voting.parents[height]) is None

@@ -72,7 +72,7 @@ class RoundInterpreter(Interpreter):
         if node == voting.subject:
             self._messages.append(data)
         match voting.chain.decode_message(data):
-            case SentVote(target):
+            case SentVote(target) if target.round <= MAX_ROUND_COUNT:
                 key = target[:3]
                 voting.sent_votes[key] = {**voting.sent_votes.get(key, {}), (node, target.block_id): data}
                 voting.last_rounds[target.height] = max(
@@ -116,7 +116,7 @@ class RoundInterpreter(Interpreter):
         crashes = (
             Crash(at=Match(height=height - 1, type="finalize"), nodes=self._receivers)
             for height in dict.fromkeys(self._crash_heights)
-            if height > 1
+            if 1 < height <= self._voting.finalized_height + 1
         )
         heights = self._voting.finalized_height + 2
         return structs.replace(scenario, byzantine=(), heights=heights, rules=(*scenario.rules, *crashes))
