@@ -33,7 +33,7 @@ _DUPLICATE_ATTEMPTS: Final = 6
 # Relative to a new lead: the priority of a search without one, for bugs that no build is alone in.
 _UNDIRECTED_PRIORITY: Final = 0.02
 _LIFTED_PRIORITY: Final = 0.05
-_KIND_PRIORITIES: Final = {"failure": 0.0, "proposal": 0.2}
+_KIND_PRIORITIES: Final = {"failure": 0.0, "proposal": 0.15, "abstention": 0.15, "execution": 2.0}
 _STAKE_VARIANT_COUNT: Final = 24
 _MINIMAL_STAKE_SHARE: Final = 0.02
 _MAX_REFINEMENT_COST: Final = 1_000_000

@@ -10,8 +10,10 @@ from forkhunt.simulator.history import decode_finalization
 
 OutputRecord = tuple[int, int, bytes]
 # "execution": another value for the same decision. "proposal": another message that opens a round.
-DifferenceKind = Literal["failure", "execution", "decision", "vote", "proposal"]
+# "abstention": no decision, or no vote for a value, which cannot cause a fork by itself.
+DifferenceKind = Literal["failure", "execution", "decision", "vote", "proposal", "abstention"]
 _POSITION_SIZE: Final = 8
+_VALUE_SIZE: Final = 8
 
 
 class Difference(Record):
@@ -62,7 +64,7 @@ def classify_difference(
     if actual or expected:
         height = min(actual.keys() | expected.keys())
         if height not in actual or height not in expected:
-            return "decision", "decides" if height in actual else "does not decide"
+            return ("decision", "decides") if height in actual else ("abstention", "does not decide")
         label = protocol.describe_value_difference(
             (expected[height].value, expected[height].detail), (actual[height].value, actual[height].detail)
         )
@@ -72,7 +74,8 @@ def classify_difference(
     ]
     layout = protocol.header_layout
     is_vote = all(payload[layout.type_offset] in layout.vote_types for _, _, payload in extra + missing)
-    return "vote" if is_vote else "proposal", " / ".join(labels)
+    has_value = any(any(payload[layout.value_offset :][:_VALUE_SIZE]) for _, _, payload in extra)
+    return ("vote" if has_value else "abstention") if is_vote else "proposal", " / ".join(labels)
 
 
 def find_differences(
@@ -89,7 +92,8 @@ def find_differences(
             for client, records in sorted(outputs.items())
         }
         symptoms = {client: symptom for client, (_, symptom) in classes.items()}
-        return [Difference(classes[agreeing[0]][0], symptoms, (), is_comparable)], []
+        kind = min((kind for kind, _ in classes.values()), key="abstention".__eq__)
+        return [Difference(kind, symptoms, (), is_comparable)], []
     differences = []
     for records, clients in others:
         kind, symptom = classify_difference(protocol, records, common)

@@ -153,7 +153,9 @@ class SingleNodeStage(ScriptStage):
         features = describe_script(self._grammar, script)
         keys = self._store.list_explanations(difference, features, needs_depth=needs_depth)
         is_explained = any(not self._is_repaired or self._is_lead_open(key) for key in keys)
-        if is_explained or self._store.count_leads(difference) >= _FREQUENT_LEAD_COUNT:
+        lead_count = self._store.count_leads(difference)
+        is_explained |= lead_count > 0 and difference.kind in ("abstention", "proposal")
+        if is_explained or lead_count >= _FREQUENT_LEAD_COUNT:
             account = "explained" if is_explained else "frequent"
             self._spend_share(
                 account, _MINIMIZATION_RUN_COUNT * cost, lambda: self._add_lead(script, clients, difference)
@@ -190,21 +192,22 @@ class SingleNodeStage(ScriptStage):
             found, tuple(sorted(describe_script(self._grammar, script))), script, harness.cost, names[0]
         )
         is_reportable = found.kind == "failure" or (
-            found.kind in ("vote", "decision") and found.is_comparable
+            found.kind in ("vote", "decision", "abstention") and found.is_comparable
         )
         if (key := self._store.add_lead(lead)) is None:
             return
-        if self._is_repaired and not self._is_genuine(script, names, found):
+        if self._is_repaired and not self._is_genuine(script, names):
             # An intervention caused it. The lead then only explains later differences.
             self._store.add_attempts(key, MAX_ATTEMPT_COUNT, has_forked=True)
         elif is_reportable and self._store.count_leads(found) <= _MAX_REPORTED_LEADS:
             self._report_difference(script, next(iter(found.symptoms)))
 
-    def _is_genuine(self, script: Script, clients: Sequence[str], difference: Difference) -> bool:
+    def _is_genuine(self, script: Script, clients: Sequence[str]) -> bool:
+        """Test for any difference on the unchanged builds, where known bugs can change who is alone."""
         executor = Executor(self.executor.protocol, self._counter.simulator.runtimes)
         differences = executor.compare_builds(script, clients).differences
         self.executor.cost += executor.cost
-        return any(not difference.symptoms.keys().isdisjoint(each.symptoms) for each in differences)
+        return bool(differences)
 
     def _report_difference(self, script: Script, suspect: str) -> None:
         """Repeat the execution in the simulator, where shadows confirm it and make it a report."""
