@@ -1,0 +1,1 @@
+# Single-node fuzzing and lifting
