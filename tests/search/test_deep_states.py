@@ -109,8 +109,9 @@ def test_episodes_reach_late_rounds_many_restarts_and_long_lags(clean_simulator)
         assert result.ending == "finished" and not result.divergences
         return scenario, result
 
-    _, result = run_largest(faults.generate_late_rounds, lambda rules: (rules[-1].at.round or 0) % 30)
-    assert max(max(rounds) for rounds in result.leaders.values()) > 8
+    # A round that leaves locks can also decide, so the rules of an episode do not tell how far it gets.
+    results = [run_largest(faults.generate_late_rounds, len)[1] for _ in range(8)]
+    assert max(max(rounds) for result in results for rounds in result.leaders.values()) > 16
     scenario, result = run_largest(faults.generate_restarts, len)
     crashes = [scenario.rules[index] for index in result.fired_rules]
     assert len(crashes) > 8 and len({crash.disk for crash in crashes}) > 2
