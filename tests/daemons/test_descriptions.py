@@ -24,11 +24,11 @@ def run_command(*arguments):
     return json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout)
 
 
-def test_each_node_has_its_own_files(cluster):
+def test_each_node_has_its_own_files_and_environment(cluster):
     cluster.run(heights=1)
-    assert [cluster.logs[node][0].partition(";")[0] for node in (0, 1)] == [
-        "file: node 0 of $5",
-        "file: node 1 of $5",
+    assert [cluster.logs[node][0] for node in (0, 1)] == [
+        "file: node 0 of $5; variable: echo1",
+        "file: node 1 of $5; variable: other2",
     ]
 
 
@@ -160,3 +160,9 @@ def test_a_list_selects_nodes(options, expected):
     nodes = [{"index": str(index), "stake": str(index)} for index in range(4)]
     description = Description(lists={"members": NodeList("$index", **options)})
     assert create_variables(description, nodes, 2)["members"] == expected
+
+
+def test_a_daemon_can_copy_a_large_preallocated_file(cluster):
+    cluster.write_campaign("-zeros", "-chunk=10")
+    assert cluster.run(Crash(at=Match(time_ms=50), nodes=(0,)), heights=1).failures == ()
+    assert cluster.find_lines(0, "sparse ") == ["0 ", "40000004 data"]

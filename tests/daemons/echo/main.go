@@ -26,6 +26,7 @@ var (
 	prefix    = flag.String("prefix", "value", "of finalized values")
 	vote      = flag.Bool("vote", false, "log a random vote at start-up")
 	tear      = flag.Bool("tear", false, "log the size of a file, and append to it without a sync")
+	zeros     = flag.Bool("zeros", false, "log the content of a file, and write it with 40 MB of zeros")
 	height    atomic.Int64
 )
 
@@ -139,6 +140,13 @@ func main() {
 		file.Write(bytes.Repeat([]byte{1}, 100))
 		file.Sync()
 		file.Write(bytes.Repeat([]byte{1}, 4900))
+	}
+	if *zeros {
+		content, _ := os.ReadFile("/tmp/sparse")
+		log.Printf("sparse %d %s", len(content), bytes.TrimRight(content, "\x00"))
+		file, _ := os.Create("/tmp/sparse")
+		file.Write(append([]byte("data"), make([]byte, 40_000_000)...))
+		file.Sync()
 	}
 	hosts := strings.Split(*peers, ",")
 	go serveEcho("7001")

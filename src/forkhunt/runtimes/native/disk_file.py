@@ -16,6 +16,7 @@ FIXED_NUMBER_LIMIT: Final = 4096
 # and the last byte selects one: a torn write of the header leaves the old size.
 _HEADER: Final = struct.Struct("<QQ?")
 _MAX_DATA_SIZE: Final = abi.FILE_CAPACITY - _HEADER.size
+_ZERO_BLOCK: Final = bytes(1 << 14)
 
 
 class Namespace(Protocol):
@@ -82,6 +83,17 @@ class DiskFile(File):
         self.content += bytes(max(0, length - len(self.content)))
 
     def write(self, offset: int, data: bytes) -> None:
+        end = offset + len(data)
+        if end > len(self.content) and data.endswith(_ZERO_BLOCK) and self._get_header_size():
+            # A copy of a preallocated file is mostly zeros, and would exceed the limit of a step's output.
+            data = data[: max(len(data.rstrip(b"\0")), len(self.content) - offset)]
+            if end > self.get_size():
+                self._write_content(offset, data)
+                self._set_minimum_size(self._get_number(), end)
+                return
+        self._write_content(offset, data)
+
+    def _write_content(self, offset: int, data: bytes) -> None:
         if data:
             number = self._get_number()
             self._extend(offset + len(data))

@@ -89,7 +89,7 @@ class Node:
         for path, content in launch.files.items():
             volume.add_initial_file(path, volume.create_disk_file(content))
         volume.recover(self._saved_files)
-        process.start(launch.arguments, self.console.write_output, self.console.write_log)
+        process.start(launch.arguments, launch.environment, self.console.write_output, self.console.write_log)
         self._running = _Running(sandbox, process, peers)
 
     def stop(self) -> None:

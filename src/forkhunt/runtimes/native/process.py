@@ -6,7 +6,7 @@ import mmap
 import os
 import signal
 import struct
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import cache
 from random import Random
 from typing import Final
@@ -146,13 +146,16 @@ class Process:
             volume.add_initial_file(path, file)
         volume.add_initial_directory("/tmp")
 
-    def start(self, arguments: Sequence[str], write_output: Sink, write_error: Sink) -> None:
+    def start(
+        self, arguments: Sequence[str], environment: Mapping[str, str], write_output: Sink, write_error: Sink
+    ) -> None:
         """Load the executable. Its first instruction runs in `run`."""
         self._descriptors.add(OpenFile(self._null_device, os.O_RDONLY))
         for sink in write_output, write_error:
             self._descriptors.add(PipeEnd(os.O_WRONLY, sink))
         try:
-            load_program(self._sandbox, self._memory, self._image, arguments, self._random.randbytes(16))
+            entropy = self._random.randbytes(16)
+            load_program(self._sandbox, self._memory, self._image, arguments, environment, entropy)
         except SystemCallError:
             raise ClientError("the executable's segments cannot be loaded") from None
 

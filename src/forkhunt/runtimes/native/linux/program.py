@@ -1,7 +1,7 @@
 """What execve does: maps the executable and its interpreter, and builds the initial stack."""
 
 import struct
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from itertools import accumulate, chain
 from typing import Final
 
@@ -14,7 +14,7 @@ from forkhunt.runtimes.native.processor import BASE_FEATURES
 from forkhunt.runtimes.native.sandbox import Sandbox
 from forkhunt.runtimes.native.stub import CLIENT_END, FLAGS, PAGE_SIZE, RIP, RSP, STUB_ADDRESS
 
-_ENVIRONMENT: Final = (f"LD_LIBRARY_PATH={LIBRARY_DIRECTORY}",)
+_ENVIRONMENT: Final = {"LD_LIBRARY_PATH": LIBRARY_DIRECTORY}
 _INITIAL_FLAGS: Final = 0x202
 # Inaccessible, so that an overflow of the main stack faults.
 _STACK_GUARD_SIZE: Final = 1 << 20
@@ -43,7 +43,12 @@ def _map_segments(sandbox: Sandbox, memory: Memory, image_offset: int, elf: Elf)
 
 
 def load_program(
-    sandbox: Sandbox, memory: Memory, image: Image, arguments: Sequence[str], entropy: bytes
+    sandbox: Sandbox,
+    memory: Memory,
+    image: Image,
+    arguments: Sequence[str],
+    environment: Mapping[str, str],
+    entropy: bytes,
 ) -> None:
     """Prepare the main thread. `entropy` is the 16 bytes of AT_RANDOM."""
     memory.map_range(CLIENT_END - STACK_SIZE, CLIENT_END, READ_WRITE)
@@ -57,7 +62,8 @@ def load_program(
         interpreter_base = _map_segments(sandbox, memory, image_offset, interpreter)
         entry = interpreter_base + interpreter.entry
 
-    strings = [text.encode() + b"\0" for text in (EXECUTABLE_PATH, *arguments, *_ENVIRONMENT)]
+    variables = [f"{name}={value}" for name, value in {**_ENVIRONMENT, **environment}.items()]
+    strings = [text.encode() + b"\0" for text in (EXECUTABLE_PATH, *arguments, *variables)]
     data = entropy + b"".join(strings)
     data_address = CLIENT_END - len(data) & -16
     addresses = list(accumulate(map(len, strings[:-1]), initial=data_address + len(entropy)))
