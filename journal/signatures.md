@@ -86,4 +86,9 @@ What failed, mostly in campaigns with 24 bugs at once:
 | A fork is a duplicate only if all differences are known | Harmless tallies sent frequent forks to analysis | It is an ambiguous duplicate |
 | Analyze every hit that known causes do not fully explain | 58% of the CPU, and not falling: hits with several known bugs cost 5 to 50 s each | They are ambiguous duplicates if their symptom is known |
 
-Not tried: tracing values across builds, searching on repaired builds, and splitting by which later builds fix which hits.
+Single campaigns on those 24 bugs, on a loaded machine: 1.20 findings a bug and 72% of 0.40 core-hours in triage before the last
+row, and 1.15 and 46% of 0.45 core-hours after it, with 2.9 times as many scenarios. The goal of 15% is missed. Three of the last 50
+analyses, on long runs or large blocks, took 36, 69 and 88 s and found nothing new. A work budget for hits that resemble a known
+cause is the next thing to try.
+
+Not tried: tracing values across builds, and splitting by which later builds fix which hits.
