@@ -172,3 +172,30 @@ def test_go_failures(go_probe_path: Path, command, expected_text):
     instance.stop()
     assert expected_outbox is not None
     assert run_step(runtime.start(1)) == expected_outbox
+
+
+@pytest.mark.parametrize(
+    "message",
+    [
+        "thread '<unnamed>' panicked at 'no quorum', src/lib.rs:3:5",
+        "thread 'main' panicked at src/lib.rs:3:5:\nno quorum",
+        "thread '<unnamed>' (1) panicked at src/lib.rs:3:5:\nno quorum",
+    ],
+)
+def test_failure_shows_the_message_of_the_default_rust_panic_hook(load_client, message):
+    log = f"started\n{message}\nnote: run with `RUST_BACKTRACE=1`\n".encode()
+    data = (108).to_bytes(4, "little") + len(log).to_bytes(4, "little") + log
+    escaped = "".join(f"\\{byte:02x}" for byte in data)
+    runtime = load_client(
+        f"(drop {format_call('call $fd_write', 2, 100, 1, 0)}) (unreachable)",
+        f'(data (i32.const 100) "{escaped}")',
+    )
+    instance = runtime.start(1)
+    assert run_step(instance) is None
+    assert instance.get_failure().splitlines()[1] == "log: " + message.replace("\n", " ")
+
+
+def test_backtrace_has_the_innermost_20_frames(load_client):
+    instance = load_client("(call $recurse)", DECLARATIONS).start(1)
+    assert run_step(instance) is None
+    assert instance.get_failure().splitlines()[1:] == ["  at recurse"] * 20

@@ -12,6 +12,7 @@ import typer
 
 from forkhunt.cli import output
 from forkhunt.files.atomic_file import is_disk_full
+from forkhunt.files.host import HostError, check_resource_limits, check_system
 from forkhunt.model.errors import InputError, UnavailableError
 
 # Name: ("module:attribute" under forkhunt.cli, summary). The attribute is a command function or a
@@ -36,6 +37,10 @@ COMMANDS: Final = {
     "minimize": ("minimize:run_minimize", "Shrink a bundle's scenario, and name its cause."),
     "explain": ("explain:run_explain", "Describe a bundle in one screen."),
 }
+# The leading arguments of the commands that run clients, in this process or in its children.
+_SIMULATING_COMMANDS: Final = frozenset(
+    {"demo", "run", "worker", "simulate", "replay", "minimize", "explain", "clients check", "cluster up"}
+)
 # Imports create mostly objects that stay alive, which the default of 700 would scan many times.
 _COLLECTION_THRESHOLD: Final = 50_000
 
@@ -61,6 +66,7 @@ def main() -> None:
 def run_command(arguments: Sequence[str]) -> int:
     """Run the command line `arguments` and return the exit code. No failure returns 0 or 1."""
     try:
+        _check_host(arguments)
         command = typer.main.get_command(_create_app(arguments[0] if arguments else None))
         # `command.main` is bypassed because it exits with 1 on a broken pipe or an abort.
         with command.make_context("forkhunt", list(arguments)) as context:
@@ -75,9 +81,22 @@ def run_command(arguments: Sequence[str]) -> int:
     return exit_code
 
 
+def _check_host(arguments: Sequence[str]) -> None:
+    """Refuse the host before the command is imported: under a memory cap, the import itself can abort."""
+    if not arguments or arguments[0] not in COMMANDS:
+        return
+    check_system()
+    is_simulating = _SIMULATING_COMMANDS & {arguments[0], " ".join(arguments[:2])}
+    if is_simulating and not {"-h", "--help"} & set(arguments):
+        from forkhunt.files.cache import get_executable_cache_directory
+
+        check_resource_limits()
+        get_executable_cache_directory()
+
+
 def _describe_error(error: BaseException) -> tuple[str, int]:
     match error:
-        case InputError():
+        case InputError() | HostError():
             return str(error), output.EXIT_BAD_INPUT
         case UnavailableError():
             return f"the cluster is unavailable: {error}", output.EXIT_UNAVAILABLE
@@ -90,6 +109,10 @@ def _describe_error(error: BaseException) -> tuple[str, int]:
             return _describe_error(first)
         case OSError(filename=filename, strerror=reason) if filename is not None:
             return f"{filename}: {reason}", output.EXIT_BAD_INPUT
+        case MemoryError():
+            return f"out of memory: {str(error) or 'an allocation failed'}", output.EXIT_INTERNAL_ERROR
+        case ModuleNotFoundError(name="iced_x86"):  # It is installed on x86_64 only.
+            return "native builds need Linux on x86_64, and the package iced-x86", output.EXIT_BAD_INPUT
         case KeyboardInterrupt() | typer.Abort():
             return "interrupted", output.EXIT_INTERRUPTED
     output.print_progress("".join(traceback.format_exception(error)))

@@ -7,6 +7,7 @@ import numba
 import numpy as np
 from numpy.typing import NDArray
 
+from forkhunt.model.errors import InputError
 from forkhunt.runtimes.compilation import compile_entry, compile_function
 from forkhunt.runtimes.wasm import templates as code
 from forkhunt.runtimes.wasm.decoder import read_unsigned, skip_instruction, skip_integer
@@ -21,6 +22,10 @@ _TABLE_WRITES: Final = (12, 13, 14, 15, 17)
 _CALLS: Final = (code.CALL, code.CALL_INDIRECT)
 _TAIL_CALLS: Final = (code.RETURN_CALL, code.RETURN_CALL_INDIRECT)
 _BRANCH_POINTS: Final = (code.IF, code.ELSE, code.END, code.BR_IF)
+# `(ref null func)` validates as another encoding of `funcref`, but all readers expect one byte for a type.
+REF_NULL_TYPE: Final = 0x63
+LONG_TYPE_MESSAGE: Final = "it encodes a reference type in the long form (0x63), which is not supported"
+_LONG_TYPE_FOUND: Final = -2
 # Every integer that is written takes five bytes, so that a size can be filled in afterwards.
 _INTEGER_SIZE: Final = 5
 
@@ -108,6 +113,13 @@ def _has_call(section: bytes, offset: int, end: int) -> bool:
 
 
 @compile_function
+def _has_long_type(section: bytes, offset: int) -> bool:
+    if section[offset] == code.TYPED_SELECT:
+        return section[skip_integer(section, offset + 1)] == REF_NULL_TYPE
+    return code.BLOCK <= section[offset] <= code.IF and section[offset + 1] == REF_NULL_TYPE
+
+
+@compile_function
 def _write_prologue(output: _Output, section: bytes, start: int, end: int, parameter_count: int) -> int:
     """Write the locals and the stack check, and return the offset of the first instruction."""
     group_count, groups_start = read_unsigned(section, start)
@@ -165,7 +177,7 @@ def _write_bodies(
     parameter_counts: NDArray[np.int64],
     is_client_code: NDArray[np.bool_],
 ) -> int:
-    """Write the code section, and return -1 or the index of a body that modifies a table."""
+    """Write the code section. Return -1, _LONG_TYPE_FOUND or the index of a body that modifies a table."""
     end = skip_integer(section, 0)
     _write_range(output, section, 0, end)
     for body_index in range(len(parameter_counts)):
@@ -179,6 +191,8 @@ def _write_bodies(
         jump_offset, jump_label = 0, 0
         while offset < end:
             opcode = section[offset]
+            if _has_long_type(section, offset):
+                return _LONG_TYPE_FOUND
             _start_instruction(output, offset)
             if starts_block and is_client_code[body_index] and opcode != code.END:
                 _write_template(output, code.CHARGE_BLOCK)
@@ -227,5 +241,7 @@ def rewrite_bodies(
         output = _Output(data, counters, operands, dispatch, rows, inserted_code, offset_map)
         if (body_index := _write_bodies(output, section, *arrays)) >= 0:
             raise TableWriteError(body_index)
+        if body_index == _LONG_TYPE_FOUND:
+            raise InputError(LONG_TYPE_MESSAGE)
         length, instruction_count = counters[_OUTPUT_LENGTH], counters[_INSTRUCTION_COUNT]
     return data.tobytes(), offset_map

@@ -16,7 +16,8 @@ import wasmtime
 from llvmlite import binding as llvm
 
 from forkhunt.files.atomic_file import write_atomically
-from forkhunt.files.cache import get_cache_directory
+from forkhunt.files.cache import get_executable_cache_directory
+from forkhunt.files.host import check_resource_limits
 from forkhunt.model.build import Build
 from forkhunt.model.campaign import MAX_BUILD_SIZE
 from forkhunt.model.errors import InputError
@@ -157,7 +158,7 @@ def describe_error(error: Exception) -> str:
 
 def _get_cache_path(build: Build, variant: str, suffix: str) -> Path:
     key = hashlib.sha256(f"{build.digest} {variant} {_compute_compiler_digest()}".encode()).hexdigest()
-    return get_cache_directory("wasm") / f"{key}.{suffix}"
+    return get_executable_cache_directory("wasm") / f"{key}.{suffix}"
 
 
 def _load_or_create(path: Path, load: Callable[[Path], Value | None], create: Callable[[], None]) -> Value:
@@ -176,6 +177,7 @@ def _load_or_create(path: Path, load: Callable[[Path], Value | None], create: Ca
 
 def load_module(build: Build, variant: str, instrument: Callable[[], Instrumentation]) -> CompiledModule:
     """Return the compiled `build`. `variant` is the cache key of what `instrument` returns."""
+    check_resource_limits()
     path = _get_cache_path(build, variant, "cwasm")
     return _load_or_create(path, _load_cached, lambda: _compile_build(build, path, instrument()))
 

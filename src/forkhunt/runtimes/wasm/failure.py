@@ -15,12 +15,16 @@ from forkhunt.runtimes.wasm.locations import SourceMap
 from forkhunt.runtimes.wasm.slot import Slot
 from forkhunt.runtimes.wasm.symbols import is_runtime_function
 
-_FRAME_LIMIT: Final = 32
+# wasmtime records 20 frames, and each has a line for every function that is inlined in it.
+_BACKTRACE_LINE_LIMIT: Final = 32
 _LINE_LIMIT: Final = 300
 _BACKTRACE_LINE: Final = re.compile(r"^ *\d+: +0x[0-9a-f]+ - [^!\n]*!(.*)$", re.MULTILINE)
 # These parts of a Rust name change with every rebuild.
 _RUST_HASH: Final = re.compile(r"::h[0-9a-f]{16}$|\[[0-9a-f]{8,16}\]")
-_PANIC_LINE: Final = re.compile(r"panic|fatal error")
+# Since Rust 1.73, the default hook ends its line with a colon, and prints the message on the next one.
+_PANIC_MESSAGE: Final = re.compile(
+    r"^(?:thread '.*' (?:\(\d+\) )?panicked at (?:.*:\n)?|panic|fatal error).*", re.MULTILINE
+)
 OUT_OF_FUEL_LINE: Final = "out of fuel: a step used more than {fuel} units"
 # These lines name no function, as the one that happens to reach a limit says nothing of the cause.
 _FIXED_LINES: Final = {
@@ -65,7 +69,7 @@ def _list_frames(trap: wasmtime.Trap) -> list[_Frame]:
         names = symbols
     return [
         _Frame(_make_printable(_RUST_HASH.sub("", name)), is_runtime_function(symbol), frame.module_offset)
-        for name, symbol, frame in zip(names[:_FRAME_LIMIT], symbols, trap.frames, strict=False)
+        for name, symbol, frame in zip(names, symbols, trap.frames, strict=True)
     ]
 
 
@@ -101,8 +105,9 @@ def take_failure(slot: Slot, load_source_map: Callable[[], SourceMap | None]) ->
     log = slot.read_log(slot.get_field(layout.LOG_STEP_START)).decode(errors="replace")
     if log_lines := log.strip().splitlines():
         # Go prints its goroutines after the panic message.
-        message = next(filter(_PANIC_LINE.match, log_lines), log_lines[-1])
+        panic = _PANIC_MESSAGE.search("\n".join(log_lines))
+        message = panic[0].replace("\n", " ") if panic else log_lines[-1]
         lines.append(f"log: {_make_printable(message)}")
     source_map = load_source_map() if frames else None
     backtrace = [line for frame in frames for line in _format_frame(frame, source_map)]
-    return "\n".join(lines + [f"  at {line}" for line in backtrace[:_FRAME_LIMIT]])
+    return "\n".join(lines + [f"  at {line}" for line in backtrace[:_BACKTRACE_LINE_LIMIT]])

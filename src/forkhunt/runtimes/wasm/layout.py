@@ -10,7 +10,7 @@ from typing import Final
 WASM_PAGE_SIZE: Final = 1 << 16
 MEMORY_LIMIT: Final = 1 << 28
 # Calls are charged estimated frame sizes, which are equal on every host, against STACK_LIMIT. The native
-# limit is a backstop, and must fit in the default 8 MiB stack of a thread.
+# limit is a backstop, and must fit in MINIMUM_STACK_SIZE of files/host.py.
 STACK_LIMIT: Final = 2 << 20
 NATIVE_STACK_LIMIT: Final = 6 << 20
 GLOBAL_LIMIT: Final = 1024

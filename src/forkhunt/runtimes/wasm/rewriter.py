@@ -16,11 +16,13 @@ from forkhunt.model.errors import InputError
 from forkhunt.runtimes.wasm import binary, layout, wasi
 from forkhunt.runtimes.wasm import templates as code
 from forkhunt.runtimes.wasm.binary import FunctionType, Reader, Section, encode_integer, encode_sized
-from forkhunt.runtimes.wasm.bodies import TableWriteError, rewrite_bodies
+from forkhunt.runtimes.wasm.bodies import LONG_TYPE_MESSAGE, REF_NULL_TYPE, TableWriteError, rewrite_bodies
 from forkhunt.runtimes.wasm.decoder import skip_instruction
 from forkhunt.runtimes.wasm.symbols import is_runtime_function
 
 _TABLE_ELEMENT_LIMIT: Final = 1 << 20
+# `Module.validate` accepts these in place of an import's kind, even if the feature is disabled.
+_COMPACT_IMPORT_MARKERS: Final = (0x7E, 0x7F)
 _PASSIVE_SEGMENT: Final = 1
 _SEGMENT_WITH_MEMORY_INDEX: Final = 2
 # A constant expression can also read an imported global, but the ABI allows none.
@@ -90,6 +92,8 @@ def _check_type(description: str, actual: FunctionType, expected: FunctionType) 
 
 def _read_import(reader: Reader, types: list[FunctionType]) -> FunctionType:
     module_name, name, kind = reader.read_name(), reader.read_name(), reader.read_byte()
+    if kind in _COMPACT_IMPORT_MARKERS:
+        raise InputError("it uses compact imports, which are not supported")
     description = f"import {f'{module_name}.{name}'!r}"
     if module_name != wasi.MODULE_NAME or kind != binary.FUNCTION_KIND:
         raise InputError(f"{description} is not a function of {wasi.MODULE_NAME}")
@@ -98,8 +102,28 @@ def _read_import(reader: Reader, types: list[FunctionType]) -> FunctionType:
     return function_type
 
 
+def _read_value_type(reader: Reader) -> int:
+    if (value_type := reader.read_byte()) == REF_NULL_TYPE:
+        raise InputError(LONG_TYPE_MESSAGE)
+    return value_type
+
+
+def _read_function_type(reader: Reader) -> FunctionType:
+    lookahead = Reader(reader.data, reader.offset + 1)
+    if any(REF_NULL_TYPE in lookahead.read_sized() for _ in ("parameters", "results")):
+        raise InputError(LONG_TYPE_MESSAGE)
+    return reader.read_function_type()
+
+
+def _check_local_types(reader: Reader) -> None:
+    body = Reader(reader.read_sized())
+    for _ in range(body.read_unsigned()):
+        body.read_unsigned()
+        _read_value_type(body)
+
+
 def _read_global(reader: Reader) -> _Global:
-    result = _Global(reader.read_byte(), bool(reader.read_byte()))
+    result = _Global(_read_value_type(reader), bool(reader.read_byte()))
     while reader.data[reader.offset] != code.END:
         reader.offset = skip_instruction(reader.data, reader.offset)
     reader.read_byte()
@@ -137,7 +161,7 @@ def _read_memory_limits(section: bytes) -> tuple[int, int]:
 
 
 def _count_tables(section: bytes) -> int:
-    tables = binary.read_vector(section, lambda reader: (reader.read_byte(), reader.read_limits()))
+    tables = binary.read_vector(section, lambda reader: (_read_value_type(reader), reader.read_limits()))
     element_count = sum(size for _, (size, _) in tables)
     if element_count > _TABLE_ELEMENT_LIMIT:
         raise InputError(f"its tables have {element_count} elements; the limit is {_TABLE_ELEMENT_LIMIT}")
@@ -181,7 +205,8 @@ class Module:
 
     def __init__(self, content: bytes) -> None:
         self.sections = sections = binary.read_sections(content)
-        self.types = binary.read_vector(sections[Section.TYPE], Reader.read_function_type)
+        self.types = binary.read_vector(sections[Section.TYPE], _read_function_type)
+        binary.read_vector(sections[Section.CODE], _check_local_types)
         imports = binary.read_vector(
             sections[Section.IMPORT], lambda reader: _read_import(reader, self.types)
         )

@@ -1,0 +1,114 @@
+"""A host that cannot run clients is refused in one line, and its limits never decide a result."""
+
+import errno
+import os
+import platform
+import re
+import subprocess
+import sys
+import tomllib
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+from packaging.requirements import Requirement
+from wasm_harness import assemble_client, write_build
+
+from forkhunt.cli.main import run_command
+from forkhunt.files.host import HostError, check_system
+from forkhunt.runtimes.loader import load_runtime
+
+ROOT = Path(__file__).parents[2]
+BUNDLE = str(ROOT / "tests/formats/bundles/simulator-1/fork.bundle")
+MAIN = "from forkhunt.cli.main import main; main()"
+RECURSION = """
+import sys
+from pathlib import Path
+from wasm_harness import load_file, run_step
+instance = load_file(Path(sys.argv[1])).start(1)
+run_step(instance)
+print(instance.get_failure())
+"""
+
+
+def run_with_limit(limit, program, *arguments):
+    command = ["bash", "-c", f'ulimit {limit} && exec "$@"', "bash", sys.executable, "-c", program]
+    return subprocess.run([*command, *arguments], capture_output=True, text=True, cwd=Path(__file__).parent)
+
+
+def assert_refusal(capsys, arguments, expected_text):
+    assert run_command(arguments) == 2
+    (line,) = capsys.readouterr().err.splitlines()
+    assert expected_text in line
+
+
+@pytest.mark.parametrize(
+    ("system", "machine"), [("Darwin", "arm64"), ("Windows", "AMD64"), ("Linux", "riscv64")]
+)
+def test_other_system_is_refused(monkeypatch, capsys, system, machine):
+    monkeypatch.setattr(platform, "system", lambda: system)
+    monkeypatch.setattr(platform, "machine", lambda: machine)
+    assert_refusal(capsys, ["replay", BUNDLE], f"this host is {system} on {machine}")
+    assert run_command(["--version"]) == 0
+
+
+def test_aarch64_is_accepted_and_needs_no_x86_package(monkeypatch):
+    monkeypatch.setattr(platform, "machine", lambda: "aarch64")
+    check_system()
+    dependencies = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]["dependencies"]
+    for lines in (dependencies, (ROOT / "requirements.txt").read_text().splitlines()):
+        (marker,) = [Requirement(line).marker for line in lines if line.startswith("iced-x86")]
+        assert marker.evaluate({"platform_machine": "x86_64"})
+        assert not marker.evaluate({"platform_machine": "aarch64"})
+
+
+def test_missing_x86_package_is_reported_in_one_line(monkeypatch, capsys):
+    monkeypatch.setitem(sys.modules, "iced_x86", None)
+    monkeypatch.setattr("forkhunt.cli.replay.run_replay", lambda: __import__("iced_x86"))
+    assert_refusal(capsys, ["replay"], "native builds need Linux on x86_64")
+
+
+@pytest.mark.parametrize(
+    ("limit", "arguments"),
+    [
+        ("-v 16777216", ["replay", BUNDLE]),
+        ("-v 300000", ["clients", "check", "absent.wasm"]),
+        ("-d 1000000", ["run", "absent.toml"]),
+        ("-s 1024", ["worker"]),
+    ],
+)
+def test_resource_limit_is_refused(limit, arguments):
+    result = run_with_limit(limit, MAIN, *arguments)
+    option, size = limit.split()
+    assert result.returncode == 2
+    assert re.fullmatch(f".*limited to {size} KiB.*`ulimit {option} .*\n", result.stderr)
+
+
+def test_help_ignores_resource_limits():
+    assert run_with_limit("-s 1024", MAIN, "replay", "--help").returncode == 0
+
+
+def test_stack_limit_does_not_decide_the_result_of_a_recursion(tmp_path):
+    build = write_build(tmp_path, assemble_client("(call $recurse)", "(func $recurse (call $recurse))"))
+    assert run_with_limit("-s 8192", RECURSION, build.path).stdout.startswith("call stack exhausted")
+    assert "HostError: the stack is limited" in run_with_limit("-s 1024", RECURSION, build.path).stderr
+
+
+# These mock the kernel's answers: a mount needs privileges, and root ignores permission bits.
+@pytest.mark.parametrize("exists", [False, True])
+def test_read_only_cache_is_refused(tmp_path, monkeypatch, capsys, exists):
+    def refuse_directory(*_):
+        raise OSError(errno.EROFS, os.strerror(errno.EROFS))
+
+    directory = tmp_path if exists else tmp_path / "absent"
+    monkeypatch.setenv("FORKHUNT_CACHE_DIR", str(directory))
+    monkeypatch.setattr(os, "mkdir", refuse_directory)
+    monkeypatch.setattr(os, "access", lambda _, mode: not mode & os.W_OK)
+    assert_refusal(capsys, ["replay", BUNDLE], f"{directory} is not writable; set FORKHUNT_CACHE_DIR")
+
+
+def test_noexec_cache_is_refused(tmp_path, temporary_cache, monkeypatch, capsys):
+    monkeypatch.setattr(os, "statvfs", lambda _: SimpleNamespace(f_flag=os.ST_NOEXEC))
+    assert_refusal(capsys, ["run", "absent.toml"], "noexec mount; set FORKHUNT_CACHE_DIR")
+    with pytest.raises(HostError, match="noexec"):
+        load_runtime(write_build(tmp_path, assemble_client("")))
