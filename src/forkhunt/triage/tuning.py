@@ -80,6 +80,8 @@ MAX_RUN_COUNT: Final = 3000
 # From this `budget_divisor` a run takes seconds, and the limit is this many runs instead.
 SLOW_BUDGET_DIVISOR: Final = 100
 MAX_SLOW_RUN_COUNT: Final = 60
+# Injected messages name block ids, so few of a long chain are removable. This many in failed runs end it.
+MAX_WASTED_INJECTION_COUNT: Final = 50_000
 # After this many events in consecutive failed attempts to remove nodes, only small clusters are still tried.
 MAX_WASTED_EVENT_COUNT: Final = 3_000_000
 # Up to this many nodes, runs are cheap enough to repeat with other seeds.

@@ -14,7 +14,7 @@ from itertools import islice
 from msgspec import structs
 
 from forkhunt.model.errors import InputError
-from forkhunt.model.scenario import Rule, Scenario, Submit
+from forkhunt.model.scenario import Inject, Rule, Scenario, Submit
 from forkhunt.observers.leaders import observe_leaders
 from forkhunt.triage import tuning
 from forkhunt.triage.minimize.goals import Goal
@@ -48,7 +48,7 @@ class Minimizer:
         self._max_run_count = (
             tuning.MAX_SLOW_RUN_COUNT if divisor >= tuning.SLOW_BUDGET_DIVISOR else tuning.MAX_RUN_COUNT
         )
-        self._wasted_event_count = 0
+        self._wasted_event_count = self._wasted_injection_count = 0
         self._rejected: set[Scenario] = set()
         # In order of adoption, with the result of each.
         self._adopted = {goal.scenario: goal.result}
@@ -138,7 +138,7 @@ class Minimizer:
         self, scenario: Scenario | None, *, seed_count: int = 1, removes_atoms: bool = False
     ) -> bool:
         """Adopt `scenario`, with the first of `seed_count` seeds that meets the goal."""
-        if scenario is None:
+        if scenario is None or self._wasted_injection_count >= tuning.MAX_WASTED_INJECTION_COUNT:
             return False
         simulator = self._goal.simulator
         is_costly = tuning.SMALL_NODE_COUNT < len(scenario.clients) < len(self._goal.scenario.clients)
@@ -164,6 +164,7 @@ class Minimizer:
                 # A merge can make a payload invalid, such as by overflowing a stake.
                 return False
             self._rejected.add(variant)
+            self._wasted_injection_count += sum(type(rule) is Inject for rule in variant.rules)
             if is_costly:
                 self._wasted_event_count += simulator.executed_event_count - first_event
         return False
