@@ -300,7 +300,7 @@ class _Checker:
         builds = {event.unit: event.builds for event in select_events(self._events, UnitStarted)}
         executed_counts: Counter[str | None] = Counter()
         for event in {event.unit: event for event in select_events(self._events, UnitFinished)}.values():
-            executed_counts[builds.get(event.unit)] += event.scenario_count
+            executed_counts[builds.get(event.unit)] += event.scenario_count + event.mutant_count
         limits = {item.campaign: item.scenario_limit for item in self._requests if item.scenario_limit}
         waived_at = get_earliest_times(
             (item.campaign, item.start) for item in self._select_waivers("stopped")

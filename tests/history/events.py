@@ -104,6 +104,8 @@ class UnitFinished(Event):
     divergence_count: int = 0
     blocking_report_count: int = 0
     unlisted_hit_count: int = 0
+    # Scenarios of the search that `scenario_count` omits: they keep the seed of their parent.
+    mutant_count: int = 0
 
 
 class KnownScenarios(Event):

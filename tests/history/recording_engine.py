@@ -49,6 +49,7 @@ class RecordingEngine:
         result = run_unit()
         hit_count = sum(item.hit_count for item in result.duplicates)
         listed_count = sum(len(item.tied_scenarios + item.ambiguous_scenarios) for item in result.duplicates)
+        repeatable_count = result.statistics.scenario_count - result.statistics.unique_scenario_count
         event = UnitFinished(
             unit,
             get_time(),
@@ -56,6 +57,7 @@ class RecordingEngine:
             divergence_count=len(result.candidates) + hit_count,
             blocking_report_count=sum(report.is_blocking for report in result.reports),
             unlisted_hit_count=hit_count - listed_count,
+            mutant_count=repeatable_count if isinstance(inputs, ExploreRequest) else 0,
         )
         self._recorder.record_event(event)
         return result
