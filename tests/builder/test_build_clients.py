@@ -125,7 +125,7 @@ def test_wheel_builds_the_clients_outside_the_checkout(tmp_path, clean_builds):
 def test_lock_file_satisfies_every_dependency():
     project = tomllib.loads((REPOSITORY / "pyproject.toml").read_text())["project"]
     lines = (REPOSITORY / "requirements.txt").read_text().splitlines()
-    pins = dict(line.split("==") for line in lines if not line.startswith("#"))
+    pins = dict(line.partition(" ;")[0].split("==") for line in lines if not line.startswith("#"))
     for requirement in map(Requirement, project["dependencies"] + project["optional-dependencies"]["dev"]):
         assert requirement.name in pins, "run `make lock`"
         assert pins[requirement.name] in requirement.specifier, "run `make lock`"

@@ -40,4 +40,11 @@ def test_wheel_needs_no_compiler_and_registers_the_command_and_plugins(wheel):
     entry_points = configparser.ConfigParser()
     entry_points.read_string(wheel.read(name).decode())
     assert list(entry_points["console_scripts"]) == ["forkhunt"]
-    assert list(entry_points["forkhunt.protocols"]) == ["bft-daemon", "cometbft", "daemon", "nerova", "raft"]
+    assert list(entry_points["forkhunt.protocols"]) == [
+        "bft-daemon",
+        "cometbft",
+        "daemon",
+        "nerova",
+        "raft",
+        "tendermint",
+    ]

@@ -51,7 +51,7 @@ def test_queued_requests_share_connections_instead_of_opening_one_each(
         wait_until(lambda: sum(reply.done() for reply in replies) > 40 - MAX_CONNECTIONS)
         is_reachable.set()
     assert all(reply.result() for reply in replies)
-    assert len(attempts) <= MAX_CONNECTIONS
+    assert len(attempts) <= MAX_CONNECTIONS == 8
 
 
 def test_request_on_a_connection_that_died_unnoticed_is_repeated(cluster, monkeypatch):

@@ -52,7 +52,7 @@ def test_run_names_the_client_that_fails(workspace, tmp_path):
     path = workspace.write_campaign(workspace.build_clients("trap-at-height-2"), "scenarios = 5")
     result = run_campaign(path, tmp_path / "data")
     assert result.exit_code == 3, result
-    assert re.search(r"^report-\w+ \(client_failure in c, blocking\)", result.stdout, re.MULTILINE), result
+    assert re.search(r"^report-\w+ \(client_failure in c, blocking[,)]", result.stdout, re.MULTILINE), result
     reports = json.loads(run_campaign(path, tmp_path / "data", "--json").stdout)["reports"]
     assert {report["client"] for report in reports if report["kind"] == "client_failure"} == {"c"}
 

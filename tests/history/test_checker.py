@@ -195,6 +195,12 @@ CASES = {
         UnitFinished("u", 1, 9),
         UnitFinished("u", 1, 10),
     ),
+    "mutants do not make up the scenario limit": (
+        "unwaived_stop",
+        [create_request("start", 0, scenario_limit=10), UnitStarted("u", "b", 0), create_gate(2, "clean")],
+        UnitFinished("u", 1, 7, mutant_count=2),
+        UnitFinished("u", 1, 8, mutant_count=2),
+    ),
     "the waiver of a stop is for another campaign": (
         "unwaived_stop",
         [create_request("start", 0, scenario_limit=10), create_gate(2, "clean")],

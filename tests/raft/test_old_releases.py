@@ -39,7 +39,9 @@ def test_search_finds_the_missing_sync_that_0_6_0_fixes(load_release):
     recheck = RecheckRequest(analysis.cause, (analysis.minimized,), seed=1, event_budget=300_000)
     assert engine.recheck(recheck, engine.simulator.builds).reproduction is not None
     fixed = load_release("raft-0.6.0").recheck(recheck, engine.simulator.builds)
-    assert (fixed.reproduction, fixed.candidates, fixed.inconclusive_reasons) == (None, (), ())
+    assert (fixed.reproduction, fixed.candidates) == (None, ())
+    # Another release sends other messages, so a rule can stop firing. Nothing else may be in doubt.
+    assert all(reason.endswith("fire only on the old builds") for reason in fixed.inconclusive_reasons)
 
 
 @pytest.mark.parametrize(("release", "is_diverging"), [("raft-0.4.0", True), ("raft-0.4.2", False)])

@@ -1,5 +1,6 @@
 """Deep scenarios reach deep states, and the search keeps and continues those."""
 
+import statistics
 from collections import Counter
 from random import Random
 
@@ -111,7 +112,8 @@ def test_episodes_reach_late_rounds_many_restarts_and_long_lags(clean_simulator)
 
     # A round that leaves locks can also decide, so the rules of an episode do not tell how far it gets.
     results = [run_largest(faults.generate_late_rounds, len)[1] for _ in range(8)]
-    assert max(max(rounds) for result in results for rounds in result.leaders.values()) > 16
+    round_maxima = [max(max(rounds) for rounds in result.leaders.values()) for result in results]
+    assert max(round_maxima) > 16 and statistics.median(round_maxima) > 8, round_maxima
     scenario, result = run_largest(faults.generate_restarts, len)
     crashes = [scenario.rules[index] for index in result.fired_rules]
     assert len(crashes) > 8 and len({crash.disk for crash in crashes}) > 2
