@@ -1,0 +1,35 @@
+# The rebuilt search and triage on unseen bugs
+
+## Result
+
+The first measurement, at 69a0ea1, is a regression in bugs saved and a gain in grouping. Trials used 1.85 core-hours on 8 cores.
+
+| Set A, 30 bugs | 30283d6 | 69a0ea1 |
+|---|---|---|
+| Saved by a form that needs no other bug | 26, 24, 25 | 21, 19 |
+| Findings for each bug | 4.2, 4.2, 4.3 | 1.4, 1.6 |
+| Findings whose form diverges with two bugs | 11, 15, 14 | 4, 1 |
+| Large scenarios | 60,000 to 75,000 | 20,000 to 26,000 |
+
+On the 43 seeded bugs, 69a0ea1 saves 24, where 30283d6 saved 36 or 37. The old score gains from findings that count for two
+bugs, but that does not explain the gap.
+
+## Suspected causes
+
+Eight bugs of set A that the old search saved are missing from at least one new trial. Half of them it hit within 700
+core-seconds in both trials that were compared. By reading, not by experiment:
+
+- All consensus bugs of one client without an exact intervention share one signature (`is_same_cause`).
+- A loose match makes a hit an ambiguous duplicate, and those are analyzed with a probability that falls with the cube of the
+  cause's analyses, and further with the hit's size.
+- Steering no longer removes inputs, so a frequent bug without an exact intervention ends many runs early.
+- A campaign runs a third as many large scenarios.
+
+Each part had been measured with bugs planted alone, or on bugs that its author knew. Nobody ran many bugs at once on the
+combined code before the end. That benchmark should gate every change to grouping or to the stages' weights.
+
+## Correct builds found a false alarm
+
+Deep scenarios gave the Go client steps of over 200 million units of fuel, and two of three campaigns were `incomplete` within
+three minutes. A higher limit would make every endless loop ten times slower, and change stored reports. Instead, the one
+failing node runs again with 32 times the fuel.
