@@ -16,7 +16,7 @@ bugs, but that does not explain the gap.
 
 ## Suspected causes
 
-Eight bugs of set A that the old search saved are missing from at least one new trial. Half of them it hit within 700
+Eight bugs of set A that the old search saved are missing from at least one new trial. Five of them it hit within 700
 core-seconds in both trials that were compared. By reading, not by experiment:
 
 - All consensus bugs of one client without an exact intervention share one signature (`is_same_cause`).
