@@ -23,6 +23,7 @@ with_temporary = temporary=$$(mktemp -d) && trap 'rm -rf "$$temporary"' EXIT
 
 # zig compiles its C library with DWARF that holds absolute paths, unless -s strips the whole module. So the
 # link command that -v prints is run again without -s, and -Xclang keeps the client's own line tables.
+# With -v the parallel compilations garble each other's errors, so a failed build is repeated without it.
 wasm:
 	$(with_temporary) && \
 	library=$$($(ZIG) env | sed -n 's/.*\.lib_dir = "\(.*\)".*/\1/p') && \
@@ -30,7 +31,8 @@ wasm:
 		-Xclang -debug-info-kind=line-tables-only -Xclang -dwarf-version=4 \
 		-fdebug-compilation-dir=clients/c "-fdebug-prefix-map=$$library=/zig/lib" \
 		-Wl,-z,stack-size=131072 $(CORE) $(WASM) -o "$$temporary/client.wasm" 2> "$$temporary/log" || \
-		{ grep -E -A 2 'error|warning' "$$temporary/log" | grep -v -e -cc1 >&2; exit 1; }; } && \
+		{ $(CC) -s $(LANGUAGE) $(WASM_TARGET) -mexec-model=reactor -O2 $(CORE) $(WASM) \
+			-o "$$temporary/client.wasm" && cat "$$temporary/log" >&2; exit 1; }; } && \
 	options=$$(sed -n 's/^wasm-ld \(.*\) -s \(.*\) -o \/.*/\1 \2/p' "$$temporary/log") && \
 	sed -n 's/^wasm-ld .* -o \//\//p' "$$temporary/log" | sed 's| /|\n/|g' | \
 		xargs -d '\n' $(ZIG) wasm-ld $$options -o && \
