@@ -6,9 +6,9 @@ The first measurement, at 69a0ea1, is a regression in bugs saved and a gain in g
 
 | Set A, 30 bugs | 30283d6 | 69a0ea1 |
 |---|---|---|
-| Saved by a form that needs no other bug | 26, 24, 25 | 21, 19 |
-| Findings for each bug | 4.2, 4.2, 4.3 | 1.4, 1.6 |
-| Findings whose form diverges with two bugs | 11, 15, 14 | 4, 1 |
+| Saved by a form that needs no other bug | 26, 24, 25 | 21, 19, 19 |
+| Findings for each bug | 4.2, 4.2, 4.3 | 1.4, 1.6, 1.6 |
+| Findings whose form diverges with two bugs | 11, 15, 14 | 4, 1, 4 |
 | Large scenarios | 60,000 to 75,000 | 20,000 to 26,000 |
 
 On the 43 seeded bugs, 69a0ea1 saves 24, where 30283d6 saved 36 or 37. The old score gains from findings that count for two
