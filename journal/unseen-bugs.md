@@ -28,6 +28,22 @@ core-seconds in both trials that were compared. By reading, not by experiment:
 Each part had been measured with bugs planted alone, or on bugs that its author knew. Nobody ran many bugs at once on the
 combined code before the end. That benchmark should gate every change to grouping or to the stages' weights.
 
+## Quick variants, none adopted
+
+One run each, at about half of the budget, so compare them only loosely with the 19 to 21 of set A and the 15 of set B above.
+
+| Change | Core-hours | Set | Saved | Findings for each |
+|---|---|---|---|---|
+| `PROMOTION_EXPONENT` 1 | 1.14 | A | 17 | 1.6 |
+| That, with `CHEAP_HIT_SIZE` 120 and `CHEAP_HIT_EVENT_COUNT` 200,000 | 1.13 | B | 16 | 1.9 |
+| Those two sizes, `PROMOTION_SCALE` 16, and repairs in half of the units | 1.15 | A | 20, 19 | 1.5, 1.6 |
+| The second row, and consensus causes are one only with equal behavior and near locations | 0.92 | A | 21, 20 | 1.9, 1.8 |
+| The same | 0.92 | B | 17 | 3.0 |
+
+Splitting consensus causes saves as many bugs in half of the time, and pays in findings. No variant reaches the old 24 to 26.
+Four further runs had not finished their analyses when these were scored: one long analysis can hold a campaign open for over
+14 minutes. These trials used both sets, and the names of set A's misses were read, so a claim after tuning needs a new set.
+
 ## Correct builds found a false alarm
 
 Deep scenarios gave the Go client steps of over 200 million units of fuel, and two of three campaigns were `incomplete` within
