@@ -6,6 +6,7 @@ from typing import Literal, NamedTuple
 
 from forkhunt.model.behavior import Deviation
 from forkhunt.model.scenario import Scenario
+from forkhunt.model.violation import Violation
 from forkhunt.simulator.oracle import Divergence, Finalization
 
 # "lag": some honest nodes finalized every height, and others had not when the run timed out.
@@ -58,6 +59,8 @@ class RunResult(NamedTuple):
     # As `finalized_heights`, for the Byzantine and wiped nodes, which a run does not wait for.
     faulty_finalized_heights: Mapping[int, int] = MappingProxyType({})
     equivocations: tuple[Equivocation, ...] = ()
+    # In time order: the first of each client and rule, and also their first at each height with a fork.
+    violations: tuple[Violation, ...] = ()
     # The bytes of all nodes' outputs.
     output_size: int = 0
     # Only observers (forkhunt.observers) set the fields below. `leaders` is by height, then by round.
@@ -67,6 +70,10 @@ class RunResult(NamedTuple):
     def get_divergence(self, height: int) -> Divergence | None:
         """Return the first divergence at `height`, if there is one."""
         return next((divergence for divergence in self.divergences if divergence.height == height), None)
+
+    def get_violation(self, height: int) -> Violation | None:
+        """Return the first violation at `height`, which names the faulty node of a fork there."""
+        return next((violation for violation in self.violations if violation.height == height), None)
 
 
 class Hit(NamedTuple):
