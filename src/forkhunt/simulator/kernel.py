@@ -24,12 +24,14 @@ from forkhunt.simulator.state import (
     FINISHED,
     HEIGHT_CAPACITY,
     INPUT,
+    INPUT_CAPACITY,
     INPUT_TYPE_BASE,
     INTERRUPTED,
     NONE,
     RESTART,
     RESTART_REQUEST,
     RUNNING,
+    STEP_CAPACITY,
     STEP_DIGEST_CAPACITY,
     STEP_FAILURE,
     STOPPED,
@@ -119,8 +121,21 @@ def _fill_inbox(state: KernelState, node_index: int) -> int:
             length += get_record_size(header)
             state.input_type = record.type if record.kind == abi.SEND else INPUT_TYPE_BASE + record.kind
             state.event_count += 1
+            if state.input_count < INPUT_CAPACITY:
+                state.inputs[state.input_count] = event.subject
+                state.input_count += 1
         pop_event(state, node)
     return length
+
+
+@compile_function
+def _log_step(state: KernelState, node_index: int, first_record: int) -> None:
+    if state.logged_step_count < STEP_CAPACITY and state.input_count < INPUT_CAPACITY:
+        step = state.steps[state.logged_step_count]
+        step.time, step.node, step.client = state.now, node_index, state.nodes[node_index].client
+        step.input_end = state.input_count
+        step.first_record, step.record_end = first_record, state.record_count
+        state.logged_step_count += 1
 
 
 @compile_function
@@ -134,11 +149,12 @@ def _step_node(state: KernelState, node_index: int) -> None:
         copy_memory(inbox_copy, node.inbox_address, length)
     state.last_node, state.inbox_length = node_index, length
     state.digest = mix(state.digest, state.now << 8 | node_index)
-    finalized_height, skew_ms = node.finalized_height, node.skew_ms
+    finalized_height, skew_ms, first_record = node.finalized_height, node.skew_ms, state.record_count
     if call_client(state, node_index, length, skew_ms):
         apply_outbox(state, node_index)
     else:
         node.outbox_length = 0
+    _log_step(state, node_index, first_record)
     for shadow_index in range(node.first_shadow, node.first_shadow + node.shadow_count):
         shadow = state.nodes[shadow_index]
         if shadow.status == RUNNING:

@@ -4,7 +4,7 @@ import ctypes
 import mmap
 from collections.abc import Iterable
 from contextlib import suppress
-from typing import Any, Final, cast
+from typing import Any, Final
 
 import numba
 import numpy as np
@@ -24,7 +24,7 @@ Table = NDArray[Any]
 STATES_TYPE: Final = numba.typeof(np.empty(0, STATE))
 
 
-def _reserve(size: int) -> mmap.mmap:
+def reserve_memory(size: int) -> mmap.mmap:
     """Reserve address space. Pages cost memory only once they are written."""
     flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | _MAP_NORESERVE
     mapping = mmap.mmap(-1, size, flags=flags)
@@ -32,6 +32,12 @@ def _reserve(size: int) -> mmap.mmap:
     with suppress(OSError):
         mapping.madvise(mmap.MADV_HUGEPAGE)
     return mapping
+
+
+def create_argument_view(records: Table) -> Any:
+    """Return the view of `records` to pass to a compiled function."""
+    # Compiled code reads any record's fields as attributes, and plain Python only a recarray's.
+    return records.view(np.recarray) if numba.config.DISABLE_JIT else records
 
 
 def get_address(data: bytes) -> int:
@@ -48,13 +54,13 @@ class KernelMemory:
     """One state record, reused by every run, and array views of its parts."""
 
     def __init__(self) -> None:
-        self._state_mapping, self._arena_mapping = _reserve(STATE.itemsize), _reserve(ARENA_CAPACITY)
+        self._state_mapping = reserve_memory(STATE.itemsize)
+        self._arena_mapping = reserve_memory(ARENA_CAPACITY)
         self._bytes = np.frombuffer(self._state_mapping, np.uint8)
         self.arena = np.frombuffer(self._arena_mapping, np.uint8)
         self._reset_count = 0
         fields = self._bytes.view(STATE)
-        # Compiled code reads any record's fields as attributes, and plain Python only a recarray's.
-        self.states = cast("KernelStates", fields.view(np.recarray) if numba.config.DISABLE_JIT else fields)
+        self.states: KernelStates = create_argument_view(fields)
         self._arena_view = self.arena.data
         self.selection: Table = fields["selection"][0]
         scalar_names = [name for name in STATE.names or () if not STATE[name].shape]
@@ -71,6 +77,8 @@ class KernelMemory:
         self.heights: Table = fields["heights"][0]
         self.events: Table = fields["events"][0]
         self.records: Table = fields["records"][0]
+        self.steps: Table = fields["steps"][0]
+        self.inputs: Table = fields["inputs"][0]
         self.step_digests: Table = fields["step_digests"][0]
         self.seen_features: Table = fields["seen_features"][0]
         self.new_features: Table = fields["new_features"][0]
@@ -81,10 +89,11 @@ class KernelMemory:
         self._reset_count += 1
         if self._reset_count % TRIM_INTERVAL == 0:
             self._arena_mapping.madvise(mmap.MADV_DONTNEED)
-            # Only whole pages of the table, because its neighbors persist.
+            # Only whole pages of the records, steps and inputs, because their neighbors persist.
             offset = self.records.ctypes.data - self._bytes.ctypes.data
             padding = -offset % mmap.PAGESIZE
-            length = (self.records.nbytes - padding) // mmap.PAGESIZE * mmap.PAGESIZE
+            size = self.records.nbytes + self.steps.nbytes + self.inputs.nbytes
+            length = (size - padding) // mmap.PAGESIZE * mmap.PAGESIZE
             self._state_mapping.madvise(mmap.MADV_DONTNEED, offset + padding, length)
 
     def __getitem__(self, name: str) -> int:

@@ -21,6 +21,9 @@ ROW_CAPACITY: Final = 2 * MAX_ATOMS
 HEIGHT_CAPACITY: Final = 2 * MAX_HEIGHTS
 STEP_DIGEST_CAPACITY: Final = 1 << 16
 FEATURE_CAPACITY: Final = 1 << 18
+# The log of a run that exceeds either of these ends early.
+STEP_CAPACITY: Final = 1 << 26
+INPUT_CAPACITY: Final = 1 << 28
 
 # Node status.
 DOWN, RUNNING, FAILED = range(3)
@@ -107,6 +110,17 @@ class StoredRecord:
     digest: int
 
 
+class Step:
+    """One call of a node's client. Its inputs start where those of the previous step end."""
+
+    time: int
+    input_end: Annotated[int, np.int32]
+    first_record: Annotated[int, np.int32]
+    record_end: Annotated[int, np.int32]
+    node: Annotated[int, np.int16]
+    client: Annotated[int, np.int16]
+
+
 class Row:
     """A compiled rule. Node sets are two 64-bit masks. `end_time` is NONE until the row starts."""
 
@@ -182,6 +196,8 @@ class KernelState:
     highest_any_height: int
     digest: int
     step_count: int
+    logged_step_count: int
+    input_count: int
     event_count: int
     delivery_count: int
     is_exhausted: int
@@ -219,6 +235,9 @@ class KernelState:
     heights: Annotated[list[Height], HEIGHT_CAPACITY]
     events: Annotated[list[Event], EVENT_CAPACITY]
     records: Annotated[list[StoredRecord], RECORD_CAPACITY]
+    steps: Annotated[list[Step], STEP_CAPACITY]
+    # The record of each input, other than timers.
+    inputs: Annotated[list[Annotated[int, np.int32]], INPUT_CAPACITY]
     selection: Annotated[list[SelectedRecord], RECORD_CAPACITY]
     step_digests: Annotated[list[Annotated[int, np.uint16]], STEP_DIGEST_CAPACITY]
     seen_features: Annotated[list[Annotated[int, np.uint8]], FEATURE_CAPACITY]
