@@ -21,9 +21,9 @@ ROW_CAPACITY: Final = 2 * MAX_ATOMS
 HEIGHT_CAPACITY: Final = 2 * MAX_HEIGHTS
 STEP_DIGEST_CAPACITY: Final = 1 << 16
 FEATURE_CAPACITY: Final = 1 << 18
-# The log of a run that exceeds either of these ends early.
-STEP_CAPACITY: Final = 1 << 26
-INPUT_CAPACITY: Final = 1 << 28
+# The log of a run that exceeds either of these ends early. numpy limits the whole state to 2 GiB.
+STEP_CAPACITY: Final = 1 << 23
+INPUT_CAPACITY: Final = 1 << 26
 
 # Node status.
 DOWN, RUNNING, FAILED = range(3)
