@@ -1,11 +1,15 @@
-"""What the native runtime needs to know about a protocol's daemons (docs/native.md)."""
+"""The one interface through which the native runtime knows a daemon (docs/native.md)."""
 
+import re
 from abc import ABC, abstractmethod
 from collections.abc import Mapping
 from types import MappingProxyType
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
+
+from forkhunt.model.description import Query, Submission, Variables
+from forkhunt.model.scenario import MAX_HEIGHTS
 
 
 class Address(Struct, frozen=True, gc=False):
@@ -15,10 +19,19 @@ class Address(Struct, frozen=True, gc=False):
     port: int
 
 
+class RpcPlan(NamedTuple):
+    """The requests that the harness sends to one node. `variables` fill their templates."""
+
+    query: Query | None = None
+    submit: Submission | None = None
+    variables: Variables = MappingProxyType({})
+
+
 class Launch(NamedTuple):
     """How to start one node. `files` are by absolute path, and `addresses` by node index.
 
-    `environment` adds to the process's default variables, and overrides them.
+    `environment` adds to the process's default variables, and overrides them. `heights`, the scenario's
+    last height, and `rpc` apply to the `host` transport.
     """
 
     arguments: list[str]
@@ -26,15 +39,23 @@ class Launch(NamedTuple):
     directories: list[str]
     addresses: list[Address]
     environment: Mapping[str, str] = MappingProxyType({})
+    heights: int = MAX_HEIGHTS
+    rpc: RpcPlan = RpcPlan()
 
 
 class Daemon(ABC):
     """Translates between ABI records and a daemon's ordinary I/O. Every method is a pure function.
 
-    Over UDP a datagram is one message, and the handshake and the frames are unused.
+    A plug-in implements it in Python, or a build's description does through `DescribedDaemon`.
     """
 
-    transport: Literal["tcp", "udp"] = "tcp"
+    # What one message of the event kernel is: a frame of a TCP stream, a UDP datagram, or for "host",
+    # a segment of any connection. Only "tcp" uses the handshake and the frames.
+    transport: Literal["tcp", "udp", "host"] = "tcp"
+    # Whether reports are ordinary lines of the log, on standard output or standard error.
+    logs_reports: bool = False
+    # A log line that matches is a client failure.
+    failure_pattern: re.Pattern[bytes] | None = None
     # How many bytes a node writes before the first frame of a connection that it opens.
     handshake_size: int = 0
     # The numbers of the files that a node creates before its first write. They exist on any disk that

@@ -6,7 +6,6 @@ from typing import Final
 from forkhunt.model.abi import OUTBOX_CAPACITY, SEND
 from forkhunt.model.daemon import Daemon
 from forkhunt.model.segment import NO_RECEIVER
-from forkhunt.runtimes.native.described import DescribedDaemon
 from forkhunt.runtimes.native.errors import ClientError
 from forkhunt.runtimes.native.outbox import Outbox
 
@@ -29,9 +28,6 @@ class Console:
     def __init__(self, daemon: Daemon, outbox: Outbox) -> None:
         self._daemon = daemon
         self._outbox = outbox
-        # A described daemon's reports are ordinary log lines, of either stream.
-        self._is_described = isinstance(daemon, DescribedDaemon)
-        self._failure_pattern = daemon.failure_pattern if isinstance(daemon, DescribedDaemon) else None
         self._partial_output, self._partial_error = bytearray(), bytearray()
         self._log = bytearray()
         # How much of the log's end the current step wrote.
@@ -43,7 +39,7 @@ class Console:
 
     def write_log(self, data: bytes) -> None:
         """Take bytes of standard error."""
-        if self._is_described:
+        if self._daemon.logs_reports:
             self._split_lines(self._partial_error, data)
         else:
             self._append_log(data)
@@ -58,7 +54,7 @@ class Console:
             raise ClientError(f"wrote a line of more than {OUTBOX_CAPACITY} bytes")
 
     def _take_line(self, line: bytes) -> None:
-        if self._failure_pattern is not None and (match := self._failure_pattern.search(line)):
+        if (pattern := self._daemon.failure_pattern) is not None and (match := pattern.search(line)):
             self._log[:] = line + b"\n"
             raise ClientError(
                 f"logged a failure: {_VALUE.sub('N', ' '.join(_decode_line(match[0]).split()))}"
@@ -68,7 +64,7 @@ class Console:
         except ValueError as error:
             self._append_log(line + b"\n")
             raise ClientError(f"malformed report: {error}") from error
-        if report is None or self._is_described:
+        if report is None or self._daemon.logs_reports:
             self._append_log(line + b"\n")
         if report is not None:
             kind, payload = report

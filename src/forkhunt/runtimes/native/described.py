@@ -8,7 +8,7 @@ from typing import Final
 import msgspec
 
 from forkhunt.model import abi
-from forkhunt.model.daemon import Address, Daemon, Launch
+from forkhunt.model.daemon import Address, Daemon, Launch, RpcPlan
 from forkhunt.model.description import Description, create_variables, validate_variables
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import MAX_HEIGHTS
@@ -34,36 +34,38 @@ def _read_number(match: re.Match[bytes], group: str, limit: int) -> int:
 
 
 class DescribedDaemon(Daemon):
-    """Belongs to one instance. `create_launch` sets `index`, `node_count`, `heights` and `variables`."""
+    """Serves every instance of one build."""
 
-    def __init__(self, description: Description, seed: int) -> None:
-        self.description, self.seed = description, seed
-        self.index = self.node_count = self.heights = 0
-        self.variables: dict[str, str] = {}
+    transport = "host"
+    logs_reports = True
+
+    def __init__(self, description: Description) -> None:
+        self.description = description
         log = description.log
         self._finalized = None if log.finalized is None else re.compile(log.finalized.encode())
         self.failure_pattern = None if log.failure is None else re.compile(log.failure.encode())
         self._votes = [re.compile(pattern.encode()) for pattern in log.votes]
-
-    def expand_template(self, text: str, **variables: str) -> str:
-        """Return `text` with the node's variables and `variables` substituted."""
-        return Template(text).substitute(self.variables, **variables)
 
     def create_launch(self, index: int, genesis: bytes) -> Launch:
         try:
             decoded = msgspec.json.decode(genesis, type=Genesis)
         except msgspec.DecodeError:
             raise InputError("the build has a daemon description, which its protocol does not use") from None
-        description, expand = self.description, self.expand_template
+        description = self.description
         validate_variables(description, decoded.nodes[index], ("daemon",))
-        self.index, self.node_count, self.heights = index, len(decoded.nodes), decoded.heights
-        self.variables = create_variables(description, decoded.nodes, index)
+        variables = create_variables(description, decoded.nodes, index)
+
+        def expand(text: str) -> str:
+            return Template(text).substitute(variables)
+
         return Launch(
             arguments=list(map(expand, description.arguments)),
             files={expand(path): expand(text).encode() for path, text in description.files.items()},
             directories=list(map(expand, description.directories)),
             addresses=[Address(node["host"], 0) for node in decoded.nodes],
             environment={expand(name): expand(text) for name, text in description.environment.items()},
+            heights=decoded.heights,
+            rpc=RpcPlan(description.query, description.submit, variables),
         )
 
     def parse_report(self, line: bytes) -> tuple[int, bytes] | None:

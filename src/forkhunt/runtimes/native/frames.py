@@ -1,4 +1,4 @@
-"""The network of a daemon whose plug-in knows its framing. The kernel carries messages, not segments."""
+"""The `tcp` and `udp` transports. The kernel carries whole messages, as for WebAssembly builds."""
 
 import errno
 from collections import deque

@@ -1,9 +1,9 @@
-"""The network of a described daemon: a host with its own address, any ports, real TCP and UDP."""
+"""The `host` transport: a host with its own address, any ports, real TCP and UDP."""
 
 import errno
 from typing import Final
 
-from forkhunt.model.daemon import Address
+from forkhunt.model.daemon import Address, Launch
 from forkhunt.model.segment import (
     BODY_OFFSET,
     DATA_OFFSET,
@@ -15,7 +15,6 @@ from forkhunt.model.segment import (
     encode_message,
     has_valid_checksum,
 )
-from forkhunt.runtimes.native.described import DescribedDaemon
 from forkhunt.runtimes.native.errors import SystemCallError
 from forkhunt.runtimes.native.linux.sockets import DatagramSocket, Socket
 from forkhunt.runtimes.native.linux.streams import connect_streams
@@ -37,8 +36,9 @@ _LOOPBACK_HOST: Final = "127.0.0.1"
 class Host:
     """Implements `Transport`, and the `Stack` of its connections."""
 
-    def __init__(self, daemon: DescribedDaemon, hosts: list[str], index: int, outbox: Outbox) -> None:
-        self._daemon, self._hosts, self._outbox = daemon, hosts, outbox
+    def __init__(self, launch: Launch, index: int, seed: int, outbox: Outbox) -> None:
+        self._launch, self._index, self._seed, self._outbox = launch, index, seed, outbox
+        self._hosts = hosts = [address.host for address in launch.addresses]
         self._own_host = hosts[index]
         self._indexes = {host: peer for peer, host in enumerate(hosts)}
         # By socket type and port.
@@ -57,7 +57,7 @@ class Host:
         self.get_time = scheduler.get_time
         # The clock is set only when the first step runs.
         scheduler.deadlines[self._set_id_prefix] = 0
-        self._rpc = RpcClient(self._daemon, self._outbox, scheduler, self._find_local_listener)
+        self._rpc = RpcClient(self._launch, self._index, self._outbox, scheduler, self._find_local_listener)
 
     def _create_id(self) -> int:
         self._endpoint_count += 1
@@ -66,7 +66,7 @@ class Host:
     def _set_id_prefix(self) -> None:
         del self._scheduler.deadlines[self._set_id_prefix]
         start_ms = self.get_time() // MILLISECOND_NS & _START_TIME_MASK
-        self._id_prefix = start_ms << _START_TIME_SHIFT - _COUNTER_BITS | self._daemon.seed & _SEED_MASK
+        self._id_prefix = start_ms << _START_TIME_SHIFT - _COUNTER_BITS | self._seed & _SEED_MASK
 
     def _is_local(self, host: str) -> bool:
         return host in (self._own_host, "0.0.0.0") or host.startswith("127.")
@@ -127,7 +127,7 @@ class Host:
     def send_segment(self, peer: int, segment: bytes) -> None:
         # No height is skipped, so that a rule for it fires even if the node reports several at once.
         # The kernel would drop a message above the last height between nodes that have finished.
-        self._height = min(self._height + 1, self._outbox.finalized_height + 1, self._daemon.heights)
+        self._height = min(self._height + 1, self._outbox.finalized_height + 1, self._launch.heights)
         self._outbox.send(peer, encode_message(SEGMENT_TYPE, self._height, 0, segment))
 
     def schedule_flush(self, connection: Connection) -> None:

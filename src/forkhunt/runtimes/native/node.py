@@ -6,9 +6,10 @@ from typing import Final, NamedTuple
 from forkhunt.model import abi
 from forkhunt.model.daemon import Daemon
 from forkhunt.runtimes.native.console import Console
+from forkhunt.runtimes.native.frames import FramedTransport
+from forkhunt.runtimes.native.host import Host
 from forkhunt.runtimes.native.image import Image
 from forkhunt.runtimes.native.outbox import Outbox
-from forkhunt.runtimes.native.peers import Peers
 from forkhunt.runtimes.native.process import Process
 from forkhunt.runtimes.native.sandbox import Sandbox
 from forkhunt.runtimes.native.scheduler import MILLISECOND_NS
@@ -23,7 +24,7 @@ _MAX_DELAY_MS: Final = 1 << 40
 class _Running(NamedTuple):
     sandbox: Sandbox
     process: Process
-    peers: Peers
+    transport: Host | FramedTransport
 
 
 class Node:
@@ -51,9 +52,9 @@ class Node:
                 elif kind == abi.START:
                     self._start(argument, payload)
             elif kind == abi.MESSAGE:
-                self._running.peers.deliver(argument, payload)
+                self._running.transport.deliver(argument, payload)
             elif kind == abi.SUBMIT:
-                self._running.peers.deliver(None, payload)
+                self._running.transport.deliver(None, payload)
             elif kind == abi.TIMER:
                 self._timer_ms = None
         if self._running is None:
@@ -80,17 +81,21 @@ class Node:
 
     def _start(self, index: int, genesis: bytes) -> None:
         launch = self._daemon.create_launch(index, genesis)
-        peers = Peers(self._daemon, launch.addresses, index, self._outbox)
+        transport = (
+            Host(launch, index, self._seed, self._outbox)
+            if self._daemon.transport == "host"
+            else FramedTransport(self._daemon, launch.addresses, index, self._outbox)
+        )
         sandbox = self._sandbox = Sandbox(self._image.descriptor)
         volume = Volume(self._daemon, self._outbox)
-        process = Process(sandbox, self._image, self._seed, peers, volume)
+        process = Process(sandbox, self._image, self._seed, transport, volume)
         for path in launch.directories:
             volume.add_initial_directory(path)
         for path, content in launch.files.items():
             volume.add_initial_file(path, volume.create_disk_file(content))
         volume.recover(self._saved_files)
         process.start(launch.arguments, launch.environment, self.console.write_output, self.console.write_log)
-        self._running = _Running(sandbox, process, peers)
+        self._running = _Running(sandbox, process, transport)
 
     def stop(self) -> None:
         """Kill the process, if there is one."""

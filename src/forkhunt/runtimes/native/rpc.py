@@ -9,14 +9,15 @@ import http.client
 import io
 from collections import deque
 from collections.abc import Callable
+from string import Template
 from typing import Any, Final
 
 import msgspec
 
 from forkhunt.model import abi
-from forkhunt.model.daemon import Address
+from forkhunt.model.daemon import Address, Launch
 from forkhunt.model.description import Query, Request
-from forkhunt.runtimes.native.described import DescribedDaemon, encode_finalization
+from forkhunt.runtimes.native.described import encode_finalization
 from forkhunt.runtimes.native.errors import ClientError
 from forkhunt.runtimes.native.linux.sockets import Link, Socket
 from forkhunt.runtimes.native.outbox import Outbox
@@ -92,19 +93,20 @@ class RpcClient:
 
     def __init__(
         self,
-        daemon: DescribedDaemon,
+        launch: Launch,
+        index: int,
         outbox: Outbox,
         scheduler: Scheduler,
         find_listener: Callable[[int], Socket | None],
     ) -> None:
-        self._daemon, self._outbox, self._find_listener = daemon, outbox, find_listener
+        self._launch, self._index, self._outbox, self._find_listener = launch, index, outbox, find_listener
         self._deadlines, self._get_time = scheduler.deadlines, scheduler.get_time
-        self._submission = daemon.description.submit
+        self._submission = launch.rpc.submit
         self._transactions: deque[bytes] = deque()
         self._call: _Call | None = None
         self._generated_call: _Call | None = None
-        if daemon.description.query is not None:
-            self._query: Query = daemon.description.query
+        if launch.rpc.query is not None:
+            self._query: Query = launch.rpc.query
             self._deadlines[self._send_query] = 0
         if self._submission is not None and self._submission.interval_ms is not None:
             self._workload_interval_ns = self._submission.interval_ms * MILLISECOND_NS
@@ -114,10 +116,10 @@ class RpcClient:
         """Return the call, or None if the port does not listen."""
         if (listener := self._find_listener(request.port)) is None:
             return None
-        body = self._daemon.expand_template(request.body or "", **variables).encode()
+        body = Template(request.body or "").substitute(self._launch.rpc.variables, **variables).encode()
         method = request.method or ("GET" if request.body is None else "POST")
         lines = [
-            f"{method} {self._daemon.expand_template(request.path, **variables)} HTTP/1.1",
+            f"{method} {Template(request.path).substitute(self._launch.rpc.variables, **variables)} HTTP/1.1",
             f"Host: {_CLIENT_ADDRESS.host}:{request.port}",
             "Connection: close",
             f"Content-Type: {'application/json' if body.startswith(b'{') else 'text/plain'}",
@@ -130,7 +132,7 @@ class RpcClient:
             self._call = None
             call.cancel()
         height = self._outbox.finalized_height + 1
-        if height > self._daemon.heights:
+        if height > self._launch.heights:
             del self._deadlines[self._send_query]
             return
         self._call = self._send(self._query, self._finish_query, height=str(height))
@@ -172,12 +174,13 @@ class RpcClient:
 
     def _generate_transaction(self) -> None:
         """Each interval of the run belongs to one node, in turn. Its request times out when it ends."""
-        daemon, interval = self._daemon, self._get_time() // self._workload_interval_ns
+        index, node_count = self._index, len(self._launch.addresses)
+        interval = self._get_time() // self._workload_interval_ns
         if self._generated_call is not None:
             # Requests would pile up during an election, and their heights would pass too fast for any rule.
             self._generated_call.cancel()
-        is_own = interval > 0 and interval % daemon.node_count == daemon.index
-        transaction = f"w{interval}=n{daemon.index}".encode()
+        is_own = interval > 0 and interval % node_count == index
+        transaction = f"w{interval}=n{index}".encode()
         self._generated_call = self._send_transaction(transaction) if is_own else None
-        next_interval = interval + 1 + (0 if is_own else (daemon.index - interval - 1) % daemon.node_count)
+        next_interval = interval + 1 + (0 if is_own else (index - interval - 1) % node_count)
         self._deadlines[self._generate_transaction] = next_interval * self._workload_interval_ns

@@ -107,23 +107,23 @@ class NativeRuntime:
         if (digest := hashlib.sha256(content).hexdigest()) != build.digest:
             raise InputError(f"build {build.path} has SHA-256 {digest}, expected {build.digest}")
         content, settings = split_trailer(content, f"build {build.path}")
-        self.execution, self._description = settings.execution, settings.daemon
-        if daemon is None and settings.daemon is None:
+        self.execution = settings.execution
+        if settings.daemon is not None:
+            daemon = DescribedDaemon(settings.daemon)
+        if daemon is None:
             raise InputError(
                 f"build {build.path} is native, but the protocol has no daemon interface; "
                 "describe the daemon in a [daemon] table of the campaign file"
             )
         self.budget_divisor = _BUDGET_DIVISOR if settings.daemon is None else _DESCRIBED_BUDGET_DIVISOR
         self._image = Image(content, f"build {build.path}")
-        self._daemon = daemon
+        self.daemon = daemon
         # Each instance holds three descriptors, and a run can have several hundred instances.
         _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
 
     def start(self, seed: int) -> NativeInstance:
-        daemon = self._daemon if self._description is None else DescribedDaemon(self._description, seed)
-        assert daemon is not None
-        return NativeInstance(Node(self._image, daemon, seed), 2 * self.execution.message_size)
+        return NativeInstance(Node(self._image, self.daemon, seed), 2 * self.execution.message_size)
 
     def restore(self, snapshot: object) -> NativeInstance:
         raise NotImplementedError("native instances have no snapshots; check supports_snapshots")
