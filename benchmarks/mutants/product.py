@@ -6,7 +6,7 @@ from pathlib import Path
 from random import Random
 from typing import Final
 
-from forkhunt.builder.build import build_clients
+from forkhunt.builder.build import IneffectivePatchError, build_clients
 from forkhunt.engine.local import LocalEngine, create_engine
 from forkhunt.files.loading import load_campaign
 from forkhunt.files.plugins import load_protocol
@@ -24,7 +24,11 @@ CAMPAIGN_NAME: Final = "campaign.toml"
 
 def write_builds(output_directory: Path, patches: Sequence[Path]) -> dict[str, Path]:
     """Build as `forkhunt clients build --patch` does, and return the builds' paths by client name."""
-    builds = build_clients(output_directory, patches=patches).builds
+    try:
+        builds = build_clients(output_directory, patches=patches).builds
+    except IneffectivePatchError:
+        # The compiler has removed the mutation.
+        builds = build_clients(output_directory).builds
     return {client: build.path for client, build in builds.items()}
 
 

@@ -69,13 +69,10 @@ def test_concurrent_builds_of_equal_sources_compile_once(tmp_path, clean_builds,
 def test_rebuild_in_another_directory_gives_equal_builds(tmp_path, clean_builds, monkeypatch, marker):
     monkeypatch.setenv("GOFLAGS", "-gcflags=-N")
     monkeypatch.setenv("RUSTFLAGS", "-Copt-level=0")
-    # A new file that no compiler reads defeats the cache of results.
-    patches = [
-        write_patch(tmp_path / f"{name}.patch", [], [f"{marker}\n"], f"clients/{name}/unused.txt")
-        for name in ("go", "rust", "c")
-    ]
+    # Another toolchain digest defeats the cache of results.
+    monkeypatch.setattr("forkhunt.builder.build.compute_toolchain_digest", lambda name: marker)
     messages = []
-    build_clients(tmp_path, patches=patches, report_progress=messages.append)
+    build_clients(tmp_path, report_progress=messages.append)
     assert sum(message.startswith("building") for message in messages) == 3
     assert get_digests(tmp_path) == get_digests(clean_builds)
 
@@ -104,7 +101,49 @@ def test_unusable_patch_is_rejected(tmp_path, name, message):
         build_clients(tmp_path, patches=[patch])
 
 
-@pytest.mark.parametrize("options", [{"bugs": ["absent"]}, {"protocol": "absent"}])
+def test_patch_that_changes_no_build_is_rejected(tmp_path, source_lines):
+    effective = write_patch(
+        tmp_path / "effective", source_lines, [*source_lines, "func init() { print(1) }\n"]
+    )
+    unused = write_patch(tmp_path / "unused", [], ["text\n"], "clients/c/unused.txt")
+    with pytest.raises(InputError, match="unused applies, but changes no build"):
+        build_clients(tmp_path / "output", patches=[effective, unused])
+    with pytest.raises(InputError, match="effective applies, but changes no build"):
+        build_clients(tmp_path / "output", patches=[effective], clients=["c"])
+
+
+def test_patch_can_revert_an_earlier_patch(tmp_path, clean_builds, source_lines):
+    changed = [*source_lines, "func init() { print(1) }\n"]
+    patches = [
+        write_patch(tmp_path / "1", source_lines, changed),
+        write_patch(tmp_path / "2", changed, source_lines),
+    ]
+    build_clients(tmp_path, patches=patches)
+    assert get_digests(tmp_path) == get_digests(clean_builds)
+
+
+@pytest.mark.parametrize(
+    ("protocol", "runtime", "clients", "directory"),
+    [
+        ("cometbft", "native", ["0.38.21", "0.38.11"], "consensus"),
+        ("etcd", "native", ["3.6.18", "3.7.5"], "server/etcdmain"),
+        ("tendermint", "wasm", ["cometbft"], "clients/tendermint/go/_additions/github.com/go-kit/log/term"),
+    ],
+)
+def test_patch_reaches_the_fetched_sources_of_one_client(tmp_path, protocol, runtime, clients, directory):
+    lines = [f"package {Path(directory).name}\n", 'func init() { print("patched-source") }\n']
+    patch = write_patch(tmp_path / "patch", [], lines, f"{directory}/added.go")
+    builds = build_clients(
+        tmp_path, patches=[f"{clients[0]}={patch}"], clients=clients, protocol=protocol, runtime=runtime
+    ).builds
+    assert set(builds) == set(clients)
+    assert [name for name in builds if b"patched-source" in builds[name].path.read_bytes()] == clients[:1]
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{"bugs": ["absent"]}, {"protocol": "absent"}, {"clients": ["absent"]}, {"patches": ["absent=patch"]}],
+)
 def test_unknown_name_is_rejected(tmp_path, options):
     with pytest.raises(InputError, match="'absent'"):
         build_clients(tmp_path, **options)

@@ -3,7 +3,7 @@
 import hashlib
 import shutil
 import tempfile
-from collections.abc import Iterable
+from collections.abc import Callable, Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Final, NamedTuple
@@ -11,8 +11,15 @@ from typing import Final, NamedTuple
 import msgspec
 from filelock import FileLock
 
-from forkhunt.builder.patches import apply_patch, select_bugs
-from forkhunt.builder.recipes import CLIENTS_DIRECTORY, ClientRecipe, load_recipe, resolve_protocol_name
+from forkhunt.builder.patches import Patch, apply_patch, resolve_patch, select_bugs
+from forkhunt.builder.recipes import (
+    CLIENTS_DIRECTORY,
+    ClientRecipe,
+    Recipe,
+    load_recipe,
+    resolve_protocol_name,
+    select_clients,
+)
 from forkhunt.builder.toolchains import ProgressCallback, compute_toolchain_digest, run_with_toolchain
 from forkhunt.files.atomic_file import write_atomically
 from forkhunt.files.cache import get_cache_directory
@@ -27,6 +34,10 @@ _ARTIFACT_PATTERNS: Final = ("target", "vendor", ".zig-cache", "*.wasm")
 _MAX_LOG_LENGTH: Final = 6000
 
 
+class IneffectivePatchError(InputError):
+    """A patch applies, but every build is as without it."""
+
+
 class BuildResult(NamedTuple):
     """`builds` is keyed by client name, and `bugs` names the seeded bugs in them."""
 
@@ -39,35 +50,29 @@ def build_clients(
     output_directory: Path,
     *,
     bugs: Iterable[str] = (),
-    patches: Iterable[Path] = (),
+    patches: Iterable[Path | str] = (),
+    clients: Collection[str] = (),
     runtime: RuntimeName = "wasm",
     protocol: str | None = None,
     report_progress: ProgressCallback = lambda message: None,
 ) -> BuildResult:
-    """Write a build of each client, with `bugs` and then `patches` applied, and `campaign.toml`.
+    """Write `campaign.toml` and builds of `clients` (default: all), with `bugs` and then `patches` applied.
 
     A build is a pure function of its patched sources, recipe and toolchain, and is cached by those.
     """
     protocol = resolve_protocol_name(protocol)
     recipe = load_recipe(protocol)
     bug_patches = select_bugs(bugs, recipe)
+    selected = select_clients(recipe, clients)
+    seeded = [resolve_patch(path, recipe) for path in bug_patches.values()]
+    custom = [resolve_patch(argument, recipe) for argument in patches]
     output_directory.mkdir(parents=True, exist_ok=True)
-    with tempfile.TemporaryDirectory(dir=get_cache_directory("sources")) as root_name:
-        root = Path(root_name)
-        shutil.copytree(
-            CLIENTS_DIRECTORY, root / "clients", ignore=shutil.ignore_patterns(*_ARTIFACT_PATTERNS)
-        )
-        for name, client in recipe.clients.items():
-            if "fetch" in client.commands:
-                _run_command(name, client, "fetch", root, {}, report_progress)
-        for path in [*bug_patches.values(), *patches]:
-            apply_patch(path, root, recipe, report_progress)
-        with ThreadPoolExecutor(len(recipe.clients)) as executor:
-            futures = {
-                name: executor.submit(_build_client, name, client, runtime, root, report_progress)
-                for name, client in recipe.clients.items()
-            }
-        contents = {name: future.result() for name, future in futures.items()}
+
+    def compile_clients(names: Collection[str], applied: list[Patch]) -> dict[str, bytes]:
+        return _compile_clients(recipe, names, [*seeded, *applied], runtime, report_progress)
+
+    contents = compile_clients(selected, custom)
+    _reject_ineffective_patches(custom, contents, compile_clients)
     builds = {}
     for name, content in contents.items():
         path = output_directory.absolute() / (f"{name}.wasm" if runtime == "wasm" else f"{name}-daemon")
@@ -77,6 +82,52 @@ def build_clients(
     campaign = _format_campaign(recipe.protocol or protocol, builds) + recipe.campaign
     write_atomically(campaign_path, campaign.encode())
     return BuildResult(campaign_path, builds, list(bug_patches))
+
+
+def _compile_clients(
+    recipe: Recipe,
+    names: Collection[str],
+    patches: list[Patch],
+    runtime: RuntimeName,
+    report_progress: ProgressCallback,
+) -> dict[str, bytes]:
+    with tempfile.TemporaryDirectory(dir=get_cache_directory("sources")) as root_name:
+        root = Path(root_name)
+        shutil.copytree(
+            CLIENTS_DIRECTORY, root / "clients", ignore=shutil.ignore_patterns(*_ARTIFACT_PATTERNS)
+        )
+        for name in sorted({*names, *(name for patch in patches for name in patch.directories)}):
+            if "fetch" in (client := recipe.clients[name]).commands:
+                (root / client.directory).mkdir(exist_ok=True)
+                _run_command(name, client, "fetch", root, {}, report_progress)
+        for patch in patches:
+            apply_patch(patch, root, report_progress)
+        with ThreadPoolExecutor(len(recipe.clients)) as executor:
+            futures = {
+                name: executor.submit(
+                    _build_client, name, recipe.clients[name], runtime, root, report_progress
+                )
+                for name in names
+            }
+        return {name: future.result() for name, future in futures.items()}
+
+
+def _reject_ineffective_patches(
+    patches: list[Patch],
+    contents: dict[str, bytes],
+    compile_clients: Callable[[Collection[str], list[Patch]], dict[str, bytes]],
+) -> None:
+    """Raise an error if the builds `contents` that a patch should change equal the unpatched ones."""
+    if not patches:
+        return
+    unpatched = compile_clients({name for patch in patches for name in patch.directories} & set(contents), [])
+    for patch in patches:
+        patched = {name: contents[name] for name in patch.directories if name in contents}
+        # A later patch can revert this one, so the decision rests on the builds before and after it.
+        if patched.items() <= unpatched.items():
+            index = patches.index(patch)
+            if compile_clients(patched, patches[:index]) == compile_clients(patched, patches[: index + 1]):
+                raise IneffectivePatchError(f"patch {patch.path} applies, but changes no build")
 
 
 def _build_client(

@@ -1,10 +1,10 @@
 """Selection of seeded bugs, and patching of a copy of the client sources."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from pathlib import Path
-from typing import Final
+from typing import Final, NamedTuple
 
-from forkhunt.builder.recipes import CLIENTS_DIRECTORY, Recipe
+from forkhunt.builder.recipes import CLIENTS_DIRECTORY, ClientRecipe, Recipe, select_clients
 from forkhunt.builder.toolchains import ProgressCallback, run_with_toolchain
 from forkhunt.model.errors import InputError
 
@@ -16,10 +16,17 @@ MAX_PATCH_SIZE: Final = 1 << 24
 _PATCH_SCRIPT: Final = 'patch -p1 --batch --forward --no-backup-if-mismatch --reject-file=- -i "$PATCH_FILE"'
 
 
+class Patch(NamedTuple):
+    """`directories` says, for each client that the patch changes, where it applies with -p1."""
+
+    path: Path
+    directories: dict[str, str]
+
+
 def list_bugs(recipe: Recipe) -> dict[str, Path]:
     """Return the patch of each seeded bug in the clients of `recipe`, by bug name."""
     paths = sorted(CLIENTS_DIRECTORY.glob("bugs/*/bug.patch"))
-    return {path.parent.name: path for path in paths if _mentions_client(path, recipe)}
+    return {path.parent.name: path for path in paths if _list_mentioned_clients(path, recipe.clients)}
 
 
 def select_bugs(names: Iterable[str], recipe: Recipe) -> dict[str, Path]:
@@ -33,21 +40,41 @@ def select_bugs(names: Iterable[str], recipe: Recipe) -> dict[str, Path]:
     return {name: path for name, path in available.items() if name.casefold() in selected}
 
 
-def apply_patch(path: Path, root: Path, recipe: Recipe, report_progress: ProgressCallback) -> None:
-    """Apply the patch at `path` to `root`, which is laid out like the repository."""
+def resolve_patch(argument: Path | str, recipe: Recipe) -> Patch:
+    """Return where the patch `argument` applies. As text, it can be `CLIENT=FILE`."""
+    client_name, separator, file_name = str(argument).partition("=")
+    names_client = bool(separator) and not Path(argument).exists()
+    path = Path(file_name if names_client else argument)
+    clients = select_clients(recipe, [client_name] if names_client else [])
     if not path.is_file() or path.stat().st_size > MAX_PATCH_SIZE:
         raise InputError(f"patch {path} is not a regular file of at most {MAX_PATCH_SIZE} bytes")
-    if not _mentions_client(path, recipe):
-        directories = ", ".join(f"b/{client.directory}/" for client in recipe.clients.values())
+    if mentioned := _list_mentioned_clients(path, clients):
+        return Patch(path, dict.fromkeys(mentioned, "."))
+    upstream_directories = {
+        name: f"{client.directory}/{client.upstream_directory}"
+        for name, client in clients.items()
+        if client.upstream_directory
+    }
+    if not upstream_directories:
+        directories = ", ".join(f"b/{client.directory}/" for client in clients.values())
         raise InputError(f"patch {path} changes no client: expected a unified diff of files in {directories}")
-    result = run_with_toolchain(
-        "patch", _PATCH_SCRIPT, root, {"PATCH_FILE": str(path.absolute())}, report_progress
-    )
-    if result.returncode != 0:
-        raise InputError(f"patch {path} does not apply at the repository root with -p1:\n{result.stdout}")
+    return Patch(path, upstream_directories)
 
 
-def _mentions_client(path: Path, recipe: Recipe) -> bool:
+def apply_patch(patch: Patch, root: Path, report_progress: ProgressCallback) -> None:
+    """Apply `patch` to `root`, which is laid out like the repository."""
+    variables = {"PATCH_FILE": str(patch.path.absolute())}
+    for directory in dict.fromkeys(patch.directories.values()):
+        result = run_with_toolchain("patch", _PATCH_SCRIPT, root / directory, variables, report_progress)
+        if result.returncode != 0:
+            location = "the repository root" if directory == "." else directory
+            raise InputError(f"patch {patch.path} does not apply at {location} with -p1:\n{result.stdout}")
+
+
+def _list_mentioned_clients(path: Path, clients: Mapping[str, ClientRecipe]) -> list[str]:
     headers = [line for line in path.read_bytes().splitlines() if line.startswith((b"--- ", b"+++ "))]
-    directories = [f"/{client.directory}/".encode() for client in recipe.clients.values()]
-    return any(directory in header for header in headers for directory in directories)
+    return [
+        name
+        for name, client in clients.items()
+        if any(f"/{client.directory}/".encode() in header for header in headers)
+    ]

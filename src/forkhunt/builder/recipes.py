@@ -1,5 +1,6 @@
 """The bundled client sources, and the recipe files beside them."""
 
+from collections.abc import Collection
 from pathlib import Path
 from typing import Final
 
@@ -28,11 +29,13 @@ class ClientRecipe(Record):
     """`directory` is relative to the repository root. `commands` has one shell script for each runtime.
 
     An optional `fetch` script adds third-party sources to the directory, so that patches can change them.
+    `upstream_directory`, relative to `directory`, is where a diff of their own repository applies.
     """
 
     directory: str
     toolchain: str
     commands: dict[str, str]
+    upstream_directory: str | None = None
 
 
 class Demo(Record):
@@ -78,6 +81,13 @@ def resolve_protocol_name(name: str | None) -> str:
     if protocol not in list_protocols():
         raise InputError(f"protocol {name!r} has no bundled clients; expected {', '.join(list_protocols())}")
     return protocol
+
+
+def select_clients(recipe: Recipe, names: Collection[str]) -> dict[str, ClientRecipe]:
+    """Return the clients `names` in the recipe's order, or all if `names` is empty."""
+    if unknown := set(names) - set(recipe.clients):
+        raise InputError(f"unknown client {min(unknown)!r}; expected {', '.join(recipe.clients)}")
+    return {name: client for name, client in recipe.clients.items() if not names or name in names}
 
 
 def load_recipe(protocol: str) -> Recipe:

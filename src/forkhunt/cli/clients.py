@@ -31,8 +31,15 @@ def run_build(
         list[str] | None, typer.Option("--bug", metavar="NAME", help="A seeded bug, or `all`. Repeatable.")
     ] = None,
     patches: Annotated[
-        list[Path] | None,
-        typer.Option("--patch", metavar="FILE", help="Applies at the repository root with -p1. Repeatable."),
+        list[str] | None,
+        typer.Option(
+            "--patch",
+            metavar="[CLIENT=]FILE",
+            help="A diff (-p1) of this repository, or of the client's upstream repository. Repeatable.",
+        ),
+    ] = None,
+    clients: Annotated[
+        list[str] | None, typer.Option("--client", metavar="NAME", help="Build only this client. Repeatable.")
     ] = None,
     runtime: RuntimeOption = "wasm",
     protocol: ProtocolOption = None,
@@ -43,6 +50,7 @@ def run_build(
         output_directory,
         bugs=bugs or (),
         patches=patches or (),
+        clients=clients or (),
         runtime=runtime,
         protocol=protocol,
         report_progress=print_progress,
