@@ -9,7 +9,7 @@ LINT_CHECKS := lint-ruff lint-mypy lint-imports $(CLIENT_LINT_CHECKS)
 TEST_CHECKS := $(CLIENTS:%=test-client-%) test-python
 PARALLEL_MAKE = $(MAKE) --no-print-directory --jobs --keep-going --output-sync=target
 
-.PHONY: setup demo test lint lock $(LINT_CHECKS) $(TEST_CHECKS)
+.PHONY: setup demo test score lint lock $(LINT_CHECKS) $(TEST_CHECKS)
 
 # Fills the cache of compiled code, so that the first run does not wait for it.
 setup: $(INSTALLED)
@@ -20,6 +20,10 @@ demo: $(INSTALLED)
 
 test: $(INSTALLED)
 	+@$(PARALLEL_MAKE) $(LINT_CHECKS) $(TEST_CHECKS)
+
+# docs/benchmarks.md describes it. SCORE_FLAGS=--help lists its options.
+score: $(INSTALLED)
+	$(BIN)/python -m benchmarks.score $(SCORE_FLAGS)
 
 lint: $(INSTALLED)
 	+@$(PARALLEL_MAKE) $(LINT_CHECKS)

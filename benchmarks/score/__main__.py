@@ -1,0 +1,77 @@
+"""Plants each set of bugs, runs a real campaign on it, and prints the last step that each bug reached.
+
+A bug is saved if the minimized form of a listed finding diverges with that bug alone. A directory holds
+NAME/bug.patch, and optionally index.json: [{"name": NAME, "functions": [the patched functions]}].
+"""
+
+import argparse
+import os
+import shlex
+import shutil
+from pathlib import Path
+from typing import Final
+
+import msgspec
+
+from benchmarks.campaigns import run_campaign
+from benchmarks.score.bug_sets import SET_NAMES, load_bug_set
+from benchmarks.score.builds import SetBuilds
+from benchmarks.score.reporting import format_table, format_trial
+from benchmarks.score.scoring import TrialScore, score_trial
+
+# Leaves time for start-up, the servers and the last triage, since all CPU counts.
+_DURATION_SHARE: Final = 0.93
+
+
+def _parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("sets", nargs="*", default=SET_NAMES, help=f"{', '.join(SET_NAMES)}, or a directory")
+    parser.add_argument("--core-hours", type=float, default=2, help="of a trial; a draw gets a quarter")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    parser.add_argument("--seeds", type=int, nargs="+", default=[1], help="one trial for each")
+    parser.add_argument("--forkhunt", type=Path, help="another checkout's executable, to run the campaigns")
+    parser.add_argument("--run-options", type=shlex.split, default=[], help="for `forkhunt run`")
+    parser.add_argument("--builds-dir", type=Path, default=Path("build/score/builds"))
+    parser.add_argument("--output-dir", type=Path, default=Path("build/score/trials"))
+    parser.add_argument(
+        "--steps",
+        nargs="+",
+        choices=["build", "run", "print"],
+        default=["build", "run", "print"],
+        help="each step can run on another machine, with a copy of the directories",
+    )
+    parser.add_argument("--verbose", action="store_true", help="list the findings too")
+    return parser.parse_args()
+
+
+def _run_trial(builds: SetBuilds, seed: int, directory: Path, arguments: argparse.Namespace) -> TrialScore:
+    core_seconds = arguments.core_hours * 3600 * builds.bug_set.cpu_share
+    duration_s = int(_DURATION_SHARE * core_seconds / arguments.jobs)
+    options = "--jobs", arguments.jobs, "--duration", f"{duration_s}s", "--seed", seed, *arguments.run_options
+    shutil.rmtree(directory, ignore_errors=True)
+    campaign_path = builds.get_campaign_path(builds.bug_set.bugs)
+    report = run_campaign(campaign_path, directory, *options, executable=arguments.forkhunt)
+    return score_trial(builds, seed, duration_s, report, directory, arguments.jobs)
+
+
+def main() -> None:
+    """Run the benchmark."""
+    arguments, trials = _parse_arguments(), []
+    for name in arguments.sets:
+        for seed in arguments.seeds:
+            builds = SetBuilds(load_bug_set(name, seed), arguments.builds_dir)
+            score_path = arguments.output_dir / f"{builds.bug_set.name}-{seed}.json"
+            if "build" in arguments.steps:
+                builds.build_all()
+            if "run" in arguments.steps:
+                score = _run_trial(builds, seed, score_path.with_suffix(""), arguments)
+                score_path.write_bytes(msgspec.json.encode(score))
+            if "print" in arguments.steps:
+                trials.append(msgspec.json.decode(score_path.read_bytes(), type=TrialScore))
+                print(format_trial(trials[-1], lists_findings=arguments.verbose), end="\n\n", flush=True)
+    if trials:
+        print(format_table(trials))
+
+
+if __name__ == "__main__":
+    main()
