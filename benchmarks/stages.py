@@ -43,7 +43,7 @@ def run_scripts_alone(engine: LocalEngine, request: ExploreRequest) -> ExploreRe
     while builder.compute_cost() < request.event_budget and not builder.candidates:
         stages.run_iteration()
     engine.stage_cpu_seconds = stages.cpu_seconds
-    reports = tuple(observed.report for observed in builder.collector.reports)
+    reports = tuple(observed.report for observed in builder.sink.reports)
     entries = tuple(stages.store.new_entries)
     return ExploreResult(builder.create_statistics(), entries, tuple(builder.candidates), reports=reports)
 

@@ -100,6 +100,9 @@ class FakeEngine:
         self._is_fresh = True
         self.stage_cpu_seconds: dict[str, float] = {}
 
+    def take_observations(self) -> work.Observations:
+        return work.Observations()
+
     def explore(self, request: work.ExploreRequest) -> work.ExploreResult:
         if self._behavior.defect == "crashes":
             os._exit(9)
@@ -120,7 +123,7 @@ class FakeEngine:
     def run_scenarios(self, scenarios: Sequence[bytes], known: Sequence[Cause]) -> work.ExploreResult:
         return self._run(scenarios, known, len(scenarios))
 
-    def analyze(self, candidate: Reproduction, known: Sequence[Cause]) -> work.Analysis:
+    def analyze(self, candidate: Reproduction, known: Sequence[Cause], known_reports=()) -> work.Analysis:
         self._is_fresh = False
         if self._behavior.defect == "fails_analysis":
             return work.Analysis(report=_create_report("nondeterminism", candidate.scenario))
@@ -152,7 +155,7 @@ class FakeEngine:
     def rerun(self, request: work.RerunRequest) -> work.ExploreResult:
         return self._run(request.scenarios, request.known, len(request.scenarios))
 
-    def minimize_report(self, report: Report) -> Report:
+    def minimize_report(self, report: Report, known=(), known_reports=()) -> Report:
         self._is_fresh = False
         return msgspec.structs.replace(report, minimized_scenario=report.scenario[:4])
 

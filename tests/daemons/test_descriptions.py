@@ -9,7 +9,7 @@ from forkhunt.files.loading import load_campaign
 from forkhunt.model.description import Description, NodeList, create_variables
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Crash, Match, Submit
-from forkhunt.triage.reports import collect_reports
+from forkhunt.triage.sink import collect_reports
 
 QUERY = 'query = { port = 80, path = "/value?height=$height", field = "result.0.value" }'
 SUBMIT = (

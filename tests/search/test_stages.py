@@ -88,7 +88,7 @@ def test_conforming_builds_do_not_differ(build_clients, load_engine, name):
     stages.run_until(stages.single_node, lambda: False, 800_000)
     assert stages.single_node.executor.execution_count > 50
     assert [lead for lead in stages.store.leads.values() if lead.difference.is_comparable] == []
-    assert stages.builder.collector.reports == []
+    assert stages.builder.sink.reports == []
 
 
 def test_simulator_repeats_a_single_node_execution(clean_simulator):
@@ -134,8 +134,8 @@ def test_checkpoint_continues_as_the_whole_script(clean_simulator):
 @pytest.mark.parametrize(("bug", "client"), [("lock-round-zero", "go"), ("held-out-02", "rust")])
 def test_voting_bug_gives_a_report_and_a_fork(build_clients, load_engine, clean_simulator, bug, client):
     stages = Stages(load_engine(build_clients([bug])).simulator)
-    assert stages.run_until(stages.single_node, lambda: stages.builder.collector.reports, 20_000_000)
-    report, simulator = stages.builder.collector.reports[0].report, stages.simulator
+    assert stages.run_until(stages.single_node, lambda: stages.builder.sink.reports, 20_000_000)
+    report, simulator = stages.builder.sink.reports[0].report, stages.simulator
     assert (report.kind, report.client, report.is_blocking) == ("deviation", client, True)
     reported = decode_scenario(report.scenario, simulator.protocol)
     assert is_report_reproduced(simulator, reported, report)
@@ -167,7 +167,7 @@ def test_trap_gives_a_client_failure(build_clients, load_engine):
     simulator = load_engine(build_clients(patches=[TESTS / "gate/inputs/trap-at-height-2.patch"])).simulator
     stages = Stages(simulator)
     stages.add_script(item(LOOP, item("decide"), count=20))
-    (report, _), *_ = stages.builder.collector.reports
+    (report, _), *_ = stages.builder.sink.reports
     assert report.kind == "client_failure"
     assert is_report_reproduced(simulator, decode_scenario(report.scenario, simulator.protocol), report)
 
@@ -175,7 +175,7 @@ def test_trap_gives_a_client_failure(build_clients, load_engine):
 def test_crash_within_a_step_is_lifted_but_not_reported(build_clients, load_engine):
     stages = Stages(load_engine(build_clients(["held-out-09"])).simulator)
     assert stages.run_until(stages.single_node, lambda: stages.store.leads, 40_000_000)
-    assert stages.builder.collector.reports == []
+    assert stages.builder.sink.reports == []
     assert any(isinstance(rule, Inject) for rule in stages.lift_leads().rules)
 
 

@@ -34,7 +34,7 @@ def test_failing_build_is_reported_while_the_others_are_compared(clean_builds, l
     assert result.statistics.compared_counts["go"] > result.statistics.compared_counts["broken"] == 0
 
 
-def test_long_step_that_ends_is_not_reported(clean_builds, load_engine, tmp_path):
+def test_long_step_that_ends_is_reported_in_a_short_run(clean_builds, load_engine, tmp_path):
     directory = shutil.copytree(clean_builds, tmp_path / "builds")
     module = """(module (memory (export "memory") 3) (global $count (mut i32) (i32.const 100000000))
         (func (export "forkhunt_inbox") (result i32) (i32.const 0))
@@ -47,4 +47,4 @@ def test_long_step_that_ends_is_not_reported(clean_builds, load_engine, tmp_path
     scenario = Scenario(version=1, protocol="nerova", heights=1, clients=("go", "c"), stakes=(9, 1))
     result = load_engine(directory).run_scenarios([encode_scenario(scenario)], ())
     assert result.statistics.client_failure_count == 1
-    assert "client_failure" not in {report.kind for report in result.reports}
+    assert [(report.kind, report.client) for report in result.reports] == [("client_failure", "c")]

@@ -21,7 +21,8 @@ from forkhunt.protocols.nerova.inputs.genesis import Genesis
 from forkhunt.protocols.nerova.inputs.transaction_types import Step, Transaction
 from forkhunt.protocols.nerova.plugin import Nerova
 from forkhunt.triage.deviation_checks import list_confirmed_deviations
-from forkhunt.triage.reports import ReportCollector, is_report_reproduced
+from forkhunt.triage.reports import is_report_reproduced
+from forkhunt.triage.sink import ObservationSink
 
 PATCHES = Path(__file__).parent / "patches"
 PLAIN = Scenario(
@@ -91,9 +92,9 @@ def test_stall_of_the_protocol_does_not_hide_that_of_a_build(load_patched):
 @pytest.mark.parametrize(("known_client", "expected"), [("c", []), ("go", ["c"])])
 def test_known_stall_hides_only_that_of_its_own_build(load_patched, known_client, expected):
     simulator = load_patched("halt-on-transaction").simulator
-    collector = ReportCollector(simulator, [KnownReport("stall", "earlier", known_client)])
-    collector.add_run(WITH_TRANSACTION, simulator.run(WITH_TRANSACTION))
-    assert [report.client for report, _ in collector.reports] == expected
+    sink = ObservationSink(simulator, [KnownReport("stall", "earlier", known_client)])
+    sink.check_stall(simulator, WITH_TRANSACTION, simulator.run(WITH_TRANSACTION))
+    assert [report.client for report, _ in sink.reports] == expected
 
 
 def test_build_that_only_writes_its_disk_differently_is_not_reported(load_patched):

@@ -212,6 +212,7 @@ class ReportAdded(BaseRecord):
     report: Position
     is_blocking: bool | None = None
     is_kept: bool = True
+    suspects: tuple[str, ...] = ()
 
     @property
     def blocks_by_default(self) -> bool:

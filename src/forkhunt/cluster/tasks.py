@@ -15,6 +15,7 @@ from forkhunt.model.work import (
     Analysis,
     Confirmation,
     ExploreResult,
+    Observations,
     RecheckResult,
     SearchOptions,
     Statistics,
@@ -220,7 +221,13 @@ class SourceLease(Struct):
     peer: PeerEndpoint | None
 
 
-class Explored(Record, tag=True):
+class Completed(Record, tag=True, kw_only=True):
+    """Every task that ran returns what its runs showed besides its result."""
+
+    observations: Observations = Observations()
+
+
+class Explored(Completed):
     """Only the final result of a unit completes it and is counted."""
 
     result: ExploreResult
@@ -229,31 +236,31 @@ class Explored(Record, tag=True):
     stage_cpu_seconds: dict[str, float] = {}
 
 
-class Analyzed(Record, tag=True):
+class Analyzed(Completed):
     """The outcome of an `AnalyzeTask`."""
 
     analysis: Analysis
 
 
-class Confirmed(Record, tag=True):
+class Confirmed(Completed):
     """One confirmation for each form."""
 
     confirmations: tuple[Confirmation, ...]
 
 
-class Rechecked(Record, tag=True):
+class Rechecked(Completed):
     """The outcome of a `RecheckTask`."""
 
     result: RecheckResult
 
 
-class Audited(Record, tag=True):
+class Audited(Completed):
     """The outcome of an `AuditTask`."""
 
     report: Report | None
 
 
-class Minimized(Record, tag=True):
+class Minimized(Completed):
     """The outcome of a `MinimizeTask`."""
 
     report: Report

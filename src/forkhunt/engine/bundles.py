@@ -12,8 +12,9 @@ from forkhunt.model.scenario import Scenario
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator, create_simulator
 from forkhunt.triage.opened_bundle import OpenBundle
-from forkhunt.triage.reports import collect_reports, is_report_reproduced
+from forkhunt.triage.reports import is_report_reproduced
 from forkhunt.triage.reproduction import attach_inputs, create_reproduction
+from forkhunt.triage.sink import collect_reports
 
 
 class NotReproducedError(Exception):

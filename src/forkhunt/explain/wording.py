@@ -12,6 +12,7 @@ from forkhunt.model.evidence import CauseLocation
 from forkhunt.model.finding import Cause, Report
 from forkhunt.model.triggers import Trigger
 from forkhunt.simulator.oracle import Finalization
+from forkhunt.simulator.publication import ValueDifference
 from forkhunt.simulator.result import ClientFailure, Equivocation
 
 if TYPE_CHECKING:
@@ -118,6 +119,10 @@ def add_report_message(observed: ObservedReport) -> Report:
         case Deviation(client=client, behavior=behavior, height=height, other_clients=other_clients):
             message = f"{client} {format_behavior(behavior)} at height {height}; "
             message += f"on the same inputs, {' and '.join(other_clients)} would not"
+        case ValueDifference(node=node, height=height, clients=clients, other_clients=other_clients):
+            message = f"{' and '.join(clients)} finalized {format_labels(evidence.behavior)} at height "
+            message += f"{height} on node {node}, unlike {' and '.join(other_clients)}; "
+            message += "no scenario shows this as a divergence yet"
         case _ if evidence.is_after_fork:
             message = "nodes stopped after a fork beyond the fault budget"
         case _:

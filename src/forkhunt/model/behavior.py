@@ -61,6 +61,11 @@ class Deviation(NamedTuple):
     payload: bytes
 
     @property
+    def is_execution(self) -> bool:
+        """Whether the builds finalize different values for one decision."""
+        return self.behavior.kind == "different_value" and not self.behavior.is_other_decision
+
+    @property
     def is_minority(self) -> bool:
         """Whether fewer clients produce the output than do not."""
         return len(self.clients) < len(self.other_clients)

@@ -11,8 +11,9 @@ from forkhunt.model.scenario import Record
 from forkhunt.model.triggers import Trigger
 
 ReportKind = Literal[
-    "stall", "lag", "client_failure", "self_contradiction", "nondeterminism", "deviation", "equivocation"
-]
+    "stall", "lag", "client_failure", "self_contradiction", "nondeterminism", "deviation", "equivocation",
+    "value_difference", "slow_step",
+]  # fmt: skip
 
 
 class Reproduction(Record):
@@ -84,7 +85,8 @@ class Report(Record):
 
     `is_attributed` marks a stall or lag that experiments tied to `client`. `simulator_version` is that of
     the run which gave the report. `inputs` and `minimized_inputs` are as in `Reproduction`. Minimization adds
-    a `cause` if it finds evidence inside the build.
+    a `cause` if it finds evidence inside the build. If the evidence cannot tell builds apart, `client` is
+    None and `suspects` has them all.
     """
 
     kind: ReportKind
@@ -98,11 +100,22 @@ class Report(Record):
     minimized_scenario: bytes | None = None
     minimized_inputs: bytes = b""
     cause: Cause | None = None
+    suspects: tuple[str, ...] = ()
+
+    @property
+    def named_clients(self) -> tuple[str, ...]:
+        """`client`, or else the `suspects`."""
+        return (self.client,) if self.client else self.suspects
+
+    @property
+    def needs_shadows(self) -> bool:
+        """Whether a plain run of the scenario does not show the report."""
+        return self.kind in ("deviation", "value_difference")
 
     @property
     def is_blocking(self) -> bool:
         """Whether the report forbids `clean` under default settings. The protocol's own stalls do not."""
-        return self.kind not in ("stall", "lag") or self.is_attributed
+        return self.kind not in ("stall", "lag", "slow_step") or self.is_attributed
 
 
 class KnownReport(Record):
@@ -111,3 +124,4 @@ class KnownReport(Record):
     kind: ReportKind
     key: str
     client: str | None
+    suspects: tuple[str, ...] = ()

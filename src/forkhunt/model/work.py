@@ -1,8 +1,11 @@
 """The work that a cluster hands to an engine. Each result is a pure function of its request."""
 
+import operator
 import typing
 from collections.abc import Mapping, Sequence
 from typing import Final, Literal
+
+from msgspec import structs
 
 from forkhunt.model.build import Build
 from forkhunt.model.coverage import Coverage
@@ -189,6 +192,21 @@ class RerunRequest(Record):
     known_reports: tuple[KnownReport, ...] = ()
 
 
+class Observations(Record):
+    """What the runs of a task showed besides its result.
+
+    `hit_scenarios` diverged in experiments on a hit. Other builds rerun them, but they get no analysis.
+    """
+
+    candidates: tuple[Reproduction, ...] = ()
+    duplicates: tuple[DuplicateHits, ...] = ()
+    reports: tuple[Report, ...] = ()
+    hit_scenarios: tuple[bytes, ...] = ()
+
+    def __add__(self, other: "Observations") -> "Observations":
+        return Observations(*map(operator.add, structs.astuple(self), structs.astuple(other)))
+
+
 class Engine(typing.Protocol):
     """Runs work on one set of builds, in the calling process, on one core."""
 
@@ -196,13 +214,21 @@ class Engine(typing.Protocol):
     # so it is no part of one.
     stage_cpu_seconds: dict[str, float]
 
+    def take_observations(self) -> Observations:
+        """Return what the tasks since the previous call saw besides their results. It must be saved too."""
+
     def explore(self, request: ExploreRequest) -> ExploreResult:
         """Generate and run scenarios."""
 
     def run_scenarios(self, scenarios: Sequence[bytes], known_causes: Sequence[Cause]) -> ExploreResult:
         """Run scenarios that a user submitted."""
 
-    def analyze(self, candidate: Reproduction, known_causes: Sequence[Cause]) -> Analysis:
+    def analyze(
+        self,
+        candidate: Reproduction,
+        known_causes: Sequence[Cause],
+        known_reports: Sequence[KnownReport] = (),
+    ) -> Analysis:
         """Attribute `candidate` to a known cause, or minimize it and derive its signature."""
 
     def confirm(self, reproduction: Reproduction, replay_count: int) -> Confirmation:
@@ -214,7 +240,9 @@ class Engine(typing.Protocol):
     def rerun(self, request: RerunRequest) -> ExploreResult:
         """Run earlier hits, submitted scenarios or reports, with each build in each role it may have."""
 
-    def minimize_report(self, report: Report) -> Report:
+    def minimize_report(
+        self, report: Report, known_causes: Sequence[Cause] = (), known_reports: Sequence[KnownReport] = ()
+    ) -> Report:
         """Return the blocking `report` with a `minimized_scenario`, which is its own if none is smaller."""
 
     def audit(self, sample: AuditSample) -> Report | None:

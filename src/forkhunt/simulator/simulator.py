@@ -15,6 +15,7 @@ from forkhunt.runtimes.loader import load_runtime
 from forkhunt.simulator import entries, state
 from forkhunt.simulator.checkpoints import Checkpoint
 from forkhunt.simulator.memory import KernelMemory
+from forkhunt.simulator.publication import PublishedRun, publish_observation
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.run import NEVER, AdversaryCall, Run
 from forkhunt.simulator.summary import has_honest_fork, summarize_run
@@ -146,6 +147,8 @@ def _observe_run(run: Run, reason: int, observers: Sequence[Observer]) -> RunRes
     result = summarize_run(run, reason)
     for observe in observers:
         result = observe(run, result)
+    has_shadows = bool(run.memory["has_shadows"])
+    publish_observation(PublishedRun(run.protocol, run.runtimes, run.scenario, result, has_shadows))
     return result
 
 

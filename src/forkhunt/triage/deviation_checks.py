@@ -4,7 +4,7 @@ A crash within a step cuts each build's file operations at another point, so bui
 different states. Between steps, everything that a build has published is durable, and they cannot.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from msgspec import structs
@@ -61,6 +61,13 @@ def _move_crashes_between_steps(simulator: Simulator, scenario: Scenario, node: 
     for rule, time_ms in zip(fired, times_ms, strict=False):
         rules.append(structs.replace(rule, at=Match(time_ms=time_ms + 1), nodes=(node,)))
     return structs.replace(scenario, rules=tuple(rules))
+
+
+def list_suspects(clients: Sequence[str], other_clients: Sequence[str]) -> tuple[str, ...]:
+    """Return the smaller of two sides that disagree, or both if they are equally large."""
+    if len(clients) == len(other_clients):
+        return tuple(sorted({*clients, *other_clients}))
+    return tuple(sorted(clients if len(clients) < len(other_clients) else other_clients))
 
 
 def get_minority_client(deviation: Deviation) -> str:

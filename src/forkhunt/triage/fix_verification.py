@@ -5,6 +5,7 @@ instead, and the builds that changed act differently in the state that mattered.
 """
 
 from collections.abc import Mapping, Sequence
+from functools import partial
 from itertools import chain, islice
 from typing import Literal, NamedTuple
 
@@ -23,7 +24,7 @@ from forkhunt.simulator.run import Run
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.simulator.state import MAX_SHADOWS
 from forkhunt.triage.binding import Binding, bind_scenario, list_bindings
-from forkhunt.triage.failure_checks import is_failure_confirmed
+from forkhunt.triage.failure_checks import is_failure_blocking
 from forkhunt.triage.inputs.replay import apply_recorded_inputs
 from forkhunt.triage.reports import ObservedReport
 from forkhunt.triage.reproduction import find_divergence
@@ -85,8 +86,8 @@ def _list_halts(
     """Return the first client failure in `result`, or a stall that is specific to one build."""
     if is_stalled(result) and (client := attribute_stall(simulator, scenario, result)):
         return [FixReason("stall", (client,), ending=result.ending)]
-    confirmed = (each for each in result.failures if is_failure_confirmed(simulator, scenario, each))
-    return list(islice(confirmed, 1))
+    is_blocking = partial(is_failure_blocking, simulator, scenario, result)
+    return list(islice(filter(is_blocking, result.failures), 1))
 
 
 class FixVerifier:
@@ -102,13 +103,20 @@ class FixVerifier:
             for name, build in old_builds.items()
         }
 
+    def bind_cause(self, cause: Cause | None) -> list[Cause]:
+        """Return `cause` under each binding: the known causes of the builder that `verify_fix` needs."""
+        return list(dict.fromkeys(_bind_cause(cause, binding) for binding in self._bindings if cause))
+
     def verify_fix(
-        self, cause: Cause | None, reproductions: Sequence[Reproduction], event_budget: int, seed: int = 0
+        self,
+        builder: UnitResultBuilder,
+        cause: Cause | None,
+        reproductions: Sequence[Reproduction],
+        event_budget: int,
+        seed: int = 0,
     ) -> FixCheck:
         """Run `reproductions`, the smallest first, and then search around them for `event_budget`."""
         simulator = self._simulator
-        causes = dict.fromkeys(_bind_cause(cause, binding) for binding in self._bindings) if cause else ()
-        builder = UnitResultBuilder(simulator, list(causes))
         cases = self._list_cases(cause, reproductions)
         runs: list[tuple[_BoundCase, RunResult]] = []
         reasons: list[FixReason | ClientFailure] = []
@@ -132,6 +140,9 @@ class FixVerifier:
             if position < len(cases) and not reasons:
                 reasons += _list_halts(simulator, scenario, result)
 
+        builder.add_incidental_hits()
+        if builder.duplicate_hits:
+            return FixCheck(builder, [FixReason("same_cause")], self.bind_cause(cause)[0])
         # A change to another build can hide a fork, but it cannot fix it. A difference in execution is
         # exempt: it ends only if the outputs agree, whichever side changed.
         if cause and cause.is_fork and cause.clients and all(map(self._is_unchanged, cause.clients)):
@@ -151,14 +162,15 @@ class FixVerifier:
         missed = sorted(case.fired_rules - result.fired_rules), case.list_missed_nodes(result)
         return FixCheck(builder, reasons, None, diverging_seed, evidence, *missed)
 
-    def verify_report_fix(self, report: Report, event_budget: int) -> FixCheck:
+    def verify_report_fix(self, builder: UnitResultBuilder, report: Report, event_budget: int) -> FixCheck:
         """Rerun the scenarios of `report` as the gate does. Any divergence or blocking report is a reason."""
         simulator = self._simulator
         encoded = dict.fromkeys(filter(None, (report.minimized_scenario, report.scenario)))
         request = RerunRequest(tuple(encoded), self._old_digests, event_budget=event_budget, has_shadows=True)
-        builder = rerun_scenarios(simulator, request)
+        rerun_scenarios(builder, request)
+        builder.add_incidental_hits()
         reasons: list[FixReason | ObservedReport] = [
-            each for each in builder.collector.reports if each.report.is_blocking
+            observed for observed in builder.sink.reports if observed.report.is_blocking
         ]
         if builder.candidates:
             reasons.append(FixReason("divergence", height=builder.candidates[0].height))

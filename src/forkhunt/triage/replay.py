@@ -14,6 +14,7 @@ from forkhunt.triage.fix_verification import FixCheck, FixVerifier
 from forkhunt.triage.opened_bundle import OpenBundle
 from forkhunt.triage.reports import is_report_reproduced, is_report_shown
 from forkhunt.triage.reproduction import is_reproduced
+from forkhunt.triage.unit_result import observe_task
 
 
 class Replay(NamedTuple):
@@ -59,11 +60,12 @@ def replay_bundle(
     check = None
     if not is_own_builds and reproduced_count == 0 and results[0].ending != "stopped":
         verifier = FixVerifier(simulator, bundle.builds)
-        if bundle.report is not None:
-            check = verifier.verify_report_fix(bundle.report, RECHECK_EVENT_BUDGET)
-        else:
-            reproductions = list(filter(None, (bundle.minimized, bundle.original)))
-            check = verifier.verify_fix(bundle.cause, reproductions, RECHECK_EVENT_BUDGET)
+        with observe_task(simulator, earlier_causes=verifier.bind_cause(bundle.cause)) as builder:
+            if bundle.report is not None:
+                check = verifier.verify_report_fix(builder, bundle.report, RECHECK_EVENT_BUDGET)
+            else:
+                reproductions = list(filter(None, (bundle.minimized, bundle.original)))
+                check = verifier.verify_fix(builder, bundle.cause, reproductions, RECHECK_EVENT_BUDGET)
     return Replay(results[0], replay_count, reproduced_count, is_own_builds, check)
 
 
@@ -79,8 +81,7 @@ def _count_reproduced(
     assert report is not None  # `Bundle` guarantees it.
     if report.kind == "nondeterminism":
         return len(results) if len({result.trace_digest for result in results}) > 1 else 0
-    if report.kind == "deviation":
-        # Only a run with shadows shows a deviation, and `results` are of runs without.
+    if report.needs_shadows:
         complete_results = (result for result in results if result.ending != "stopped")
         return sum(is_report_reproduced(simulator, opened.scenario, report) for _ in complete_results)
     return sum(is_report_shown(opened.scenario, result, report) for result in results)

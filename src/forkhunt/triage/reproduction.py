@@ -47,7 +47,7 @@ def attach_report_inputs(simulator: Simulator, report: Report) -> Report:
         if encoded is None:
             return b""
         scenario = decode_scenario(encoded, simulator.protocol)
-        return record_inputs(simulator, scenario, has_shadows=report.kind == "deviation")
+        return record_inputs(simulator, scenario, has_shadows=report.needs_shadows)
 
     return structs.replace(
         report,

@@ -37,10 +37,10 @@ def generate_neighbors(
             yield None, mutator.mutate(parents[index])
 
 
-def rerun_scenarios(simulator: Simulator, request: RerunRequest) -> UnitResultBuilder:
+def rerun_scenarios(builder: UnitResultBuilder, request: RerunRequest) -> None:
     """Run the scenarios of `request` under each binding. One that the plug-in rejects is only counted."""
+    simulator = builder.simulator
     bindings = list_bindings(request.digests, simulator.digests)
-    builder = UnitResultBuilder(simulator, request.known, request.known_reports)
     # A dictionary for its order.
     parents: dict[Scenario, None] = {}
     for encoded in request.scenarios:
@@ -63,4 +63,3 @@ def rerun_scenarios(simulator: Simulator, request: RerunRequest) -> UnitResultBu
     ):
         _, variant = next(neighbors)
         builder.add_rerun(variant, simulator.run(variant), has_shadows=request.has_shadows)
-    return builder

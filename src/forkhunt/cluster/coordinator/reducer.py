@@ -157,8 +157,8 @@ def _add_report(state: CoordinatorState, stream: int, record: records.ReportAdde
         reruns.keep_batch(builds, "report", stream, record.report)
     # A report of the first release stays out of the feed, whose indexes its unfinished units have pinned.
     if record.is_blocking:
-        known = KnownCause(record.id, report=KnownReport(record.kind, record.key, record.client))
-        _extend_feed(state, builds.id, stream, known)
+        identity = KnownReport(record.kind, record.key, record.client, record.suspects)
+        _extend_feed(state, builds.id, stream, KnownCause(record.id, report=identity))
     if record.id not in builds.reports:
         builds.reports[record.id] = record
         if record.blocks_by_default:

@@ -125,13 +125,14 @@ class _SubmissionWriter:
         statistics = Statistics()
         candidates: Iterable[Reproduction] = ()
         details: dict[str, Any] = {}
+        if isinstance(submission.outcome, Failed):
+            message = submission.outcome.message[:MAX_MESSAGE_LENGTH]
+            failure, task_id = structs.replace(submission.outcome, message=message), submission.task.id
+            self._log.append_record(
+                records.TaskFailed(builds.id, task_id, submission.worker, submission.attempt, failure)
+            )
+            return
         match submission.task, submission.outcome:
-            case task, Failed() as failure:
-                failure = structs.replace(failure, message=failure.message[:MAX_MESSAGE_LENGTH])
-                self._log.append_record(
-                    records.TaskFailed(builds.id, task.id, submission.worker, submission.attempt, failure)
-                )
-                return
             case (ExploreTask() | ScenarioTask()) as task, Explored(result=result):
                 campaign = self._state.get_campaign(task.campaign)
                 self._add_exploration(campaign.get_corpus_feed(), result)
@@ -163,6 +164,12 @@ class _SubmissionWriter:
                 self._add_reports([report] if report else [])
             case task, outcome:
                 raise RequestError(400, f"a {get_kind(task)} task cannot end as {type(outcome).__name__}")
+        observations = submission.outcome.observations
+        self._add_duplicates(observations.duplicates)
+        self._add_reports(observations.reports)
+        # Otherwise two build sets would go on rerunning each other's hits.
+        self._keep_hits(() if self._is_derived_from_rerun() else observations.hit_scenarios)
+        candidates = (*candidates, *observations.candidates)
         cpu_seconds = sum(builds.cpu_seconds.values()) + submission.cpu_seconds + unreported_cpu_seconds
         candidate_ids = tuple(self._add_candidate(item, cpu_seconds) for item in candidates)
         if isinstance(submission.outcome, Explored):
@@ -182,6 +189,10 @@ class _SubmissionWriter:
                     **details,
                 )
             )
+
+    def _is_derived_from_rerun(self) -> bool:
+        task = self._submission.task
+        return isinstance(task, RerunTask) or (isinstance(task, AnalyzeTask) and task.rerun_of is not None)
 
     def _add_duplicates(self, duplicates: Sequence[DuplicateHits]) -> None:
         for duplicate in duplicates:
@@ -304,6 +315,7 @@ class _SubmissionWriter:
                         self._log.append_payload(report),
                         report.is_blocking,
                         self._should_keep_report(report),
+                        report.suspects,
                     )
                 )
 

@@ -29,7 +29,7 @@ from forkhunt.cluster.worker.jobs import Job, find_full_disk
 from forkhunt.cluster.worker.link import CoordinatorLink
 from forkhunt.cluster.worker.pool import ExecutorPool
 from forkhunt.model.coverage import Coverage, merge_coverage, subtract_coverage
-from forkhunt.model.work import DuplicateHits, ExploreResult
+from forkhunt.model.work import DuplicateHits, ExploreResult, Observations
 
 MAX_POLL_RETRY_DELAY_S: Final = 1.0
 FIRST_FAILURE_DELAY_S: Final = 0.05
@@ -207,7 +207,7 @@ class Agent:
                 await self._builds.fetch_builds(origin) if isinstance(task, tasks.RecheckTask) else {}
             )
         corpus = await self._link.fetch_feed(task.corpus) if isinstance(task, ExploreTask) else None
-        needs_known = isinstance(task, ExploreTask | tasks.ScenarioTask | tasks.AnalyzeTask | tasks.RerunTask)
+        needs_known = not isinstance(task, tasks.ConfirmTask | tasks.RecheckTask | tasks.AuditTask)
         known = await self._link.fetch_feed(assignment.known) if needs_known else None
         return await self._pool.run_job(job, corpus, known)
 
@@ -322,4 +322,5 @@ def _merge_parts(outcomes: Sequence[Explored]) -> Explored:
         ),
         dropped_hit_count=sum(outcome.dropped_hit_count for outcome in outcomes),
         stage_cpu_seconds=stage_cpu_seconds,
+        observations=sum((outcome.observations for outcome in outcomes), Observations()),
     )

@@ -77,7 +77,8 @@ class JobRunner:
         engine = None
         try:
             engine = self._get_engine(job.protocol, builds)
-            return _call_engine(engine, job, corpus, known)
+            outcome = _call_engine(engine, job, corpus, known)
+            return msgspec.structs.replace(outcome, observations=engine.take_observations())
         except Exception as error:
             if failure := find_full_disk(error, get_cache_directory):
                 return failure
@@ -129,7 +130,7 @@ def _call_engine(
         case tasks.ScenarioTask():
             return tasks.Explored(engine.run_scenarios(decode_payloads(list[bytes])[0], known))
         case tasks.AnalyzeTask():
-            return tasks.Analyzed(engine.analyze(decode_payloads(Reproduction)[0], known))
+            return tasks.Analyzed(engine.analyze(decode_payloads(Reproduction)[0], known, known_reports))
         case tasks.ConfirmTask():
             forms = decode_payloads(Reproduction)
             return tasks.Confirmed(tuple(engine.confirm(form, task.replay_count) for form in forms))
@@ -151,7 +152,7 @@ def _call_engine(
             )
             return tasks.Explored(engine.rerun(rerun))
         case tasks.MinimizeTask():
-            return tasks.Minimized(engine.minimize_report(decode_payloads(Report)[0]))
+            return tasks.Minimized(engine.minimize_report(decode_payloads(Report)[0], known, known_reports))
         case tasks.AuditTask():
             return tasks.Audited(engine.audit(decode_payloads(AuditSample)[0]))
 

@@ -1,0 +1,290 @@
+"""The one place that decides what the runs of a task mean for the verdict (journal/observation-sink.md).
+
+The simulator publishes every run, so the sink also sees those of experiments. It keeps one observation of
+each identity, and follows them up between runs. Those checks publish their own runs in turn.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from functools import partial
+
+from msgspec import structs
+
+from forkhunt.model.behavior import Behavior, Deviation
+from forkhunt.model.finding import Cause, KnownReport, Report
+from forkhunt.model.scenario import Scenario
+from forkhunt.model.scenario_codec import encode_scenario
+from forkhunt.observers.deviations import run_with_shadows
+from forkhunt.observers.symptoms import list_symptoms
+from forkhunt.runtimes.interface import Runtime
+from forkhunt.runtimes.wasm.probes import ProbedRuntime
+from forkhunt.simulator.oracle import Divergence
+from forkhunt.simulator.publication import Observation, PublishedRun, ValueDifference, listen_to_runs
+from forkhunt.simulator.result import ClientFailure, Hit, RunResult
+from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator
+from forkhunt.triage import reports, tuning
+from forkhunt.triage.deviation_checks import confirm_deviation, get_minority_client
+from forkhunt.triage.failure_checks import is_failure_blocking
+from forkhunt.triage.reports import Evidence, ObservedReport, StallEvidence
+from forkhunt.triage.reproduction import attach_report_inputs
+from forkhunt.triage.stalls import attribute_stall, is_stalled, list_slowest_clients
+from forkhunt.triage.substitution import has_exact_shadows, replace_client, substitute_client
+
+# The plug-in's labels for how the values differ, and the clients of the smallest side.
+_Symptom = tuple[frozenset[str], tuple[str, ...]]
+
+
+def _list_labels(behavior: Behavior) -> frozenset[str]:
+    return frozenset((behavior.label, behavior.expected_label))
+
+
+class ObservationSink:
+    """Collects `reports`, one of each identity other than the `known_reports`, and unclaimed divergences."""
+
+    def __init__(self, simulator: Simulator, known_reports: Iterable[KnownReport] = ()) -> None:
+        self._simulator = simulator.origin
+        self.reports: list[ObservedReport] = []
+        # The trace digests of runs that an earlier task has observed, and this one only repeats.
+        self.repeated_digests: set[str] = set()
+        self._reported = set(known_reports)
+        self._checks: dict[KnownReport, Callable[[], None]] = {}
+        self._attempt_counts: Counter[KnownReport] = Counter()
+        self._differences: dict[KnownReport, ValueDifference] = {}
+        self._divergences: dict[_Symptom, tuple[PublishedRun, Divergence]] = {}
+        self._claimed_symptoms: set[_Symptom] = set()
+
+    def add_observation(self, observation: Observation) -> None:
+        """The listener of a task. It only takes notes, whose number is bounded by that of the identities."""
+        if isinstance(observation, ValueDifference):
+            if self._are_task_builds(observation.runtimes):
+                self._note_difference(observation)
+            return
+        result = observation.result
+        evident_reports = list(reports.list_evident_reports(result))
+        if (
+            not (evident_reports or result.divergences or result.deviations)
+            or result.trace_digest in self.repeated_digests
+            or not self._are_task_builds(observation.runtimes)
+        ):
+            return
+        for identity, _ in evident_reports:
+            self._schedule_check(identity, partial(self._check_evident_report, observation, identity))
+        for divergence in result.divergences:
+            self._note_divergence(observation, divergence)
+        if not result.divergences:
+            self._note_deviations(observation)
+
+    def claim_divergence(self, divergence: Divergence) -> None:
+        """Record that the task's result has `divergence` as a hit, which stands for those like it."""
+        symptom = self._classify_divergence(divergence)
+        self._claimed_symptoms.add(symptom)
+        self._divergences.pop(symptom, None)
+
+    def run_checks(self) -> None:
+        """Follow up the observations so far, and those of the checks themselves, once for each identity."""
+        checked = set()
+        while self._checks:
+            check = self._checks.pop(identity := next(iter(self._checks)))
+            if identity not in checked and identity not in self._reported:
+                checked.add(identity)
+                check()
+
+    def check_stall(self, simulator: Simulator, scenario: Scenario, result: RunResult) -> None:
+        """Attribute a stall in `result`. Only the caller knows that the nodes had a chance to finish."""
+        if not is_stalled(result):
+            return
+        stalling = {
+            known.client for known in self._reported if known.kind in reports.STALL_KINDS and known.client
+        }
+        others = [name for name in simulator.client_names if name not in stalling]
+        if not others:
+            return
+        if stalling:
+            # A build that is known to stall must not hide the stall of another.
+            for name in sorted(stalling):
+                scenario = substitute_client(scenario, name, others[0])
+            if not is_stalled(result := simulator.run(scenario)):
+                return
+        self.add_stall(simulator, scenario, result, attribute_stall(simulator, scenario, result))
+
+    def add_stall(
+        self, simulator: Simulator, scenario: Scenario, result: RunResult, client: str | None
+    ) -> None:
+        """Report the stall or lag in `result`, as specific to `client` unless that is None."""
+        height = min(result.finalized_heights.values(), default=0)
+        evidence = StallEvidence(
+            list_slowest_clients(scenario, result), height, scenario.heights, bool(result.over_budget_forks)
+        )
+        self._add_report(simulator, reports.identify_stall(result, client), scenario, evidence)
+
+    def take_new_hits(self) -> Iterator[tuple[Simulator, Hit]]:
+        """Yield and claim each divergence whose labels no claimed one has, as a run that a replay repeats."""
+        while True:
+            self.run_checks()
+            claimed_labels = {labels for labels, _ in self._claimed_symptoms}
+            symptom = next((item for item in self._divergences if item[0] not in claimed_labels), None)
+            if symptom is None:
+                return
+            run, divergence = self._divergences[symptom]
+            simulator, result = self._repeat_plainly(run)
+            self.run_checks()
+            if result.divergences:
+                self.claim_divergence(divergence)
+                repeated = divergence if divergence in result.divergences else result.divergences[0]
+                self.claim_divergence(repeated)
+                yield simulator, Hit(run.scenario, result, repeated)
+            else:
+                self._report_divergence(run, divergence)
+                del self._divergences[symptom]
+
+    def finish(self, known_causes: Iterable[Cause]) -> list[Scenario]:
+        """Report the differences that no hit shows. Return scenarios of the divergences that nobody took."""
+        self.run_checks()
+        shown = {*self._claimed_symptoms, *self._divergences}
+        shown.update((_list_labels(cause.behavior), cause.clients) for cause in known_causes)
+        for identity, difference in list(self._differences.items()):
+            sides = set(difference.clients), set(difference.other_clients)
+            labels = _list_labels(difference.behavior)
+            if not any(other == labels and set(clients) in sides for other, clients in shown):
+                self._add_report(self._get_simulator(difference), identity, difference.scenario, difference)
+        return [run.scenario for run, _ in self._divergences.values()]
+
+    def _are_task_builds(self, runtimes: Mapping[str, Runtime]) -> bool:
+        """Return False only on proof that a runtime is of another build, or has a switch set."""
+        for name, runtime in runtimes.items():
+            if (original := self._simulator.runtimes.get(name)) is None:
+                return False
+            build, original_build = getattr(runtime, "build", None), getattr(original, "build", None)
+            if build and original_build and build.digest != original_build.digest:
+                return False
+            if isinstance(runtime, ProbedRuntime) and runtime.switch_bytes.any():
+                return False
+        return True
+
+    def _get_simulator(self, observation: Observation) -> Simulator:
+        """Return a simulator with the ordinary runtimes, and any recorded inputs of `observation`."""
+        return self._simulator.copy_with_protocol(observation.protocol)
+
+    def _repeat_plainly(self, run: PublishedRun) -> tuple[Simulator, RunResult]:
+        """Return what a replay of `run` gives. Probes and shadows change the fuel and memory that it has."""
+        simulator = self._get_simulator(run)
+        is_plain = run.runtimes == simulator.runtimes and not run.has_shadows
+        is_complete = run.result.ending != "stopped"
+        return simulator, run.result if is_plain and is_complete else simulator.run(run.scenario)
+
+    def _classify_divergence(self, divergence: Divergence) -> _Symptom:
+        symptom = list_symptoms(self._simulator.protocol, divergence)[0]
+        return _list_labels(symptom.difference), symptom.side.clients
+
+    def _schedule_check(self, identity: KnownReport, check: Callable[[], None]) -> None:
+        if (
+            identity not in self._reported
+            and self._attempt_counts[identity] < tuning.MAX_CONFIRMATION_ATTEMPTS
+        ):
+            self._checks.setdefault(identity, check)
+
+    def _note_divergence(self, run: PublishedRun, divergence: Divergence) -> None:
+        symptom = self._classify_divergence(divergence)
+        if symptom not in self._claimed_symptoms:
+            shortest, _ = self._divergences.setdefault(symptom, (run, divergence))
+            if run.result.event_count < shortest.result.event_count:
+                self._divergences[symptom] = run, divergence
+
+    def _note_deviations(self, run: PublishedRun) -> None:
+        for deviation in run.result.deviations:
+            if deviation.is_execution:
+                sides = deviation.clients, deviation.other_clients
+                position = run.scenario, deviation.node, deviation.height
+                self._note_difference(
+                    ValueDifference(run.protocol, run.runtimes, *position, *sides, deviation.behavior)
+                )
+        if run.result.failures or not has_exact_shadows(self._simulator):
+            return
+        # A node's later deviations are mostly effects of its first.
+        consensus = (deviation for deviation in reversed(run.result.deviations) if deviation.is_consensus)
+        for deviation in {deviation.node: deviation for deviation in consensus}.values():
+            identity = reports.identify_deviation(get_minority_client(deviation), deviation)
+            self._schedule_check(identity, partial(self._check_deviation, run, identity, deviation))
+
+    def _note_difference(self, difference: ValueDifference) -> None:
+        identity = reports.identify_difference(difference)
+        self._schedule_check(identity, partial(self._lift_difference, identity, difference))
+
+    def _check_evident_report(self, run: PublishedRun, identity: KnownReport) -> None:
+        simulator, result = self._repeat_plainly(run)
+        evident_reports = reports.list_evident_reports(result)
+        if (evidence := next((item for other, item in evident_reports if other == identity), None)) is None:
+            return
+        if isinstance(evidence, ClientFailure) and not is_failure_blocking(
+            simulator, run.scenario, result, evidence
+        ):
+            identity = structs.replace(identity, kind="slow_step")
+        self._add_report(simulator, identity, run.scenario, evidence)
+
+    def _check_deviation(self, run: PublishedRun, identity: KnownReport, deviation: Deviation) -> None:
+        self._attempt_counts[identity] += 1
+        simulator, client = self._get_simulator(run), get_minority_client(deviation)
+        if confirmed := confirm_deviation(simulator, run.scenario, deviation, client):
+            self._add_report(simulator, reports.identify_deviation(client, confirmed.deviation), *confirmed)
+
+    def _lift_difference(self, identity: KnownReport, difference: ValueDifference) -> None:
+        """Put a build of each side on the node, so that the oracle compares it with the other nodes."""
+        self._attempt_counts[identity] += 1
+        simulator = self._get_simulator(difference)
+        variants = (
+            replace_client(difference.scenario, (difference.node,), side[0])
+            for side in sorted((difference.clients, difference.other_clients), key=len)
+        )
+        if not any(simulator.run(variant).divergences for variant in variants):
+            self._differences.setdefault(identity, difference)
+
+    def _report_divergence(self, run: PublishedRun, divergence: Divergence) -> None:
+        """Report a divergence that a replay lacks, because a node then runs out of fuel first."""
+        side, behavior = list_symptoms(self._simulator.protocol, divergence)[0]
+        others = tuple(
+            sorted({name for other in divergence.sides if other != side for name in other.clients})
+        )
+        position = run.scenario, side.nodes[0], divergence.height
+        difference = ValueDifference(run.protocol, run.runtimes, *position, side.clients, others, behavior)
+        identity = reports.identify_difference(difference)
+        self._add_report(self._get_simulator(run), identity, run.scenario, difference)
+
+    def _add_report(
+        self, simulator: Simulator, identity: KnownReport, scenario: Scenario, evidence: Evidence
+    ) -> None:
+        if identity in self._reported:
+            return
+        self._reported.add(identity)
+        report = Report(
+            identity.kind,
+            identity.key,
+            identity.client,
+            message="",
+            scenario=encode_scenario(scenario),
+            simulator_version=SIMULATOR_VERSION,
+            is_attributed=identity.kind in reports.STALL_KINDS and bool(identity.client or identity.suspects),
+            suspects=identity.suspects,
+        )
+        self.reports.append(ObservedReport(attach_report_inputs(simulator, report), evidence))
+
+
+def collect_reports(simulator: Simulator, scenario: Scenario, result: RunResult) -> list[ObservedReport]:
+    """Return the reports of one run without shadows, outside any task, the blocking ones first."""
+    sink = ObservationSink(simulator)
+    with listen_to_runs(sink.add_observation):
+        sink.add_observation(PublishedRun(simulator.protocol, simulator.runtimes, scenario, result))
+        sink.run_checks()
+        sink.check_stall(simulator, scenario, result)
+        if result.over_budget_forks and result.ending in reports.STALL_KINDS:
+            # A campaign only counts such runs, but `explain` needs a bundle.
+            sink.add_stall(simulator, scenario, result, None)
+        add_deviations(simulator, scenario, result)
+        sink.finish(())
+    return sorted(sink.reports, key=lambda observed: not observed.report.is_blocking)
+
+
+def add_deviations(simulator: Simulator, scenario: Scenario, result: RunResult) -> RunResult:
+    """Return `result` with the deviations of a second run with shadows, unless it already diverges."""
+    if result.divergences or not has_exact_shadows(simulator):
+        return result
+    return result._replace(deviations=run_with_shadows(simulator, scenario).deviations)
