@@ -1,9 +1,17 @@
-# Copies the locked modules to `vendor`, with links that give it the layout of etcd's repository.
-go mod vendor
-cd vendor
-for module in api pkg server; do
-    ln -s "go.etcd.io/etcd/$module/v3" "$module"
+# Copies the locked go.etcd.io modules to `upstream`, with links that give it the layout of etcd's repository.
+# `modules` is a module cache that leads to those copies. Unlike `vendor`, it leaves the executable as it is.
+go mod download
+cache=$(go env GOMODCACHE)
+mkdir -p modules upstream/client
+ln -s "$cache"/* modules
+rm modules/go.etcd.io
+go list -m -f '{{if .Dir}}{{.Path}} {{.Version}}{{end}}' go.etcd.io/... | while read -r path version; do
+    mkdir -p "upstream/${path%/*}" "modules/${path%/*}"
+    cp -R --no-preserve=mode "$cache/$path@$version" "upstream/$path"
+    ln -s "$PWD/upstream/$path" "modules/$path@$version"
 done
-mkdir client
-ln -s ../go.etcd.io/etcd/client/pkg/v3 client/pkg
-ln -s ../go.etcd.io/etcd/client/v3 client/v3
+cd upstream
+for directory in api client/pkg pkg server; do
+    ln -rs "go.etcd.io/etcd/$directory/v3" "$directory"
+done
+ln -rs go.etcd.io/etcd/client/v3 client/v3
