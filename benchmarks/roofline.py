@@ -68,7 +68,6 @@ class RecordingInstance:
 class RecordingRuntime:
     supports_snapshots = False
     has_protocol_timers = True
-    budget_divisor = 1
     execution = ExecutionOptions()
 
     def __init__(self, runtime, instances):

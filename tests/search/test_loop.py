@@ -11,6 +11,7 @@ from forkhunt.fuzzer.run_counter import RunCounter
 from forkhunt.fuzzer.search import Search
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.work import CorpusEntry, ExploreRequest, SearchOptions
+from forkhunt.runtimes.work_clock import charge_work
 
 OPTIONS = SearchOptions(node_counts=(7,), node_count_weights=(1,), heights=3)
 
@@ -30,7 +31,7 @@ def test_stages_share_the_budget_by_weight(clean_simulator):
         is_small: bool = False
 
         def run_iteration(self):
-            counter.counts["scenario_count"] += self.step_size
+            charge_work(1000 * self.step_size)
             self.run_count += self.step_size
 
     counter = RunCounter(clean_simulator)
@@ -46,7 +47,7 @@ def test_large_clusters_make_up_for_a_long_small_iteration(clean_simulator):
         is_small: bool
 
         def run_iteration(self):
-            counter.add_cost(self.cost)
+            charge_work(self.cost)
 
     counter = RunCounter(clean_simulator)
     run_stages({FixedStage(10, False): 1, FixedStage(500, True): 1}, ExploreRequest(1, 100), counter)

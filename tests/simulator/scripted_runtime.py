@@ -57,7 +57,6 @@ class ScriptedInstance:
 class ScriptedRuntime:
     supports_snapshots = False
     has_protocol_timers = True
-    budget_divisor = 1
     execution = ExecutionOptions()
 
     def __init__(self, script):

@@ -42,7 +42,7 @@ def create_assisting_stages(
     """Return stages that share the corpus of `main`, with their weights relative to it."""
     simulator, options = counter.simulator, request.options
     # A native height is a hundred times slower, so a deep run would outlast its unit.
-    if options.strategy in BASELINES or any(each.budget_divisor > 1 for each in simulator.runtimes.values()):
+    if options.strategy in BASELINES or any(build.runtime == "native" for build in simulator.builds.values()):
         return {}
     if request.event_budget < _MIN_EVENT_BUDGET or 0 < (request.scenario_limit or 0) < _MIN_SCENARIO_LIMIT:
         return {}

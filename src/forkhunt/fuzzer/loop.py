@@ -3,6 +3,7 @@
 import math
 import typing
 from collections.abc import Callable, Mapping, Sequence
+from typing import Final
 
 from forkhunt.fuzzer.corpus import Corpus
 from forkhunt.fuzzer.run_counter import RunCounter
@@ -12,6 +13,10 @@ from forkhunt.model.behavior import Deviation
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.work import AuditSample, ExploreRequest
+from forkhunt.runtimes.work_clock import charge_work
+
+# The work of generating a scenario.
+_SCENARIO_WORK: Final = 1_300
 
 
 class Stage(typing.Protocol):
@@ -50,6 +55,7 @@ class ClusterStage:
         """Run one scenario."""
         search = self.search
         scenario = self._retry or search.choose_scenario()
+        charge_work(_SCENARIO_WORK)
         result = search.run_scenario(scenario)
         causes = self._counter.add_run(
             scenario, result, is_unique=search.is_unique(scenario), is_small=self.is_small
@@ -66,15 +72,10 @@ class ClusterStage:
             )
 
 
-def _scale_budget(request: ExploreRequest, counter: RunCounter) -> int:
-    divisor = max(runtime.budget_divisor for runtime in counter.simulator.runtimes.values())
-    return math.ceil(request.event_budget / divisor)
-
-
 def measure_progress(request: ExploreRequest, counter: RunCounter) -> float:
     """Return the share of the event budget or, with the next run, of the scenario limit that is spent."""
     scenario_share = (counter.counts["scenario_count"] + 1) / (request.scenario_limit or math.inf)
-    return min(1.0, max(scenario_share, counter.compute_cost() / max(1, _scale_budget(request, counter))))
+    return min(1.0, max(scenario_share, counter.compute_cost() / max(1, request.event_budget)))
 
 
 def run_stages(weights: Mapping[Stage, float], request: ExploreRequest, counter: RunCounter) -> float:
@@ -82,7 +83,7 @@ def run_stages(weights: Mapping[Stage, float], request: ExploreRequest, counter:
 
     An iteration of a small stage can overrun the budget. The others then go on until they have had half.
     """
-    event_budget = _scale_budget(request, counter)
+    event_budget = request.event_budget
     costs, small_excess = dict.fromkeys(weights, 0), 0
     while (
         ((cost := counter.compute_cost()) < event_budget or small_excess > 0)

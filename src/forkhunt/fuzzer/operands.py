@@ -23,11 +23,12 @@ from forkhunt.model.scenario import Network, Scenario
 from forkhunt.observers.constants import load_dictionary
 from forkhunt.observers.probing import ProbedSimulator, is_uneventful
 from forkhunt.runtimes.wasm.probes import OPERAND_HISTORY, Operator, ProbedRuntime, Probes, Relation
+from forkhunt.runtimes.work_clock import charge_work
 
 # One height to submit at, and two for a stake change to show.
 _HEIGHTS: Final = 3
-# Reading the tables, and the probes themselves.
-_RUN_COST_EVENTS: Final = 1500
+# Reading the tables.
+_RUN_WORK: Final = 700
 # The level of a comparison's outcome: only a solver has reached it, or the generator too.
 _SOLVED, _GENERATED = 1, 2
 
@@ -131,7 +132,7 @@ class OperandStage:
             features = [feature for solver in self._solvers for feature in solver.collect_features(level)]
             if self._corpus.add_scenario(scenario, features) and is_solution:
                 self._pending.append(scenario)
-        self._counter.add_cost(_RUN_COST_EVENTS)
+        charge_work(_RUN_WORK)
         self._counter.add_run(scenario, result, is_unique=False, is_small=True)
         return operands
 

@@ -19,10 +19,13 @@ from forkhunt.runtimes.interface import Instance, Runtime
 from forkhunt.runtimes.wasm.block_lines import BlockLines, load_block_lines
 from forkhunt.runtimes.wasm.probes import ProbedRuntime, Probes
 from forkhunt.runtimes.wasm.runtime import WasmRuntime
+from forkhunt.runtimes.work_clock import charge_work, read_work, refund_ticks
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator
 
 _SEED_BUCKET_COUNT: Final = 1024
+# The instructions that count one execution of a block.
+_BLOCK_PROBE_FUEL: Final = 6
 
 
 class _MixedRuntime:
@@ -32,7 +35,7 @@ class _MixedRuntime:
 
     def __init__(self, ordinary: Runtime, probed: Runtime, share: float) -> None:
         self._ordinary, self._probed, self._share = ordinary, probed, share
-        self.has_protocol_timers, self.budget_divisor = ordinary.has_protocol_timers, ordinary.budget_divisor
+        self.has_protocol_timers = ordinary.has_protocol_timers
         self.execution = ordinary.execution
 
     def start(self, seed: int) -> Instance:
@@ -96,6 +99,7 @@ class CoverageCollector:
         result = Simulator.run(probed, scenario, **options)
         for client, runtime in runtimes.items():
             self.add_runtime(client, runtime)
+            refund_ticks(_BLOCK_PROBE_FUEL * int(runtime.tables.block_counts.sum()))
         return None if any(runtime.out_of_fuel_count for runtime in runtimes.values()) else result
 
     def take_coverage(self) -> Coverage:
@@ -129,8 +133,8 @@ class SamplingSimulator(Simulator):
     def run(self, scenario: Scenario, **options: Any) -> RunResult:
         # A probed run may have to be repeated, and a trace cannot be streamed twice.
         if not options.get("on_step") and (node_share := self._get_node_share()):
-            event_count = self.executed_event_count
+            start_work = read_work()
             if result := self._collector.run_with_probes(self, node_share, scenario, **options):
                 return result
-            self._workspace.executed_event_count = event_count  # The discarded run costs the unit no budget.
+            charge_work(start_work - read_work())  # The discarded run costs the unit no budget.
         return super().run(scenario, **options)

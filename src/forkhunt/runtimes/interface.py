@@ -38,14 +38,12 @@ class Instance(typing.Protocol):
 
 
 class Runtime(typing.Protocol):
-    """One loaded build."""
+    """One loaded build. It and its instances advance the work clock (work_clock.py)."""
 
     execution: ExecutionOptions
     supports_snapshots: bool
     # Whether a TIMER record names one timeout of the protocol, so that a shadow's expires with its node's.
     has_protocol_timers: bool
-    # Divides the event budget of a search unit, which is sized for WebAssembly.
-    budget_divisor: int
 
     def start(self, seed: int) -> Instance:
         """Return a new instance whose randomness is a function of the 63-bit `seed`.

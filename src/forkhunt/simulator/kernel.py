@@ -210,6 +210,8 @@ def run_kernel(state: KernelState) -> int:
             return INTERRUPTED
         if state.event_count >= state.stop_event_count or state.highest_height >= state.stop_height:
             return STOPPED
+        if load_int64(state.ticks_address) >= state.stop_ticks:
+            return STOPPED
         if state.ready_head < state.ready_tail:
             node_index = state.ready[state.ready_head % MAX_INSTANCES]
             node = state.nodes[node_index]

@@ -11,6 +11,7 @@ from forkhunt.model.protocol import Adversary, Message, Protocol
 from forkhunt.model.scenario import MAX_UINT64, Corrupt, Crash, Forge, Inject, Reset, Scenario
 from forkhunt.model.scenario_encoding import encode_genesis
 from forkhunt.runtimes.interface import Instance, Runtime
+from forkhunt.runtimes.work_clock import charge_work
 from forkhunt.simulator import entries, state
 from forkhunt.simulator.disk import EMPTY_DISK, Disk, crash_disk
 from forkhunt.simulator.history import MessageHistory, read_message
@@ -22,6 +23,12 @@ NEVER: Final = 1 << 62
 _SEED_MULTIPLIER: Final = 0x9E3779B97F4A7C15
 # The arena bounds the bytes that clients write, but one short record can extend a file by 256 MiB.
 _DISK_CAPACITY: Final = 1 << 30
+# The work that Python does for a run.
+_RUN_WORK: Final = 700
+_RULE_WORK: Final = 25
+_INJECTION_WORK: Final = 200
+_INJECTED_BYTES_PER_WORK: Final = 10
+_DISK_OPERATION_WORK: Final = 2
 _FAILURE_MESSAGES: Final = {
     state.MALFORMED_OUTPUT: "malformed outbox record",
     state.OVERSIZED_FILES: "files exceed the capacity of a run",
@@ -81,6 +88,7 @@ class Run:
             )
         self.genesis = encode_genesis(scenario, protocol)
         self.rule_table = compile_rules(scenario, protocol)
+        charge_work(_RUN_WORK + _RULE_WORK * len(scenario.rules))
         self.faulty_nodes = get_faulty_nodes(scenario)
         nodes = frozenset(range(len(scenario.clients)))
         # The run lasts until these finish. It must last even if a rule wipes every node later.
@@ -231,6 +239,7 @@ class Run:
         operations = memory.read_selection(
             entries.select_disk_operations(memory.states, previous.first_record, node)
         )
+        charge_work(_DISK_OPERATION_WORK * len(operations))
         # Equal for a node and its shadows, so that their files tear alike.
         seed = self.scenario.seed + memory["now"]
         try:
@@ -263,6 +272,7 @@ class Run:
             messages = [(int(self.memory.records[record_index]["node"]), b"")]
         else:
             messages = [self._create_raw_message(rule, record_index)]
+        charge_work(_INJECTION_WORK + sum(len(data) for _, data in messages) / _INJECTED_BYTES_PER_WORK)
         for sender, whole in messages:
             data = whole[: self.memory["message_size"]]
             # The adversary has checked its own messages, but not their prefixes.

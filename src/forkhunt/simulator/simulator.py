@@ -12,6 +12,7 @@ from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario
 from forkhunt.runtimes.interface import Runtime
 from forkhunt.runtimes.loader import load_runtime
+from forkhunt.runtimes.work_clock import TICKS_ADDRESS, TICKS_PER_WORK, charge_work, read_work
 from forkhunt.simulator import entries, state
 from forkhunt.simulator.checkpoints import Checkpoint
 from forkhunt.simulator.memory import KernelMemory
@@ -24,6 +25,7 @@ from forkhunt.simulator.trace import TraceStep, read_step
 # Rises whenever an existing scenario could run differently (docs/formats.md).
 SIMULATOR_VERSION: Final = 1
 MAX_BUILDS: Final = 62
+_EVENT_WORK: Final = 0.1
 
 # Returns the result with more observations. It may read the run's memory only during the call.
 Observer = Callable[[Run, RunResult], RunResult]
@@ -81,14 +83,16 @@ class Simulator:
         observers: Sequence[Observer] = (),
         on_step: Callable[[TraceStep], None] | None = None,
         stop_event_count: int = NEVER,
+        work_limit: int | None = None,
     ) -> RunResult:
         """Run `scenario` from the start.
 
         `shadows` names, by node, the builds that also get its inputs; any entry changes the trace digest.
-        `on_step` streams the trace. The run stops early after the step that reaches `stop_event_count`.
+        `on_step` streams the trace. The run stops early after the step that reaches `stop_event_count`,
+        or with which its clients and faults have taken `work_limit` (runtimes/work_clock.py).
         """
         self._workspace.checkpoints.clear()
-        memory = self._workspace.memory
+        memory, stop_ticks = self._workspace.memory, _compute_stop_ticks(work_limit)
         with closing(Run(memory, self.protocol, self.runtimes, scenario)) as run:
             run.start(shadows)
             if collects_features:
@@ -96,17 +100,23 @@ class Simulator:
             memory["collects_features"] = collects_features
             memory["is_single_stepping"] = on_step is not None
             memory["stop_event_count"], memory["stop_height"] = min(stop_event_count, NEVER), NEVER
-            return _observe_run(run, self._advance(run, on_step), observers)
+            return _observe_run(run, self._advance(run, on_step, stop_ticks), observers)
 
     def resume(
-        self, scenario: Scenario, checkpoint_heights: Collection[int], *, observers: Sequence[Observer] = ()
+        self,
+        scenario: Scenario,
+        checkpoint_heights: Collection[int],
+        *,
+        observers: Sequence[Observer] = (),
+        work_limit: int | None = None,
     ) -> RunResult:
         """Return what `run` would, starting from the latest checkpoint that fits `scenario`.
 
         It saves a checkpoint when the first node finalizes each of `checkpoint_heights`.
         """
         if not all(runtime.supports_snapshots for runtime in self.runtimes.values()):
-            return self.run(scenario, observers=observers)
+            return self.run(scenario, observers=observers, work_limit=work_limit)
+        stop_ticks = _compute_stop_ticks(work_limit)
         memory, checkpoints = self._workspace.memory, self._workspace.checkpoints
         with closing(Run(memory, self.protocol, self.runtimes, scenario)) as run:
             while checkpoints:
@@ -121,13 +131,14 @@ class Simulator:
             while True:
                 reached = memory["highest_height"]
                 memory["stop_height"] = min((h for h in checkpoint_heights if h > reached), default=NEVER)
-                reason = self._advance(run, None)
-                if reason != state.STOPPED:
+                reason = self._advance(run, None, stop_ticks)
+                if reason != state.STOPPED or memory["highest_height"] < memory["stop_height"]:
                     return _observe_run(run, reason, observers)
                 checkpoints.append((Checkpoint(run), run.adversary_calls.copy()))
 
-    def _advance(self, run: Run, on_step: Callable[[TraceStep], None] | None) -> int:
+    def _advance(self, run: Run, on_step: Callable[[TraceStep], None] | None, stop_ticks: int) -> int:
         memory = run.memory
+        memory["ticks_address"], memory["stop_ticks"] = TICKS_ADDRESS, stop_ticks
         first_event = memory["event_count"]
         reason = state.INTERRUPTED
         while reason == state.INTERRUPTED:
@@ -140,7 +151,12 @@ class Simulator:
                 memory["ignores_conflict"] = 1
                 reason = state.INTERRUPTED
         self._workspace.executed_event_count += memory["event_count"] - first_event
+        charge_work(_EVENT_WORK * (memory["event_count"] - first_event))
         return reason
+
+
+def _compute_stop_ticks(work_limit: int | None) -> int:
+    return NEVER if work_limit is None else min(NEVER, (read_work() + work_limit) * TICKS_PER_WORK)
 
 
 def _observe_run(run: Run, reason: int, observers: Sequence[Observer]) -> RunResult:

@@ -215,6 +215,8 @@ class KernelState:
     request_count: int
     stop_event_count: int
     stop_height: int
+    stop_ticks: int
+    ticks_address: int
     is_single_stepping: int
     scratch_address: int
     last_node: int

@@ -1,6 +1,5 @@
 """What the single-node and lifting stages have in common."""
 
-import math
 from collections.abc import Mapping
 from random import Random
 from typing import Final
@@ -11,9 +10,10 @@ from forkhunt.fuzzer.single_node.execution import Executor
 from forkhunt.fuzzer.single_node.leads import LeadStore
 from forkhunt.fuzzer.single_node.sampling import ItemSampler
 from forkhunt.runtimes.interface import Runtime
+from forkhunt.runtimes.work_clock import charge_work
 
-# Measured against the events of a campaign's cluster runs, with their probes and shadows.
-_EVENTS_PER_COST: Final = 0.6
+# The interpreter's and the harness's part. The runtimes charge for the clients.
+_WORK_PER_COST: Final = 0.42
 
 
 class ScriptStage:
@@ -37,7 +37,7 @@ class ScriptStage:
 
     def _charge_cost(self, start_cost: int) -> None:
         """Add the executor's cost since `start_cost` to the unit's."""
-        self._counter.add_cost(math.ceil(_EVENTS_PER_COST * (self.executor.cost - start_cost)))
+        charge_work(_WORK_PER_COST * (self.executor.cost - start_cost))
 
     def _is_lead_open(self, key: int) -> bool:
         """Test whether a lead still shows its difference on the repaired builds, and retire it if not."""

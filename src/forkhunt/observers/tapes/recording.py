@@ -94,7 +94,7 @@ class _RecordedRuntime:
     def __init__(self, client: str, runtime: Runtime, log_address: int, starts: list[tuple[str, int]]):
         self._client, self._runtime, self._log_address, self._starts = client, runtime, log_address, starts
         self.execution = runtime.execution
-        self.has_protocol_timers, self.budget_divisor = runtime.has_protocol_timers, runtime.budget_divisor
+        self.has_protocol_timers = runtime.has_protocol_timers
 
     def start(self, seed: int) -> Instance:
         self._starts.append((self._client, seed))

@@ -15,10 +15,13 @@ from forkhunt.runtimes.native.sandbox import Sandbox
 from forkhunt.runtimes.native.scheduler import MILLISECOND_NS
 from forkhunt.runtimes.native.stub import CLOCK_NS, WALL_OFFSET_NS
 from forkhunt.runtimes.native.volume import Volume
+from forkhunt.runtimes.work_clock import charge_work
 
 # The one ABI timer, for the process's earliest deadline. Protocols leave the high ids to clients.
 _DEADLINE_TIMER: Final = abi.TIMER_COUNT - 1
 _MAX_DELAY_MS: Final = 1 << 40
+_STEP_WORK: Final = 30
+_START_WORK: Final = 5_000
 
 
 class _Running(NamedTuple):
@@ -45,6 +48,7 @@ class Node:
     def step(self, inbox: bytes, monotonic_ns: int, wall_ns: int) -> bytes:
         """Return the outbox for `inbox`, or raise ClientError."""
         self.console.step_log_size = 0
+        charge_work(_STEP_WORK)
         for kind, argument, payload in abi.decode_records(inbox):
             if self._running is None:
                 if kind == abi.FILE:
@@ -80,6 +84,7 @@ class Node:
             self._outbox.add_record(abi.SET_TIMER, _DEADLINE_TIMER, delay_ms.to_bytes(8, "little"))
 
     def _start(self, index: int, genesis: bytes) -> None:
+        charge_work(_START_WORK)
         launch = self._daemon.create_launch(index, genesis)
         transport = (
             Host(launch, index, self._seed, self._outbox)

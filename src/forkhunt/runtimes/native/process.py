@@ -50,11 +50,16 @@ from forkhunt.runtimes.native.stub import (
     TIME_SLICE,
 )
 from forkhunt.runtimes.native.volume import Volume
+from forkhunt.runtimes.work_clock import charge_work
 
 # Calls in one step, those that the stub answers included.
 STEP_CALL_LIMIT: Final = 200_000
 _CHECK_INTERVAL: Final = 64
 _CALL_NS: Final = 200
+# Instructions cannot be counted, so a call's work includes the average computation between two calls.
+_CALL_WORK: Final = 5
+# The additional work of a call that the stub passes to the supervisor.
+_SUPERVISED_CALL_WORK: Final = 20
 _SYSCALL_SIZE: Final = 2
 # Each instance draws one. With 0, other threads run during a sync only if the time slice ends.
 _SYNC_LATENCIES_NS: Final = (0, 0, 10_000, 100_000)
@@ -199,7 +204,9 @@ class Process:
                 self._transfers.replay_log()
             words[CLOCK_NS] += _CALL_NS
             unused_count = words[TIME_SLICE]
-            self._call_count += 1 + (time_slice - unused_count if unused_count < time_slice else 0)
+            call_count = 1 + (time_slice - unused_count if unused_count < time_slice else 0)
+            charge_work(_SUPERVISED_CALL_WORK + _CALL_WORK * call_count)
+            self._call_count += call_count
             if self._call_count >= self._next_check_count:
                 self._check_progress()
 

@@ -20,11 +20,6 @@ from forkhunt.runtimes.native.image import Image
 from forkhunt.runtimes.native.node import Node
 from forkhunt.runtimes.native.processor import REQUIRED_HOST_FLAGS
 
-# A unit then takes about 20 core-seconds. Shorter ones would mostly be audits and doubtful duplicates.
-_BUDGET_DIVISOR: Final = 15
-# Production software runs about 2,000 events per core-second, so a unit has about ten scenarios.
-_DESCRIBED_BUDGET_DIVISOR: Final = 120
-
 # Unlike ctypes, cffi returns a defined value when a callback is interrupted before its first line.
 _FFI: Final = cffi.FFI()
 _OUTBOX_TYPE: Final = _FFI.typeof("char[]")
@@ -115,7 +110,6 @@ class NativeRuntime:
                 f"build {build.path} is native, but the protocol has no daemon interface; "
                 "describe the daemon in a [daemon] table of the campaign file"
             )
-        self.budget_divisor = _BUDGET_DIVISOR if settings.daemon is None else _DESCRIBED_BUDGET_DIVISOR
         self._image = Image(content, f"build {build.path}")
         self.daemon = daemon
         # Each instance holds three descriptors, and a run can have several hundred instances.

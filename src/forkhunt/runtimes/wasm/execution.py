@@ -13,6 +13,8 @@ from forkhunt.runtimes.wasm.callbacks import register_callback
 # The clocks during `_initialize`. Go aborts on a monotonic time of 0.
 _BOOT_MONOTONIC_NS: Final = 1
 _BOOT_WALL_NS: Final = EPOCH_MS * 1_000_000
+# Entering a client, with the cache misses that follow.
+_STEP_TICKS: Final = 7_000
 
 
 @compile_function
@@ -53,13 +55,27 @@ def boot_client(context: int) -> None:
             store_int64(context + layout.FAILURE, layout.INVALID_INBOX)
 
 
+@compile_function
+def _charge_step(context: int) -> None:
+    """Advance the work clock by the fuel of the last step. Boots are cached, so they are free."""
+    get_fuel_address = load_int64(context + layout.GET_FUEL_ADDRESS)
+    store = load_int64(context + layout.STORE_CONTEXT)
+    call_function(get_fuel_address, store, context + layout.SCRATCH, 0, 0, 0)
+    client_fuel = load_int64(context + layout.STEP_FUEL) - load_int64(context + layout.SCRATCH)
+    host_fuel = load_int64(context + layout.FUEL_SETTING) - max(0, load_int64(context + layout.HOST_FUEL))
+    ticks_address = load_int64(context + layout.TICKS_ADDRESS)
+    store_int64(ticks_address, load_int64(ticks_address) + _STEP_TICKS + client_fuel + host_fuel)
+
+
 @register_callback
 def run_step(context: int, inbox_length: int, monotonic_ns: int, wall_ns: int, outbox: int) -> int:
     """Implement the function at `Instance.step_address`."""
     if load_int64(context + layout.FAILURE) != 0:
         return STEP_FAILED
     store_int64(context + layout.CALL_VALUE, inbox_length)
-    if not _enter_client(context, layout.STEP_FUNCTION, monotonic_ns, wall_ns):
+    has_succeeded = _enter_client(context, layout.STEP_FUNCTION, monotonic_ns, wall_ns)
+    _charge_step(context)
+    if not has_succeeded:
         return STEP_FAILED
     length = load_uint32(context + layout.CALL_VALUE)
     offset = load_uint32(context + layout.CALL_VALUE + 4)

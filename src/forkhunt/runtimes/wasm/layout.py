@@ -46,6 +46,8 @@ RESET_COUNT: Final = 216
 # The settings of the build. With probes, STEP_FUEL is above FUEL_SETTING.
 FUEL_SETTING: Final = 224
 INBOX_SIZE: Final = 232
+GET_FUEL_ADDRESS: Final = 240
+TICKS_ADDRESS: Final = 248
 
 # Fields of the client, which snapshots hold. They end at the offset in STATE_END, after the globals.
 STATE_START: Final = 256

@@ -21,6 +21,7 @@ from forkhunt.runtimes.wasm.memory import RETAINED_GROWTH
 from forkhunt.runtimes.wasm.rewriter import NO_INSTRUMENTATION, Instrumentation
 from forkhunt.runtimes.wasm.slot import Slot
 from forkhunt.runtimes.wasm.state import KEEP_RANDOMNESS, apply_patch, capture_patch
+from forkhunt.runtimes.work_clock import charge_work
 
 # Go draws its map and math/rand seeds in `_initialize`, which is too slow to run at each start. So a seed
 # selects one of this many random streams for `_initialize`, and the resulting states are cached. A prime,
@@ -32,6 +33,10 @@ POOL_TRIM_INTERVAL: Final = 16_384
 _PATCH_BUFFER_SIZE: Final = 2 << 20
 # Negative, unlike any seed, so that no instance draws the bytes of its own boot again.
 _FIRST_BOOT_KEY: Final = -(1 << 63)
+# The work of loading or saving an instance's state, and that of describing a failure.
+_STATE_WORK: Final = 50
+_STATE_WORK_PER_MIB: Final = 70
+_FAILURE_WORK: Final = 3_000
 
 
 class Snapshot(NamedTuple):
@@ -43,6 +48,10 @@ class Snapshot(NamedTuple):
     patch_length: int
     inbox_offset: int
     failure: str
+
+
+def _charge_state_transfer(slot: Slot) -> None:
+    charge_work(_STATE_WORK + _STATE_WORK_PER_MIB * slot.get_field(layout.MEMORY_SIZE) / (1 << 20))
 
 
 class WasmInstance:
@@ -64,6 +73,7 @@ class WasmInstance:
     def get_failure(self) -> str:
         if not self._failure and self._slot.get_field(layout.FAILURE):
             self._failure = self._runtime.describe_failure(self._slot)
+            charge_work(_FAILURE_WORK)
         return self._failure
 
     def read_log(self) -> bytes:
@@ -73,6 +83,7 @@ class WasmInstance:
         return log
 
     def save(self) -> Snapshot:
+        _charge_state_transfer(self._slot)
         return self._runtime.capture_snapshot(self._slot, self.get_failure(), get_pagemap_descriptor())
 
     def stop(self) -> None:
@@ -96,7 +107,6 @@ class WasmRuntime:
 
     supports_snapshots = True
     has_protocol_timers = True
-    budget_divisor = 1
     # The cache key of `_plan_instrumentation`.
     _variant = ""
 
@@ -204,6 +214,7 @@ class WasmRuntime:
     def _create_instance(self, snapshot: Snapshot, random_key: int) -> WasmInstance:
         slot = self._acquire_slot()
         self._load_snapshot(slot, snapshot, random_key)
+        _charge_state_transfer(slot)
         return WasmInstance(self, slot, snapshot)
 
     def _boot_slot(self, slot: Slot, variant: int) -> str:

@@ -1,0 +1,68 @@
+"""The work clock: a deterministic substitute for the CPU time of this process.
+
+A unit of work is a microsecond of the reference core (journal/work-clock.md). The runtimes and the simulator
+advance the clock for whatever they execute. Equal calls take equal work on every host, so a task that is
+bounded by work remains a pure function of its request. Only one thread at a time may measure work.
+"""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Final
+
+import numpy as np
+
+WORK_PER_SECOND: Final = 1_000_000
+# A tick is one unit of WebAssembly fuel.
+TICKS_PER_WORK: Final = 9_000
+
+_STORAGE: Final = np.zeros(1, np.int64)
+_TICKS: Final = _STORAGE.data
+# Compiled code adds to the int64 at this address.
+TICKS_ADDRESS: Final = _STORAGE.ctypes.data
+
+
+def read_work() -> int:
+    """Return the clock's value. Only differences have a meaning."""
+    # A remainder would make the next difference depend on earlier tasks.
+    work = _TICKS[0] // TICKS_PER_WORK
+    _TICKS[0] = work * TICKS_PER_WORK
+    return work
+
+
+def charge_work(work: float) -> None:
+    """Advance the clock, for computation that no runtime counts."""
+    _TICKS[0] += round(work * TICKS_PER_WORK)
+
+
+def refund_ticks(tick_count: int) -> None:
+    """Set the clock back, for instrumentation that must not change any result."""
+    _TICKS[0] -= tick_count
+
+
+@contextmanager
+def exclude_work() -> Iterator[None]:
+    """Stop the clock. Filling a cache that outlives a task needs this, since only one task pays for it."""
+    tick_count = _TICKS[0]
+    try:
+        yield
+    finally:
+        _TICKS[0] = tick_count
+
+
+class WorkBudget:
+    """Compares all work since its construction with `limit`."""
+
+    def __init__(self, limit: int) -> None:
+        self.limit, self._start = limit, read_work()
+
+    @property
+    def spent(self) -> int:
+        return read_work() - self._start
+
+    @property
+    def remaining(self) -> int:
+        return max(0, self.limit - self.spent)
+
+    @property
+    def is_spent(self) -> bool:
+        return self.spent >= self.limit
