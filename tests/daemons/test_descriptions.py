@@ -5,6 +5,7 @@ import sys
 import pytest
 from described_cluster import LOG_PATTERN
 
+from forkhunt.explain.outcome import format_result
 from forkhunt.files.loading import load_campaign
 from forkhunt.model.description import Description, NodeList, create_variables
 from forkhunt.model.errors import InputError
@@ -46,6 +47,44 @@ def test_values_are_compared(cluster, daemon):
     ]
 
 
+def test_text_values_are_printed_as_text(cluster):
+    cluster.write_campaign(build=OTHER_PREFIX)
+    result = cluster.run()
+    assert format_result(result, cluster.scenario, cluster.simulator.protocol)[1] == "  'other1'  b: node 1"
+
+
+def test_execution_results_are_compared_beyond_the_fault_budget(cluster):
+    results = 'query.results = { port = 80, path = "/value?height=$height", field = "result" }'
+    cluster.write_campaign(
+        daemon=f'query.port = 80\nquery.path = "/text?$height"\n{results}', build=OTHER_PREFIX
+    )
+    (divergence,) = cluster.run(byzantine=(0,)).divergences
+    assert {side.detail for side in divergence.sides} == {
+        b'text with results [{"value":"value1"}]',
+        b'text with results [{"value":"other1"}]',
+    }
+
+
+def test_a_query_skips_pruned_heights(cluster):
+    cluster.write_campaign(daemon=QUERY.replace(" }", """, skip = 'value[14]"' }"""))
+    result = cluster.run()
+    assert (result.ending, min(result.finalized_heights.values())) == ("finished", 5)
+    assert result.compared_counts == {"a": 3, "b": 3}
+
+
+@pytest.mark.parametrize(
+    ("submit", "error"),
+    [
+        (SUBMIT.replace("80", "81"), "port 81 does not listen"),
+        (SUBMIT.replace("/submit", "/typo"), "status 404"),
+    ],
+)
+def test_the_error_of_a_request_is_in_the_log(cluster, submit, error):
+    cluster.write_campaign(daemon=f"{LOG_PATTERN}\n{submit}")
+    cluster.run(Submit(node=1, transaction="k=v"))
+    assert cluster.find_lines(1, "forkhunt: submit: ")[-1].startswith(error)
+
+
 def test_a_transaction_waits_until_the_daemon_listens(cluster):
     cluster.write_campaign(daemon=f"{QUERY}\n{SUBMIT}")
     cluster.run(Submit(node=1, transaction="k=v"))
@@ -75,6 +114,19 @@ def test_failures_are_reported(cluster, daemon, message):
     cluster.write_campaign("-chunk=10", daemon=daemon)
     result = cluster.run(heights=10)
     assert result.failures[0].message.startswith(message)
+
+
+@pytest.mark.parametrize(
+    ("daemon", "key"),
+    [
+        (LOG_PATTERN.replace(r"\w+", ".*?"), "log.finalized"),
+        (QUERY.replace("result.0.value", "empty"), "query"),
+    ],
+)
+def test_an_empty_value_is_an_error(cluster, daemon, key):
+    cluster.write_campaign("-chunk=10", daemon=daemon)
+    with pytest.raises(InputError, match=f"daemon.{key}: the value is empty"):
+        cluster.run()
 
 
 def test_a_second_vote_is_a_blocking_report_and_no_divergence(cluster):
@@ -119,6 +171,7 @@ def test_a_digest_covers_the_description_and_no_spelling(cluster):
         ({"daemon": ""}, r"campaign.toml:4: daemon: set exactly one of log.finalized and query"),
         ({"daemon": f"{LOG_PATTERN}\n{QUERY}"}, "set exactly one"),
         ({"daemon": "log.finalized = '('"}, r":9: daemon.log.finalized: invalid regular expression"),
+        ({"daemon": r"log.finalized = '\w{99999999999999999999}'"}, "invalid regular expression"),
         ({"daemon": "log.finalized = '(?P<height>.)'"}, r"needs the named group \(\?P<value>"),
         ({"daemon": QUERY.replace("$height", "1")}, r"daemon.query: path or body must contain \$height"),
         ({"build": "daemon.argument = []"}, r"builds.b.daemon.argument: unknown key"),
@@ -132,7 +185,7 @@ def test_a_digest_covers_the_description_and_no_spelling(cluster):
 def test_an_invalid_description_names_its_key(cluster, options, message):
     cluster.write_campaign(**options)
     with pytest.raises(InputError, match=message):
-        cluster.run()
+        load_campaign(cluster.campaign_path, validates_protocol=False)
 
 
 def test_a_power_loss_tears_a_write_between_sectors(cluster):

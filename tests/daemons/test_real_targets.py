@@ -16,7 +16,7 @@ from forkhunt.simulator.simulator import create_simulator
 GUIDE = (Path(__file__).parents[2] / "docs/daemons.md").read_text()
 FAULTS = (
     Submit(at=Match(height=1), transaction="key=value"),
-    Crash(at=Match(height=2, type="sync"), nodes=(0,), disk="cache"),
+    Crash(at=Match(time_ms=2000, type="sync"), nodes=(0,), disk="cache"),
     Reset(at=Match(time_ms=1000, senders=(1,))),
     Partition(at=Match(height=4), nodes=(0, 1), duration_ms=1000),
     Crash(at=Match(height=5, type="finalize"), nodes=(1, 2), disk="tear"),
@@ -45,16 +45,33 @@ def test_releases_agree_under_faults_and_replay(build_clients, target):
     assert simulator.run(scenario) == result
 
 
+@pytest.mark.parametrize(
+    ("target", "expected_events"),
+    [("cometbft", {"block_sync"}), ("etcd", {"compaction", "snapshot_install"})],
+)
+def test_a_node_is_compared_after_it_catches_up(build_clients, target, expected_events):
+    simulator = load_simulator(build_clients(protocol=target, runtime="native"))
+    first, second, *_ = simulator.client_names
+    scenario = create_scenario(simulator, Crash(at=Match(height=2), nodes=(0,), down_ms=3000), heights=12)
+    result = simulator.run(structs.replace(scenario, clients=(first, second, second, second)))
+    assert (result.ending, result.divergences, result.failures) == ("finished", (), ())
+    assert expected_events <= {event.name for event in result.events}
+    # CometBFT keeps every block, and etcd only the revisions since its last compaction.
+    assert result.compared_counts[first] >= (12 if target == "cometbft" else 5)
+
+
 def test_cometbft_signs_twice_only_if_a_power_loss_undoes_its_signing_state(build_clients):
     simulator = load_simulator(build_clients(protocol="cometbft", runtime="native"))
     # The first crash leaves a WAL that cannot be replayed, and the second follows the node's votes.
     # It loses the transactions too, so the node then proposes another block.
-    first = Crash(at=Match(height=3, type="sync"), nodes=(0,), down_ms=1, disk="cache")
-    submissions = [Submit(at=Match(time_ms=ms), transaction=f"key={ms}") for ms in range(400, 640, 20)]
+    first = Crash(
+        at=Match(type="sync", path="*/blockstore.db/*.log", skip=1), nodes=(0,), down_ms=1, disk="cache"
+    )
+    submission = Submit(at=Match(event="block_replay"), transaction="key=value")
     for client in simulator.client_names:
         for disk, expected in ("lose", [(client, 3)]), ("cache", []):
-            second = Crash(at=Match(height=3, type="finalize"), nodes=(0,), down_ms=300, disk=disk)
-            scenario = create_scenario(simulator, first, second, *submissions, heights=4)
+            second = Crash(at=Match(height=3, event="precommit"), nodes=(0,), down_ms=300, disk=disk)
+            scenario = create_scenario(simulator, first, second, submission, heights=4)
             result = simulator.run(structs.replace(scenario, clients=(client,), stakes=(1,)))
             assert [(each.client, each.height) for each in result.equivocations] == expected
             assert result.divergences == ()

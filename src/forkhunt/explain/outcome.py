@@ -14,6 +14,7 @@ from forkhunt.observers.symptoms import compare_values
 from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.result import RunResult
 
+_SHOWN_TEXT_LENGTH: Final = 64
 _SHOWN_VALUE_SIZE: Final = 32
 
 
@@ -86,7 +87,10 @@ def format_divergence(divergence: Divergence, protocol: Protocol) -> list[str]:
     """Return the lines that say who finalized what."""
     first = divergence.sides[0]
     lines = [f"Divergence at height {divergence.height}:"]
-    values = _abbreviate_values([side.value for side in divergence.sides])
+    details = [side.detail for side in divergence.sides]
+    # A daemon's long value is compared by its hash, and its detail has the text.
+    shows_details = protocol.has_connections and len(set(details)) == len(details)
+    values = _abbreviate_values(details if shows_details else [side.value for side in divergence.sides])
     for side, value in zip(divergence.sides, values, strict=True):
         lines.append(f"  {value}  {', '.join(side.clients)}: {format_nodes(side.nodes)}")
     differences = set()
@@ -103,11 +107,14 @@ def format_divergence(divergence: Divergence, protocol: Protocol) -> list[str]:
 
 
 def _abbreviate_values(values: Sequence[bytes]) -> list[str]:
-    """Return `values` in hexadecimal, with long ones cut to the part where they first differ."""
+    """Return `values` as text or else in hexadecimal, with long ones cut to where they first differ."""
     offset = next((index for index, column in enumerate(zip_longest(*values)) if len(set(column)) > 1), 0)
-    start = offset - offset % _SHOWN_VALUE_SIZE
-    end = start + _SHOWN_VALUE_SIZE
-    return ["..." * (start > 0) + value[start:end].hex() + "..." * (len(value) > end) for value in values]
+    is_text = all(value.isascii() and value.decode().strip().isprintable() for value in values)
+    size = _SHOWN_TEXT_LENGTH if is_text else _SHOWN_VALUE_SIZE
+    start = offset - offset % size
+    end = start + size
+    decode = (lambda part: repr(part.decode())) if is_text else bytes.hex
+    return ["..." * (start > 0) + decode(value[start:end]) + "..." * (len(value) > end) for value in values]
 
 
 def format_failures(result: RunResult) -> list[str]:

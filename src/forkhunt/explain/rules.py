@@ -4,6 +4,7 @@ from collections.abc import Collection
 from typing import Final
 
 from forkhunt.model import scenario as model
+from forkhunt.model.events import get_trigger
 from forkhunt.model.formatter import Formatter, format_nodes, format_payload
 from forkhunt.model.scenario import Nodes, Rule, Scenario
 from forkhunt.simulator.rule_table import compile_rules, is_timed
@@ -57,6 +58,14 @@ def _format_receivers(nodes: Nodes | None) -> str:
     return "all nodes" if nodes is None else format_nodes(nodes)
 
 
+def _format_output(at: model.Match) -> str:
+    if at.path is not None:
+        return f"{at.type or 'file operation'} at {at.path!r}"
+    if at.log is not None:
+        return f"log line matching {at.log!r}"
+    return f"logged {at.event}" if at.event is not None else at.type or "message"
+
+
 def _format_match(at: model.Match) -> str:
     """Return a singular noun phrase for the outputs that `at` selects."""
     text = " ".join(
@@ -64,17 +73,21 @@ def _format_match(at: model.Match) -> str:
         for part in (
             f"h{at.height}" * (at.height is not None),
             f"r{at.round}" * (at.round is not None),
-            at.type or "message",
+            _format_output(at),
         )
         if part
     )
     text += "" if at.senders is None else f" of {format_nodes(at.senders)}"
+    text += f" after restart {at.restarts}" * bool(at.restarts)
     return text + f" from {at.time_ms} ms on" * bool(at.time_ms) + f", skipping {at.skip}" * bool(at.skip)
 
 
 def _format_rule(formatter: Formatter, rule: Rule, transaction: bytes) -> str:
     if isinstance(rule, model.NetworkRule):
-        text = f"{model.get_action(rule).capitalize()} each {_format_match(rule.at)}"
+        action, selection = model.get_action(rule), _format_match(rule.at)
+        text = f"{action.capitalize()} each {selection}"
+        if get_trigger(rule.at) is not None:
+            text = f"After its own first {selection}, {action} each message of a node"
         text += "" if rule.receivers is None else f" to {format_nodes(rule.receivers)}"
         if isinstance(rule, model.Delay | model.Reorder | model.Duplicate):
             text += f" by {'up to ' * isinstance(rule, model.Reorder)}{rule.delay_ms} ms"

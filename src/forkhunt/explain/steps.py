@@ -5,6 +5,7 @@ from typing import Any, Final
 
 from forkhunt.model import abi
 from forkhunt.model.behavior import Deviation
+from forkhunt.model.events import EVENT_HEADER
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario
 from forkhunt.observers.headers import decode_header
@@ -26,6 +27,7 @@ _RECORD_NAMES: Final = {
     abi.SYNC: ("sync", "file"),
     abi.FINALIZE: ("finalize", None),
     abi.STATE: ("state", None),
+    abi.EVENT: ("event", None),
 }
 _CACHED_MESSAGE_COUNT: Final = 4096
 
@@ -65,6 +67,8 @@ class RecordDecoder:
                 return self.formatter.format_timer(argument)
             case abi.FINALIZE:
                 return self.formatter.format_value(decode_finalization(node, "", payload).value)
+            case abi.EVENT:
+                return payload[EVENT_HEADER.size :].decode(errors="replace")
             case abi.STATE:
                 height, round_number, code = abi.STATE_PAYLOAD.unpack(payload)
                 return f"{_format_position(height, round_number)}, {self.formatter.format_state(code)}"

@@ -4,18 +4,22 @@ from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Final
 
+import msgspec
+
 from forkhunt.files.build_settings import apply_settings
 from forkhunt.files.documents import open_document
 from forkhunt.files.plugins import load_protocol
 from forkhunt.model.build import Build, RuntimeName, compute_file_digest
 from forkhunt.model.campaign import MAX_BUILD_SIZE, Campaign, convert_campaign
+from forkhunt.model.description import validate_variables
 from forkhunt.model.documents import FieldError
 from forkhunt.model.errors import InputError
 from forkhunt.model.protocol import Protocol
-from forkhunt.model.scenario import Scenario
+from forkhunt.model.scenario import SCENARIO_VERSION, Scenario
 from forkhunt.model.scenario_codec import convert_scenario
 from forkhunt.model.scenario_encoding import validate_encoding
 from forkhunt.model.scenario_validation import validate_clients
+from forkhunt.model.segment import Genesis
 from forkhunt.model.settings import BuildSettings
 
 MAX_CAMPAIGN_SIZE: Final = 1 << 20
@@ -47,8 +51,8 @@ def load_campaign(
                 raise FieldError(("builds", name, "path"), str(error)) from None
         if needs_distinct_builds:
             _validate_distinct_digests(builds)
-        if validates_protocol:
-            _load_named_protocol(campaign.protocol)
+        if validates_protocol or any(build.daemon for build in campaign.builds.values()):
+            _validate_templates(campaign, _load_named_protocol(campaign.protocol))
         return campaign, builds
 
 
@@ -93,6 +97,18 @@ def validate_build_size(path: Path) -> None:
             f"build {path} is larger than the limit of {MAX_BUILD_SIZE} bytes: it has {size}; "
             "strip its debug information"
         )
+
+
+def _validate_templates(campaign: Campaign, protocol: Protocol) -> None:
+    """Raise `FieldError` for a variable of a daemon description that `protocol` does not define."""
+    for name, build in campaign.builds.items():
+        if build.daemon is None:
+            continue
+        if not protocol.has_connections:
+            raise FieldError(("protocol",), f"protocol {protocol.name!r} does not use daemon descriptions")
+        scenario = Scenario(version=SCENARIO_VERSION, protocol=protocol.name, clients=(name,), stakes=(1,))
+        genesis = msgspec.json.decode(protocol.encode_genesis(scenario), type=Genesis)
+        validate_variables(build.daemon, genesis.nodes[0], ("daemon",))
 
 
 def _validate_distinct_digests(builds: Mapping[str, Build]) -> None:

@@ -24,6 +24,8 @@ TRUNCATE: Final = 20
 SYNC: Final = 21
 FINALIZE: Final = 22
 STATE: Final = 23
+# Only the native runtime writes it (model/events.py).
+EVENT: Final = 24
 
 RECORD_HEADER: Final = struct.Struct("<HHI")
 # A FINALIZE payload starts with its height, value length and weight count.

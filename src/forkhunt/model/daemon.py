@@ -1,6 +1,5 @@
 """The one interface through which the native runtime knows a daemon (docs/native.md)."""
 
-import re
 from abc import ABC, abstractmethod
 from collections.abc import Mapping
 from types import MappingProxyType
@@ -8,7 +7,8 @@ from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
-from forkhunt.model.description import Query, Submission, Variables
+from forkhunt.model.description import LogPatterns, Query, Submission, Variables
+from forkhunt.model.events import Trigger
 from forkhunt.model.scenario import MAX_HEIGHTS
 
 
@@ -31,7 +31,7 @@ class Launch(NamedTuple):
     """How to start one node. `files` are by absolute path, and `addresses` by node index.
 
     `environment` adds to the process's default variables, and overrides them. `heights`, the scenario's
-    last height, and `rpc` apply to the `host` transport.
+    last height, `rpc` and the scenario's `triggers` apply to the `host` transport.
     """
 
     arguments: list[str]
@@ -41,6 +41,7 @@ class Launch(NamedTuple):
     environment: Mapping[str, str] = MappingProxyType({})
     heights: int = MAX_HEIGHTS
     rpc: RpcPlan = RpcPlan()
+    triggers: tuple[Trigger, ...] = ()
 
 
 class Daemon(ABC):
@@ -54,8 +55,8 @@ class Daemon(ABC):
     transport: Literal["tcp", "udp", "host"] = "tcp"
     # Whether reports are ordinary lines of the log, on standard output or standard error.
     logs_reports: bool = False
-    # A log line that matches is a client failure.
-    failure_pattern: re.Pattern[bytes] | None = None
+    # The runtime applies `failure`, `applied` and the events of these, and `parse_report` any others.
+    log_patterns: LogPatterns = LogPatterns()
     # How many bytes a node writes before the first frame of a connection that it opens.
     handshake_size: int = 0
     # The numbers of the files that a node creates before its first write. They exist on any disk that

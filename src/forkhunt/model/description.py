@@ -9,7 +9,7 @@ from typing import Annotated, Final, Literal
 from msgspec import Meta
 
 from forkhunt.model.documents import FieldError, KeyPath
-from forkhunt.model.scenario import Record
+from forkhunt.model.scenario import MAX_HEIGHTS, Record
 from forkhunt.model.segment import VOTE_TYPES
 
 Interval = Annotated[int, Meta(ge=1, le=3_600_000)]
@@ -17,6 +17,8 @@ Interval = Annotated[int, Meta(ge=1, le=3_600_000)]
 Variables = Mapping[str, str]
 
 TRANSACTION_VARIABLES: Final = ("transaction", "transaction_hex", "transaction_base64")
+_MAX_ROUND: Final = (1 << 32) - 1
+_POSITION_GROUPS: Final = {"height", "round"}
 
 
 class NodeList(Record):
@@ -32,11 +34,26 @@ class NodeList(Record):
 
 
 class LogPatterns(Record):
-    """Regular expressions for lines of standard output and error. Each of `votes` is one kind of vote."""
+    """Regular expressions for lines of standard output and error. Each of `votes` is one kind of vote.
+
+    `prevote` and `precommit` are Tendermint's votes, and `leader` is a node that won a round's election.
+    `applied` sends the query at once.
+    """
 
     finalized: str | None = None
     failure: str | None = None
     votes: Annotated[tuple[str, ...], Meta(max_length=len(VOTE_TYPES))] = ()
+    prevote: str | None = None
+    precommit: str | None = None
+    leader: str | None = None
+    applied: str | None = None
+    events: dict[Annotated[str, Meta(pattern=r"^[a-z0-9_]{1,40}$")], str] = {}
+
+    def get_event_patterns(self) -> dict[str, str]:
+        """Return the pattern of each event by name: `events`, and the votes."""
+        votes = {f"vote{index}": pattern for index, pattern in enumerate(self.votes)}
+        named = {"prevote": self.prevote, "precommit": self.precommit, "leader": self.leader}
+        return self.events | votes | {name: pattern for name, pattern in named.items() if pattern is not None}
 
 
 class Request(Record):
@@ -48,11 +65,23 @@ class Request(Record):
     method: Annotated[str, Meta(pattern=r"^[A-Z]+$")] | None = None
 
 
+class ResultsQuery(Request):
+    """Asks for the execution results at `$height`. `field` is as in `Query`."""
+
+    field: str | None = None
+
+
 class Query(Request):
-    """Asks for the value at `$height`. `field` is a dotted path in a JSON response; without it, the body."""
+    """Asks for the value at `$height`. `field` is a dotted path in a JSON response; without it, the body.
+
+    A response that matches the pattern `skip` says that the node will never have that height. `results`
+    asks for the outcome of executing the value, which is then compared too.
+    """
 
     field: str | None = None
     interval_ms: Interval = 100
+    skip: str | None = None
+    results: ResultsQuery | None = None
 
 
 class Submission(Request):
@@ -72,6 +101,21 @@ class Description(Record):
     log: LogPatterns = LogPatterns()
     query: Query | None = None
     submit: Submission | None = None
+
+
+def _read_number(match: re.Match[bytes], group: str, limit: int, default: int) -> int:
+    if group not in match.re.groupindex:
+        return default
+    text = match[group] or b""
+    if not text.isdigit() or int(text) > limit:
+        raise ValueError(f"the {group} is not a decimal number of at most {limit}")
+    return int(text)
+
+
+def read_position(match: re.Match[bytes], default_height: int = 0) -> tuple[int, int]:
+    """Return the `height` and `round` groups of a log line. ValueError means that one is malformed."""
+    height = _read_number(match, "height", MAX_HEIGHTS, default_height)
+    return height, _read_number(match, "round", _MAX_ROUND, 0)
 
 
 def create_variables(description: Description, nodes: Sequence[Variables], index: int) -> dict[str, str]:
@@ -100,12 +144,13 @@ def _list_templates(description: Description) -> Iterator[tuple[KeyPath, str, se
         yield from (((key, name), text, lists) for name, value in table.items() for text in (name, value))
     requests = (
         ("query", description.query, ("height",)),
+        ("query.results", description.query and description.query.results, ("height",)),
         ("submit", description.submit, TRANSACTION_VARIABLES),
     )
     for key, request, names in requests:
         if request is not None:
-            yield (key, "path"), request.path, lists.union(names)
-            yield (key, "body"), request.body or "", lists.union(names)
+            yield (*key.split("."), "path"), request.path, lists.union(names)
+            yield (*key.split("."), "body"), request.body or "", lists.union(names)
 
 
 def validate_variables(description: Description, node: Variables, path: KeyPath) -> None:
@@ -116,10 +161,13 @@ def validate_variables(description: Description, node: Variables, path: KeyPath)
             raise FieldError((*path, *key), f"unknown variable ${unknown[0]}; expected {', '.join(known)}")
 
 
-def _validate_pattern(pattern: str, required: set[str], optional: set[str], path: KeyPath) -> None:
+def validate_pattern(pattern: str | None, required: set[str], optional: set[str], path: KeyPath) -> None:
+    """Raise `FieldError` unless `pattern` is None, or has the `required` groups and only `optional` ones."""
+    if pattern is None:
+        return
     try:
         groups = set(re.compile(pattern.encode()).groupindex)
-    except re.error as error:
+    except (re.error, OverflowError, RecursionError) as error:
         raise FieldError(path, f"invalid regular expression: {error}") from None
     if missing := required - groups:
         raise FieldError(path, f"the pattern needs the named group (?P<{min(missing)}>...)")
@@ -142,11 +190,20 @@ def validate_description(description: Description, path: KeyPath) -> None:
     log, query = description.log, description.query
     if (log.finalized is None) == (query is None):
         raise FieldError(path, "set exactly one of log.finalized and query")
-    if log.finalized is not None:
-        _validate_pattern(log.finalized, {"height", "value"}, set(), (*path, "log", "finalized"))
-    if log.failure is not None:
-        _validate_pattern(log.failure, set(), set(), (*path, "log", "failure"))
+    required_groups: dict[str, set[str]] = {
+        "finalized": {"height", "value"},
+        "failure": set(),
+        "prevote": {"value", *_POSITION_GROUPS},
+        "precommit": {"value", *_POSITION_GROUPS},
+        "leader": {"round"},
+        "applied": set(),
+    }
+    for name, groups in required_groups.items():
+        validate_pattern(getattr(log, name), groups, set(), (*path, "log", name))
+    for name, pattern in log.events.items():
+        validate_pattern(pattern, set(), {"value", *_POSITION_GROUPS}, (*path, "log", "events", name))
+    validate_pattern(query.skip if query else None, set(), set(), (*path, "query", "skip"))
     if query is not None and "height" not in Template(f"{query.path} {query.body}").get_identifiers():
         raise FieldError((*path, "query"), "path or body must contain $height")
     for index, pattern in enumerate(log.votes):
-        _validate_pattern(pattern, {"value"}, {"height", "round"}, (*path, "log", "votes", index))
+        validate_pattern(pattern, {"value"}, _POSITION_GROUPS, (*path, "log", "votes", index))

@@ -34,8 +34,9 @@ class Record(Struct, frozen=True, cache_hash=True, omit_defaults=True, forbid_un
 class Match(Record):
     """Selects client outputs from `time_ms` on, ignoring the first `skip`. None matches anything.
 
-    Without a `type` it selects messages only. As a trigger, a match with no height, round, type or
-    senders fires at `time_ms`.
+    Without a `type` it selects messages only. As a trigger, a match with only `time_ms` fires at that
+    time. `event`, `log` and `path` select a daemon's events instead (model/events.py). `restarts` ignores
+    a node's outputs until it has crashed that many times.
     """
 
     height: Count | None = None
@@ -44,6 +45,10 @@ class Match(Record):
     senders: Nodes | None = None
     time_ms: Milliseconds = 0
     skip: Count = 0
+    restarts: Count = 0
+    event: str | None = None
+    log: str | None = None
+    path: str | None = None
 
 
 class BaseRule(Record, tag_field="action", tag=str.lower, kw_only=True):

@@ -15,6 +15,7 @@ from forkhunt.model.documents import (
     validate_version,
 )
 from forkhunt.model.errors import InputError
+from forkhunt.model.events import FILE_OPERATIONS
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import OUTPUT_TYPES, SCENARIO_VERSION, Crash, Forge, Rule, Scenario, Submit
 from forkhunt.model.scenario_validation import validate_scenario
@@ -110,7 +111,7 @@ def _get_payload_field(rule: Rule, protocol: Protocol) -> tuple[str, Any] | None
 
 
 def _fold_rule_case(rule: Rule, index: int, protocol: Protocol) -> Rule:
-    match_type = match_case(rule.at.type, [*protocol.message_types, *OUTPUT_TYPES])
+    match_type = match_case(rule.at.type, [*protocol.message_types, *OUTPUT_TYPES, *FILE_OPERATIONS])
     changes: dict[str, Any] = {"at": structs.replace(rule.at, type=match_type)}
     if isinstance(rule, Crash) and rule.client is not None:
         changes["client"] = rule.client.lower()

@@ -3,7 +3,9 @@
 from collections import Counter
 from collections.abc import Collection
 
+from forkhunt.model.description import validate_pattern
 from forkhunt.model.documents import FieldError, KeyPath, validate_version
+from forkhunt.model.events import FILE_OPERATIONS, get_trigger
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import (
     MAX_UINT64,
@@ -63,6 +65,9 @@ def _validate_rule(rule: Rule, instance_count: int, protocol: Protocol, path: Ke
     if isinstance(rule, Reset) and not protocol.has_connections:
         raise FieldError((*path, "action"), f"protocol {protocol.name!r} has no connections to reset")
     match_types = [*protocol.message_types, *(() if needs_message(rule) else OUTPUT_TYPES)]
+    if get_trigger(rule.at) is not None:
+        _validate_trigger(rule, protocol, (*path, "at"))
+        match_types = list(FILE_OPERATIONS)
     if isinstance(rule, NetworkRule | InjectionRule):
         _validate_nodes(rule.receivers, instance_count, (*path, "receivers"))
     elif isinstance(rule, Submit):
@@ -76,6 +81,17 @@ def _validate_rule(rule: Rule, instance_count: int, protocol: Protocol, path: Ke
             (*path, "at", "type"),
             f"a {get_action(rule)} rule cannot match {rule.at.type!r}; expected {', '.join(match_types)}",
         )
+
+
+def _validate_trigger(rule: Rule, protocol: Protocol, path: KeyPath) -> None:
+    at = rule.at
+    if not protocol.has_connections:
+        raise FieldError(path, f"event, log and path need a described daemon, not protocol {protocol.name!r}")
+    if (at.event, at.log, at.path).count(None) != 2 or (at.path is None and at.type is not None):
+        raise FieldError(path, "set only one of event, log and path, and type only with path")
+    if needs_message(rule) and not isinstance(rule, NetworkRule):
+        raise FieldError(path, f"a {get_action(rule)} rule starts only at a message")
+    validate_pattern(at.log, set(), {"height", "round"}, (*path, "log"))
 
 
 def _validate_sender(sender: int, scenario: Scenario, protocol: Protocol, path: KeyPath) -> None:

@@ -6,15 +6,22 @@ from typing import Final
 
 from msgspec import Struct
 
+from forkhunt.model.events import Trigger
+
 SEGMENT_TYPE: Final = 1
 # A vote that a node logged. Its type gives the index of the pattern that matched.
 VOTE_TYPES: Final = tuple(range(2, 10))
+# Logged votes and elections to which the protocol's safety rules apply.
+PREVOTE_TYPE, PRECOMMIT_TYPE, LEADER_TYPE = range(10, 13)
 # The destination of votes. No node has this index, so the kernel only records them.
 NO_RECEIVER: Final = 0xFFFE
 
 TYPE_OFFSET, ROUND_OFFSET, HEIGHT_OFFSET, BODY_OFFSET = 4, 5, 9, 17
-# A vote's body is this many bytes of its value's hash, and then the value.
+# A vote's body is an id of this size, and then the value. The id is a prefix of the value's hash. For a
+# prevote or precommit it is a prefix of the value, to match the finalized value, and zeros for nil.
 VOTE_HASH_SIZE: Final = 8
+# Separates the decision in a finalized value from the hash of its execution results.
+RESULTS_SEPARATOR: Final = b" with results "
 _POSITION: Final = struct.Struct("<BIQ")
 
 # Flags. A segment with SYN, FIN or data has a sequence number of its own.
@@ -25,11 +32,12 @@ SEGMENT_HEADER: Final = struct.Struct("<BHHQQIIQ")
 DATA_OFFSET: Final = BODY_OFFSET + SEGMENT_HEADER.size
 
 
-class Genesis(Struct):
+class Genesis(Struct, omit_defaults=True):
     """The JSON payload of START. `nodes` has the template variables of each node, `host` among them."""
 
     heights: int
     nodes: list[dict[str, str]]
+    triggers: tuple[Trigger, ...] = ()
 
 
 def encode_message(message_type: int, height: int, round_number: int, body: bytes) -> bytes:

@@ -17,6 +17,7 @@ from forkhunt.simulator.state import (
     RESTART,
     RUNNING,
     SKEW,
+    START_RULE,
     SUBMIT,
     WAKE,
     KernelState,
@@ -68,8 +69,19 @@ def _apply_to_node(state: KernelState, row_index: int, node_index: int) -> None:
         schedule_event(state, state.now, INPUT, node_index, record_index)
     elif node.status == RUNNING:
         node.status = DOWN
+        node.crash_count += 1
         add_request(state, CRASH_REQUEST, node_index, row_index)
         schedule_event(state, row.end_time, RESTART, node_index, row_index)
+
+
+@compile_function
+def _start_network_rule(state: KernelState, rule_index: int, sender: int) -> None:
+    """Start the row that acts on the messages of `sender`, after that node's event."""
+    for row_index in range(state.row_count):
+        row = state.rows[row_index]
+        if row.rule_index == rule_index and row.action <= DUPLICATE and is_sender(row, sender):
+            row.time_ms = state.now
+            _start_row(state, row)
 
 
 @compile_function
@@ -119,10 +131,15 @@ def match_rows(
                 or (row.round_number != round_number and row.round_number != NONE)
                 or state.now < row.time_ms
                 or not is_sender(row, node_index)
+                or state.nodes[node_index].crash_count < row.restart_count
             ):
                 continue
             if row.skip > 0:
                 row.skip -= 1
+            elif row.action == START_RULE:
+                if row.end_time == NONE:
+                    row.end_time = state.now
+                    _start_network_rule(state, row.rule_index, node_index)
             elif row.action > DUPLICATE:
                 if row.end_time == NONE:
                     fire_row(state, row_index, record_index)

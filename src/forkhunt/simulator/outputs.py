@@ -1,6 +1,7 @@
 """Validates a node's outbox and applies its records in order."""
 
 from forkhunt.model import abi
+from forkhunt.model.events import CURRENT_HEIGHT, EVENT_HEADER, NO_TRIGGER, TRIGGER_EVENT
 from forkhunt.runtimes.compilation import compile_function
 from forkhunt.runtimes.pointers import load_int64, load_uint32
 from forkhunt.simulator.events import schedule_event, store_record
@@ -22,6 +23,7 @@ from forkhunt.simulator.state import (
     KernelState,
 )
 
+_EVENT_HEADER_SIZE = EVENT_HEADER.size
 _MAX_TIMER_DELAY_MS = 1 << 40
 # An event's subject holds the generation and the id of a timer in 31 bits.
 _GENERATION_MASK = (1 << 27) - 1
@@ -49,6 +51,8 @@ def is_valid_record(header: int, address: int, message_size: int) -> bool:
             and 0 < load_int64(address) < HEIGHT_CAPACITY
             and abi.VALUE_OFFSET + load_uint32(address + 8) + 8 * load_uint32(address + 12) <= length
         )
+    if kind == abi.EVENT:
+        return length >= _EVENT_HEADER_SIZE and load_int64(address) >= NO_TRIGGER
     return kind == abi.SYNC or (kind == abi.STATE and length == 16 and load_int64(address) >= 0)
 
 
@@ -148,6 +152,20 @@ def store_disk_record(state: KernelState, node_index: int, header: int, address:
 
 
 @compile_function
+def _apply_event(state: KernelState, node_index: int, header: int, address: int) -> None:
+    node = state.nodes[node_index]
+    height, round_number = load_int64(address + 8), load_int64(address + 16)
+    if height <= CURRENT_HEIGHT:
+        height = node.finalized_height + 1
+    if header >> 16 & 0xFFFF != TRIGGER_EVENT:
+        record_index = store_record(state, node_index, abi.EVENT, header, address)
+        if record_index != NONE:
+            record = state.records[record_index]
+            record.height, record.round_number, record.state_code = height, round_number, node.crash_count
+    match_rows(state, node_index, load_int64(address), height, round_number, NONE)
+
+
+@compile_function
 def _apply_record(state: KernelState, node_index: int, header: int, address: int) -> None:
     node = state.nodes[node_index]
     kind, argument = header & 0xFFFF, header >> 16 & 0xFFFF
@@ -183,8 +201,11 @@ def apply_outbox(state: KernelState, node_index: int) -> None:
     while offset < node.outbox_length and node.status == RUNNING:
         address = node.outbox_address + offset
         header = load_int64(address)
-        state.digest = mix(mix(state.digest, header), hash_memory(address + 8, header >> 32))
-        _apply_record(state, node_index, header, address + 8)
+        if header & 0xFFFF == abi.EVENT:
+            _apply_event(state, node_index, header, address + 8)
+        else:
+            state.digest = mix(mix(state.digest, header), hash_memory(address + 8, header >> 32))
+            _apply_record(state, node_index, header, address + 8)
         offset += get_record_size(header)
     node.outbox_length = offset
     node.output_size += offset

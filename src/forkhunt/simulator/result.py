@@ -5,6 +5,7 @@ from types import MappingProxyType
 from typing import Literal, NamedTuple
 
 from forkhunt.model.behavior import Deviation
+from forkhunt.model.events import DaemonEvent
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.violation import Violation
 from forkhunt.simulator.oracle import Divergence, Finalization
@@ -63,6 +64,8 @@ class RunResult(NamedTuple):
     violations: tuple[Violation, ...] = ()
     # The bytes of all nodes' outputs.
     output_size: int = 0
+    # The named log lines and the file operations of described daemons.
+    events: tuple[DaemonEvent, ...] = ()
     # Only observers (forkhunt.observers) set the fields below. `leaders` is by height, then by round.
     deviations: tuple[Deviation, ...] = ()
     leaders: Mapping[int, Mapping[int, int]] | None = None

@@ -5,7 +5,11 @@ from functools import lru_cache
 from operator import itemgetter
 from typing import Final, NamedTuple
 
+from msgspec import structs
+
 from forkhunt.model import scenario as model
+from forkhunt.model.errors import InputError
+from forkhunt.model.events import get_trigger
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import OUTPUT_TYPES, Match, Nodes, Rule, Scenario
 from forkhunt.model.scenario_encoding import encode_transactions
@@ -13,6 +17,7 @@ from forkhunt.simulator import state
 from forkhunt.simulator.memory import get_address
 from forkhunt.simulator.network import INBOUND, OUTBOUND
 
+_NEVER_MS: Final = 1 << 62
 _DIRECTIONS: Final = {"both": INBOUND | OUTBOUND, "inbound": INBOUND, "outbound": OUTBOUND}
 _NETWORK_ACTIONS: Final = {
     model.Drop: state.DROP,
@@ -50,7 +55,8 @@ def _create_masks(nodes: Nodes | None) -> tuple[int, int]:
 def is_timed(rule: Rule) -> bool:
     """Test whether a time, not an output, triggers `rule`."""
     at = rule.at
-    return not model.needs_message(rule) and (at.height, at.round, at.type, at.senders) == (None,) * 4
+    selects_outputs = (at.height, at.round, at.type, at.senders) != (None,) * 4 or at.restarts
+    return not (selects_outputs or model.needs_message(rule) or get_trigger(at))
 
 
 def _get_effect(rule: Rule, transaction: bytes) -> _Effect:
@@ -73,17 +79,27 @@ def _get_effect(rule: Rule, transaction: bytes) -> _Effect:
 
 
 def _create_rows(
-    rule: Rule, rule_index: int, effect: _Effect, type_codes: Mapping[str | None, int]
+    rule: Rule, rule_index: int, effect: _Effect, type_codes: Mapping[str | None, int], instance_count: int
 ) -> Iterator[tuple[int, ...]]:
     at: Match = rule.at
     height = state.TIMED if is_timed(rule) else state.NONE if at.height is None else at.height
-    position = (height, state.NONE if at.round is None else at.round, type_codes[at.type])
+    event = get_trigger(at)
+    type_code = type_codes[at.type] if event is None else event.compute_code()
+    position = (height, state.NONE if at.round is None else at.round, type_code)
     pairs = [(at.senders, effect.targets)]
     if isinstance(rule, model.Crash) and height != state.TIMED:
         # Each node crashes at its own output, so each needs its own row.
         pairs = [((node,), (node,)) for node in rule.nodes if at.senders is None or node in at.senders]
+    elif event is not None and isinstance(rule, model.NetworkRule):
+        # Each sender has a row for its event, which starts another for all of its messages.
+        nodes = range(instance_count) if at.senders is None else at.senders
+        pairs = [((node,), effect.targets) for node in nodes]
+        for node in nodes:
+            inactive = structs.replace(rule, at=Match(senders=(node,), time_ms=_NEVER_MS))
+            yield from _create_rows(inactive, rule_index, effect, type_codes, instance_count)
+        effect = effect._replace(action=state.START_RULE)
     for senders, targets in pairs:
-        trigger = (*position, *_create_masks(senders), at.time_ms, at.skip)
+        trigger = (*position, *_create_masks(senders), at.time_ms, at.skip, at.restarts)
         yield (*trigger, effect.action, *_create_masks(targets), *effect[2:], rule_index, state.NONE)
 
 
@@ -92,11 +108,14 @@ def compile_rules(scenario: Scenario, protocol: Protocol) -> RuleTable:
     type_codes: dict[str | None, int] = {None: state.NONE, **protocol.message_types}  # type: ignore[dict-item]
     type_codes.update({name: state.FINALIZE_TYPE + index for index, name in enumerate(OUTPUT_TYPES)})
     transactions = encode_transactions(scenario, protocol)
+    instance_count = len(scenario.clients) + len(scenario.twins)
     rows: list[tuple[int, ...]] = []
     for index, rule in enumerate(scenario.rules):
         transaction = transactions.get(index, b"")
         # The plug-in encodes a transaction as empty if only its adversary carries it.
         if transaction or index not in transactions:
-            rows.extend(_create_rows(rule, index, _get_effect(rule, transaction), type_codes))
+            rows.extend(_create_rows(rule, index, _get_effect(rule, transaction), type_codes, instance_count))
+    if len(rows) > state.ROW_CAPACITY:
+        raise InputError(f"the rules select {len(rows)} outputs; the limit is {state.ROW_CAPACITY}")
     rows.sort(key=itemgetter(0))
     return RuleTable(rows, transactions)

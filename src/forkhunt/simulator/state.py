@@ -31,6 +31,8 @@ DOWN, RUNNING, FAILED = range(3)
 DELIVERY, INPUT, TIMER, WAKE, TRIGGER, RESTART = range(6)
 # Rule actions. Those up to DUPLICATE act on each selected message; the others fire once.
 DROP, HOLD, DELAY, REORDER, DUPLICATE, PARTITION, PAUSE, SKEW, SUBMIT, CRASH, INJECT = range(11)
+# The action of a row that starts a network rule at an event.
+START_RULE: Final = 32
 # Type codes of outputs that are not messages, in the order of OUTPUT_TYPES.
 FINALIZE_TYPE, WRITE_TYPE, SYNC_TYPE = range(256, 259)
 # Input types that are not messages are this plus the record kind.
@@ -75,6 +77,7 @@ class Node:
     first_shadow: int
     skew_ms: int
     has_restarted: int
+    crash_count: int
     output_size: int
     height: int
     round_number: int
@@ -93,6 +96,7 @@ class StoredRecord:
     """An input or output. `header` is the record header with which a node receives it.
 
     `input_type` is that of the input which caused it (NONE: injected). `digest` is set only with shadows.
+    An EVENT has its node's count of crashes in `state_code`.
     """
 
     header: int
@@ -131,6 +135,7 @@ class Row:
     senders_high: int
     time_ms: int
     skip: int
+    restart_count: int
     action: int
     targets_low: int
     targets_high: int

@@ -85,7 +85,7 @@ func serveHTTP() {
 		if number, _ := strconv.ParseInt(request.FormValue("height"), 10, 64); number > height.Load() {
 			http.NotFound(writer, request)
 		} else {
-			fmt.Fprintf(writer, `{"result": [{"value": "%s%d"}], "time": "%s"}`, *prefix, number, time.Now())
+			fmt.Fprintf(writer, `{"result": [{"value": "%s%d"}], "time": "%s", "empty": ""}`, *prefix, number, time.Now())
 		}
 	})
 	http.HandleFunc("/text", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "text") })

@@ -25,8 +25,9 @@ class DaemonFormatter(Formatter):
 
     def format_message(self, sender: int, data: bytes) -> str:
         label = self.protocol.describe_message(data)
-        if label.startswith("log."):
-            return f"{label} for {format_text(data[segment.BODY_OFFSET + segment.VOTE_HASH_SIZE :])}"
+        if label.startswith(("log.", "prevote", "precommit")):
+            value = data[segment.BODY_OFFSET + segment.VOTE_HASH_SIZE :]
+            return f"{label} for {format_text(value) if value else 'nil'}"
         if label != "segment" or len(data) < segment.DATA_OFFSET:
             return label
         flags = data[segment.BODY_OFFSET]

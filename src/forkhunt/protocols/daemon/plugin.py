@@ -8,8 +8,9 @@ import msgspec
 from msgspec import structs
 
 from forkhunt.model import segment
+from forkhunt.model.events import get_trigger
 from forkhunt.model.formatter import Formatter
-from forkhunt.model.protocol import HeaderLayout, History, Message, Protocol, SectorLayout
+from forkhunt.model.protocol import OTHER_DECISION, HeaderLayout, History, Message, Protocol, SectorLayout
 from forkhunt.model.scenario import Match, Scenario, Submit
 from forkhunt.protocols.daemon.formatter import DaemonFormatter, format_text
 
@@ -20,6 +21,13 @@ _MAX_TRANSACTION_COUNT: Final = 8
 _FILE_HEADER_SIZE: Final = 17
 # Stakes can be up to 2^64-1, and real software accepts much less.
 _MAX_TOTAL_WEIGHT: Final = 1 << 48
+_TYPE_NAMES: Final = {
+    segment.SEGMENT_TYPE: "segment",
+    **{code: f"log.votes[{index}]" for index, code in enumerate(segment.VOTE_TYPES)},
+    segment.PREVOTE_TYPE: "prevote",
+    segment.PRECOMMIT_TYPE: "precommit",
+    segment.LEADER_TYPE: "leader",
+}
 
 
 class DescribedProtocol(Protocol):
@@ -32,7 +40,7 @@ class DescribedProtocol(Protocol):
         segment.HEIGHT_OFFSET,
         segment.ROUND_OFFSET,
         segment.BODY_OFFSET,
-        segment.VOTE_TYPES,
+        (*segment.VOTE_TYPES, segment.PREVOTE_TYPE, segment.PRECOMMIT_TYPE),
     )
     # Production software relies on atomic sectors, and calls a partly written one corruption.
     sector_layout = SectorLayout(512, _FILE_HEADER_SIZE)
@@ -54,7 +62,8 @@ class DescribedProtocol(Protocol):
         nodes = [
             self.create_variables(index) | {"stake": str(weight)} for index, weight in enumerate(weights)
         ]
-        return msgspec.json.encode(segment.Genesis(scenario.heights, nodes))
+        triggers = dict.fromkeys(filter(None, (get_trigger(rule.at) for rule in scenario.rules)))
+        return msgspec.json.encode(segment.Genesis(scenario.heights, nodes, tuple(triggers)))
 
     def encode_transactions(self, scenario: Scenario) -> list[bytes]:
         return [rule.transaction.encode() for rule in scenario.rules if isinstance(rule, Submit)]
@@ -79,10 +88,11 @@ class DescribedProtocol(Protocol):
         return f"{self.describe_message(first.data)} for {values}"
 
     def describe_message(self, data: bytes) -> str:
-        message_type = data[segment.TYPE_OFFSET] if segment.has_valid_checksum(data) else None
-        if message_type in segment.VOTE_TYPES:
-            return f"log.votes[{segment.VOTE_TYPES.index(message_type)}]"
-        return "segment" if message_type == segment.SEGMENT_TYPE else "reset"
+        return _TYPE_NAMES.get(data[segment.TYPE_OFFSET] if segment.has_valid_checksum(data) else 0, "reset")
+
+    def describe_value_difference(self, expected: tuple[bytes, bytes], actual: tuple[bytes, bytes]) -> str:
+        left, right = (value.rpartition(segment.RESULTS_SEPARATOR)[0] for value, _ in (expected, actual))
+        return "different execution results" if left and left == right else OTHER_DECISION
 
     def create_formatter(self, scenario: Scenario) -> Formatter:
         return DaemonFormatter(self, scenario)

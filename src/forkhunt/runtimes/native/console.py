@@ -1,6 +1,7 @@
 """A node's standard output and error: reports become records, and the rest is its log."""
 
 import re
+from collections.abc import Callable
 from typing import Final
 
 from forkhunt.model.abi import OUTBOX_CAPACITY, SEND
@@ -28,6 +29,10 @@ class Console:
     def __init__(self, daemon: Daemon, outbox: Outbox) -> None:
         self._daemon = daemon
         self._outbox = outbox
+        failure, applied = daemon.log_patterns.failure, daemon.log_patterns.applied
+        self._failure_pattern = None if failure is None else re.compile(failure.encode())
+        self._applied_pattern = None if applied is None else re.compile(applied.encode())
+        self.on_applied: Callable[[], None] = lambda: None
         self._partial_output, self._partial_error = bytearray(), bytearray()
         self._log = bytearray()
         # How much of the log's end the current step wrote.
@@ -42,7 +47,7 @@ class Console:
         if self._daemon.logs_reports:
             self._split_lines(self._partial_error, data)
         else:
-            self._append_log(data)
+            self.append_log(data)
 
     def _split_lines(self, partial_line: bytearray, data: bytes) -> None:
         *lines, rest = data.split(b"\n")
@@ -54,23 +59,29 @@ class Console:
             raise ClientError(f"wrote a line of more than {OUTBOX_CAPACITY} bytes")
 
     def _take_line(self, line: bytes) -> None:
-        if (pattern := self._daemon.failure_pattern) is not None and (match := pattern.search(line)):
+        if self._failure_pattern is not None and (match := self._failure_pattern.search(line)):
             self._log[:] = line + b"\n"
             raise ClientError(
                 f"logged a failure: {_VALUE.sub('N', ' '.join(_decode_line(match[0]).split()))}"
             )
         try:
-            report = self._daemon.parse_report(line.removesuffix(b"\r"))
+            text = line.removesuffix(b"\r")
+            report = self._daemon.parse_report(text)
+            events = () if self._outbox.events is None else self._outbox.events.match_line(text)
         except ValueError as error:
-            self._append_log(line + b"\n")
+            self.append_log(line + b"\n")
             raise ClientError(f"malformed report: {error}") from error
         if report is None or self._daemon.logs_reports:
-            self._append_log(line + b"\n")
+            self.append_log(line + b"\n")
         if report is not None:
             kind, payload = report
             self._outbox.add_record(kind, NO_RECEIVER if kind == SEND else 0, payload)
+        self._outbox.add_events(events)
+        if self._applied_pattern is not None and self._applied_pattern.search(text):
+            self.on_applied()
 
-    def _append_log(self, data: bytes) -> None:
+    def append_log(self, data: bytes) -> None:
+        """Add `data` to the log without matching it."""
         self._log += data
         del self._log[:-_LOG_CAPACITY]
         self.step_log_size += len(data)

@@ -7,30 +7,32 @@ from typing import Final
 
 import msgspec
 
-from forkhunt.model import abi
+from forkhunt.model import abi, segment
 from forkhunt.model.daemon import Address, Daemon, Launch, RpcPlan
-from forkhunt.model.description import Description, create_variables, validate_variables
+from forkhunt.model.description import Description, create_variables, read_position, validate_variables
 from forkhunt.model.errors import InputError
-from forkhunt.model.scenario import MAX_HEIGHTS
-from forkhunt.model.segment import VOTE_HASH_SIZE, VOTE_TYPES, Genesis, encode_message
 
 # A longer value is compared by its hash.
 _MAX_VALUE_SIZE: Final = 64
 _MAX_DETAIL_SIZE: Final = 4096
-_MAX_ROUND: Final = (1 << 32) - 1
+_SHOWN_SIZE: Final = 200
+_RESULTS_HASH_LENGTH: Final = 16
 
 
-def encode_finalization(height: int, value: bytes) -> bytes:
-    """Return the payload of a FINALIZE record. Its detail is the start of `value`."""
+def encode_finalization(height: int, value: bytes, results: bytes | None = None) -> bytes:
+    """Return the payload of a FINALIZE record. Its detail is the start of `value` and its `results`."""
     compared = value if len(value) <= _MAX_VALUE_SIZE else hashlib.sha256(value).hexdigest().encode()
+    if results is not None:
+        results_hash = hashlib.sha256(results).hexdigest()[:_RESULTS_HASH_LENGTH]
+        compared += segment.RESULTS_SEPARATOR + results_hash.encode()
+        value += segment.RESULTS_SEPARATOR + results
     return abi.FINALIZE_HEADER.pack(height, len(compared), 0) + compared + value[:_MAX_DETAIL_SIZE]
 
 
-def _read_number(match: re.Match[bytes], group: str, limit: int) -> int:
-    text = match.groupdict(b"").get(group, b"0")
-    if not text.isdigit() or int(text) > limit:
-        raise ValueError(f"the {group} is not a decimal number of at most {limit}")
-    return int(text)
+def _compute_vote_id(vote_type: int, value: bytes) -> bytes:
+    if vote_type in segment.VOTE_TYPES:
+        value = hashlib.sha256(value).digest()
+    return value[: segment.VOTE_HASH_SIZE].ljust(segment.VOTE_HASH_SIZE, b"\0")
 
 
 class DescribedDaemon(Daemon):
@@ -41,14 +43,19 @@ class DescribedDaemon(Daemon):
 
     def __init__(self, description: Description) -> None:
         self.description = description
-        log = description.log
+        self.log_patterns = log = description.log
         self._finalized = None if log.finalized is None else re.compile(log.finalized.encode())
-        self.failure_pattern = None if log.failure is None else re.compile(log.failure.encode())
-        self._votes = [re.compile(pattern.encode()) for pattern in log.votes]
+        votes = (
+            *zip(segment.VOTE_TYPES, log.votes, strict=False),
+            (segment.PREVOTE_TYPE, log.prevote),
+            (segment.PRECOMMIT_TYPE, log.precommit),
+            (segment.LEADER_TYPE, log.leader),
+        )
+        self._votes = [(code, re.compile(pattern.encode())) for code, pattern in votes if pattern is not None]
 
     def create_launch(self, index: int, genesis: bytes) -> Launch:
         try:
-            decoded = msgspec.json.decode(genesis, type=Genesis)
+            decoded = msgspec.json.decode(genesis, type=segment.Genesis)
         except msgspec.DecodeError:
             raise InputError("the build has a daemon description, which its protocol does not use") from None
         description = self.description
@@ -66,21 +73,24 @@ class DescribedDaemon(Daemon):
             environment={expand(name): expand(text) for name, text in description.environment.items()},
             heights=decoded.heights,
             rpc=RpcPlan(description.query, description.submit, variables),
+            triggers=decoded.triggers,
         )
 
     def parse_report(self, line: bytes) -> tuple[int, bytes] | None:
         """A vote is a SEND record."""
         if self._finalized is not None and (match := self._finalized.search(line)):
-            height = _read_number(match, "height", MAX_HEIGHTS)
+            height, _ = read_position(match)
             # Height 0 is a genesis block.
-            return (abi.FINALIZE, encode_finalization(height, match["value"] or b"")) if height else None
-        for vote_type, pattern in zip(VOTE_TYPES, self._votes, strict=False):
-            if match := pattern.search(line):
-                value = (match["value"] or b"")[:_MAX_DETAIL_SIZE]
-                position = (
-                    _read_number(match, "height", MAX_HEIGHTS),
-                    _read_number(match, "round", _MAX_ROUND),
+            if not height:
+                return None
+            if not match["value"]:
+                raise InputError(
+                    f"daemon.log.finalized: the value is empty in the line {line[:_SHOWN_SIZE]!r}"
                 )
-                body = hashlib.sha256(value).digest()[:VOTE_HASH_SIZE] + value
-                return abi.SEND, encode_message(vote_type, *position, body)
+            return abi.FINALIZE, encode_finalization(height, match["value"])
+        for vote_type, pattern in self._votes:
+            if match := pattern.search(line):
+                value = match.groupdict(b"").get("value", b"")[:_MAX_DETAIL_SIZE]
+                body = _compute_vote_id(vote_type, value) + value
+                return abi.SEND, segment.encode_message(vote_type, *read_position(match), body)
         return None

@@ -99,6 +99,7 @@ class DiskFile(File):
             self._extend(offset + len(data))
             self.content[offset : offset + len(data)] = data
             self._outbox.write_file(number, self._get_header_size() + offset, data)
+            self._outbox.add_file_event("write", self.get_path())
             for observer in self.observers:
                 observer(offset, data)
 
@@ -120,8 +121,10 @@ class DiskFile(File):
                 observer(length, bytes(len(self.content) - length))
             del self.content[length:]
             self._outbox.add_record(abi.TRUNCATE, number, (header_size + length).to_bytes(8, "little"))
+        self._outbox.add_file_event("truncate", self.get_path())
 
     def sync(self) -> None:
         if self.number is not None:
             self._namespace.commit_creation(self)
             self._outbox.add_record(abi.SYNC, self.number)
+            self._outbox.add_file_event("sync", self.get_path())

@@ -15,6 +15,7 @@ from forkhunt.model.segment import (
     encode_message,
     has_valid_checksum,
 )
+from forkhunt.runtimes.native.console import Console
 from forkhunt.runtimes.native.errors import SystemCallError
 from forkhunt.runtimes.native.linux.sockets import DatagramSocket, Socket
 from forkhunt.runtimes.native.linux.streams import connect_streams
@@ -36,7 +37,8 @@ _LOOPBACK_HOST: Final = "127.0.0.1"
 class Host:
     """Implements `Transport`, and the `Stack` of its connections."""
 
-    def __init__(self, launch: Launch, index: int, seed: int, outbox: Outbox) -> None:
+    def __init__(self, launch: Launch, index: int, seed: int, outbox: Outbox, console: Console) -> None:
+        self._console = console
         self._launch, self._index, self._seed, self._outbox = launch, index, seed, outbox
         self._hosts = hosts = [address.host for address in launch.addresses]
         self._own_host = hosts[index]
@@ -57,7 +59,9 @@ class Host:
         self.get_time = scheduler.get_time
         # The clock is set only when the first step runs.
         scheduler.deadlines[self._set_id_prefix] = 0
-        self._rpc = RpcClient(self._launch, self._index, self._outbox, scheduler, self._find_local_listener)
+        self._rpc = RpcClient(
+            self._launch, self._index, self._outbox, self._console, scheduler, self._find_local_listener
+        )
 
     def _create_id(self) -> int:
         self._endpoint_count += 1

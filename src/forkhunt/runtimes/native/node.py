@@ -6,6 +6,7 @@ from typing import Final, NamedTuple
 from forkhunt.model import abi
 from forkhunt.model.daemon import Daemon
 from forkhunt.runtimes.native.console import Console
+from forkhunt.runtimes.native.events import EventMatcher
 from forkhunt.runtimes.native.frames import FramedTransport
 from forkhunt.runtimes.native.host import Host
 from forkhunt.runtimes.native.image import Image
@@ -86,8 +87,12 @@ class Node:
     def _start(self, index: int, genesis: bytes) -> None:
         charge_work(_START_WORK)
         launch = self._daemon.create_launch(index, genesis)
+        if self._daemon.transport == "host":
+            self._outbox.events = EventMatcher(
+                self._daemon.log_patterns.get_event_patterns(), launch.triggers
+            )
         transport = (
-            Host(launch, index, self._seed, self._outbox)
+            Host(launch, index, self._seed, self._outbox, self.console)
             if self._daemon.transport == "host"
             else FramedTransport(self._daemon, launch.addresses, index, self._outbox)
         )

@@ -1,11 +1,12 @@
 """Collects the records of one step."""
 
 import struct
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Final
 
 from forkhunt.model import abi
 from forkhunt.runtimes.native.errors import ClientError
+from forkhunt.runtimes.native.events import EventMatcher, EventRecord
 
 _WRITE_CHUNK_SIZE: Final = abi.PAYLOAD_CAPACITY - 8
 
@@ -23,6 +24,8 @@ class Outbox:
         self.flush_streams: Callable[[], None] = lambda: None
         # The highest height that this instance has reported.
         self.finalized_height = 0
+        # None means that the instance has no EVENT records.
+        self.events: EventMatcher | None = None
         self._records = bytearray()
         self._receivers: dict[bytes, list[int]] = {}
         self._queued_size = 0
@@ -63,6 +66,16 @@ class Outbox:
         if kind == abi.FINALIZE:
             self.finalized_height = max(self.finalized_height, int.from_bytes(payload[:8], "little"))
         self._append(kind, argument, payload)
+
+    def add_events(self, events: Iterable[EventRecord]) -> None:
+        """Append EVENT records. They flush no send, so the other records stay as they are."""
+        for argument, payload in events:
+            self._append(abi.EVENT, argument, payload)
+
+    def add_file_event(self, operation: str, path: str) -> None:
+        """Append the EVENT records for `operation` on `path`, after the operation's own records."""
+        if self.events is not None:
+            self.add_events(self.events.match_file_operation(operation, path))
 
     def write_file(self, number: int, offset: int, data: bytes) -> None:
         """Append the WRITE records for `data`."""

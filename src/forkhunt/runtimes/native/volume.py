@@ -233,6 +233,7 @@ class Volume:
         self._sync_log(directory)
         for link in directory.entries.values():
             link.creation = None
+        self._outbox.add_file_event("sync", directory.get_path())
 
     def sync_all(self) -> None:
         """Sync every file and directory."""
@@ -263,6 +264,7 @@ class Volume:
         link.creation = directory, name, self._encode_record(link)
         self._append_record(directory, link.creation[2])
         link.attach()
+        self._outbox.add_file_event("create", f"{directory.get_path()}/{name}")
 
     def _detach(self, link: Link) -> None:
         self._has_moved_links = True
@@ -273,6 +275,7 @@ class Volume:
         """Remove a directory entry."""
         self._adopt_all(link.file)
         self._append_record(link.directory, self._encode_record(link, is_removed=True))
+        self._outbox.add_file_event("remove", f"{link.directory.get_path()}/{link.name}")
         self._detach(link)
 
     def move_link(self, link: Link, directory: Directory, name: str) -> None:
@@ -293,6 +296,7 @@ class Volume:
             self._append_record(source, record)
             if isinstance(link.file, Directory):
                 self._sync_log(directory)  # A subset of such moves could form a cycle.
+        self._outbox.add_file_event("rename", f"{directory.get_path()}/{name}")
 
     def set_permissions(self, file: File, permissions: int) -> None:
         """Change the mode. Like a rename, that is durable after a sync of the directory."""

@@ -52,6 +52,10 @@ class File:
         self.locks: list[Lock] = []
         self.lock_waiters: WaitQueue = []
 
+    def get_path(self) -> str:
+        """Return an absolute path. It is empty for the root, and for a file without a link."""
+        return f"{self.links[0].directory.get_path()}/{self.links[0].name}" if self.links else ""
+
     def get_size(self) -> int:
         """Return the length in bytes."""
         return len(self.content)
@@ -113,14 +117,6 @@ class Directory(File):
     def get_parent(self) -> "Directory":
         """Return the directory that `..` names."""
         return self.links[0].directory if self.links else self
-
-    def get_path(self) -> str:
-        """Return the absolute path, which is empty for the root."""
-        names, directory = [], self
-        while directory.links:
-            names.append(f"/{directory.links[0].name}")
-            directory = directory.get_parent()
-        return "".join(reversed(names))
 
 
 class Link(Struct, eq=False):

@@ -1,0 +1,61 @@
+"""A daemon's events: the log lines and file operations at which rules can start (docs/scenarios.md).
+
+The native runtime writes an EVENT record for each. The trace digest omits them, so a trigger changes a run
+only through its rule.
+"""
+
+import struct
+import zlib
+from typing import Final, NamedTuple
+
+import msgspec
+
+from forkhunt.model.scenario import Match, Record
+
+FILE_OPERATIONS: Final = ("create", "write", "truncate", "sync", "rename", "remove")
+
+# The argument of an EVENT record. The text of a TRIGGER_EVENT is empty.
+LOG_EVENT, FILE_EVENT, TRIGGER_EVENT = range(3)
+# The trigger code, height and round. The text follows: a name, a space and a detail.
+EVENT_HEADER: Final = struct.Struct("<qqq")
+# As a height, it stands for the one after the node's last finalization.
+CURRENT_HEIGHT: Final = -1
+# Above the type codes of all other outputs. No rule has this code.
+NO_TRIGGER: Final = 512
+
+
+class Trigger(Record):
+    """The keys of a `Match` that select events."""
+
+    event: str | None = None
+    log: str | None = None
+    path: str | None = None
+    operation: str | None = None
+
+    def compute_code(self) -> int:
+        """Return the type code that the kernel matches. It does not depend on the other rules."""
+        return NO_TRIGGER + 1 + zlib.crc32(msgspec.json.encode(self))
+
+
+def get_trigger(at: Match) -> Trigger | None:
+    """Return the trigger of `at`, or None if it selects other outputs than events."""
+    if at.event is None and at.log is None and at.path is None:
+        return None
+    return Trigger(at.event, at.log, at.path, at.type)
+
+
+class DaemonEvent(NamedTuple):
+    """One event of a run, after `restart_count` crashes of `node`.
+
+    For a file operation, `name` is the operation and `detail` the path. For a log line, they are the
+    name of its pattern and the `value` group.
+    """
+
+    time_ms: int
+    node: int
+    restart_count: int
+    is_file_operation: bool
+    name: str
+    detail: str
+    height: int
+    round: int

@@ -1,0 +1,60 @@
+"""Creates the EVENT records of one instance, for its description's patterns and the scenario's triggers."""
+
+import re
+from collections.abc import Sequence
+from fnmatch import fnmatchcase
+
+from forkhunt.model.description import read_position
+from forkhunt.model.events import (
+    CURRENT_HEIGHT,
+    EVENT_HEADER,
+    FILE_EVENT,
+    LOG_EVENT,
+    NO_TRIGGER,
+    TRIGGER_EVENT,
+    Trigger,
+)
+
+_MAX_DETAIL_SIZE = 64
+
+# The argument and payload of an EVENT record.
+EventRecord = tuple[int, bytes]
+
+
+class EventMatcher:
+    """`patterns` are those of the named events."""
+
+    def __init__(self, patterns: dict[str, str], triggers: Sequence[Trigger]) -> None:
+        log_triggers = [(Trigger(event=name), pattern) for name, pattern in patterns.items()]
+        log_triggers += [(trigger, trigger.log) for trigger in triggers if trigger.log is not None]
+        self._log_triggers = [
+            (re.compile(pattern.encode()).search, trigger.compute_code(), trigger.event)
+            for trigger, pattern in log_triggers
+        ]
+        self._file_triggers = [
+            (trigger.operation, trigger.path, EVENT_HEADER.pack(trigger.compute_code(), CURRENT_HEIGHT, 0))
+            for trigger in triggers
+            if trigger.path is not None
+        ]
+
+    def match_line(self, line: bytes) -> list[EventRecord]:
+        """Return the records for a log line. ValueError means that its height or round is malformed."""
+        records = []
+        for search, code, name in self._log_triggers:
+            if match := search(line):
+                header = EVENT_HEADER.pack(code, *read_position(match, CURRENT_HEIGHT))
+                if name is None:
+                    records.append((TRIGGER_EVENT, header))
+                else:
+                    value = match.groupdict(b"").get("value", b"")[:_MAX_DETAIL_SIZE]
+                    records.append((LOG_EVENT, b"%b%b %b" % (header, name.encode(), value)))
+        return records
+
+    def match_file_operation(self, operation: str, path: str) -> list[EventRecord]:
+        """Return the records for `operation`, one of FILE_OPERATIONS, on `path`."""
+        text = f"{operation} {path}".encode(errors="replace")
+        return [(FILE_EVENT, EVENT_HEADER.pack(NO_TRIGGER, CURRENT_HEIGHT, 0) + text)] + [
+            (TRIGGER_EVENT, header)
+            for selected_operation, glob, header in self._file_triggers
+            if selected_operation in (None, operation) and fnmatchcase(path, glob)
+        ]

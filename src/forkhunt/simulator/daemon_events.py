@@ -1,0 +1,22 @@
+"""Reads the events of described daemons from a run's records."""
+
+from forkhunt.model import abi
+from forkhunt.model.events import EVENT_HEADER, FILE_EVENT, DaemonEvent
+from forkhunt.simulator.memory import KernelMemory
+
+_FIELDS = ["header", "address", "time", "node", "state_code", "height", "round_number"]
+
+
+def read_daemon_events(memory: KernelMemory) -> tuple[DaemonEvent, ...]:
+    """Return the named log lines and the file operations of the run in `memory`, in time order."""
+    records, arena, arena_address = memory.get_records(), memory.arena.data, memory["arena_address"]
+    events = []
+    for header, address, time_ms, node, restart_count, *position in records[records["kind"] == abi.EVENT][
+        _FIELDS
+    ].tolist():
+        start = address - arena_address
+        text = str(arena[start + EVENT_HEADER.size : start + (header >> 32)], errors="replace")
+        name, _, detail = text.partition(" ")
+        is_file_operation = header >> 16 & 0xFFFF == FILE_EVENT
+        events.append(DaemonEvent(time_ms, node, restart_count, is_file_operation, name, detail, *position))
+    return tuple(events)
