@@ -3,10 +3,10 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from cluster_harness import TIMEOUT_S, ThreadCluster, wait_until
+from cluster_harness import TIMEOUT_S, ThreadCluster
 from urllib3.util import connection
 
-from forkhunt.cluster.transport.pool import MAX_CONNECTIONS
+from forkhunt.cluster.transport.pool import MAX_IDLE_CONNECTIONS
 
 
 def test_client_reuses_its_connection_until_the_coordinator_restarts(
@@ -31,27 +31,20 @@ def test_client_reuses_its_connection_until_the_coordinator_restarts(
     assert len(addresses) == 2
 
 
-def test_queued_requests_share_connections_instead_of_opening_one_each(
-    cluster: ThreadCluster, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    attempts = []
-    is_reachable = threading.Event()
+def test_request_does_not_wait_for_the_connection_of_another(cluster, monkeypatch):
+    request_count = MAX_IDLE_CONNECTIONS + 8
+    barrier = threading.Barrier(request_count)
     create_connection = connection.create_connection
 
-    def delay_connection(address: tuple[str, int], timeout_s: float, **options) -> socket.socket:
-        attempts.append(address)
-        if len(attempts) > 1:
-            is_reachable.wait(TIMEOUT_S)
+    def delay_connection(address, timeout_s, **options):
+        barrier.wait(TIMEOUT_S)
         return create_connection(address, timeout_s, **options)
 
     monkeypatch.setattr(connection, "create_connection", delay_connection)
     client = cluster.connect_client("coordinator-1")
-    with ThreadPoolExecutor(40) as pool:
-        replies = [pool.submit(client.get_health) for _ in range(40)]
-        wait_until(lambda: sum(reply.done() for reply in replies) > 40 - MAX_CONNECTIONS)
-        is_reachable.set()
-    assert all(reply.result() for reply in replies)
-    assert len(attempts) <= MAX_CONNECTIONS == 8
+    with ThreadPoolExecutor(request_count) as pool:
+        replies = [pool.submit(client.get_health) for _ in range(request_count)]
+    assert [reply.result().worker_count for reply in replies] == [0] * request_count
 
 
 def test_request_on_a_connection_that_died_unnoticed_is_repeated(cluster, monkeypatch):

@@ -46,7 +46,14 @@ def compute_figures(events: Sequence[Event]) -> dict[str, Any]:
     requests, faults = select_events(events, Request), select_events(events, Fault)
     queries = [request for request in requests if request.operation in ("gate", "list")]
     gate_queries = [query for query in queries if query.operation == "gate" and query.route == FAILOVER]
-    overlapping = [select_overlapping(gate_queries, fault) for fault in faults if fault.is_single]
+    # A query that was sent while several nodes were down can last into the next fault.
+    outages = [fault for fault in faults if not fault.is_single]
+    answerable = [
+        query
+        for query in gate_queries
+        if not any(outage.start <= query.start < outage.end for outage in outages)
+    ]
+    overlapping = [select_overlapping(answerable, fault) for fault in faults if fault.is_single]
     isolations = select_events(events, Isolation)
     isolated = [request for request in requests if any(is_isolated(request, item) for item in isolations)]
     findings = {item.id for request in requests for item in request.findings}

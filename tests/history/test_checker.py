@@ -291,3 +291,15 @@ def test_saved_history_loads(tmp_path: Path, name: str) -> None:
         recorder.record_event(event)
     recorder.close()
     assert load_history(tmp_path) == events
+
+
+def test_single_fault_is_not_charged_with_a_query_from_the_previous_outage() -> None:
+    figures = compute_figures(
+        [
+            Fault("kill_two", ("storage-0", "storage-1"), 5, 9),
+            Fault("kill", ("storage-0",), 10, 12, is_single=True),
+            Request("gate", 8, 11, verdict="clean"),
+            Request("gate", 9.5, 11, verdict="clean"),
+        ]
+    )
+    assert figures["failover_s"]["worst"] == 1.5

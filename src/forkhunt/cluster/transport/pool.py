@@ -2,7 +2,7 @@
 
 from functools import partial
 from ssl import SSLContext
-from typing import Any, Final
+from typing import Final
 
 import urllib3
 from urllib3.exceptions import HTTPError, ProtocolError, SSLError
@@ -11,8 +11,8 @@ from forkhunt.cluster.config import Address
 from forkhunt.cluster.transport.errors import create_error
 from forkhunt.model.errors import UnavailableError
 
-# Requests that queue during an outage share connections afterwards, instead of each paying for a handshake.
-MAX_CONNECTIONS: Final = 8
+# More concurrent requests open connections of their own: a queue here would delay each refusal in an outage.
+MAX_IDLE_CONNECTIONS: Final = 32
 
 
 class ConnectionPool:
@@ -21,18 +21,14 @@ class ConnectionPool:
     def __init__(self, tls: SSLContext, address: Address, server_name: str):
         self._address = address
         self._pool = urllib3.HTTPSConnectionPool(
-            *address, maxsize=MAX_CONNECTIONS, block=True, ssl_context=tls, server_hostname=server_name
+            *address, maxsize=MAX_IDLE_CONNECTIONS, ssl_context=tls, server_hostname=server_name
         )
 
     def send_request(self, method: str, path: str, body: bytes | None, timeout_s: float) -> bytes:
         """Return the body of a successful reply. The request must be idempotent. Thread-safe."""
-        options: dict[str, Any] = {
-            "retries": False,
-            "redirect": False,
-            "timeout": timeout_s,
-            "pool_timeout": timeout_s,
-        }
-        send = partial(self._pool.urlopen, method, path, body, **options)
+        send = partial(
+            self._pool.urlopen, method, path, body, retries=False, redirect=False, timeout=timeout_s
+        )
         try:
             try:
                 response = send()
