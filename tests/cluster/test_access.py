@@ -1,5 +1,6 @@
 """Certificates, roles and request limits."""
 
+import hashlib
 import ssl
 
 import msgspec
@@ -82,6 +83,18 @@ def test_limited_reader_sees_only_its_client(cluster, worker):
         other.get_finding(finding)
     for verdict in (other.get_verdict(campaign), other.get_campaign(campaign).verdict):
         assert (verdict.verdict, verdict.findings) == ("blocked", [])
+
+
+def test_limited_reader_gets_only_its_build_and_those_of_its_bundles(cluster, worker):
+    builds = cluster.admin.get_campaign(worker.save_finding("bug")).spec.build_set.builds
+    for client in ("alpha", "beta"):
+        issue_certificate(cluster.directory / "tls", f"{client}-team", "reader", client)
+    paths = {name: f"/v1/builds/{build.digest}" for name, build in builds.items()}
+
+    for identity, name in [("alpha-team", "alpha"), ("alpha-team", "beta"), ("beta-team", "beta")]:
+        content = cluster.send_request("coordinator-0", identity, "GET", paths[name])
+        assert hashlib.sha256(content).hexdigest() == builds[name].digest
+    assert get_error_status(cluster, "coordinator-0", "beta-team", "GET", paths["alpha"]) == 404
 
 
 def test_invalid_requests_change_nothing(cluster):

@@ -186,6 +186,9 @@ class Coordinator:
         digest = call.request.match_info["digest"]
         if call.identity.role == "worker":
             return await self._builds.start_transfer(digest)
+        if call.identity.client is not None:
+            await self.log.synchronize()
+            views.check_build_access(self.state, digest, call.identity.client)
         return web.FileResponse(await self._builds.fetch_build(digest))
 
     async def _get_build_status(self, call: Call) -> api.BuildStatus:

@@ -157,6 +157,22 @@ def get_report(state: CoordinatorState, report_id: str, client: str | None) -> R
     raise RequestError(404, f"report {report_id!r} does not exist")
 
 
+def check_build_access(state: CoordinatorState, digest: str, client: str) -> None:
+    """Allow the builds of `client`, and those in the bundles of its findings and reports."""
+    with_findings = {
+        saved.occurrence.build_set for saved in state.findings.values() if _is_visible(saved, client)
+    }
+    for builds in state.builds.values():
+        names = [name for name, build in builds.build_set.builds.items() if build.digest == digest]
+        if names and (
+            client in names
+            or builds.id in with_findings
+            or any(_is_report_visible(report, client) for report in builds.reports.values())
+        ):
+            return
+    raise RequestError(404, f"build {digest} does not exist")
+
+
 def _is_report_visible(report: ReportAdded, client: str | None) -> bool:
     """A report that is not attributed to one client names those that it concerns only in its message."""
     if client is None or report.client is not None:
