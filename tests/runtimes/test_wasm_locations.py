@@ -9,10 +9,10 @@ from wasm_harness import assemble_client, describe_build, load_file, run_command
 
 from forkhunt.files.plugins import load_protocol
 from forkhunt.model.scenario import SCENARIO_VERSION, Scenario
-from forkhunt.runtimes.wasm.binary import encode_sized
+from forkhunt.runtimes.wasm.binary import HEADER, Section, encode_sized, iterate_sections
 from forkhunt.runtimes.wasm.locations import Location, load_source_map
 from forkhunt.runtimes.wasm.probes import Probes, load_probe_sites
-from forkhunt.runtimes.wasm.symbols import is_library_file, shorten_go_name, shorten_symbol
+from forkhunt.runtimes.wasm.symbols import find_library_files, shorten_go_name, shorten_symbol
 from forkhunt.simulator.simulator import Simulator
 
 REPOSITORY = Path(__file__).parents[2]
@@ -118,16 +118,50 @@ def test_go_closure_counts_as_its_function():
 
 
 @pytest.mark.parametrize(
-    ("path", "expected"),
+    ("library_paths", "client_paths"),
     [
-        ("runtime/proc.go", True),
-        ("/usr/local/go/src/slices/sort.go", True),
-        ("/rustc/0123/library/core/src/option.rs", True),
-        ("/zig/lib/libc/musl/src/string/memcmp.c", True),
-        ("go.etcd.io/raft/v3@v3.7.0/raft.go", False),
-        ("clients/go/core/hash.go", False),
-        ("clients/rust/core/src/lib.rs", False),
+        (
+            ["runtime/proc.go", "runtime/rt0_wasip1_wasm.s"],
+            ["go.etcd.io/raft/v3@v3.7.0/raft.go", "clients/go/core/hash.go"],
+        ),
+        (
+            ["/usr/local/go/src/slices/sort.go", "/usr/local/go/src/runtime/rt0_wasip1_wasm.s"],
+            ["/home/go-client/src/internal/vote.go", "/home/go-client/src/runtime/proc.go"],
+        ),
+        (
+            ["/rustc/0123/library/core/src/option.rs"],
+            ["clients/rust/core/src/lib.rs", "/home/library/core/src/vote.rs"],
+        ),
+        (
+            ["/zig/lib/libc/musl/src/string/memcmp.c", "/zig/lib/c/string.zig"],
+            ["/home/lib/c/c.c", "lib/c/c.c"],
+        ),
     ],
 )
-def test_library_files_are_recognized(path, expected):
-    assert is_library_file(path) == expected
+def test_library_files_are_recognized(library_paths, client_paths):
+    assert find_library_files([*library_paths, *client_paths]) == set(library_paths)
+
+
+def replace_sections(content, replace):
+    """`replace` maps a section's id and content to its new content, or to None."""
+    sections = ((section_id, replace(section_id, data)) for section_id, _, data in iterate_sections(content))
+    return HEADER + b"".join(
+        bytes([section_id]) + encode_sized(data) for section_id, data in sections if data
+    )
+
+
+def test_go_build_without_names_has_the_same_sites(clean_builds, tmp_path):
+    build = describe_build(clean_builds / "go.wasm")
+    stripped = replace_sections(build.path.read_bytes(), lambda section_id, data: section_id and data)
+    expected, actual = load_probe_sites(build), load_probe_sites(write_build(tmp_path, stripped))
+    assert (actual.stores, actual.calls) == (expected.stores, expected.calls)
+
+
+def test_line_table_of_a_go_build_whose_functions_were_merged_is_ignored(clean_builds, tmp_path):
+    def merge_last_functions(section_id, data):
+        return data[:-2] + data[-4:-2] if section_id == Section.ELEMENT else data
+
+    content = replace_sections((clean_builds / "go.wasm").read_bytes(), merge_last_functions)
+    locations = load_source_map(write_build(tmp_path, content)).locations
+    assert Location("ledger.payRewards", None, None) in locations
+    assert {location.line for location in locations} == {None}

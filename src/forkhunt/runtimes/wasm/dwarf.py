@@ -12,7 +12,7 @@ from elftools.dwarf.descriptions import describe_form_class
 from elftools.dwarf.dwarfinfo import DebugSectionDescriptor, DwarfConfig, DWARFInfo
 from elftools.dwarf.ranges import BaseAddressEntry
 
-from forkhunt.runtimes.wasm.symbols import Frames, Location, is_library_file, shorten_symbol
+from forkhunt.runtimes.wasm.symbols import Frames, Location, shorten_symbol
 
 _FUNCTION_TAGS: Final = ("DW_TAG_subprogram", "DW_TAG_inlined_subroutine")
 # The linker moves the code that it discards to one of the last two addresses.
@@ -80,7 +80,7 @@ class _Unit:
 
     def _create_location(self, function: str, file_index: int, line: int) -> Location:
         file = self._files[file_index]
-        return Location(function, file, line or None, file is None or is_library_file(file))
+        return Location(function, file, line or None)
 
     def _list_scopes(self) -> Iterator[tuple[int, int, tuple[str, Frames]]]:
         """Yield the ranges of functions, each before those inlined into it, with its name and callers."""

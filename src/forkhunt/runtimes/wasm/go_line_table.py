@@ -15,7 +15,7 @@ from forkhunt.runtimes.wasm import templates as code
 from forkhunt.runtimes.wasm.binary import Body, Reader, Section
 from forkhunt.runtimes.wasm.decoder import list_instructions
 from forkhunt.runtimes.wasm.rewriter import Module, read_data_segment
-from forkhunt.runtimes.wasm.symbols import Frames, Location, is_library_file, shorten_go_name
+from forkhunt.runtimes.wasm.symbols import Frames, Location, shorten_go_name
 
 # The magic number, padding, the size of an instruction, and the size of a pointer.
 _HEADER: Final = b"\xf1\xff\xff\xff\0\0\1\x08"
@@ -80,7 +80,7 @@ class _Function:
         file_offset = table.read_word(table.units + 4 * (self._unit + self._files[counter]))
         file = None if file_offset == _ABSENT else table.read_string(table.files + file_offset)
         function = shorten_go_name(table.read_string(table.names + name))
-        return Location(function, file, self._lines[counter], file is None or is_library_file(file))
+        return Location(function, file, self._lines[counter])
 
     def list_frames(self, counter: int) -> Frames:
         frames: list[Location] = []
@@ -142,9 +142,22 @@ def _find_table(module: Module) -> _LineTable | None:
     return None
 
 
+def is_go_module(module: Module) -> bool:
+    """Return whether `module` has a pclntab, which even a stripped Go build keeps."""
+    return _find_table(module) is not None
+
+
+def _has_linker_layout(module: Module, bodies: list[Body]) -> bool:
+    """Go's linker lists each function in the table, in order. An optimizer merges and moves them."""
+    # The first END closes the segment's offset expression.
+    vector = module.sections[Section.ELEMENT].partition(bytes([code.END]))[2]
+    expected = range(module.import_count, module.import_count + len(bodies))
+    return binary.read_vector(vector, Reader.read_unsigned) == list(expected)
+
+
 def read_go_lines(module: Module, bodies: list[Body]) -> Iterator[tuple[int, Frames]]:
-    """Yield each offset at which the chain changes. Yield nothing if the module has no pclntab."""
-    if (table := _find_table(module)) is None:
+    """Yield each offset at which the chain changes. Yield nothing without a pclntab that fits the code."""
+    if (table := _find_table(module)) is None or not _has_linker_layout(module, bodies):
         return
     section = module.sections[Section.CODE]
     for index in range(min(table.function_count, len(bodies))):

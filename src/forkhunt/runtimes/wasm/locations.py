@@ -12,7 +12,13 @@ from forkhunt.runtimes.wasm import binary
 from forkhunt.runtimes.wasm.compiler import load_analysis
 from forkhunt.runtimes.wasm.go_line_table import read_go_lines
 from forkhunt.runtimes.wasm.rewriter import Instrumentation, Module, rewrite_module
-from forkhunt.runtimes.wasm.symbols import Frames, Location, is_library_function, shorten_symbol
+from forkhunt.runtimes.wasm.symbols import (
+    Frames,
+    Location,
+    find_library_files,
+    is_library_function,
+    shorten_symbol,
+)
 
 __all__ = ["Location", "SourceMap", "load_rewritten_source_map", "load_source_map"]
 
@@ -75,6 +81,8 @@ def _create_source_map(content: bytes) -> SourceMap:
     bodies = binary.read_bodies(module.sections[binary.Section.CODE])
     lines = dict(_read_lines(content, module, bodies))
     offsets = sorted(lines)
+    paths = {frame.file for frames in lines.values() for frame in frames if frame.file}
+    client_files = paths - find_library_files(paths)
     starts: list[int] = []
     chain_indexes: list[int] = []
     chains: dict[Frames, int] = {}
@@ -86,7 +94,13 @@ def _create_source_map(content: bytes) -> SourceMap:
         rows = [(body.start, lines[offsets[first - 1]] if first else ())]
         rows += [(offset, lines[offset]) for offset in offsets[first:last]]
         rows = [
-            (offset, tuple(frame._replace(function=frame.function or name) for frame in frames))
+            (
+                offset,
+                tuple(
+                    Location(function or name, file, line, file not in client_files)
+                    for function, file, line, _ in frames
+                ),
+            )
             for offset, frames in rows
         ]
         known_chain = next((frames for _, frames in rows if frames), None)

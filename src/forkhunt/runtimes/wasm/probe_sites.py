@@ -14,6 +14,7 @@ from forkhunt.runtimes.wasm import templates as code
 from forkhunt.runtimes.wasm.binary import Body, Reader, Section, read_bodies
 from forkhunt.runtimes.wasm.compiler import load_analysis
 from forkhunt.runtimes.wasm.decoder import list_instructions
+from forkhunt.runtimes.wasm.go_line_table import is_go_module
 from forkhunt.runtimes.wasm.locations import load_source_map
 from forkhunt.runtimes.wasm.rewriter import Module
 
@@ -23,8 +24,6 @@ _CONDITIONALS: Final = frozenset((code.IF, code.BR_IF, code.SELECT, code.TYPED_S
 _CONVERSIONS: Final = frozenset((code.I32_WRAP, code.I64_EXTEND_S, code.I64_EXTEND_U, code.LOCAL_TEE))
 _CONSTANTS: Final = frozenset((code.I32_CONST, code.I64_CONST))
 _CALLS: Final = frozenset((code.CALL, code.CALL_INDIRECT))
-# Only Go's linker emits this function.
-_GO_SCHEDULER_LOOP: Final = "wasm_pc_f_loop"
 _GO_STACK_POINTER: Final = bytes([code.LOCAL_GET, 1])
 # Blocks of Go's calling convention: the dispatch, a jump, and the trap after an unexpected unwinding.
 _GO_GLUE: Final = (
@@ -184,7 +183,7 @@ class _FunctionScanner:
 
 def _find_sites(content: bytes, is_probed: Callable[[int], bool]) -> ProbeSites:
     module = Module(content)
-    is_go = _GO_SCHEDULER_LOOP in module.function_names.values()
+    is_go = is_go_module(module)
     sites = ProbeSites()
     for function_index, body in enumerate(read_bodies(module.sections[Section.CODE]), module.import_count):
         if is_probed(function_index):
