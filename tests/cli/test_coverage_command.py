@@ -11,6 +11,7 @@ from forkhunt.cli.main import run_command
 from forkhunt.cluster.admin.coverage_report import BuildReport, format_lcov, format_report
 from forkhunt.cluster.api import CoverageSummary
 from forkhunt.model.coverage import CodeSet
+from forkhunt.model.errors import InputError
 
 REPOSITORY = Path(__file__).parents[2]
 
@@ -35,7 +36,10 @@ def test_report_agrees_with_the_verdict_and_the_sources(tmp_path, clean_builds, 
         assert len(re.findall(r"^DA:\d+,0$", records, re.MULTILINE)) == missed_count
         assert all((REPOSITORY / file).is_file() for file in re.findall(r"^SF:(.*)", records, re.MULTILINE))
 
-    assert run_command(["coverage", str(campaign_path), "--data-dir", directory]) == 0
+    lcov_directory = tmp_path / "by-build"
+    options = "--data-dir", directory, "--lcov-dir", str(lcov_directory)
+    assert run_command(["coverage", str(campaign_path), *options]) == 0
+    assert "".join((lcov_directory / f"{name}.info").read_text() for name in report["builds"]) == lcov
     assert re.search(r"^rust: \d+\.\d% of [\d,]+ lines", capsys.readouterr().out, re.MULTILINE)
     campaign_path.write_text(campaign_path.read_text().replace("seed = 0", "seed = 1"))
     assert run_command(["coverage", str(campaign_path), "--data-dir", directory]) == 2
@@ -62,3 +66,8 @@ def test_lcov_has_one_record_for_each_file(reports):
         *("TN:c_1", "SF:a b.c", "FN:1,apply", "FN:7,undo", "FNDA:1,apply", "FNDA:0,undo", "FNF:2", "FNH:1"),
         *("DA:1,0", "DA:3,1", "DA:4,0", "DA:7,0", "DA:9,0", "LF:5", "LH:1", "end_of_record"),
     ]
+
+
+def test_one_tracefile_for_two_versions_of_a_file_is_refused(reports):
+    with pytest.raises(InputError, match="--lcov-dir"):
+        format_lcov({**reports, "c-2": reports["c-1"]})

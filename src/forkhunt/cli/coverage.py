@@ -28,7 +28,10 @@ def report_coverage(
     identity: options.IdentityOption = None,
     coordinators: options.CoordinatorsOption = None,
     lcov_path: Annotated[
-        Path | None, typer.Option("--lcov", metavar="FILE", help="Write an LCOV tracefile.")
+        Path | None, typer.Option("--lcov", metavar="FILE", help="Write one LCOV tracefile for all builds.")
+    ] = None,
+    lcov_directory: Annotated[
+        Path | None, typer.Option("--lcov-dir", metavar="DIR", help="Write CLIENT.info for each build.")
     ] = None,
     as_json: output.JsonOption = False,
 ) -> None:
@@ -40,6 +43,10 @@ def report_coverage(
         status = find_last_campaign(client, directory) if is_directory else find_campaign(client, campaign)
         coverage = client.get_coverage(status.id)
         reports = create_reports(client, status, coverage)
+    if lcov_directory:
+        lcov_directory.mkdir(parents=True, exist_ok=True)
+        for name in filter(reports.get, reports):
+            (lcov_directory / f"{name}.info").write_text(format_lcov({name: reports[name]}), encoding="utf-8")
     if lcov_path:
         lcov_path.parent.mkdir(parents=True, exist_ok=True)
         lcov_path.write_text(format_lcov(reports), encoding="utf-8")

@@ -2,6 +2,7 @@
 
 import itertools
 import re
+from collections import Counter
 from collections.abc import Iterator, Mapping
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -10,6 +11,7 @@ from msgspec import structs
 from forkhunt.cluster.admin.text import format_coverage
 from forkhunt.cluster.api import CoverageDetail, CoverageSummary
 from forkhunt.model.coverage import UNKNOWN_FILE, CodeSet
+from forkhunt.model.errors import InputError
 
 if TYPE_CHECKING:
     from forkhunt.runtimes.wasm.block_lines import BlockLines
@@ -101,6 +103,12 @@ def _list_lcov_lines(name: str, report: BuildReport, file: str) -> Iterator[str]
 
 def format_lcov(reports: Mapping[str, BuildReport | None]) -> str:
     """Return a tracefile with a test name for each build. A count is 1 or 0."""
+    # genhtml merges records by path, which would mix the lines of two versions of a file.
+    counts = Counter(file for report in reports.values() if report for file in report.code.lines)
+    if shared := [file for file, count in counts.items() if count > 1]:
+        raise InputError(
+            f"several builds have the source file {shared[0]!r}; use --lcov-dir instead of --lcov"
+        )
     return "".join(
         # A name comes from the build, and must not start a line of its own.
         re.sub(r"[\r\n]", " ", line) + "\n"
