@@ -54,6 +54,12 @@ def test_click_gives_explanation_diagram_location_bundle_and_replay(cluster, sta
     heading = f"Divergence at height {bundle.minimized.height}"
     expect(explanation.locator("h2").first).to_have_text(heading, timeout=EXPLANATION_TIMEOUT_MS)
     expect(explanation.locator("th.lane").first).to_be_visible()
+    expect(explanation.locator("header")).to_contain_text("src/lock.rs:12")
+    page.emulate_media(color_scheme="dark")
+    page.set_viewport_size({"width": 390, "height": 800})
+    expect(explanation.locator("body")).to_have_css("background-color", "rgb(24, 28, 37)")
+    event_box = explanation.locator("td.text").first.bounding_box()
+    assert event_box["width"] > 250 and event_box["x"] + event_box["width"] <= 390
     assert page.locator("main img").count() == explanation.locator("img").count() == 0
     assert download_bundle(page, tmp_path).name == f"{finding}.bundle"
     command = shlex.split(page.locator(".commands code", has_text="replay").first.inner_text())

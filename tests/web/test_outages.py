@@ -35,6 +35,19 @@ def test_page_that_is_reloaded_without_coordinators_recovers(cluster, start_prox
     expect(page.locator("#verdict-name")).to_have_text("clean")
 
 
+def test_failed_export_is_cleared_after_the_outage(cluster, start_proxy, page):
+    ScriptedWorker(cluster).save_finding("bug")
+    page.goto(start_proxy())
+    page.locator("#finding-list a").click()
+    expect(page.locator("#item h3")).to_be_visible()
+    cluster.stop_nodes(*COORDINATORS)
+    expect(page.locator("#verdict-name")).to_have_text("unavailable")
+    page.get_by_role("button", name="Download the bundle").click()
+    expect(page.locator("#download-status")).to_contain_text("The export failed")
+    cluster.start_nodes(*COORDINATORS)
+    expect(page.locator("#download-status")).to_be_empty()
+
+
 def test_page_adopts_the_token_of_a_restarted_proxy(cluster, start_proxy, proxies, page):
     ScriptedWorker(cluster).run_clean_campaign()
     page.goto(start_proxy())

@@ -166,3 +166,29 @@ def test_team_sees_every_report_that_names_its_client(cluster, start_proxy, page
     assert sorted(page.locator("#reports a").all_inner_texts()) == [message for _, message in visible]
     page.get_by_role("link", name="nodes of alpha, beta stopped").click()
     expect(page.locator("#item h3")).to_contain_text("nodes of alpha, beta stopped")
+
+
+def test_campaign_before_its_first_scenario_is_not_tested_yet(cluster, start_proxy, page):
+    cluster.start_campaign(scenario_limit=4)
+    page.goto(start_proxy())
+    expect(page.locator(".owner .badge")).to_have_text(["not tested yet"] * 2)
+
+
+def test_finished_campaign_names_the_campaign_that_its_verdict_waits_for(cluster, start_proxy, page):
+    worker, finished = ScriptedWorker(cluster), cluster.start_campaign(scenario_limit=4)
+    worker.complete_unit(worker.take_task(tasks.ExploreTask))
+    running = cluster.start_campaign(scenario_limit=4, seed=1)
+    worker.take_task(tasks.ExploreTask)
+    page.goto(f"{start_proxy()}#{finished}")
+    expect(page.locator(".activity")).to_contain_text(f"finished; the verdict waits for {running}")
+
+
+def test_refresh_keeps_the_keyboard_focus(cluster, start_proxy, page):
+    campaign = cluster.start_campaign(scenario_limit=4)
+    ids = save_causes(cluster, campaign, create_causes("alpha", 3))
+    page.goto(start_proxy())
+    page.locator("#finding-list a", has_text="bug 00").focus()
+    merge_findings(cluster, ids["alpha-02"], ids["alpha-01"])
+    expect_range(page, 1, 2, 2)
+    page.keyboard.press("Enter")
+    expect(page.locator("#item h3")).to_contain_text("bug 00")

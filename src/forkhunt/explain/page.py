@@ -40,7 +40,10 @@ def render_page(explanation: Explanation) -> str:
     SubElement(head, "meta", name="viewport", content="width=device-width, initial-scale=1")
     _add(head, "title", heading.title)
     SubElement(head, "style").text = resources.files(__package__).joinpath("page.css").read_text("utf-8")
-    _add(body, "h1", heading.title)
+    header = _add(body, "header")
+    _add(header, "h1", heading.title)
+    if heading.lines:
+        _add_lines(header, heading.select_lines(_MAX_SECTION_LINES))
     for section in sections:
         _add(body, "h2", section.title.removesuffix(":"))
         _add_lines(body, section.select_lines(_MAX_SECTION_LINES))

@@ -5,6 +5,7 @@ from typing import Final
 from msgspec import structs
 
 from forkhunt.cluster.api import CampaignStatus
+from forkhunt.cluster.coordinator.state import CoordinatorState
 
 # By kind of task, in the order of display.
 _ACTIVITIES: Final = {
@@ -16,7 +17,7 @@ _ACTIVITIES: Final = {
 }
 
 
-def add_progress(status: CampaignStatus) -> CampaignStatus:
+def add_progress(state: CoordinatorState, status: CampaignStatus) -> CampaignStatus:
     """Return `status` with its `activity`, `progress` and `remaining_s`."""
     spec, progress, remaining_s = status.spec, None, None
     if spec.duration_s:
@@ -28,18 +29,23 @@ def add_progress(status: CampaignStatus) -> CampaignStatus:
             remaining_s = status.elapsed_s * (1 - progress) / progress
     return structs.replace(
         status,
-        activity=_describe_activity(status),
+        activity=_describe_activity(state, status),
         progress=progress,
         remaining_s=remaining_s if status.close_reason is None else None,
     )
 
 
-def _describe_activity(status: CampaignStatus) -> str:
+def _describe_activity(state: CoordinatorState, status: CampaignStatus) -> str:
     if status.is_settled:
         return "finished"
     counts = status.task_counts
     parts = [f"{text} ({counts[kind]:,} left)" for kind, text in _ACTIVITIES.items() if kind in counts]
     if status.close_reason is not None:
+        campaign = state.campaigns[status.id]
+        build_sets = {builds.id for builds in state.get_equivalent_builds(campaign.build_set)}
+        for other in () if campaign.open_unit_count else state.campaigns.values():
+            if other.build_set in build_sets and other.open_unit_count:
+                return f"finished; the verdict waits for {other.id}, which tests the same builds"
         return ", ".join(parts) or "waiting for the last tasks"
     if status.statistics.scenario_count:
         return ", ".join(["searching", *parts])

@@ -128,7 +128,7 @@ class Coordinator:
         if campaign.close_reason is None:
             # The saved time advances only with new units, and triage can hold those back for minutes.
             status.elapsed_s = self.scheduler.get_elapsed_s(campaign.id)
-        return add_progress(status)
+        return add_progress(self.state, status)
 
     async def _get_health(self, call: Call) -> api.Health:
         await self.log.synchronize()

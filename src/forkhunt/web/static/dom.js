@@ -12,14 +12,18 @@ export function createElement(selector, ...children) {
 }
 
 /** Replace the children of `id` only if they differ, which keeps the text selection and open menus.
- * A `details` element that the user has opened stays open. */
+ * A `details` element that the user has opened stays open, and the focus stays on its link or summary. */
 export function setChildren(id, ...children) {
   const parent = getElement(id);
   const replacement = parent.cloneNode();
   replacement.append(...children);
   const opened = new Set([...parent.querySelectorAll("details[open]")].map((details) => details.dataset.key));
   for (const details of replacement.querySelectorAll("details")) details.open = opened.has(details.dataset.key);
-  if (!parent.isEqualNode(replacement)) parent.replaceChildren(...replacement.childNodes);
+  if (parent.isEqualNode(replacement)) return;
+  const getFocusKey = (element) => element.href ?? element.parentElement.dataset.key;
+  const focusKey = parent.contains(document.activeElement) && getFocusKey(document.activeElement);
+  parent.replaceChildren(...replacement.childNodes);
+  [...parent.querySelectorAll("a, summary")].find((element) => getFocusKey(element) === focusKey)?.focus({ preventScroll: true });
 }
 
 /** Fill the select element `id` from [value, label] pairs. */

@@ -2,6 +2,7 @@
 
 import { createBadge, createDisclosure, createElement, createTable, getElement, setChildren, setOptions } from "./dom.js";
 import { formatCount, formatLocation, formatQuantity } from "./format.js";
+import { createReportLink, getGateEffect, selectRootReports } from "./reports.js";
 import { STATUSES, createLink, pushView, readView, replaceView } from "./view.js";
 
 const PAGE_LENGTH = 10;
@@ -36,7 +37,9 @@ function listClients({ reader_client: readerClient, counts }, campaign) {
 }
 
 function createFindingLink({ id, summary, locations: [location] }) {
-  return [createLink({ item: id }, summary), location ? createElement("code", formatLocation(location)) : ""];
+  const link = createLink({ item: id }, summary);
+  if (!location) return [link];
+  return [link, createElement("div", createElement("code", formatLocation(location)), createElement("small", ` ${location.confidence} confidence`))];
 }
 
 function createFindingRow(finding, merged = []) {
@@ -81,40 +84,42 @@ export function renderFindings(groups, campaign) {
   setChildren("finding-list", findings.length ? table : createElement("p.empty", "No findings."));
 }
 
-function createOwnerCard(client, counts, findings, reports) {
-  const findingCount = counts.reproduces ?? 0;
+function createMoreLink(count, noun, changes, scrollTarget) {
+  const link = createLink(changes, formatQuantity(count, `more ${noun}`));
+  link.dataset.scrollTarget = scrollTarget;
+  return count > 0 ? createElement("small", link) : "";
+}
+
+function createIdleBadge(counts, campaign) {
   const openCount = (counts.unconfirmed ?? 0) + (counts.pending ?? 0) + (counts.inconclusive ?? 0);
+  if (openCount) return createBadge("pending", `${formatCount(openCount)} not yet verified`);
+  if (!campaign.statistics.scenario_count) return createBadge("", "not tested yet");
+  return createBadge("", campaign.is_settled ? "nothing to fix" : "nothing found so far");
+}
+
+function createOwnerCard(client, counts, findings, reports, campaign) {
+  const findingCount = counts.reproduces ?? 0;
   const shownReports = reports.slice(0, Math.max(1, MAX_BLOCKERS_PER_CLIENT - findings.length));
-  const hiddenReportCount = reports.length - shownReports.length;
-  const idleBadge = openCount ? createBadge("pending", `${formatCount(openCount)} not yet verified`) : createBadge("", "nothing to fix");
   const blockerCount = findingCount + reports.length;
-  const moreLink = createLink({ client, status: "reproduces", page: 1 }, formatQuantity(findingCount - findings.length, "more finding"));
-  moreLink.dataset.scrollTarget = "findings";
   return createElement(
     "div.owner",
-    createElement("h3", client, blockerCount ? createBadge("reproduces", `${formatCount(blockerCount)} to fix`) : idleBadge),
+    createElement("h3", client, blockerCount ? createBadge("reproduces", `${formatCount(blockerCount)} to fix`) : createIdleBadge(counts, campaign)),
     ...findings.map((finding) => createElement("div.message", ...createFindingLink(finding))),
-    ...shownReports.map(({ id, kind, message }) =>
-      createElement("div.message.clamped", createBadge(kind), " ", createLink({ item: id }, message.split("\n")[0])),
-    ),
-    createElement(
-      "small",
-      findingCount > findings.length ? moreLink : "",
-      hiddenReportCount ? ` ${formatQuantity(hiddenReportCount, "more report")}` : "",
-    ),
+    ...shownReports.map((report) => createElement("div.message.clamped", createBadge(report.kind), " ", createReportLink(report))),
+    createMoreLink(findingCount - findings.length, "finding", { client, status: "reproduces", page: 1 }, "findings"),
+    createMoreLink(reports.length - shownReports.length, "report", {}, "reports"),
   );
 }
 
-/** Show, for each client, the findings and reports that keep the builds from `clean`. */
+/** Show, for each client, one item for each cause that keeps the builds from `clean`. */
 export async function updateOwners(fetchPart, groups, reports, campaign) {
-  const waived = new Set(campaign.verdict.waivers.map(({ subject }) => subject));
-  const blocking = reports.filter((report) => report.is_blocking && !waived.has(report.id));
+  const blocking = selectRootReports(reports, campaign).filter((report) => getGateEffect(report, campaign) === "blocking");
   const getOwner = (report) => groups.reader_client ?? report.client ?? UNATTRIBUTED;
   const counts = new Map(Object.entries(groups.counts));
   const cards = [...new Set([...listClients(groups, campaign), ...blocking.map(getOwner)])].map(async (client) => {
     const query = formatQuery({ client, status: "reproduces", limit: MAX_BLOCKERS_PER_CLIENT });
     const { findings } = counts.get(client)?.reproduces ? await fetchPart(query) : { findings: [] };
-    return createOwnerCard(client, counts.get(client) ?? {}, findings, blocking.filter((report) => getOwner(report) === client));
+    return createOwnerCard(client, counts.get(client) ?? {}, findings, blocking.filter((report) => getOwner(report) === client), campaign);
   });
   setChildren("owners", createElement("h2", "Who has to fix what"), createElement("div.owners", ...(await Promise.all(cards))));
 }

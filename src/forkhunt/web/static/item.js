@@ -3,6 +3,7 @@
 import { fetchJson, fetchResponse, resolvePath } from "./api.js";
 import { createBadge, createElement, createTable, getElement, setChildren } from "./dom.js";
 import { formatCount, formatLocation, formatQuantity } from "./format.js";
+import { createReportRow, getGateEffect } from "./reports.js";
 import { createLink } from "./view.js";
 
 const hasProxy = location.protocol === "http:";
@@ -55,12 +56,21 @@ async function loadExplanation(id) {
   if (explainedId === id) setChildren("explanation", ...content);
 }
 
-function describeFinding({ finding, cause }) {
-  const locations = finding.locations.map((location) => [
+function describeLocations(locations) {
+  const rows = locations.map((location) => [
     location.client + (location.is_reference ? " (does what the suspect does not)" : ""),
     createElement("code", formatLocation(location)),
     location.confidence,
   ]);
+  return [
+    createElement("h2", "Locations"),
+    rows.length ? createTable(["Client", "Code", "Confidence"], rows) : createElement("p.muted", "No location is known."),
+  ];
+}
+
+const createParentLink = (label, id) => (id ? createElement("p", label, createLink({ item: id }, id)) : "");
+
+function describeFinding({ finding, cause }) {
   const facts = [
     finding.id,
     `height ${formatCount(finding.height)}`,
@@ -71,18 +81,20 @@ function describeFinding({ finding, cause }) {
   return [
     createElement("h3", finding.status ? createBadge(finding.status) : "", finding.summary),
     createElement("p.muted", facts.join(" · ")),
-    finding.merged_into ? createElement("p", "Merged into ", createLink({ item: finding.merged_into }, finding.merged_into)) : "",
-    createElement("h2", "Locations"),
-    locations.length ? createTable(["Client", "Code", "Confidence"], locations) : createElement("p.muted", "No location is known."),
+    createParentLink("Merged into ", finding.merged_into),
+    ...describeLocations(finding.locations),
   ];
 }
 
-function describeReport({ id, report }) {
+function describeReport({ id, report }, summary, campaign) {
   const [title, ...backtrace] = report.message.split("\n");
+  const effect = summary ? getGateEffect(summary, campaign) : "does not concern this campaign's builds";
   return [
     createElement("h3", createBadge(report.kind), title),
-    createElement("p.muted", `${id} · not a divergence`),
+    createElement("p.muted", `${id} · not a divergence · ${effect}`),
+    createParentLink("It has the cause of ", summary?.merged_into),
     backtrace.length ? createElement("pre", backtrace.join("\n")) : "",
+    ...(summary?.locations.length ? describeLocations(summary.locations) : []),
   ];
 }
 
@@ -97,6 +109,9 @@ export async function updateItem(requestedId, campaign, signal) {
     setChildren("item-summary", createElement("p.empty", `${requestedId} does not exist, or your certificate does not show it.`));
     return;
   }
+  const { reports } = await fetchJson(`campaigns/${campaign.id}/reports`, signal);
+  // The outage that made an export fail is over.
+  if (getElement("item").classList.contains("stale")) setChildren("download-status");
   // A command must hold the coordinator's id, and never text from a link.
   const { id } = detail.finding ?? detail;
   const replay = `forkhunt replay ${id}.bundle${!isReport || detail.report.minimized_scenario ? " --minimized" : ""}`;
@@ -107,7 +122,13 @@ export async function updateItem(requestedId, campaign, signal) {
     ...(hasProxy ? {} : { "Explain": `forkhunt explain ${id}.bundle --html ${id}.html` }),
   };
   const commandRows = Object.entries(commands).flatMap(([label, command]) => [createElement("dt", label), createElement("dd", createElement("code", command))]);
-  setChildren("item-summary", ...(isReport ? describeReport : describeFinding)(detail), createElement("dl.commands", ...commandRows));
+  const symptomRows = reports.filter((report) => report.merged_into === id).map((report) => createReportRow(report, campaign));
+  setChildren(
+    "item-summary",
+    ...(isReport ? describeReport(detail, reports.find((report) => report.id === id), campaign) : describeFinding(detail)),
+    ...(symptomRows.length ? [createElement("h2", "Reports with this cause"), ...symptomRows] : []),
+    createElement("dl.commands", ...commandRows),
+  );
   getElement("download").hidden = !hasProxy;
   getElement("download").onclick = () => downloadBundle(id);
   if (hasProxy && explainedId !== id) loadExplanation(id);

@@ -6,7 +6,8 @@ import { getElement, setChildren, setOptions } from "./dom.js";
 import { bindFindingControls, fetchFindingPage, renderFindings, updateOwners } from "./findings.js";
 import { formatCampaign } from "./format.js";
 import { clearItem, updateItem } from "./item.js";
-import { renderFaults, renderNodes, renderProgress, renderReports, renderUnknownNodes } from "./panels.js";
+import { renderFaults, renderNodes, renderProgress, renderUnknownNodes } from "./panels.js";
+import { renderReports } from "./reports.js";
 import { readClocks, renderVerdict, withdrawVerdict } from "./verdict.js";
 import { createLink, pushView, readView, replaceView } from "./view.js";
 
@@ -43,7 +44,7 @@ async function updateVerdict(signal) {
   const { campaigns } = await fetchJson("campaigns", signal);
   const requestedId = readView().campaign;
   const campaign = requestedId ? campaigns.find(({ id }) => id === requestedId) : campaigns.at(-1);
-  setOptions("campaign", campaigns.map((each) => [each.id, formatCampaign(each)]).reverse(), campaign?.id ?? "");
+  setOptions("campaign", campaigns.map((status) => [status.id, formatCampaign(status)]).reverse(), campaign?.id ?? "");
   getElement("campaign").hidden = !campaigns.length;
   if (!campaign) {
     showPanels(false);

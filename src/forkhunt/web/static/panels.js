@@ -1,17 +1,8 @@
-// The panels for progress, faults, reports and nodes.
+// The panels for progress, faults and nodes.
 
 import { summarizeError } from "./api.js";
-import { createBadge, createBar, createElement, createStatistic, createTable, setChildren } from "./dom.js";
+import { createBadge, createBar, createElement, createStatistic, setChildren } from "./dom.js";
 import { formatCompact, formatCount, formatDate, formatDuration, formatLimit, formatQuantity, sumValues } from "./format.js";
-import { createLink } from "./view.js";
-
-const MAX_LISTED_REPORTS = 200;
-const OCCURRENCE_LABELS = {
-  client_failure_count: "Client failures",
-  deviation_count: "Deviations",
-  stall_count: "Stalls",
-  lag_count: "Lag",
-};
 
 // The number of live workers, or null if it is unknown.
 let workerCount = null;
@@ -68,27 +59,6 @@ export function renderFaults({ spec, statistics }) {
     createBarList(Object.keys(spec.build_set.builds).map((client) => [client, compared.get(client) ?? 0])),
     createElement("h2", "Scenarios by size"),
     createBarList(sizes, "No scenario has finished."),
-  );
-}
-
-/** Reports belong to builds, which campaigns can share. The counters belong to one campaign. */
-export function renderReports(reports, { statistics }) {
-  const sorted = reports.toSorted((first, second) => second.is_blocking - first.is_blocking || first.kind.localeCompare(second.kind));
-  const rows = sorted.slice(0, MAX_LISTED_REPORTS).map(({ kind, client, message, id, is_blocking }) =>
-    createElement(
-      "div.report",
-      createBadge(kind),
-      createElement("b", ` ${client ?? ""}${is_blocking ? " (blocking)" : ""}`),
-      createElement("div.message.clamped", createLink({ item: id }, message.split("\n")[0])),
-    ),
-  );
-  const counts = Object.entries(OCCURRENCE_LABELS).map(([counter, label]) => [label, formatCount(statistics[counter])]);
-  setChildren(
-    "reports",
-    createElement("h2", "Other reports ", createElement("span", "on these builds, from any campaign")),
-    rows.length ? createElement("div.scroll.limited", ...rows) : createElement("p.empty", "No reports."),
-    reports.length > rows.length ? createElement("p.muted", `The first ${rows.length} of ${formatCount(reports.length)}.`) : "",
-    createTable(["In this campaign", "Occurrences"], counts, 1),
   );
 }
 

@@ -1,0 +1,60 @@
+// Reports: whether each one blocks, which item lists it, and their panel.
+
+import { createBadge, createDisclosure, createElement, createTable, setChildren } from "./dom.js";
+import { formatCount, formatQuantity } from "./format.js";
+import { createLink } from "./view.js";
+
+const MAX_LISTED_REPORTS = 200;
+const OCCURRENCE_LABELS = {
+  client_failure_count: "Client failures",
+  deviation_count: "Deviations",
+  stall_count: "Stalls",
+  lag_count: "Lag",
+};
+// In the order of display.
+const GATE_EFFECTS = ["blocking", "waived", "not blocking"];
+
+export function getGateEffect({ id, is_blocking: isBlocking }, { verdict }) {
+  if (!isBlocking) return "not blocking";
+  return verdict.waivers.some(({ subject }) => subject === id) ? "waived" : "blocking";
+}
+
+/** Return the reports that are no symptom of a finding that reproduces, or of another blocking report. */
+export function selectRootReports(reports, campaign) {
+  const blocking = reports.filter((report) => getGateEffect(report, campaign) === "blocking");
+  const parentIds = new Set([...campaign.verdict.findings, ...blocking.map(({ id }) => id)]);
+  return reports.filter((report) => !parentIds.has(report.merged_into));
+}
+
+export const createReportLink = ({ id, message }) => createLink({ item: id }, message.split("\n")[0]);
+
+export function createReportRow(report, campaign) {
+  return createElement(
+    "div.report",
+    createBadge(report.kind),
+    createElement("b", ` ${report.client ?? ""} (${getGateEffect(report, campaign)})`),
+    createElement("div.message.clamped", createReportLink(report)),
+  );
+}
+
+/** Reports belong to builds, which campaigns can share. The counters belong to one campaign. */
+export function renderReports(reports, campaign) {
+  const roots = new Set(selectRootReports(reports, campaign));
+  const getRank = (report) => (roots.has(report) ? GATE_EFFECTS.indexOf(getGateEffect(report, campaign)) : GATE_EFFECTS.length);
+  const listed = reports
+    .toSorted((first, second) => getRank(first) - getRank(second) || first.kind.localeCompare(second.kind))
+    .slice(0, MAX_LISTED_REPORTS);
+  const rows = listed.map((report) => createReportRow(report, campaign));
+  const symptomRows = rows.splice(roots.size);
+  if (symptomRows.length) {
+    rows.push(createDisclosure("symptoms", `${formatQuantity(symptomRows.length, "report")} with the cause of another item`, ...symptomRows));
+  }
+  const counts = Object.entries(OCCURRENCE_LABELS).map(([counter, label]) => [label, formatCount(campaign.statistics[counter])]);
+  setChildren(
+    "reports",
+    createElement("h2", "Other reports ", createElement("span", "on these builds, from any campaign")),
+    rows.length ? createElement("div.scroll.limited", ...rows) : createElement("p.empty", "No reports."),
+    reports.length > listed.length ? createElement("p.muted", `The first ${listed.length} of ${formatCount(reports.length)}.`) : "",
+    createTable(["In this campaign", "Occurrences"], counts, 1),
+  );
+}
