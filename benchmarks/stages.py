@@ -40,12 +40,14 @@ class Trial(NamedTuple):
 def run_scripts_alone(engine: LocalEngine, request: ExploreRequest) -> ExploreResult:
     builder = UnitResultBuilder(engine.simulator, request.known)
     stages = create_script_stages(request, builder, engine.repairer.repair_builds)
-    while builder.compute_cost() < request.event_budget and not builder.candidates:
+    while builder.compute_cost() < request.event_budget and not builder.hits.candidates:
         stages.run_iteration()
     engine.stage_cpu_seconds = stages.cpu_seconds
     reports = tuple(observed.report for observed in builder.sink.reports)
     entries = tuple(stages.store.new_entries)
-    return ExploreResult(builder.create_statistics(), entries, tuple(builder.candidates), reports=reports)
+    return ExploreResult(
+        builder.create_statistics(), entries, tuple(builder.hits.candidates), reports=reports
+    )
 
 
 def run_trial(arguments: tuple[Path, int, float, bool]) -> Trial:

@@ -53,7 +53,7 @@ def write_every_record_type(cluster: ThreadCluster) -> None:
     cluster.admin.submit_scenarios(worker.save_finding("b"), [b"another trigger"])
     worker.complete_unit(worker.take_task(tasks.ScenarioTask), "b")
     minimized = fake_engine.create_reproduction(b"another minimized form", "b", 2)
-    analysis = work.Analysis(fake_engine.create_cause("b"), minimized, has_new_trigger=True)
+    analysis = work.Analysis(fake_engine.create_cause("b"), minimized)
     worker.submit_outcome(worker.take_task(tasks.AnalyzeTask), tasks.Analyzed(analysis))
     first, second = cluster.list_finding_ids()
     cluster.admin.make_decision(api.DecisionRequest("merge-1", "merge", first, "one cause", second))

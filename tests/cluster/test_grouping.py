@@ -10,11 +10,13 @@ from forkhunt.model.finding import Report
 from forkhunt.model.work import Analysis, ExploreResult, Statistics
 
 
-def create_cause(signature, *switches):
+def create_cause(signature, *switches, isolation=0):
     interventions = tuple(Intervention("alpha", (switch,), 0) for switch in switches)
-    evidence = Evidence("builds", "alpha", "execution", signature, interventions, ((switches[0], 100),))
+    evidence = Evidence("builds", "alpha", "execution", interventions)
     location = CauseLocation("alpha", f"function_{switches[0]}", "ledger.c", switches[0], "high")
-    return structs.replace(fake_engine.create_cause(signature), evidence=evidence, locations=(location,))
+    return structs.replace(
+        fake_engine.create_cause(signature), evidence=evidence, locations=(location,), isolation=(isolation,)
+    )
 
 
 @pytest.fixture
@@ -22,13 +24,13 @@ def analyze(cluster, worker):
     """Return a function that completes the analysis of a new candidate, by a worker that knows no cause."""
     campaign = worker.run_clean_campaign()
 
-    def complete_analysis(cause):
+    def complete_analysis(cause, atom_count=2, *, confirms=True):
         cluster.admin.submit_scenarios(campaign, [repr(cause).encode()])
         worker.complete_unit(worker.take_task(tasks.ScenarioTask), "bug")
-        minimized = fake_engine.create_reproduction(b"minimized", "bug", 2)
-        analysis = Analysis(cause, minimized, has_new_trigger=True)
+        minimized = fake_engine.create_reproduction(b"minimized", "bug", atom_count)
+        analysis = Analysis(cause, minimized)
         worker.submit_outcome(worker.take_task(tasks.AnalyzeTask), tasks.Analyzed(analysis))
-        while "confirm" in cluster.admin.get_campaign(campaign).task_counts:
+        while confirms and "confirm" in cluster.admin.get_campaign(campaign).task_counts:
             worker.complete_confirmation(worker.take_task(tasks.ConfirmTask))
         return list(cluster.admin.list_findings(campaign))
 
@@ -38,7 +40,7 @@ def analyze(cluster, worker):
 
 def test_concurrent_analyses_of_one_bug_share_an_id(analyze):
     analyze(create_cause("a", 1, 2))
-    (finding,) = analyze(create_cause("b", 2, 3))
+    (finding,) = analyze(create_cause("a", 2, 3))
     assert (finding.signature, finding.hit_count, finding.locations[0].function) == ("a", 2, "function_1")
 
 
@@ -47,16 +49,46 @@ def test_second_bug_with_the_same_signature_gets_its_own_id(analyze):
     assert [finding.merged_into for finding in analyze(create_cause("a", 2))] == [None, None]
 
 
+def list_groups(findings):
+    signatures = {finding.id: finding.signature for finding in findings}
+    return {finding.signature: signatures[finding.merged_into or finding.id] for finding in findings}
+
+
 def test_later_evidence_merges_findings_until_an_admin_splits_them(cluster, analyze):
     analyze(create_cause("a", 1))
     analyze(create_cause("b", 2))
-    first, second = analyze(create_cause("c", 1, 2))
-    assert (first.merged_into, second.merged_into) == (None, first.id)
-    (merge,) = cluster.admin.get_finding(second.id, None).decisions
+    findings = analyze(create_cause("a", 1, 2, isolation=1))
+    assert list_groups(findings) == {"a": "a", "b": "a"}
+    (merge,) = cluster.admin.get_finding(findings[0].id, None).decisions
     assert merge.actor == "forkhunt"
 
     cluster.admin.make_decision(api.DecisionRequest("split-1", "split", merge.id, "two bugs"))
-    assert [finding.merged_into for finding in analyze(create_cause("d", 2, 1))] == [None, None]
+    assert list_groups(analyze(create_cause("b", 2, 1, isolation=2))) == {"a": "a", "b": "b"}
+
+
+def test_better_form_revokes_a_merge(analyze):
+    analyze(create_cause("a", 1, isolation=1))
+    assert list_groups(analyze(create_cause("b", 2, 1))) == {"a": "a", "b": "a"}
+    assert list_groups(analyze(create_cause("b", 2, isolation=1))) == {"a": "a", "b": "b"}
+
+
+@pytest.mark.parametrize("order", ["abc", "cab", "bca"])
+def test_form_with_two_bugs_joins_no_groups_in_any_order(analyze, order):
+    causes = create_cause("a", 1, isolation=2), create_cause("b", 2, isolation=1), create_cause("c", 1, 2)
+    for signature in order:
+        findings = analyze(causes["abc".index(signature)])
+    assert list_groups(findings) == {"a": "a", "b": "b", "c": "a"}
+
+
+def test_finding_shows_its_most_isolated_form_once_that_is_replayed(cluster, worker, analyze):
+    analyze(create_cause("a", 1), 5)
+    (finding,) = analyze(create_cause("a", 1, isolation=2), 7, confirms=False)
+    assert finding.minimized_atom_count == 5
+    for _ in range(2):
+        worker.complete_confirmation(worker.take_task(tasks.ConfirmTask))
+    (finding,) = analyze(create_cause("a", 1, isolation=1), 3)
+    assert (finding.minimized_atom_count, finding.hit_count) == (7, 3)
+    assert cluster.admin.get_finding(finding.id, None).minimized.atom_count == 7
 
 
 def test_report_is_linked_to_the_finding_of_its_bug(cluster, worker, analyze):

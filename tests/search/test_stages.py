@@ -205,7 +205,7 @@ def test_search_goes_on_past_a_known_cause_of_the_same_build(build_clients, load
     first = Stages(engine.simulator)
     first.add_script(frequent)
     first.lift_leads()
-    repaired = engine.repairer.repair_builds([engine.analyze(first.builder.candidates[0], ()).cause])
+    repaired = engine.repairer.repair_builds([engine.analyze(first.builder.hits.candidates[0], ()).cause])
 
     faults = [item("transaction", fault=fault) for fault in range(1, 30)]
     later = Stages(engine.simulator, corpus=first.store.new_entries, repaired=repaired)

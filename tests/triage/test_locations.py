@@ -8,7 +8,7 @@ from test_causes import analyze_witness, create_submissions, find_candidates, lo
 
 from forkhunt.explain.wording import MAX_SUMMARY_LENGTH, format_summary
 from forkhunt.fuzzer.steering import choose_retry
-from forkhunt.model.grouping import is_same_cause
+from forkhunt.model.grouping import compare_causes
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.work import RecheckRequest
 from forkhunt.observers.tapes.recording import TapeRecorder
@@ -90,14 +90,11 @@ def test_two_known_bugs_in_one_block_are_a_duplicate(build_clients, load_engine)
 def test_wrong_tally_matches_ambiguously_and_is_sampled(engine):
     cause, scenario = analyze_witness(engine, "held-out-06").cause, load_witness("held-out-06")
     assert (cause.clients, cause.is_exact) == (("c",), False)
-    assert match_scenario(engine, scenario, [cause]) == (cause, True)
-    candidate_counts = []
-    for known in ([cause], [cause] * 1000):
-        builder = UnitResultBuilder(engine.simulator, known)
-        builder.add_run(scenario, engine.simulator.run(scenario), is_unique=True)
-        builder.promote_ambiguous_sample(Random(1), 100.0)
-        candidate_counts.append(len(builder.candidates))
-    assert candidate_counts == [1, 0]
+    builder = UnitResultBuilder(engine.simulator, [cause])
+    builder.add_run(scenario, engine.simulator.run(scenario), is_unique=True)
+    (duplicate,) = builder.hits.list_duplicates()
+    assert (duplicate.signature, duplicate.tied_scenarios) == (cause.signature, ())
+    assert duplicate.hit_class in cause.hit_classes
 
 
 def test_recheck_keeps_the_signature_and_finds_the_intervention_again(engine, build_clients, load_engine):
@@ -106,7 +103,7 @@ def test_recheck_keeps_the_signature_and_finds_the_intervention_again(engine, bu
     request = RecheckRequest(analysis.cause, (analysis.minimized,), 1, 200_000)
     cause = rebuilt.recheck(request, engine.simulator.builds).cause
     assert cause.evidence.builds_key != analysis.cause.evidence.builds_key
-    assert match_scenario(rebuilt, load_witness("expiry-signed"), [cause]) == (cause, False)
+    assert match_scenario(rebuilt, load_witness("expiry-signed"), [cause])[:2] == (cause, False)
     fresh = analyze_witness(rebuilt, "expiry-signed").cause
     assert cause.signature == fresh.signature == analysis.cause.signature
 
@@ -127,7 +124,7 @@ def test_deviation_report_has_the_cause_of_the_finding(engine):
         report for each in variants for report in engine.run_scenarios([encode_scenario(each)], ()).reports
     )
     report = next(report for report in reports if report.kind == "deviation")
-    assert is_same_cause(engine.minimize_report(report).cause, finding)
+    assert compare_causes(engine.minimize_report(report).cause, finding) == "same"
 
 
 def test_retry_drops_only_the_block_of_the_known_hit(engine):

@@ -17,6 +17,7 @@ from forkhunt.observers.leaders import observe_leaders
 from forkhunt.protocols.bft.forgery import BlockChoice, ForgedVotes
 from forkhunt.protocols.nerova.inputs.genesis import Genesis, ProposerChoice
 from forkhunt.protocols.nerova.inputs.transaction_types import Step, Transaction, create_submit
+from forkhunt.runtimes.work_clock import WORK_PER_SECOND, charge_work
 from forkhunt.simulator.result import Hit
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
@@ -201,11 +202,31 @@ class PredicateGoal(Goal):
         return is_met
 
 
-@pytest.mark.parametrize("max_run_count", [0, tuning.MAX_RUN_COUNT])
-def test_no_atom_is_removable_even_without_a_budget(
-    clean_simulator: Simulator, monkeypatch: pytest.MonkeyPatch, max_run_count: int
+@pytest.mark.parametrize(
+    ("run_work", "expected_work"),
+    [
+        (tuning.MIN_MINIMIZATION_WORK // 100, tuning.MIN_MINIMIZATION_WORK),
+        (WORK_PER_SECOND, tuning.MIN_MINIMIZATION_RUN_COUNT * WORK_PER_SECOND),
+        (tuning.MAX_MINIMIZATION_WORK // 5, tuning.MAX_MINIMIZATION_WORK),
+    ],
+)
+def test_work_budget_ends_a_minimization(
+    clean_simulator: Simulator, run_work: int, expected_work: int
 ) -> None:
-    monkeypatch.setattr(tuning, "MAX_RUN_COUNT", max_run_count)
+    def is_met(_scenario: Scenario) -> bool:
+        charge_work(run_work)
+        return False
+
+    pauses = tuple(Pause(nodes=(0,), duration_ms=duration_ms) for duration_ms in range(1, 200))
+    scenario = Scenario(
+        version=1, protocol="nerova", seed=0, heights=1, clients=("c",) * 4, stakes=(1,) * 4, rules=pauses
+    )
+    minimizer = Minimizer(PredicateGoal(clean_simulator, scenario, is_met))
+    minimizer.minimize()
+    assert minimizer.run_count == expected_work // run_work
+
+
+def test_no_atom_is_removable(clean_simulator: Simulator) -> None:
     pauses = tuple(Pause(nodes=(0,), duration_ms=duration_ms) for duration_ms in range(1, 9))
 
     def is_met(scenario: Scenario) -> bool:
@@ -225,19 +246,14 @@ def test_no_atom_is_removable_even_without_a_budget(
     assert goal.scenario.rules == (pauses[-1], Crash(nodes=(2,)))
 
 
-@pytest.mark.parametrize("max_run_count", [0, tuning.MAX_RUN_COUNT])
 @pytest.mark.parametrize(
     ("low_durations", "expected_durations"), [({1, 2}, {2}), ({1}, {1, 2})], ids=["fewer", "more"]
 )
 def test_atoms_that_the_real_height_needs_decide_the_result(
     clean_simulator: Simulator,
-    monkeypatch: pytest.MonkeyPatch,
-    max_run_count: int,
     low_durations: set[int],
     expected_durations: set[int],
 ) -> None:
-    monkeypatch.setattr(tuning, "MAX_RUN_COUNT", max_run_count)
-
     def get_durations(scenario: Scenario) -> set[int]:
         return {rule.duration_ms for rule in scenario.rules if isinstance(rule, Pause)}
 

@@ -109,7 +109,7 @@ def test_discarded_run_of_a_new_simulator_is_a_candidate(diverging):
     engine, scenario = diverging
     with observe_task(engine.simulator) as builder:
         Simulator(engine.simulator.protocol, engine.simulator.runtimes).run(scenario)
-    assert [candidate.scenario for candidate in builder.candidates] == [encode_scenario(scenario)]
+    assert [candidate.scenario for candidate in builder.hits.candidates] == [encode_scenario(scenario)]
 
 
 @pytest.mark.parametrize("run", [run_with_shadows, lambda simulator, item: simulator.resume(item, [1])])
@@ -117,14 +117,14 @@ def test_candidate_from_a_run_with_shadows_or_checkpoints_replays(diverging, run
     engine, scenario = diverging
     with observe_task(engine.simulator) as builder:
         run(engine.simulator, scenario)
-    assert engine.confirm(*builder.candidates, 1).reproduced_count == 1
+    assert engine.confirm(*builder.hits.candidates, 1).reproduced_count == 1
 
 
 def test_runs_of_other_or_modified_builds_show_nothing(diverging, clean_simulator):
     engine, scenario = diverging
     with observe_task(clean_simulator) as builder:
         assert engine.simulator.run(scenario).divergences
-    assert (builder.candidates, builder.sink.reports) == ([], [])
+    assert (builder.hits.candidates, builder.sink.reports) == ([], [])
 
     runtime = ProbedRuntime(clean_simulator.builds["c"], Probes.STORES)
     runtime.tables.store_switches[:] = 1
@@ -132,7 +132,7 @@ def test_runs_of_other_or_modified_builds_show_nothing(diverging, clean_simulato
         result = run_with_shadows(clean_simulator.copy_with_runtimes({"c": runtime}), PLAIN)
         assert result.failures or result.deviations
         assert not builder.sink._checks
-    assert (builder.candidates, builder.sink.reports) == ([], [])
+    assert (builder.hits.candidates, builder.sink.reports) == ([], [])
 
 
 def test_many_divergences_of_experiments_give_few_scenarios_and_no_candidate(diverging):
@@ -140,7 +140,7 @@ def test_many_divergences_of_experiments_give_few_scenarios_and_no_candidate(div
     with observe_task(engine.simulator, has_stored_hit=True) as builder:
         for seed in range(50):
             assert engine.simulator.run(structs.replace(scenario, seed=seed)).divergences
-    assert (len(builder.incidental_scenarios), builder.candidates) == (1, [])
+    assert (len(builder.incidental_scenarios), builder.hits.candidates) == (1, [])
 
 
 def test_task_cannot_hide_runs_in_a_nested_task(clean_simulator):

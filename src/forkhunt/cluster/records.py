@@ -156,7 +156,7 @@ class OccurrenceRejected(BaseRecord):
 
 
 class OccurrenceSaved(BaseRecord):
-    """Makes `occurrence` a saved finding. `generation` is 0 unless its writer knew an earlier one."""
+    """Saves a form of a finding. `generation` is 0 unless its writer knew the finding from other builds."""
 
     occurrence: Occurrence
     confirmed_by: tuple[str, ...]
@@ -182,8 +182,8 @@ class HitsKept(BaseRecord):
     hit_count: int
 
 
-class TriggerLearned(BaseRecord):
-    """Another trigger of a cause that is already saved on `build_set`."""
+class CauseAdded(BaseRecord, tag="TriggerLearned"):
+    """The cause of a form that is not shown, because its finding has a better one on `build_set`."""
 
     build_set: str
     cause: Cause
@@ -257,7 +257,7 @@ LogRecord = (
     | OccurrenceRejected
     | OccurrenceSaved
     | DuplicateKept
-    | TriggerLearned
+    | CauseAdded
     | CandidateUnreproduced
     | ReportAdded
     | DecisionMade

@@ -82,7 +82,8 @@ class ScenarioTask(BaseTask, tag="submitted", kw_only=True):
 class AnalyzeTask(BaseTask, tag="analyze", kw_only=True):
     """A stored candidate. `split` identifies which clients disagreed with which.
 
-    With `rerun_of`, the scenario is one that the build set of that id already keeps.
+    With `rerun_of`, the scenario is one that the build set of that id already keeps. With `is_sample`, it
+    is a duplicate that was already counted, and `split` is its class.
     """
 
     candidate: Position
@@ -90,6 +91,7 @@ class AnalyzeTask(BaseTask, tag="analyze", kw_only=True):
     finder: str
     cpu_seconds_before: float
     rerun_of: str | None = None
+    is_sample: bool = False
 
 
 class ConfirmTask(BaseTask, tag="confirm", kw_only=True):

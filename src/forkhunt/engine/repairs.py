@@ -1,18 +1,14 @@
 """Builds in which the known causes are switched off, so that a search can go on past them."""
 
 from collections.abc import Iterable, Mapping
-from typing import Final
-
-import numpy as np
+from contextlib import ExitStack
 
 from forkhunt.model.finding import Cause
 from forkhunt.runtimes.interface import Runtime
-from forkhunt.runtimes.wasm.probes import ProbedRuntime, Probes
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.triage import tuning
 from forkhunt.triage.causes.inspector import get_inspector
-
-_SWITCHES: Final = Probes.COMPARISONS | Probes.STORES | Probes.CALLS
+from forkhunt.triage.causes.matching import Matcher
+from forkhunt.triage.causes.replays import BuildReplayer
 
 
 class Repairer:
@@ -20,34 +16,21 @@ class Repairer:
 
     def __init__(self, simulator: Simulator) -> None:
         self._simulator = simulator
-        self._runtimes: dict[str, ProbedRuntime] = {}
+        self._replayers: dict[str, BuildReplayer] = {}
+        self._switches = ExitStack()
 
     def repair_builds(self, known_causes: Iterable[Cause]) -> Mapping[str, Runtime] | None:
-        """Return runtimes with the exact interventions of `known_causes`, or None if there are none.
+        """Return runtimes with the exact repairs of `known_causes`, or None if there are none.
 
         The next call changes them.
         """
-        switches: dict[str, list[int]] = {}
-        inspector = get_inspector(self._simulator)
-        for cause in known_causes:
-            if inspector and (evidence := inspector.get_evidence(cause)):
-                for best in evidence.interventions[:1]:
-                    if best.is_exact and best.client == evidence.client:
-                        switches.setdefault(best.client, []).extend(best.switches)
-        repaired = {client: self._set_switches(client, indexes) for client, indexes in switches.items()}
+        self._switches.close()
+        if (inspector := get_inspector(self._simulator)) is None:
+            return None
+        repaired = {}
+        for repair in Matcher(inspector, known_causes).list_exact_repairs():
+            client = repair.client
+            replayer = self._replayers.setdefault(client, BuildReplayer(client, inspector.runtimes[client]))
+            self._switches.enter_context(replayer.set_switches(repair.switches))
+            repaired[client] = replayer.probed
         return self._simulator.runtimes | repaired if repaired else None
-
-    def _set_switches(self, client: str, indexes: list[int]) -> Runtime:
-        if client not in self._runtimes:
-            build = self._simulator.builds[client]
-            self._runtimes[client] = ProbedRuntime(build, _SWITCHES, fuel_limit=tuning.MAX_STEP_FUEL)
-        tables = self._runtimes[client].tables
-        # Switches are numbered through these tables.
-        arrays = tables.comparison_switches, tables.store_switches, tables.call_switches
-        values = np.zeros(sum(array.size for array in arrays), np.uint8)
-        values[indexes] = 1
-        for array, part in zip(
-            arrays, np.split(values, np.cumsum([each.size for each in arrays[:-1]])), strict=True
-        ):
-            array[:] = part.reshape(array.shape)
-        return self._runtimes[client]

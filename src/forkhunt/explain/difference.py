@@ -11,7 +11,7 @@ from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.simulator.trace import AbiRecord, TraceStep
-from forkhunt.triage.attribution import find_causal_deviation, truncate_scenario
+from forkhunt.triage.attribution.behaviors import find_causal_deviation, truncate_scenario
 
 
 class Comparison(NamedTuple):

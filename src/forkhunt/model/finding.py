@@ -5,7 +5,7 @@ from typing import Literal
 from msgspec import field, structs
 
 from forkhunt.model.behavior import Behavior
-from forkhunt.model.evidence import CauseLocation, Evidence
+from forkhunt.model.evidence import BrokenRule, CauseLocation, Evidence
 from forkhunt.model.identity import decode_behavior, decode_trigger
 from forkhunt.model.scenario import Record
 from forkhunt.model.triggers import Trigger
@@ -43,6 +43,9 @@ class Cause(Record):
     nodes decided differently, and `clients` held `stake_share` of the stake; otherwise they executed one
     decision differently. One signature can have several causes, each with the `evidence` of one analysis.
     `locations` has the best first. `summary` is only for display, and is empty until the engine adds it.
+
+    A finding shows its form with the highest `isolation` from other bugs. The analyzed hit, which `hit_key`
+    identifies, remained in `hit_classes` although this cause was known.
     """
 
     signature: str
@@ -54,6 +57,10 @@ class Cause(Record):
     evidence: Evidence | None = None
     locations: tuple[CauseLocation, ...] = ()
     stake_share: float | None = None
+    broken_rule: BrokenRule | None = None
+    isolation: tuple[int, ...] = ()
+    hit_classes: tuple[str, ...] = ()
+    hit_key: str = ""
     # Only stored causes have this, and nothing reads it.
     hit_rate: float = 0.0
     # How version 1 stored `behavior` and `trigger`. Both are None after construction.
@@ -72,12 +79,6 @@ class Cause(Record):
     def is_exact(self) -> bool:
         """Whether an intervention removes the fault and changes next to nothing else."""
         return self.evidence is not None and self.evidence.is_exact
-
-    @property
-    def has_own_repair(self) -> bool:
-        """Whether such an intervention is in the suspect itself."""
-        interventions = self.evidence.interventions if self.evidence else ()
-        return any(each.is_exact and each.client in self.clients for each in interventions)
 
 
 class Report(Record):

@@ -50,22 +50,6 @@ def create_trigger(features: PayloadFeatures) -> Trigger:
     return Trigger(tuple(sorted(features.header)), tuple(sorted(tuple(sorted(each)) for each in largest)))
 
 
-def match_trigger(trigger: Trigger, features: PayloadFeatures) -> list[int] | None:
-    """Return the fewest rules whose removal takes `trigger` away, or None if it is absent.
-
-    The list is empty for a trigger that involves no rule.
-    """
-    if not features.header.issuperset(trigger.header):
-        return None
-    fewest: list[int] = []
-    for needed in map(frozenset, trigger.rules):
-        indexes = [index for index, present in features.by_rule.items() if needed <= present]
-        if not indexes:
-            return None
-        fewest = indexes if not fewest or len(indexes) < len(fewest) else fewest
-    return fewest
-
-
 def remove_rules(scenario: Scenario, indexes: Sequence[int]) -> Scenario:
     """Return `scenario` without the rules at `indexes`."""
     removed = set(indexes)

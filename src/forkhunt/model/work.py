@@ -105,6 +105,7 @@ class DuplicateHits(Record):
 
     An experiment tied each of `tied_scenarios` to the cause. The evidence for `ambiguous_scenarios` could
     also fit another cause, so they must never be dropped. Together they are all `hit_count` hits.
+    `hit_class` is `signature` for tied hits, and is empty if `sample` needs no analysis.
     """
 
     signature: str
@@ -112,6 +113,7 @@ class DuplicateHits(Record):
     sample: Reproduction
     tied_scenarios: tuple[bytes, ...] = ()
     ambiguous_scenarios: tuple[bytes, ...] = ()
+    hit_class: str = ""
 
 
 class ExploreResult(Record):
@@ -133,15 +135,15 @@ class Analysis(Record):
     - `cause` alone: a duplicate of that known cause.
     - `report` alone: the candidate did not reproduce.
 
-    `candidates` are other divergences that the analysis uncovered. With `has_new_trigger`, `cause`
-    has evidence or a trigger that no known cause has.
+    `candidates` are other divergences that the analysis uncovered. `original` is the candidate with its
+    recorded inputs, if it had none.
     """
 
     cause: Cause | None = None
     minimized: Reproduction | None = None
     report: Report | None = None
     candidates: tuple[Reproduction, ...] = ()
-    has_new_trigger: bool = False
+    original: Reproduction | None = None
 
 
 class Confirmation(Record):

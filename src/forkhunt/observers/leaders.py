@@ -1,8 +1,12 @@
 """Observes which node opens each round."""
 
+from typing import Final
+
 from forkhunt.model import abi
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.run import Run
+
+_MAX_ROUND: Final = (1 << 31) - 1
 
 
 def observe_leaders(run: Run, result: RunResult) -> RunResult:
@@ -13,6 +17,7 @@ def observe_leaders(run: Run, result: RunResult) -> RunResult:
         records = run.memory.get_records()
         records = records[records["type"] == run.protocol.message_types[run.protocol.round_steps[0]]]
         for kind, node, height, round_number in records[["kind", "node", "height", "round_number"]].tolist():
-            if kind == abi.SEND and node < len(identities):
+            # A node can relay a forged proposal for a round that no scenario can name.
+            if kind == abi.SEND and node < len(identities) and 0 <= round_number <= _MAX_ROUND:
                 leaders.setdefault(height, {}).setdefault(round_number, identities[node])
     return result._replace(leaders=leaders)

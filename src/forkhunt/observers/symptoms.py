@@ -39,6 +39,11 @@ def list_symptoms(protocol: Protocol, divergence: Divergence) -> list[Symptom]:
     return sorted(symptoms, key=lambda each: (not each.is_fork, len(each.side.clients), len(each.side.nodes)))
 
 
+def is_fork(protocol: Protocol, divergence: Divergence) -> bool:
+    """Test whether two sides of `divergence` decided differently."""
+    return list_symptoms(protocol, divergence)[0].is_fork
+
+
 def are_related(left: Behavior, right: Behavior) -> bool:
     """Test whether two differences share their actual or their expected label."""
     return left.label == right.label or left.expected_label == right.expected_label != ""

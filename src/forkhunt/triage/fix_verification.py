@@ -127,7 +127,7 @@ class FixVerifier:
             chain(enumerate(parents), generate_neighbors(simulator, parents, seed))
         ):
             if position >= len(cases) and (
-                builder.candidates or reasons or builder.compute_cost() >= cost_limit
+                builder.hits.candidates or reasons or builder.compute_cost() >= cost_limit
             ):
                 break
             result, hit_causes = self._run_variant(builder, scenario, None if index is None else cases[index])
@@ -141,14 +141,14 @@ class FixVerifier:
                 reasons += _list_halts(simulator, scenario, result)
 
         builder.add_incidental_hits()
-        if builder.duplicate_hits:
+        if builder.hits.duplicates:
             return FixCheck(builder, [FixReason("same_cause")], self.bind_cause(cause)[0])
         # A change to another build can hide a fork, but it cannot fix it. A difference in execution is
         # exempt: it ends only if the outputs agree, whichever side changed.
         if cause and cause.is_fork and cause.clients and all(map(self._is_unchanged, cause.clients)):
             reasons.append(FixReason("unchanged_suspect", cause.clients))
-        if builder.candidates:
-            reasons.append(FixReason("other_cause", height=builder.candidates[0].height))
+        if builder.hits.candidates:
+            reasons.append(FixReason("other_cause", height=builder.hits.candidates[0].height))
         if all(case.list_missed_nodes(result) for case, result in runs):
             reasons.append(FixReason("missed_nodes"))
         evidence = None
@@ -172,8 +172,8 @@ class FixVerifier:
         reasons: list[FixReason | ObservedReport] = [
             observed for observed in builder.sink.reports if observed.report.is_blocking
         ]
-        if builder.candidates:
-            reasons.append(FixReason("divergence", height=builder.candidates[0].height))
+        if builder.hits.candidates:
+            reasons.append(FixReason("divergence", height=builder.hits.candidates[0].height))
         if builder.counts["rejected_scenario_count"]:
             reasons.append(FixReason("rejected"))
         elif not report.is_blocking:

@@ -59,7 +59,9 @@ def rerun_scenarios(builder: UnitResultBuilder, request: RerunRequest) -> None:
     neighbors = generate_neighbors(simulator, list(parents), request.seed)
     # One divergence settles the verdict, and every further hit would have to run on all other builds.
     while (
-        parents and builder.compute_cost() < cost_limit and not (builder.candidates or builder.duplicate_hits)
+        parents
+        and builder.compute_cost() < cost_limit
+        and not (builder.hits.candidates or builder.hits.duplicates)
     ):
         _, variant = next(neighbors)
         builder.add_rerun(variant, simulator.run(variant), has_shadows=request.has_shadows)

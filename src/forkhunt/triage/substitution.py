@@ -4,9 +4,7 @@ from collections.abc import Collection
 
 from msgspec import structs
 
-from forkhunt.model.finding import Cause
 from forkhunt.model.scenario import Crash, Scenario
-from forkhunt.model.triggers import describe_scenario, match_trigger, remove_rules
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
 
@@ -63,12 +61,3 @@ def is_faulty_client(simulator: Simulator, scenario: Scenario, client: str) -> b
     return has_exact_shadows(simulator) or _is_forking_alone(
         simulator, scenario, client, tuning.SUBSTITUTION_SEED_COUNT
     )
-
-
-def is_explained(simulator: Simulator, scenario: Scenario, cause: Cause) -> bool:
-    """Test whether the fork in `scenario` needs the trigger of `cause`, and no other client forks alone."""
-    indexes = match_trigger(cause.trigger, describe_scenario(simulator.protocol, scenario))
-    if indexes is None or (indexes and simulator.run(remove_rules(scenario, indexes)).divergences):
-        return False
-    others = (name for name in simulator.client_names if name not in cause.clients)
-    return not any(_is_forking_alone(simulator, scenario, name, 1) for name in others)

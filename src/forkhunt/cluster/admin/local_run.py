@@ -59,7 +59,7 @@ def run_campaign(
                 watcher = _Watcher(local, client, exporter, spec.get_id(), builds)
                 local.call_when_available(partial(client.start_campaign, spec, builds))
                 status = watcher.wait_until_settled(report_progress)
-                findings = watcher.export_findings()
+                findings = watcher.export_findings(is_final=True)
                 reports = watcher.export_reports()
         finally:
             local.stop_nodes()
@@ -110,9 +110,10 @@ class _Watcher:
         directory = re.escape(str(self._local.cluster.directory.absolute()))
         return re.sub(rf"{directory}\S*/([0-9a-f]{{64}})", lambda match: paths[match[1]], message)
 
-    def export_findings(self) -> list[api.Finding]:
+    def export_findings(self, *, is_final: bool = False) -> list[api.Finding]:
+        """`is_final` writes every bundle again, since a finding can have got a better form."""
         findings = self._local.call_when_available(lambda: list(self._client.list_findings(self._campaign)))
-        self._export_bundles(findings)
+        self._export_bundles(findings, overwrites=is_final)
         return findings
 
     def export_reports(self) -> list[api.ReportSummary]:
@@ -120,12 +121,14 @@ class _Watcher:
         self._export_bundles(reports)
         return reports
 
-    def _export_bundles(self, items: list[api.Finding] | list[api.ReportSummary]) -> None:
+    def _export_bundles(
+        self, items: list[api.Finding] | list[api.ReportSummary], *, overwrites: bool = False
+    ) -> None:
         directory = self._local.cluster.directory / "bundles"
         disk.create_directory(directory)
         for item in items:
             path = self.bundles[item.id] = directory / f"{item.id}{BUNDLE_SUFFIX}"
-            if not path.exists():
+            if overwrites or not path.exists():
                 self._local.call_when_available(partial(self._exporter.export_bundle, item.id, path))
 
 

@@ -9,7 +9,7 @@ from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.state import BuildState, CoordinatorState, PendingOccurrence, Recheck
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import ConfirmTask, RecheckTask
-from forkhunt.model.finding import Reproduction
+from forkhunt.model.finding import Cause, Reproduction
 
 
 def count_confirmations(forms: Iterable[Reproduction]) -> int:
@@ -23,10 +23,15 @@ def _get_confirmation_ids(occurrence: records.Occurrence) -> list[str]:
     return [f"confirm-{index}-{occurrence.id}" for index in range(occurrence.confirmation_count)]
 
 
+def is_better_form(builds: BuildState, finding: str, cause: Cause) -> bool:
+    """Test whether `finding` would show the form of `cause`, once that has passed its replays."""
+    return finding not in builds.causes or cause.isolation > builds.causes[finding].isolation
+
+
 def add_occurrence(state: CoordinatorState, occurrence: records.Occurrence) -> None:
-    """Add `occurrence` with its confirmation tasks, unless its finding is saved on its builds."""
+    """Add `occurrence` with its confirmation tasks, unless its finding has as good a form."""
     builds = state.builds[occurrence.build_set]
-    if occurrence.id in state.added_ids or occurrence.finding in builds.saved:
+    if occurrence.id in state.added_ids or not is_better_form(builds, occurrence.finding, occurrence.cause):
         return
     state.added_ids.add(occurrence.id)
     builds.pending_occurrences[occurrence.id] = PendingOccurrence(occurrence)
@@ -55,16 +60,21 @@ def save_occurrence(state: CoordinatorState, record: records.OccurrenceSaved) ->
     occurrence, finding = record.occurrence, record.occurrence.finding
     builds = state.builds[occurrence.build_set]
     builds.saved.add(finding)
-    builds.causes.setdefault(finding, occurrence.cause)
+    if is_better_form(builds, finding, occurrence.cause):
+        builds.causes[finding] = occurrence.cause
     for other in list(builds.pending_occurrences.values()):
-        if other.occurrence.finding == finding:
+        if other.occurrence.finding == finding and not is_better_form(
+            builds, finding, other.occurrence.cause
+        ):
             remove_occurrence(builds, other.occurrence.id)
     if finding not in state.findings:
         bisect.insort(state.finding_ids, finding)
-    state.findings[finding] = min(
-        record,
-        state.findings.get(finding, record),
-        key=lambda saved: (saved.generation, saved.occurrence.id, saved.occurrence.original),
+    forms = sorted(
+        (record, state.findings.get(finding, record)),
+        key=lambda saved: (saved.occurrence.id, saved.occurrence.original),
+    )
+    state.findings[finding] = max(
+        forms, key=lambda saved: (-saved.generation, saved.occurrence.cause.isolation)
     )
     keep_reproductions(state, finding, builds.id, [occurrence.minimized, occurrence.original])
 

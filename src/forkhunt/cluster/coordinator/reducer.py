@@ -69,7 +69,7 @@ def apply_record(state: CoordinatorState, position: Position, record: records.Lo
             findings.remove_occurrence(state.builds[record.build_set], record.occurrence)
         case records.OccurrenceSaved():
             findings.save_occurrence(state, record)
-        case records.TriggerLearned(cause=cause):
+        case records.CauseAdded(cause=cause):
             _extend_feed(state, record.build_set, stream, KnownCause(cause.signature, cause))
         case records.DuplicateKept(build_set=str(build_set)):
             findings.keep_reproductions(state, record.finding, build_set, [record.reproduction])

@@ -10,8 +10,9 @@ from forkhunt.cluster import records
 from forkhunt.cluster.api import compute_id
 from forkhunt.cluster.coordinator import grouping, reruns, tuning
 from forkhunt.cluster.coordinator.coverage import find_new_coverage
-from forkhunt.cluster.coordinator.findings import count_confirmations
+from forkhunt.cluster.coordinator.findings import count_confirmations, is_better_form
 from forkhunt.cluster.coordinator.log import ReplicatedLog
+from forkhunt.cluster.coordinator.sampling import HitSampler
 from forkhunt.cluster.coordinator.state import CampaignState, CoordinatorState
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import (
@@ -37,7 +38,6 @@ from forkhunt.cluster.tasks import (
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.serving import TokenBucket
 from forkhunt.model.finding import Cause, Report, Reproduction
-from forkhunt.model.grouping import assign_signature
 from forkhunt.model.work import (
     Analysis,
     AuditSample,
@@ -60,6 +60,7 @@ class ResultRecorder:
         self._log = log
         self._state = state
         self._audit_bucket = TokenBucket(tuning.AUDITS_PER_SECOND, tuning.AUDIT_BURST)
+        self._sampler = HitSampler()
 
     async def record_submission(self, submission: Submission, unreported_cpu_seconds: float) -> None:
         """Return once everything in `submission` is saved."""
@@ -71,16 +72,15 @@ class ResultRecorder:
         candidate = None
         if isinstance(task, AnalyzeTask) and isinstance(submission.outcome, Analyzed):
             candidate = await self._log.read_payload(task.candidate, Reproduction)
-        writer = _SubmissionWriter(self._log, self._state, submission, self._audit_bucket)
+        writer = _SubmissionWriter(self._log, self._state, submission, self._audit_bucket, self._sampler)
         writer.append_records(candidate, unreported_cpu_seconds)
         await self._log.save_records()
         if isinstance(task, ConfirmTask) and save_confirmed_occurrences(self._log, self._state):
             await self._log.save_records()
-        if isinstance(task, ConfirmTask | AnalyzeTask):
-            merges = grouping.list_new_merges(self._state, self._state.builds[task.build_set])
-            for merge in merges:
-                self._log.append_record(records.DecisionMade(merge))
-            if merges:
+            decisions = list(grouping.list_new_decisions(self._state, self._state.builds[task.build_set]))
+            for decision in decisions:
+                self._log.append_record(records.DecisionMade(decision))
+            if decisions:
                 await self._log.save_records()
 
 
@@ -90,7 +90,8 @@ def save_confirmed_occurrences(log: ReplicatedLog, state: CoordinatorState) -> b
         pending for builds in state.builds.values() for pending in builds.find_confirmed_occurrences()
     ]
     for pending in confirmed:
-        generation = int(pending.occurrence.finding in state.findings)
+        shown = state.findings.get(pending.occurrence.finding)
+        generation = int(shown is not None and shown.occurrence.build_set != pending.occurrence.build_set)
         workers = tuple(sorted(pending.confirmed_by.values()))
         log.append_record(records.OccurrenceSaved(pending.occurrence, workers, generation))
         _logger.info("finding confirmed", extra={"finding": pending.occurrence.finding})
@@ -106,12 +107,18 @@ class _SubmissionWriter:
     """Appends the completion last. A stream is saved in order, so it implies all that the task found."""
 
     def __init__(
-        self, log: ReplicatedLog, state: CoordinatorState, submission: Submission, audit_bucket: TokenBucket
+        self,
+        log: ReplicatedLog,
+        state: CoordinatorState,
+        submission: Submission,
+        audit_bucket: TokenBucket,
+        sampler: HitSampler,
     ):
         self._log = log
         self._state = state
         self._submission = submission
         self._audit_bucket = audit_bucket
+        self._sampler = sampler
         self._builds = state.builds[submission.task.build_set]
         self._is_repeated = reruns.find_task(state, self._builds, submission.task.id) is None
         # Set if the task's divergences come from scenarios that this other build set already keeps.
@@ -154,6 +161,7 @@ class _SubmissionWriter:
                 if reproduction := recheck.reproduction:
                     position = self._log.append_payload(reproduction)
                     cause = recheck.cause or task.cause
+                    self._count_hits(cause.signature, 1)
                     self._add_occurrence(cause, reproduction, position, reproduction, submission.worker)
                     self._keep_hits([reproduction.scenario])
                 self._add_reports(recheck.reports)
@@ -171,7 +179,12 @@ class _SubmissionWriter:
         self._keep_hits(() if self._is_derived_from_rerun() else observations.hit_scenarios)
         candidates = (*candidates, *observations.candidates)
         cpu_seconds = sum(builds.cpu_seconds.values()) + submission.cpu_seconds + unreported_cpu_seconds
-        candidate_ids = tuple(self._add_candidate(item, cpu_seconds) for item in candidates)
+        candidate_ids = tuple(
+            self._add_candidate(item, cpu_seconds, submission.worker) for item in candidates
+        )
+        if isinstance(submission.task, ExploreTask):
+            for hit_class, sample, finder in self._sampler.take_samples(builds):
+                self._add_candidate(sample, cpu_seconds, finder, hit_class)
         if isinstance(submission.outcome, Explored):
             details["dropped_hit_count"] = submission.outcome.dropped_hit_count
             details["stage_cpu_seconds"] = submission.outcome.stage_cpu_seconds
@@ -197,6 +210,8 @@ class _SubmissionWriter:
     def _add_duplicates(self, duplicates: Sequence[DuplicateHits]) -> None:
         for duplicate in duplicates:
             finding = self._count_hits(duplicate.signature, duplicate.hit_count)
+            if duplicate.hit_class and not self._is_repeated:
+                self._sampler.offer_sample(self._builds, duplicate, self._submission.worker)
             if self._can_keep_duplicate(finding):
                 position = self._log.append_payload(duplicate.sample)
                 self._log.append_record(records.DuplicateKept(finding, position, self._builds.id))
@@ -232,13 +247,16 @@ class _SubmissionWriter:
                 records.CandidateUnreproduced(self._builds.id, task.id, message[:MAX_MESSAGE_LENGTH])
             )
             return
-        # Another worker can have analyzed the same bug meanwhile.
-        known_causes = grouping.list_causes(self._state, self._builds)
-        cause = assign_signature(analysis.cause, known_causes) if analysis.minimized else analysis.cause
-        if analysis.has_new_trigger and self._count_hits(cause.signature, 0) in self._builds.saved:
-            self._log.append_record(records.TriggerLearned(self._builds.id, cause))
         if analysis.minimized:
-            self._add_occurrence(cause, candidate, task.candidate, analysis.minimized, task.finder)
+            cause = grouping.assign_signature(self._state, self._builds, analysis.cause)
+            # A sample was already counted as a duplicate.
+            finding = self._count_hits(cause.signature, not task.is_sample)
+            if is_better_form(self._builds, finding, cause):
+                original = analysis.original or candidate
+                position = task.candidate if original == candidate else self._log.append_payload(original)
+                self._add_occurrence(cause, original, position, analysis.minimized, task.finder)
+            else:
+                self._log.append_record(records.CauseAdded(self._builds.id, cause))
             if task.rerun_of is None and analysis.minimized.scenario != candidate.scenario:
                 self._keep_hits([analysis.minimized.scenario])
         else:
@@ -250,9 +268,9 @@ class _SubmissionWriter:
     def _add_occurrence(
         self, cause: Cause, original: Reproduction, position: Position, minimized: Reproduction, finder: str
     ) -> None:
-        finding = self._count_hits(cause.signature, 1)
+        finding = grouping.compute_finding_id(self._builds, cause.signature)
         occurrence_id = compute_id("occurrence", self._submission.task.id, cause, original, minimized)
-        if finding in self._builds.saved or occurrence_id in self._state.added_ids:
+        if not is_better_form(self._builds, finding, cause) or occurrence_id in self._state.added_ids:
             return
         occurrence = records.Occurrence(
             id=occurrence_id,
@@ -272,20 +290,27 @@ class _SubmissionWriter:
     def _add_confirmations(self, task: ConfirmTask, confirmations: tuple[Confirmation, ...]) -> None:
         self._add_reports(item.report for item in confirmations if item.report)
         expected = Confirmation(task.replay_count, task.replay_count)
-        if confirmations != (expected,) * len(task.forms) and task.finding not in self._builds.saved:
+        if (
+            confirmations != (expected,) * len(task.forms)
+            and task.occurrence in self._builds.pending_occurrences
+        ):
             self._log.append_record(records.OccurrenceRejected(self._builds.id, task.occurrence))
 
-    def _add_candidate(self, candidate: Reproduction, cpu_seconds_before: float) -> str:
+    def _add_candidate(
+        self, candidate: Reproduction, cpu_seconds_before: float, finder: str, hit_class: str = ""
+    ) -> str:
+        """Add the analysis of `candidate`. With a `hit_class`, it is a sample of that class of duplicates."""
         task_id = compute_id("candidate", self._builds.id, candidate)
         if task_id not in self._state.added_ids:
             task = AnalyzeTask(
                 id=task_id,
                 build_set=self._builds.id,
                 candidate=self._log.append_payload(candidate),
-                split=compute_id("split", sorted(sorted(names) for names in candidate.clients)),
-                finder=self._submission.worker,
+                split=hit_class or compute_id("split", sorted(sorted(names) for names in candidate.clients)),
+                finder=finder,
                 cpu_seconds_before=cpu_seconds_before,
                 rerun_of=self._rerun_of,
+                is_sample=bool(hit_class),
             )
             self._log.append_record(records.TaskAdded(task))
         return task_id

@@ -70,6 +70,15 @@ MAX_CORPUS_SIZE: Final = 256 << 20
 AUDITS_PER_SECOND: Final = 1.0
 AUDIT_BURST: Final = 100
 
+# A class of duplicates is sampled until this many analyses in a row find no new cause. Further ones need
+# analysis and confirmation to be below their share of the CPU.
+MIN_SAMPLES_PER_CLASS: Final = 3
+ANALYSIS_SHARE: Final = 0.1
+# An analysis counts this often if interventions had already explained its hit.
+EXPLAINED_SAMPLE_WEIGHT: Final = 12
+MAX_SAMPLES_PER_UNIT: Final = 2
+MAX_WAITING_SAMPLES: Final = 16
+
 # A finding is saved after this many replays of each of its forms, which fresh processes divide.
 REPLAY_COUNT: Final = 100
 # This many of the processes avoid the finder's machine. Further ones may use its cores too.

@@ -1,28 +1,37 @@
 """Finds the steps at which one build acts as no other does on the tapes of a divergence."""
 
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
 
 from forkhunt.model import abi
-from forkhunt.model.evidence import DifferenceKind
-from forkhunt.model.scenario import Scenario
+from forkhunt.model.evidence import DifferenceKind, Intervention
 from forkhunt.observers.tapes.recording import Tape
-from forkhunt.observers.tapes.replay import FAILED, FINALIZED, HEIGHT, OBSERVED, PUBLISHED, WRITTEN, Digests
+from forkhunt.observers.tapes.replay import (
+    COMPLETE,
+    FAILED,
+    FILE_COLUMNS,
+    FILE_ORDER,
+    FINALIZED,
+    HEIGHT,
+    OBSERVED,
+    PUBLISHED,
+    Digests,
+)
 from forkhunt.simulator.oracle import Divergence
 from forkhunt.triage import tuning
 from forkhunt.triage.causes.replays import BuildReplayer, Switches
 
-_KINDS: Final[dict[int, DifferenceKind]] = {FINALIZED: "execution", OBSERVED: "consensus", WRITTEN: "storage"}
+_KINDS: Final[dict[int, DifferenceKind]] = {FINALIZED: "execution", OBSERVED: "consensus"}
 
 
 class Difference(NamedTuple):
     """At `step` of `tape`, the digest of `client` in `column` is that of none of the `references`.
 
-    It is the first such step from `start` on. `digests` is by client name, and those of `client` are from a
-    replay with `switches`. With `is_decisive`, the node publishes something that no reference ever does.
+    It is the first such step from `start` on. `digests` is by client name, from replays with `interventions`.
+    With `is_decisive`, the node publishes something that no reference ever does.
     """
 
     tape: Tape
@@ -32,13 +41,13 @@ class Difference(NamedTuple):
     digests: Mapping[str, Digests]
     start: int
     step: int = 0
-    switches: Switches = ()
+    interventions: tuple[Intervention, ...] = ()
     is_decisive: bool = True
 
     @property
     def kind(self) -> DifferenceKind:
         is_start = self.tape.is_restart and self.tape.read_inputs(self.step)[0][0] == abi.START
-        return "recovery" if self.column == OBSERVED and is_start else _KINDS[self.column]
+        return "recovery" if self.column == OBSERVED and is_start else _KINDS.get(self.column, "storage")
 
     @property
     def margin(self) -> int:
@@ -48,27 +57,53 @@ class Difference(NamedTuple):
     def get_digest(self, client: str) -> int:
         return int(self.digests[client][self.step, self.column])
 
+    def get_switches(self, client: str) -> Switches:
+        """Return the switches that were set for the digests of `client`."""
+        return sum((item.switches for item in self.interventions if item.client == client), ())
+
+    def get_class(self) -> tuple[object, ...]:
+        """Return what differs, without the node, height or values."""
+        return self.client, self.kind, self.column
+
     def find_step(self, column: int) -> int | None:
         """Return the first step from `start` on whose digest in `column` differs."""
-        own = self.digests[self.client][self.start :, column]
-        differs = [own != self.digests[name][self.start :, column] for name in self.references]
+        actual = self.digests[self.client][self.start :, column]
+        differs = [actual != self.digests[name][self.start :, column] for name in self.references]
         steps = np.flatnonzero(np.all(differs, axis=0) if differs else False)
         return self.start + int(steps[0]) if len(steps) else None
 
-    def locate(self) -> "Difference | None":
+    def locate_step(self) -> "Difference | None":
         """Return this with its `step`, or None if the builds agree."""
         step = self.find_step(self.column)
         return None if step is None else self._replace(step=step)
 
-    def apply_switches(self, replayer: BuildReplayer, switches: Switches) -> "Difference | None":
-        """Return the difference that remains with `switches` set in the suspect."""
-        digests = {**self.digests, self.client: replayer.replay_tape(self.tape, switches)}
-        return self._replace(digests=digests, switches=switches).locate()
+    def apply_interventions(
+        self, replayers: Mapping[str, BuildReplayer], interventions: Sequence[Intervention]
+    ) -> "Difference | None":
+        """Return the difference that remains with `interventions`. One in state or timers alone is none."""
+        changed = self._replace(interventions=(*self.interventions, *interventions))
+        names = {item.client for item in interventions} & {self.client, *self.references}
+        digests = {
+            name: replayers[name].replay_tape(self.tape, changed.get_switches(name)) for name in sorted(names)
+        }
+        changed = changed._replace(digests={**self.digests, **digests})
+        return (
+            None
+            if self.column == OBSERVED and changed.find_step(PUBLISHED) is None
+            else changed.locate_step()
+        )
 
-    def list_readings(self, *, doubts_majority: bool = False) -> list["Difference"]:
-        """Return this, and in a tie also the same disagreement with each reference as the suspect."""
-        names = self.references if self.margin == 1 or doubts_majority else ()
-        return [self, *(self._replace(client=name, references=(self.client,), switches=()) for name in names)]
+    def attribute_to(self, client: str) -> "Difference":
+        """Return the same disagreement with `client` as the suspect."""
+        return self if client == self.client else self._replace(client=client, references=(self.client,))
+
+    def list_attributions(self) -> list["Difference"]:
+        """Return this, and for a tie in execution also the same with each reference as the suspect.
+
+        A build can cause a fork only on its own nodes.
+        """
+        names = self.references if self.margin == 1 and self.kind == "execution" else ()
+        return [self, *map(self.attribute_to, names)]
 
 
 def _is_synchronized(own: Digests, other: Digests, step: int) -> bool:
@@ -107,7 +142,7 @@ class _TapeComparison:
             return None
         difference = self._compare(client, FINALIZED, step, self._end)
         references = (name for name in difference.references if self._digests[name][step, FINALIZED] > 0)
-        return difference._replace(references=tuple(references)).locate()
+        return difference._replace(references=tuple(references)).locate_step()
 
     def find_consensus(self, reference: str | None = None) -> Difference | None:
         """Return the earliest difference at the height, if a message or a decision differs too.
@@ -121,16 +156,16 @@ class _TapeComparison:
             return None
         own = set(difference.digests[difference.client][difference.start :, PUBLISHED].tolist())
         expected = (self._digests[name][:, PUBLISHED].tolist() for name in difference.references)
-        return difference._replace(is_decisive=bool(own.difference([0], *expected))).locate()
+        return difference._replace(is_decisive=bool(own.difference([0], *expected))).locate_step()
 
-    def find_write(self) -> Difference | None:
-        """Return the first difference in file operations alone."""
-        whole = self._compare(self._tape.client, WRITTEN, 0, self._end)
-        while found := whole.locate():
-            candidate = self._compare(whole.client, WRITTEN, found.step, found.step + 1)
-            if candidate.find_step(PUBLISHED) is None and (located := candidate.locate()):
-                return located
-            whole = whole._replace(start=found.step + 1)
+    def find_write(self, column: int) -> Difference | None:
+        """Return the first difference in `column`, which is of files, at a step with equal messages."""
+        whole = self._compare(self._tape.client, column, 0, self._end)
+        while first := whole.locate_step():
+            candidate = self._compare(whole.client, column, first.step, self._end)
+            if candidate.find_step(PUBLISHED) != first.step and candidate.find_step(column) == first.step:
+                return candidate._replace(step=first.step)
+            whole = whole._replace(start=first.step + 1)
         return None
 
 
@@ -180,7 +215,10 @@ def find_first_difference(
     for tape in tapes:
         digests = {name: replayer.replay_tape(tape) for name, replayer in replayers.items()}
         references = tuple(name for name in digests if name != tape.client)
-        if whole := Difference(tape, tape.client, references, OBSERVED, digests, 0).locate():
+        if whole := (
+            Difference(tape, tape.client, references, OBSERVED, digests, 0).locate_step()
+            or Difference(tape, tape.client, references, COMPLETE, digests, 0).locate_step()
+        ):
             prefixes = {name: each[: whole.step + 1] for name, each in digests.items()}
             differences.append(whole._replace(tape=tape.truncate(whole.step + 1), digests=prefixes))
     return next(iter(_select_sample(differences)), None)
@@ -203,36 +241,42 @@ def _select_sample(differences: Iterable[Difference | None]) -> list[Difference]
     return sample
 
 
-def list_differences(
+def iterate_differences(
     replayers: Mapping[str, BuildReplayer],
-    scenario: Scenario,
     tapes: Sequence[Tape],
     divergence: Divergence,
-    *,
-    is_fork: bool,
-) -> list[Difference]:
-    """Return what can have caused `divergence`, the best supported first."""
-    height = divergence.height
-    if not is_fork and (found := _select_sample(_list_execution_differences(replayers, tapes, divergence))):
-        return found
-    honest = [tape for tape in tapes if not is_fork or tape.node not in scenario.byzantine]
-    comparisons = [_TapeComparison(replayers, tape, height) for tape in honest]
-    found = _select_sample(each.find_consensus() for each in comparisons) if is_fork else []
-    if found and found[0].is_decisive:
-        return found
+    fork_suspects: Collection[int] | None,
+) -> Iterator[list[Difference]]:
+    """Yield lists of what can have caused `divergence`, the likeliest first. A list can be empty.
+
+    `fork_suspects` are the nodes that can be at fault in a fork, or None for a difference in execution.
+    """
+    is_fork = fork_suspects is not None
+    if not is_fork:
+        yield _select_sample(_list_execution_differences(replayers, tapes, divergence))
+    tapes = [tape for tape in tapes if fork_suspects is None or tape.node in fork_suspects]
     # A restarted node's tape holds its files, so a wrong write shows only on the tape before the crash.
     last_tapes = {tape.node: tape for tape in tapes if tape.is_restart}
-    crashed = (
-        each
-        for each, tape in zip(comparisons, honest, strict=True)
-        if tape is not last_tapes.get(tape.node, tape)
-    )
-    writes = _select_sample(each.find_write() for each in crashed)
+    tapes = [tape for tape in tapes if is_fork or tape.node in last_tapes] or tapes
+    comparisons = [_TapeComparison(replayers, tape, divergence.height) for tape in tapes]
+    outputs = _select_sample(comparison.find_consensus() for comparison in comparisons) if is_fork else []
+    is_decisive = bool(outputs) and outputs[0].is_decisive
+    if is_decisive:
+        yield outputs
+    pairs = zip(comparisons, tapes, strict=True)
+    crashed = [comparison for comparison, tape in pairs if tape is not last_tapes.get(tape.node, tape)]
+    writes: list[Difference] = []
+    for column in (*FILE_COLUMNS, FILE_ORDER):
+        # Other contents can come with other operations.
+        covered = {(item.tape.node, item.step) for item in writes if column == FILE_ORDER}
+        sample = _select_sample(comparison.find_write(column) for comparison in crashed)
+        writes += [item for item in sample if (item.tape.node, item.step) not in covered]
     # Files also differ between builds whose states already do, which leaves no majority.
-    # Without a difference in execution, though, only its files can explain a restarted node's value.
-    writes = [each for each in writes if each.margin == len(replayers) - 1] or ([] if is_fork else writes)
-    if writes or found:
-        return writes or found
-    # Two bugs can make two builds wrong in the same way.
-    pairs = (each.find_consensus(name) for each in comparisons for name in replayers if is_fork)
-    return _select_sample(pairs) or list(filter(None, [find_first_difference(replayers, honest, None)]))
+    yield [item for item in writes if item.margin == len(replayers) - 1]
+    if not is_decisive:
+        yield outputs
+    yield [item for item in writes if item.margin < len(replayers) - 1]
+    if is_fork:
+        # Two bugs can make two builds wrong in the same way.
+        yield _select_sample(item.find_consensus(name) for item in comparisons for name in replayers)
+    yield _select_sample([find_first_difference(replayers, tapes, None)])

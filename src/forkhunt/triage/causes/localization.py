@@ -21,7 +21,6 @@ from forkhunt.triage.causes.replays import BuildReplayer
 
 # Weights, which were chosen on labelled hits (journal/signatures.md). An exact intervention weighs 1.
 _BROKEN_COUNT_SCALE: Final = 8
-_LOCAL_WEIGHT: Final = 0.05
 _CALLER_WEIGHT: Final = 0.7
 _FEATURE_WEIGHT: Final = 0.3
 _INFLUENCE_WEIGHT: Final = 0.02
@@ -57,8 +56,7 @@ def _score_frames(replayer: BuildReplayer, switches: Sequence[int], weight: floa
 
 
 def _weigh_intervention(intervention: Intervention) -> float:
-    weight = 1 / (1 + intervention.broken_count / _BROKEN_COUNT_SCALE)
-    return max(weight, _LOCAL_WEIGHT) / 2 if intervention.is_local else weight
+    return 1 / (1 + intervention.broken_count / _BROKEN_COUNT_SCALE)
 
 
 def _measure_name_similarity(left: str, right: str) -> float:
@@ -121,11 +119,7 @@ def _get_confidence(
     ]
     if any(each.is_exact for each in inside):
         return "high"
-    return (
-        "medium"
-        if any(not each.is_local and each.broken_count <= tuning.MAX_BROKEN_COUNT for each in inside)
-        else "low"
-    )
+    return "medium" if any(each.broken_count <= tuning.MAX_BROKEN_COUNT for each in inside) else "low"
 
 
 def rank_locations(
@@ -138,7 +132,7 @@ def rank_locations(
     """Return the suspect's likeliest functions. If a reference has the best intervention, it comes third."""
     suspect, interventions, step = difference.client, search.interventions, difference.step
     before, during = replayers[suspect].count_executions(
-        difference.tape, [step, step + 1], difference.switches
+        difference.tape, [step, step + 1], difference.get_switches(suspect)
     )
     executed, influential = np.flatnonzero(before | during), set(search.influential)
 

@@ -9,11 +9,13 @@ from collections.abc import Iterable
 from msgspec import structs
 
 from forkhunt.model.behavior import Behavior, Deviation
+from forkhunt.model.evidence import BrokenRule
 from forkhunt.model.finding import Cause
-from forkhunt.model.identity import compute_signature
+from forkhunt.model.identity import compute_signature, hash_keys
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.triggers import Trigger, create_trigger, describe_scenario
+from forkhunt.model.violation import Violation
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.observers.symptoms import Symptom, find_symptom, list_symptoms
 from forkhunt.simulator.oracle import Divergence, Side
@@ -140,12 +142,35 @@ def derive_plain_fork_cause(simulator: Simulator, scenario: Scenario) -> Cause:
     return create_cause(simulator.protocol, scenario, clients, behavior, is_fork=True)
 
 
-def derive_outside_cause(simulator: Simulator, minimal: Hit) -> Cause:
+def list_fork_violations(simulator: Simulator, hit: Hit) -> list[Violation]:
+    """Return the violations at the height of `hit`, in time order, if it is a fork."""
+    violations = [item for item in hit.result.violations if item.height == hit.divergence.height]
+    return violations if violations and list_symptoms(simulator.protocol, hit.divergence)[0].is_fork else []
+
+
+def find_broken_rule(simulator: Simulator, hit: Hit, client: str) -> BrokenRule | None:
+    """Return the first rule that `client` breaks in the fork `hit`."""
+    violations = (item for item in list_fork_violations(simulator, hit) if item.client == client)
+    return next((BrokenRule(item.rule, item.variant, item.context) for item in violations), None)
+
+
+def derive_outside_cause(simulator: Simulator, minimal: Hit, suspect: str | None) -> Cause:
     """Return the cause of `minimal` without evidence from inside the builds.
 
     A trigger describes the input, and one bug has many. So it is kept only where there is no behavior.
     """
     scenario, _, divergence = minimal
+    if violations := list_fork_violations(simulator, minimal):
+        first = min(violations, key=lambda violation: violation.client != suspect)
+        keys = {(violation.client, violation.rule) for violation in violations}
+        return Cause(
+            hash_keys(first.client, first.rule, first.context),
+            "",
+            (first.client,),
+            is_fork=True,
+            broken_rule=BrokenRule(first.rule, first.variant, first.context),
+            isolation=(-len(set(scenario.clients)), -len(keys), -len(scenario.rules)),
+        )
     is_fork = list_symptoms(simulator.protocol, divergence)[0].is_fork
     if not is_fork:
         symptom, names = _attribute_execution(simulator, scenario, divergence)

@@ -1,0 +1,70 @@
+"""Chooses duplicates for a full analysis, because a rare bug can look like a known one (docs/triage.md)."""
+
+import bisect
+import math
+from collections import defaultdict
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.state import BuildState
+from forkhunt.cluster.tasks import AnalyzeTask, ConfirmTask, get_kind
+from forkhunt.model.finding import Reproduction
+from forkhunt.model.work import DuplicateHits
+
+
+class Sample(NamedTuple):
+    """A hit of `hit_class`, which the worker `finder` saw."""
+
+    hit_class: str
+    reproduction: Reproduction
+    finder: str
+
+
+@dataclass
+class _ClassPool:
+    """The cheapest waiting samples of one class, of `offered_count` in all."""
+
+    is_ambiguous: bool
+    offered_count: int = 0
+    samples: list[Sample] = field(default_factory=list)
+
+
+class HitSampler:
+    """Holds the waiting samples in memory only: their scenarios are also stored as hits."""
+
+    def __init__(self) -> None:
+        self._pools: defaultdict[str, dict[str, _ClassPool]] = defaultdict(dict)
+
+    def offer_sample(self, builds: BuildState, duplicate: DuplicateHits, finder: str) -> None:
+        """Let the sample of `duplicate` wait for an analysis."""
+        new_pool = _ClassPool(is_ambiguous=duplicate.hit_class != duplicate.signature)
+        pool = self._pools[builds.id].setdefault(duplicate.hit_class, new_pool)
+        pool.offered_count += 1
+        sample = Sample(duplicate.hit_class, duplicate.sample, finder)
+        bisect.insort(pool.samples, sample, key=_estimate_cost)
+        del pool.samples[tuning.MAX_WAITING_SAMPLES :]
+
+    def take_samples(self, builds: BuildState) -> list[Sample]:
+        """Remove and return the samples to analyze now, first of the classes that most recently paid."""
+        seconds = builds.cpu_seconds
+        triage_seconds = sum(seconds.get(get_kind(kind), 0) for kind in (AnalyzeTask, ConfirmTask))
+        is_within_share = triage_seconds < tuning.ANALYSIS_SHARE * sum(seconds.values())
+        tasks = builds.get_tasks(AnalyzeTask).values()
+        running = {task.split for task in tasks if isinstance(task, AnalyzeTask)}
+        ready = []
+        for hit_class, pool in self._pools[builds.id].items():
+            if pool.samples and hit_class not in running:
+                weight = 1 if pool.is_ambiguous else tuning.EXPLAINED_SAMPLE_WEIGHT
+                count = weight * (1 + builds.consecutive_duplicate_counts.get(hit_class, 0))
+                # A long campaign must not analyze a frequent class in proportion to its hits.
+                growth = 1 + math.sqrt(pool.offered_count) * is_within_share
+                if count <= tuning.MIN_SAMPLES_PER_CLASS * growth:
+                    ready.append((count, _estimate_cost(pool.samples[0]), hit_class))
+        chosen = sorted(ready)[: tuning.MAX_SAMPLES_PER_UNIT]
+        return [self._pools[builds.id][hit_class].samples.pop(0) for *_, hit_class in chosen]
+
+
+def _estimate_cost(sample: Sample) -> int:
+    """A minimization takes about one run for each atom."""
+    return sample.reproduction.event_count * (1 + sample.reproduction.atom_count)
