@@ -15,37 +15,38 @@ from collections import defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import get_args
 
 from msgspec import structs
 from seeded_bugs import BUILDS_DIRECTORY, build_bugs, load_simulator, select_bugs
 
 from forkhunt.builder.build import build_clients
 from forkhunt.engine.local import LocalEngine
-from forkhunt.fuzzer import tuning
-from forkhunt.model.work import ExploreRequest, ExploreResult, SearchOptions
+from forkhunt.model.work import (
+    ExploreRequest,
+    ExploreResult,
+    FeedbackSources,
+    SearchOptions,
+    StageWeights,
+    Strategy,
+)
 
 UNIT_EVENT_COUNT = 3_000_000
 Times = dict[str, dict[str, list[float]]]
 
 
-# Variants of `guided` without one mechanism: the tuning constants that they set.
-ABLATIONS = {
-    "no-dictionary": {"USES_DICTIONARY": False},
-    "no-operands": {"OPERAND_WEIGHT": 0},
-    "no-depth": {"DEEP_PROBE_PROBABILITY": 0, "DEEP_MUTANT_SHARE": 0},
-    "no-checkpoints": {"CONTINUATION_PROBABILITY": 0},
-    "no-scripts": {"USES_SCRIPTS": False},
-    "no-small": {"SMALL_WEIGHT": 0},
-}
-
-
 def select_variant(variant: str) -> SearchOptions:
-    """Return the options of a strategy, or apply to this process the ablations that `+` joins."""
-    if not variant.startswith("no-"):
+    """Return the options of a strategy, or of changes that `+` joins: `no-NAME` or `STAGE=WEIGHT`."""
+    if variant in get_args(Strategy):
         return SearchOptions(variant)
-    for name in variant.split("+"):
-        vars(tuning).update(ABLATIONS[name])
-    return SearchOptions()
+    stages, feedback = {}, {}
+    for change in variant.split("+"):
+        name, _, weight = change.removeprefix("no-").partition("=")
+        if name in FeedbackSources.__struct_fields__:
+            feedback[name] = False
+        else:
+            stages[name] = int(weight or 0)
+    return SearchOptions(stages=StageWeights(**stages), feedback=FeedbackSources(**feedback))
 
 
 def iterate_units(engine: LocalEngine, options: SearchOptions, seed: int) -> Iterator[ExploreResult]:
@@ -70,12 +71,10 @@ def iterate_units(engine: LocalEngine, options: SearchOptions, seed: int) -> Ite
 
 def run_trial(trial: tuple[str, str, int, float]) -> tuple[str, str, float]:
     name, strategy, seed, cap = trial
-    constants = dict(vars(tuning))
     units = iterate_units(LocalEngine(load_simulator(name)), select_variant(strategy), seed)
     started = time.process_time()
     while not next(units).candidates and time.process_time() - started < cap:
         pass
-    vars(tuning).update(constants)
     return name, strategy, min(time.process_time() - started, cap)
 
 

@@ -21,9 +21,7 @@ from random import Random
 
 from forkhunt.files.loading import load_campaign
 from forkhunt.files.plugins import load_protocol
-from forkhunt.fuzzer.corpus import Corpus
 from forkhunt.fuzzer.generator import Generator
-from forkhunt.fuzzer.search import Search
 from forkhunt.model.scenario import SCENARIO_VERSION, Crash, Match, Partition, Pause, Reorder, Scenario, Skew
 from forkhunt.model.work import SearchOptions
 from forkhunt.runtimes.native import stub
@@ -103,8 +101,8 @@ def check_pairs(path: Path, count: int, job_count: int) -> bool:
 
 def run_search(path: Path, count: int) -> Iterator[RunResult]:
     simulator = load_simulator(path)
-    search = Search(simulator, 0, SearchOptions(), Corpus(simulator))
-    return (search.run_scenario(search.choose_scenario()) for _ in range(count))
+    generator = Generator(Random(0), simulator.protocol, simulator.client_names, SearchOptions())
+    return (simulator.run(generator.generate_scenario(generator.choose_node_count())) for _ in range(count))
 
 
 def read_cpu_seconds() -> float:

@@ -68,7 +68,7 @@ def _load_shared_runtime(build: Build) -> Runtime:
 def load_simulator(label: str) -> Simulator:
     builds = load_campaign(get_campaign_path(label))[1]
     runtimes = {name: _load_shared_runtime(build) for name, build in builds.items()}
-    return Simulator(load_protocol("nerova"), runtimes)
+    return Simulator(load_protocol("nerova"), runtimes, builds)
 
 
 def list_sufficient_bugs(scenario: Scenario, height: int, bugs: Sequence[Bug]) -> list[str]:

@@ -1,4 +1,4 @@
-"""Deep scenarios reach deep states, and the search keeps and continues those."""
+"""Deep scenarios reach deep states."""
 
 import statistics
 from collections import Counter
@@ -9,16 +9,11 @@ from msgspec import structs
 
 from forkhunt.files.plugins import load_protocol
 from forkhunt.fuzzer import tuning
-from forkhunt.fuzzer.corpus import LEVEL_BIT_COUNT, Corpus, Pool
 from forkhunt.fuzzer.deep_faults import DeepFaultGenerator
 from forkhunt.fuzzer.deep_generator import (
-    generate_continuations,
     generate_deep_scenario,
-    mutate_deep_scenario,
 )
-from forkhunt.fuzzer.deep_search import DeepSearch
 from forkhunt.fuzzer.generator import Generator
-from forkhunt.fuzzer.search import Search
 from forkhunt.model.groups import get_honest_nodes
 from forkhunt.model.scenario import SCENARIO_VERSION, Crash, Scenario
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
@@ -41,24 +36,17 @@ def create_generator(protocol_name="nerova"):
 
 
 @pytest.mark.parametrize("protocol_name", ["nerova", "raft"])
-def test_deep_scenarios_and_their_mutants_keep_the_invariants(protocol_name):
+def test_deep_scenarios_keep_the_invariants(protocol_name):
     generator = create_generator(protocol_name)
     protocol = generator.protocol
     for index in range(80):
-        parent = generate_deep_scenario(generator, (4, 5, 7, 16)[index % 4], 40)
-        scenarios = [parent]
-        if not parent.byzantine:
-            scenarios += (
-                mutate_deep_scenario(generator, parent, 40),
-                generate_continuations(generator, parent)[0],
-            )
-        for scenario in scenarios:
-            assert decode_scenario(encode_scenario(scenario), protocol) == scenario
-            validate_encoding(scenario, protocol)
-            assert {scenario.clients[node] for node in get_honest_nodes(scenario)} == set(NAMES)
-            weights = protocol.get_initial_weights(scenario)
-            faulty_weight = sum(weights[node] for node in get_faulty_nodes(scenario))
-            assert faulty_weight <= protocol.get_fault_limit(sum(weights))
+        scenario = generate_deep_scenario(generator, (4, 5, 7, 16)[index % 4], 40)
+        assert decode_scenario(encode_scenario(scenario), protocol) == scenario
+        validate_encoding(scenario, protocol)
+        assert {scenario.clients[node] for node in get_honest_nodes(scenario)} == set(NAMES)
+        weights = protocol.get_initial_weights(scenario)
+        faulty_weight = sum(weights[node] for node in get_faulty_nodes(scenario))
+        assert faulty_weight <= protocol.get_fault_limit(sum(weights))
 
 
 def test_histories_fill_the_state_and_mostly_succeed():
@@ -123,55 +111,6 @@ def test_episodes_reach_late_rounds_many_restarts_and_long_lags(clean_simulator)
         scenario.rules[0].nodes == (0, 1, 2)
         and scenario.rules[0].duration_ms > 30 * tuning.FAULTLESS_HEIGHT_MS
     )
-
-
-def test_continuations_share_a_checkpoint_and_equal_whole_runs(clean_simulator):
-    parent = structs.replace(PLAIN, heights=200)
-    scenarios = generate_continuations(create_generator(), parent)
-    first_event = clean_simulator.executed_event_count
-    results = [clean_simulator.resume(scenario, [parent.heights]) for scenario in scenarios]
-    saved_count = sum(each.event_count for each in results) - (
-        clean_simulator.executed_event_count - first_event
-    )
-    assert saved_count > 0.99 * (len(scenarios) - 1) * clean_simulator.run(parent).event_count
-    assert results == [clean_simulator.run(scenario) for scenario in scenarios]
-
-
-def test_high_water_marks_keep_only_deeper_runs_across_units(clean_simulator, monkeypatch):
-    monkeypatch.setattr(tuning, "DEEP_PROBE_PROBABILITY", 1.0)
-    entries, is_kept = [], []
-    for heights in (10, 10, 200, 20):
-        corpus = Corpus(clean_simulator, entries)
-        corpus.is_started = True
-        search = DeepSearch(clean_simulator, 1, OPTIONS, corpus, (), Pool.DEEP_STATES)
-        search.run_scenario(structs.replace(PLAIN, heights=heights))
-        entries += corpus.new_entries
-        is_kept.append(bool(corpus.new_entries))
-    assert is_kept == [True, False, True, False]
-    options = structs.replace(OPTIONS, node_counts=(6,))
-    search = DeepSearch(clean_simulator, 1, options, Corpus(clean_simulator, entries), (), Pool.DEEP_STATES)
-    mutants = [each for each in (search.choose_scenario() for _ in range(30)) if each.seed == PLAIN.seed]
-    assert max(mutant.heights for mutant in mutants) > 200
-    assert not any(map(search.is_unique, mutants))
-
-
-def test_only_holders_of_a_high_water_mark_are_deep_parents(clean_simulator):
-    corpus, random = Corpus(clean_simulator), Random(1)
-    for seed, marks in enumerate(([(1, 1), (2, 5)], [(1, 2)], [(1, 3), (3, 1)])):
-        features = Pool.DEEP_STATES.tag_features(
-            counter << LEVEL_BIT_COUNT | level for counter, level in marks
-        )
-        corpus.add_scenario(structs.replace(PLAIN, seed=seed), features)
-    assert {corpus.choose_record_holder(random, Pool.DEEP_STATES).seed for _ in range(40)} == {0, 2}
-
-
-def test_parents_with_late_features_are_preferred_and_mutants_keep_their_timing(clean_simulator):
-    corpus = Corpus(clean_simulator)
-    for seed in range(10):
-        corpus.add_scenario(structs.replace(PLAIN, heights=3, seed=seed), [seed])
-    search = Search(clean_simulator, 1, structs.replace(OPTIONS, node_counts=(6,), heights=3), corpus)
-    seeds = [each.seed for each in (search.choose_scenario() for _ in range(600)) if each.seed < 10]
-    assert sum(seed >= 5 for seed in seeds) > 3 * sum(seed < 5 for seed in seeds) > 0
 
 
 def test_small_clusters_are_counted_apart(clean_builds, load_engine):

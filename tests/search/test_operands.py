@@ -5,19 +5,17 @@ from random import Random
 
 import pytest
 from msgspec import structs
+from search_units import create_unit
 
 from forkhunt.builder.build import build_clients
 from forkhunt.engine.local import create_engine
 from forkhunt.files.plugins import load_protocol
-from forkhunt.fuzzer.corpus import Corpus
 from forkhunt.fuzzer.header import create_cluster
 from forkhunt.fuzzer.operands import OperandStage, find_root
-from forkhunt.fuzzer.run_counter import RunCounter
-from forkhunt.fuzzer.search import Search
 from forkhunt.model.scenario import Submit
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.model.scenario_encoding import validate_encoding
-from forkhunt.model.work import ExploreRequest, SearchOptions
+from forkhunt.model.work import CorpusEntry, ExploreRequest, SearchOptions
 
 PATCHES = Path(__file__).parent / "patches"
 
@@ -46,10 +44,9 @@ def test_dictionary_supplies_a_constant_only_to_a_guided_search(tmp_path):
     simulator = create_patched_engine(tmp_path, "amount-constant").simulator
 
     def count_amounts(strategy):
-        corpus = Corpus(simulator)
-        corpus.is_started = True
-        search = Search(simulator, 1, SearchOptions(strategy, (4,), (1,)), corpus)
-        rules = (rule for _ in range(400) for rule in search.choose_scenario().rules)
+        unit = create_unit(simulator, SearchOptions(strategy, (4,), (1,)), [CorpusEntry(b"", ())])
+        generator = unit.create_generator("large", unit.request.options)
+        rules = (rule for _ in range(400) for rule in generator.generate_scenario(4).rules)
         steps = (step for rule in rules if isinstance(rule, Submit) for step in rule.transaction.steps)
         return sum(step.amount == 4099 for step in steps)
 
@@ -59,8 +56,8 @@ def test_dictionary_supplies_a_constant_only_to_a_guided_search(tmp_path):
 
 def test_solver_reaches_a_range_through_a_sum_and_its_hit_replays(tmp_path):
     engine = create_patched_engine(tmp_path, "balance-range")
-    counter = RunCounter(engine.simulator)
-    stage = OperandStage(counter, Corpus(engine.simulator), 1)
+    unit = create_unit(engine.simulator, corpus=[CorpusEntry(b"", ())])
+    counter, stage = unit.counter, OperandStage(unit)
     while not counter.new_hits and counter.counts["small_scenario_count"] < 3000:
         stage.run_iteration()
     [hit] = counter.new_hits

@@ -12,10 +12,9 @@ import pytest
 from forkhunt.engine.local import LocalEngine
 from forkhunt.files.plugins import load_protocol
 from forkhunt.fuzzer.baselines import BASELINES
-from forkhunt.fuzzer.escalation import BurstTarget, generate_burst
+from forkhunt.fuzzer.escalation import BurstTarget, Suspicion, generate_burst
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.mutators import Mutator
-from forkhunt.model.behavior import Behavior
 from forkhunt.model.groups import get_honest_nodes
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
@@ -28,7 +27,8 @@ UNIT_SCRIPT = """
 import sys, msgspec
 from pathlib import Path
 from forkhunt.files.loading import load_campaign
-from forkhunt.model.work import ExploreRequest, SearchOptions
+from forkhunt.model.work import SearchOptions
+from forkhunt.model.work import ExploreRequest
 from forkhunt.engine.local import create_engine
 engine = create_engine("nerova", load_campaign(Path(sys.argv[1]) / "campaign.toml")[1])
 options = SearchOptions(node_counts=(7,), node_count_weights=(1,), heights=5)
@@ -47,9 +47,8 @@ def generate_scenarios(protocol_name: str, options: SearchOptions) -> Iterator[S
         yield (scenario := generator.generate_scenario(node_count))
         if index % 10 == 0:
             height = generator.random.randint(1, options.heights)
-            yield from generate_burst(
-                generator, mutator, BurstTarget(scenario, height, NAMES[0], Behavior("fork"))
-            )
+            target = BurstTarget(Suspicion(NAMES[0], ()), encode_scenario(scenario), height)
+            yield from generate_burst(generator, target)
         for _ in range(3):
             yield (scenario := mutator.mutate(scenario))
 
@@ -99,17 +98,15 @@ def test_feedback_finds_a_masked_bug_more_often_and_its_hits_replay(
     bug: str,
     seed_count: int,
     factor: int,
-    monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    # The other stages would leave about 20 scenarios in a unit, too few for a burst.
-    monkeypatch.setattr("forkhunt.engine.local.create_assisting_stages", lambda *_: {})
-    monkeypatch.setattr("forkhunt.engine.local.create_script_stages", lambda *_: None)
     engine = load_engine(build_clients([bug]))
     hit_counts: Counter[str] = Counter()
     for strategy in ("guided", "unguided"):
-        options = SearchOptions(strategy, (16,), (1,))
+        options, corpus = SearchOptions(strategy, (16,), (1,)), ()
         for seed in range(seed_count):
-            for candidate in engine.explore(ExploreRequest(seed, 1_500_000, None, 1000, options)).candidates:
+            result = engine.explore(ExploreRequest(seed, 1_500_000, None, 1000, options, corpus))
+            corpus += result.corpus
+            for candidate in result.candidates:
                 hit_counts[strategy] += 1
                 assert engine.confirm(candidate, 1).reproduced_count == 1
     assert hit_counts["guided"] > factor * hit_counts["unguided"]

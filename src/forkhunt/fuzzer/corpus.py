@@ -1,23 +1,23 @@
-"""One work unit's view of the corpus: the features seen, and the scenarios that can be parents."""
+"""One work unit's view of the corpus: the features seen, the parent scenarios, and the stages' records."""
 
-import zlib
+import hashlib
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from enum import IntEnum
 from functools import lru_cache
 from random import Random
-from typing import Final
+from typing import Any, Final, TypeVar
 
-import numpy as np
+import msgspec
 
-from forkhunt.model.scenario import Scenario
+from forkhunt.model.scenario import Record, Scenario
 from forkhunt.model.scenario_codec import decode_clients, decode_scenario, encode_scenario
 from forkhunt.model.work import CorpusEntry
 from forkhunt.simulator.simulator import Simulator
 
+RecordT = TypeVar("RecordT", bound=Record)
+
 FEATURE_BIT_COUNT: Final = 56
-# The low bits of a high-water mark, which hold its level.
-LEVEL_BIT_COUNT: Final = 6
 
 
 class Pool(IntEnum):
@@ -28,10 +28,7 @@ class Pool(IntEnum):
 
     CLUSTERS = 0
     SMALL_CLUSTERS = 1
-    DEEP_STATES = 2
     OPERANDS = 3
-    # The bursts that deep scenarios started. Its entries are no parents.
-    BURSTS = 4
 
     def tag_features(self, features: Iterable[int]) -> list[int]:
         """Return `features`, of at most `FEATURE_BIT_COUNT` bits, as features of this pool."""
@@ -39,23 +36,28 @@ class Pool(IntEnum):
         return [tag | feature for feature in features]
 
 
-# Their scenarios are long and repetitive.
-_COMPRESSED_POOLS: Final = (Pool.DEEP_STATES, Pool.BURSTS)
+class _StoredRecord(Record):
+    """The content of `CorpusEntry.lead`. `scope` is a hash of the record's type and scope."""
+
+    scope: bytes
+    record: msgspec.Raw = msgspec.field(name="lead")
 
 
-def _get_pool(entry: CorpusEntry) -> int:
-    return entry.features[0] >> FEATURE_BIT_COUNT if entry.features else Pool.CLUSTERS
+def _hash_value(value: object) -> bytes:
+    return hashlib.sha256(repr(value).encode()).digest()[:8]
 
 
-def _unpack_scenario(pool: int, data: bytes) -> bytes:
-    return zlib.decompress(data) if pool in _COMPRESSED_POOLS else data
-
-
-# Consecutive work units share nearly all of their corpus.
+# Consecutive work units share nearly all of their corpus, so entries are decoded once.
 @lru_cache(maxsize=1 << 15)
-def _read_clients(pool: int, data: bytes) -> tuple[frozenset[str], int]:
-    clients = decode_clients(_unpack_scenario(pool, data))
+def _read_clients(data: bytes) -> tuple[frozenset[str], int]:
+    clients = decode_clients(data)
     return frozenset(clients), len(clients)
+
+
+@lru_cache(maxsize=1 << 16)
+def _decode_record(data: bytes, record_type: Any, scope: bytes) -> Any:
+    stored = msgspec.msgpack.decode(data, type=_StoredRecord)
+    return msgspec.msgpack.decode(stored.record, type=record_type) if stored.scope == scope else None
 
 
 class Corpus:
@@ -65,58 +67,51 @@ class Corpus:
         self._protocol = simulator.protocol
         # Probes and the dictionary take seconds to prepare, which the first units of a campaign skip.
         self.is_started = bool(entries)
-        self.features: set[int] = set()
+        self.features: dict[int, set[int]] = {pool: set() for pool in Pool}
         self.new_entries: list[CorpusEntry] = []
         self._parents: defaultdict[tuple[int, int | None], list[bytes]] = defaultdict(list)
-        self._pool_features: defaultdict[int, list[int]] = defaultdict(list)
-        # By entry of a pool: where its features end in `_pool_features`.
-        self._feature_ends: defaultdict[int, list[int]] = defaultdict(list)
+        self._records = [entry.lead for entry in entries if entry.lead]
         names = frozenset(simulator.client_names)
-        for entry in (entry for entry in entries if entry.lead is None):
-            clients, node_count = _read_clients(pool := _get_pool(entry), entry.scenario)
-            # A corpus outlives its campaign, whose clients may have had other names.
-            if clients == names:
-                self._insert_entry(pool, node_count, entry)
+        for entry in entries:
+            if entry.scenario and entry.features[0] >> FEATURE_BIT_COUNT in self.features:
+                clients, node_count = _read_clients(entry.scenario)
+                # A corpus outlives its campaign, whose clients may have had other names.
+                if clients == names:
+                    self._insert_entry(node_count, entry)
 
-    def _insert_entry(self, pool: int, node_count: int, entry: CorpusEntry) -> None:
-        self.features.update(entry.features)
-        self._pool_features[pool] += entry.features
-        self._feature_ends[pool].append(len(self._pool_features[pool]))
+    def _insert_entry(self, node_count: int, entry: CorpusEntry) -> None:
+        pool = entry.features[0] >> FEATURE_BIT_COUNT
+        self.features[pool].update(entry.features)
         for key in (node_count, None):
             self._parents[pool, key].append(entry.scenario)
 
-    def list_features(self, pool: Pool) -> Sequence[int]:
-        """Return the features of `pool`."""
-        return self._pool_features[pool]
-
     def add_scenario(self, scenario: Scenario, features: Iterable[int]) -> bool:
         """Add `scenario` if some of `features`, which are of one pool, are new. Return whether they are."""
-        if new_features := tuple(feature for feature in features if feature not in self.features):
-            pool, data = new_features[0] >> FEATURE_BIT_COUNT, encode_scenario(scenario)
-            entry = CorpusEntry(zlib.compress(data, 1) if pool in _COMPRESSED_POOLS else data, new_features)
-            self.new_entries.append(entry)
-            self._insert_entry(pool, len(scenario.clients), entry)
+        new_features = tuple(
+            feature for feature in features if feature not in self.features[feature >> FEATURE_BIT_COUNT]
+        )
+        if new_features:
+            self.new_entries.append(CorpusEntry(encode_scenario(scenario), new_features))
+            self._insert_entry(len(scenario.clients), self.new_entries[-1])
         return bool(new_features)
 
     def choose_parent(self, random: Random, pool: Pool, node_count: int | None = None) -> Scenario | None:
         """Return a scenario of `pool`, if it has one. The later a feature was first seen, the rarer it is."""
         if not (parents := self._parents[pool, node_count]):
             return None
-        return self._decode_parent(pool, parents[max(random.randrange(len(parents)) for _ in range(3))])
+        return decode_scenario(parents[max(random.randrange(len(parents)) for _ in range(3))], self._protocol)
 
-    def choose_record_holder(self, random: Random, pool: Pool) -> Scenario | None:
-        """Return a scenario that holds a high-water mark of `pool` now."""
-        features = np.array(self._pool_features[pool], np.int64)
-        if not len(features):
-            return None
-        order = np.argsort(features, kind="stable")
-        counters = features[order] >> LEVEL_BIT_COUNT
-        records = order[np.append(counters[1:] != counters[:-1], True)]
-        holders = np.searchsorted(self._feature_ends[pool], records, side="right")
-        # Most records belong to the one longest run, so each holder counts once.
-        return self._decode_parent(
-            pool, self._parents[pool, None][random.choice(np.unique(holders).tolist())]
-        )
+    def list_records(self, record_type: type[RecordT], scope: object) -> list[RecordT]:
+        """Return the records of `record_type` that earlier units added with an equal `repr(scope)`.
 
-    def _decode_parent(self, pool: Pool, data: bytes) -> Scenario:
-        return decode_scenario(_unpack_scenario(pool, data), self._protocol)
+        A corpus outlives its builds and the record's format, so `scope` must identify what those depend on.
+        """
+        digest = _hash_value((record_type.__name__, scope))
+        return [record for data in self._records if (record := _decode_record(data, record_type, digest))]
+
+    def add_record(self, scope: object, key: object, record: Record) -> None:
+        """Pass `record` on to later units. The corpus drops it if it has one with an equal `repr(key)`."""
+        digest, encode = _hash_value((type(record).__name__, scope)), msgspec.msgpack.encode
+        feature = int.from_bytes(_hash_value((digest, key))) >> 1
+        stored = _StoredRecord(digest, msgspec.Raw(encode(record)))
+        self.new_entries.append(CorpusEntry(b"", (feature,), encode(stored)))

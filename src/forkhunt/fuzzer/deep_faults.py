@@ -19,14 +19,14 @@ _ROUND_LIMIT_MS: Final = 4000
 
 
 class DeepFaultGenerator:
-    """Draws episodes of rules for the heights of `scenario` from `first_height` on."""
+    """Draws episodes of rules for `scenario`."""
 
-    def __init__(self, random: Random, protocol: Protocol, scenario: Scenario, first_height: int = 1) -> None:
+    def __init__(self, random: Random, protocol: Protocol, scenario: Scenario) -> None:
         self._random, self._protocol, self._scenario = random, protocol, scenario
-        self._heights = range(first_height, scenario.heights + 1)
+        self._heights = range(1, scenario.heights + 1)
         self._weights = protocol.get_initial_weights(scenario)
         submits = [rule for rule in scenario.rules if isinstance(rule, model.Submit)]
-        self._busy_heights = [rule.at.height for rule in submits if (rule.at.height or 0) >= first_height]
+        self._busy_heights = [rule.at.height for rule in submits if rule.at.height]
         # The lightest node of each client. One that takes transactions would lose them.
         entry_nodes = {rule.node for rule in submits}
         order = shuffle_nodes(random, get_honest_nodes(scenario))

@@ -16,12 +16,10 @@ from forkhunt.fuzzer import tuning
 from forkhunt.fuzzer.corpus import Corpus, Pool
 from forkhunt.fuzzer.header import create_cluster
 from forkhunt.fuzzer.high_water import HighWaterMarks
-from forkhunt.fuzzer.run_counter import RunCounter
-from forkhunt.model.dictionary import DictionaryRandom
+from forkhunt.fuzzer.unit import SearchUnit
 from forkhunt.model.protocol import Variable
 from forkhunt.model.scenario import Network, Scenario
-from forkhunt.observers.constants import load_dictionary
-from forkhunt.observers.probing import ProbedSimulator, is_uneventful
+from forkhunt.observers.probing import ProbedSimulator, has_no_reports
 from forkhunt.runtimes.wasm.probes import OPERAND_HISTORY, Operator, ProbedRuntime, Probes, Relation
 from forkhunt.runtimes.work_clock import charge_work
 
@@ -90,13 +88,11 @@ class _BuildSolver:
 class OperandStage:
     """Its scenarios have one node of each build, and count as small clusters."""
 
-    is_small = True
-
-    def __init__(self, counter: RunCounter, corpus: Corpus, seed: int) -> None:
-        self._counter, self._corpus, self._protocol = counter, corpus, counter.simulator.protocol
-        self._random = DictionaryRandom(seed, load_dictionary(counter.simulator))
-        self._simulator = ProbedSimulator(counter.simulator, Probes.OPERANDS | Probes.COMPARISONS)
-        self._solvers = [_BuildSolver(corpus, runtime) for runtime in self._simulator.runtimes.values()]
+    def __init__(self, unit: SearchUnit) -> None:
+        self._counter, self._corpus, self._protocol = unit.counter, unit.corpus, unit.simulator.protocol
+        self._random = unit.create_random("operands")
+        self._simulator = ProbedSimulator(unit.simulator, Probes.OPERANDS | Probes.COMPARISONS)
+        self._solvers = [_BuildSolver(unit.corpus, runtime) for runtime in self._simulator.runtimes.values()]
         # Solutions that reached new code, whose next condition may depend on any variable.
         self._pending: list[Scenario] = []
         self._steps = self._explore_scenarios()
@@ -127,7 +123,7 @@ class OperandStage:
         """Return the operands of each build, or None if the run has something to report."""
         result = self._simulator.run(scenario)
         operands = None
-        if is_uneventful(result):
+        if has_no_reports(result):
             operands = [] if is_solution else [solver.read_operands() for solver in self._solvers]
             features = [feature for solver in self._solvers for feature in solver.collect_features(level)]
             if self._corpus.add_scenario(scenario, features) and is_solution:

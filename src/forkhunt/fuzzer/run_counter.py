@@ -4,6 +4,7 @@ from collections import Counter
 
 from msgspec import structs
 
+from forkhunt.fuzzer.cpu_meter import CpuMeter
 from forkhunt.model.finding import Cause
 from forkhunt.model.scenario import Scenario, get_action
 from forkhunt.model.work import Statistics
@@ -20,6 +21,7 @@ class RunCounter:
         # By field of `Statistics`.
         self.counts: Counter[str] = Counter()
         self.new_hits: list[Hit] = []
+        self.cpu_meter = CpuMeter()
         self._node_counts: Counter[int] = Counter()
         self._fired_counts: Counter[str] = Counter()
         self._compared_counts: Counter[str] = Counter()

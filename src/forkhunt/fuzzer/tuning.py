@@ -2,6 +2,33 @@
 
 from typing import Final
 
+from forkhunt.runtimes.work_clock import WORK_PER_SECOND
+
+# The campaign's own sizes must get half of the CPU time, which the work clock only approximates.
+MIN_LARGE_SHARE: Final = 0.54
+# A unit exceeds its budget for this many iterations, so that every stage runs and an audit is a small part.
+MIN_ITERATION_COUNT: Final = 30
+# These keep a campaign on slow or looping builds within two minutes of its duration.
+MAX_OVERRUN_WORK: Final = 15 * WORK_PER_SECOND
+MAX_RUN_WORK: Final = 10 * WORK_PER_SECOND
+
+# Low, because the features saturate early, and mutants then find no more bugs than new scenarios.
+MUTATION_PROBABILITY: Final = 0.1
+# Most mutants reach their parent's state, and the others try another timing of it.
+KEPT_TIMING_PROBABILITY: Final = 0.75
+# Shadows double the cost of a run, so only short runs of the smallest clusters get them.
+SHADOW_PROBABILITY: Final = 0.7
+
+# Enough scenarios to try most of a plug-in's schedules, for a fraction of a work unit.
+BURST_SIZE: Final = 32
+# One in this many keeps all rules, in case the wrong vote needs one that no new schedule has.
+FULL_RULES_INTERVAL: Final = 8
+# After N bursts, a unit runs another with the probability CERTAIN_BURST_COUNT / N.
+CERTAIN_BURST_COUNT: Final = 8
+FORK_BURST_COUNT: Final = 250
+# The scenarios that the corpus keeps for each suspicion.
+MAX_STORED_TARGET_COUNT: Final = 4
+
 # Some bugs need a long history. Long runs use the smallest clusters, where a height is cheapest.
 LONG_RUN_PROBABILITY: Final = 0.08
 LONG_RUN_FACTORS: Final = (2, 4, 4, 4, 8, 8, 16, 32)
@@ -76,21 +103,13 @@ TORN_LENGTH_PROBABILITY: Final = 0.5
 TORN_FILE_COUNT: Final = 4
 
 # Small clusters assist: a height of 5 nodes has a tenth of the messages of one of 16.
-SMALL_NODE_COUNTS: Final = (4, 5, 6, 7)
-SMALL_NODE_COUNT_WEIGHTS: Final = (3, 3, 1, 2)
-
-# The cost of each assisting stage, relative to the campaign's ordinary scenarios. Depth is cheapest in small
-# clusters, but the campaign's own sizes must keep half of the search, whatever other stages there are.
-DEEP_WEIGHT: Final = 0.5
-SMALL_WEIGHT: Final = 0.1
-OPERAND_WEIGHT: Final = 0.1
-SMALL_DEEP_WEIGHT: Final = 0.4
+SMALL_NODE_COUNT_WEIGHTS: Final = {4: 3, 5: 3, 6: 1, 7: 2}
 
 # Shadows triple the cost of a deep run.
 DEEP_SHADOW_PROBABILITY: Final = 0.12
 
-# A deep scenario's heights times the square of its node count: at most about a third of a second.
-MAX_DEEP_LINK_HEIGHTS: Final = 80_000
+# About a third of a second, with fast builds.
+MAX_DEEP_EVENT_COUNT: Final = 160_000
 MIN_DEEP_HEIGHTS: Final = 12
 
 # Most deep scenarios have content, and a few are only long, which no bug in a transaction can disturb.
@@ -119,22 +138,8 @@ MAX_NODE_ROUNDS: Final = 1100
 # Converts a lag in heights to a duration. With a slower protocol, the lag has fewer heights.
 FAULTLESS_HEIGHT_MS: Final = 220
 
-# Only benchmarks switch these off, to measure the gain of each (journal/search.md).
-USES_DICTIONARY: Final = True
-USES_SCRIPTS: Final = True
-
-# Probes add about a third to the cost of a deep run.
-DEEP_PROBE_PROBABILITY: Final = 0.3
-MAX_DEEP_PARENT_NODE_COUNT: Final = 10
-
 # A large deep scenario has the smallest of this many drawn sizes, since its cost grows with their square.
 DEEP_SIZE_DRAW_COUNT: Final = 4
-
-# Mutants go deeper, and new scenarios combine more features.
-DEEP_MUTANT_SHARE: Final = 0.3
-
-# A parent with this many rules takes about a second, and grows no further.
-MAX_DEEP_RULE_COUNT: Final = 4000
 
 # A parent has passed some conditions already, and a new scenario has other kinds of transactions.
 OPERAND_PARENT_PROBABILITY: Final = 0.4
@@ -149,9 +154,3 @@ OPERAND_STEPS: Final = (1, 1, 1, 1, 1000, 1 << 20)
 # For operands that were never equal, equal only in solutions, or equal in generated scenarios too. Equal
 # operands can matter again when other conditions hold.
 OPERAND_SOLUTION_PROBABILITIES: Final = (1.0, 0.5, 0.04)
-
-# The share of the parents whose end state is saved, and then continued in many short ways.
-CONTINUATION_PROBABILITY: Final = 0.3
-CONTINUATION_COUNT: Final = 8
-CONTINUATION_HEIGHTS: Final = 9
-MAX_CHECKPOINT_HEIGHT: Final = 600

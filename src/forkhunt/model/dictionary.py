@@ -15,7 +15,7 @@ _SIZE_PENALTY: Final = 0.6
 class DictionaryRandom(Random):
     """A random source with a dictionary. `constants` are sorted, and a repeated one is drawn more often."""
 
-    def __init__(self, seed: int, constants: Sequence[int] = ()) -> None:
+    def __init__(self, seed: int | str, constants: Sequence[int] = ()) -> None:
         super().__init__(seed)
         self.constants = constants
 

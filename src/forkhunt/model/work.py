@@ -3,9 +3,9 @@
 import operator
 import typing
 from collections.abc import Mapping, Sequence
-from typing import Final, Literal
+from typing import Annotated, Final, Literal
 
-from msgspec import structs
+from msgspec import Meta, structs
 
 from forkhunt.model.build import Build
 from forkhunt.model.coverage import Coverage
@@ -13,10 +13,34 @@ from forkhunt.model.finding import Cause, KnownReport, Report, Reproduction
 from forkhunt.model.scenario import Record
 
 Strategy = Literal["guided", "unguided", "random", "twins", "byzzfuzz"]
+Weight = Annotated[int, Meta(ge=0, le=1_000_000)]
 # The search around a finding that a fix must pass. About five core-seconds.
 RECHECK_EVENT_BUDGET: Final = 6_000_000
 # The share of a campaign's nodes whose coverage is measured. Probes slow a node by about 7%.
 COVERAGE_SHARE: Final = 0.25
+
+
+class StageWeights(Record):
+    """The stages that apply to a campaign divide its work in these proportions (journal/scheduler.md)."""
+
+    # Its runs are the ones that a gate counts, so it cannot be switched off.
+    large: Annotated[int, Meta(ge=1, le=1_000_000)] = 34
+    large_deep: Weight = 20
+    small: Weight = 14
+    small_deep: Weight = 8
+    operands: Weight = 3
+    escalation: Weight = 30
+    single_node: Weight = 11
+    lift: Weight = 10
+
+
+class FeedbackSources(Record):
+    """What the `guided` strategy learns from."""
+
+    protocol_states: bool = True
+    dictionary: bool = True
+    shadows: bool = True
+    violations: bool = True
 
 
 class SearchOptions(Record):
@@ -30,13 +54,15 @@ class SearchOptions(Record):
     node_count_weights: tuple[int, ...] = (35, 20, 20, 10, 15)
     heights: int = 10
     upgrades: tuple[tuple[str, str], ...] = ()
+    stages: StageWeights = StageWeights()
+    feedback: FeedbackSources = FeedbackSources()
 
 
 class CorpusEntry(Record):
     """A scenario, and the coverage features (63-bit hashes) that were new when it ran.
 
     A merged corpus keeps an entry only if one of its `features` is not yet covered. With `lead`, the entry
-    has no scenario, and belongs to the single-node and lifting stages (fuzzer/single_node/leads.py).
+    has no scenario: it holds a stage's record, and its one feature is that record's key (fuzzer/corpus.py).
     """
 
     scenario: bytes
@@ -85,6 +111,7 @@ class AuditSample(Record):
 class ExploreRequest(Record):
     """A search that ends at `event_budget`, `scenario_limit` or `candidate_limit`, whichever is first.
 
+    `event_budget` is in units of the work clock (runtimes/work_clock.py). The scheduler can exceed it.
     `known` must hold only causes that reproduce on these builds. The result's `coverage` is measured in
     `coverage_share` of the nodes of its runs. The share changes nothing else.
     """

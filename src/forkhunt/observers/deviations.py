@@ -36,6 +36,7 @@ def run_with_shadows(
     collects_features: bool = False,
     observers: Sequence[Observer] = (),
     on_step: Callable[[TraceStep], None] | None = None,
+    work_limit: int | None = None,
 ) -> RunResult:
     """Return a result with `deviations`. The shadows of each of `nodes` are the next builds by name.
 
@@ -52,7 +53,12 @@ def run_with_shadows(
         }
     observers = (*observers, observe_deviations) if shadows else observers
     return simulator.run(
-        scenario, shadows=shadows, collects_features=collects_features, observers=observers, on_step=on_step
+        scenario,
+        shadows=shadows,
+        collects_features=collects_features,
+        observers=observers,
+        on_step=on_step,
+        work_limit=work_limit,
     )
 
 

@@ -1,7 +1,6 @@
 """Runs in which every node is probed, for the search's feedback."""
 
 from contextlib import suppress
-from copy import copy
 from functools import lru_cache
 
 from forkhunt.model.build import Build
@@ -29,8 +28,7 @@ class ProbedSimulator:
 
     def __init__(self, simulator: Simulator, probes: Probes) -> None:
         self.runtimes = _load_runtimes(tuple(list_wasm_builds(simulator).items()), probes)
-        self._ordinary, self._probed = simulator, copy(simulator)
-        self._probed.runtimes = simulator.runtimes | self.runtimes
+        self._ordinary, self._probed = simulator, simulator.copy_with_runtimes(self.runtimes)
 
     def run(self, scenario: Scenario) -> RunResult:
         """Return what the ordinary simulator would, unless only the probes' extra fuel let a step finish."""
@@ -38,10 +36,10 @@ class ProbedSimulator:
             runtime.clear_counters()
         result = Simulator.run(self._probed, scenario)
         # Whatever is reported must come from a run that a replay repeats.
-        return result if is_uneventful(result) else self._ordinary.run(scenario)
+        return result if has_no_reports(result) else self._ordinary.run(scenario)
 
 
-def is_uneventful(result: RunResult) -> bool:
+def has_no_reports(result: RunResult) -> bool:
     """Test whether all nodes finished and agreed."""
     symptoms = result.divergences, result.contradictions, result.failures, result.over_budget_forks
     return result.ending == "finished" and not any(symptoms)

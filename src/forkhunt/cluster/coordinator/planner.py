@@ -120,7 +120,7 @@ class UnitPlanner:
             event_budget=tuning.BASE_EVENT_BUDGET * min(self._max_factor, math.ceil(size / part_count)),
             scenario_limit=scenario_limit,
             options=campaign.spec.search,
-            corpus=self._state.get_snapshot(campaign.get_corpus_feed()),
+            corpus=self._state.get_snapshot(self._state.get_corpus_feed(campaign)),
             known=self._state.get_snapshot(campaign.build_set),
         )
         self._next_part += part_count

@@ -10,6 +10,7 @@ from msgspec import structs
 from forkhunt.cluster import records
 from forkhunt.cluster.api import Decision
 from forkhunt.cluster.coordinator import findings, reruns, tuning
+from forkhunt.cluster.coordinator.corpus import evict_generations
 from forkhunt.cluster.coordinator.coverage import apply_coverage
 from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState, Feed
 from forkhunt.cluster.streams import Position
@@ -58,7 +59,10 @@ def apply_record(state: CoordinatorState, position: Position, record: records.Lo
         case records.TaskFailed():
             _fail_task(state, record)
         case records.CorpusExtended():
+            is_new = record.feed not in state.feeds
             _extend_feed(state, record.feed, stream, record.entry).features.update(record.entry.features)
+            if is_new:
+                evict_generations(state, record.feed)
         case records.CoverageExtended():
             apply_coverage(state.campaigns[record.campaign].coverage, record)
         case records.OccurrenceAdded(occurrence=occurrence):

@@ -9,6 +9,7 @@ from msgspec import structs
 from forkhunt.cluster import records
 from forkhunt.cluster.api import compute_id
 from forkhunt.cluster.coordinator import grouping, reruns, tuning
+from forkhunt.cluster.coordinator.corpus import create_corpus_records
 from forkhunt.cluster.coordinator.coverage import find_new_coverage
 from forkhunt.cluster.coordinator.findings import count_confirmations, is_better_form
 from forkhunt.cluster.coordinator.log import ReplicatedLog
@@ -42,7 +43,6 @@ from forkhunt.model.work import (
     Analysis,
     AuditSample,
     Confirmation,
-    CorpusEntry,
     DuplicateHits,
     ExploreResult,
     Statistics,
@@ -142,7 +142,7 @@ class _SubmissionWriter:
         match submission.task, submission.outcome:
             case (ExploreTask() | ScenarioTask()) as task, Explored(result=result):
                 campaign = self._state.get_campaign(task.campaign)
-                self._add_exploration(campaign.get_corpus_feed(), result)
+                self._add_exploration(campaign, result)
                 self._add_coverage(campaign, result)
                 statistics, candidates = result.statistics, result.candidates
             case RerunTask() as task, Explored(result=result):
@@ -227,10 +227,11 @@ class _SubmissionWriter:
             position = self._log.append_payload(compress_scenarios(batch))
             self._log.append_record(records.HitsKept(self._builds.id, position, len(batch)))
 
-    def _add_exploration(self, corpus_feed: str, result: ExploreResult) -> None:
+    def _add_exploration(self, campaign: CampaignState, result: ExploreResult) -> None:
         self._add_duplicates(result.duplicates)
         self._add_reports(result.reports)
-        self._extend_corpus(corpus_feed, result.corpus)
+        for record in create_corpus_records(self._state, campaign, result.corpus):
+            self._log.append_record(record)
         if not self._is_repeated:
             self._add_audits(result.audit_samples)
 
@@ -362,16 +363,6 @@ class _SubmissionWriter:
             self._log.append_record(
                 records.ReportMinimized(added.id, self._builds.id, position, is_kept, report.cause)
             )
-
-    def _extend_corpus(self, name: str, entries: Iterable[CorpusEntry]) -> None:
-        feed = self._state.feeds.get(name)
-        if feed and feed.size >= tuning.MAX_CORPUS_SIZE:
-            return
-        covered, added = feed.features if feed else set(), set[int]()
-        for entry in entries:
-            if features := set(entry.features) - added - covered:
-                added |= features
-                self._log.append_record(records.CorpusExtended(name, entry))
 
     def _add_audits(self, samples: Iterable[AuditSample]) -> None:
         for sample in samples:

@@ -52,7 +52,7 @@ class CampaignState(Struct):
     # By client name.
     coverage: dict[str, CoverageHistory] = {}
 
-    def get_corpus_feed(self) -> str:
+    def get_corpus_name(self) -> str:
         """Return the corpus's name. It leaves out the digests, so that later releases inherit it."""
         build_set = self.spec.build_set
         return compute_id("corpus", build_set.protocol, sorted(build_set.builds), self.spec.search)
@@ -214,9 +214,18 @@ class CoordinatorState(Struct):
         key = self.builds[build_set].digest_key
         return [builds for builds in self.builds.values() if builds.digest_key == key]
 
+    def list_generations(self, corpus_name: str) -> list[str]:
+        """Return the feeds of a corpus, oldest first (corpus.py)."""
+        return sorted(name for name in self.feeds if name.startswith(corpus_name))
+
+    def get_corpus_feed(self, campaign: CampaignState) -> str:
+        """Return the current generation of the corpus that `campaign` uses."""
+        corpus_name = campaign.get_corpus_name()
+        return max(self.list_generations(corpus_name), default=corpus_name)
+
     def count_features(self, campaign: CampaignState) -> int:
         """Return the coverage of the corpus that `campaign` uses."""
-        feed = self.feeds.get(campaign.get_corpus_feed())
+        feed = self.feeds.get(self.get_corpus_feed(campaign))
         return len(feed.features) if feed else 0
 
     def get_snapshot(self, feed: str) -> FeedSnapshot:

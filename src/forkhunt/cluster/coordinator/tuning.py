@@ -65,7 +65,9 @@ MIN_CANDIDATE_BACKLOG: Final = 4
 # Fewer can be due to single seeds, and not to the builds.
 MIN_QUARANTINED_UNITS_TO_CLOSE: Final = 4
 # Every coordinator and executor holds the corpus in memory.
-MAX_CORPUS_SIZE: Final = 256 << 20
+MAX_CORPUS_SIZE: Final = 64 << 20
+# A full corpus starts anew at most once in each such interval, which bounds what the storage nodes keep.
+CORPUS_GENERATION_INTERVAL_S: Final = 3600
 # Audits are stored, so their rate must not grow with the fleet.
 AUDITS_PER_SECOND: Final = 1.0
 AUDIT_BURST: Final = 100

@@ -1,0 +1,112 @@
+"""The stages that run whole clusters: on ordinary scenarios with their mutants, and deep ones."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Callable
+
+from forkhunt.fuzzer import tuning
+from forkhunt.fuzzer.baselines import BASELINES
+from forkhunt.fuzzer.corpus import Pool
+from forkhunt.fuzzer.deep_generator import generate_deep_scenario
+from forkhunt.fuzzer.generator import Generator
+from forkhunt.fuzzer.mutators import Mutator
+from forkhunt.fuzzer.steering import choose_retry
+from forkhunt.fuzzer.unit import SearchUnit
+from forkhunt.model.scenario import Scenario
+from forkhunt.model.scenario_codec import encode_scenario
+from forkhunt.model.work import AuditSample
+from forkhunt.simulator.result import RunResult
+
+RunListener = Callable[[Scenario, RunResult], None]
+
+
+class ClusterStage(ABC):
+    """It is small, and counted apart, if its generator has other options than the campaign."""
+
+    def __init__(self, unit: SearchUnit, generator: Generator, on_run: RunListener | None = None) -> None:
+        self._unit, self._generator, self._random, self._on_run = unit, generator, generator.random, on_run
+        self._is_small = generator.options != unit.request.options
+        # Another unit can repeat a mutant that has kept the seed of its parent.
+        self._parent_seeds: set[int] = set()
+        self._retry: Scenario | None = None
+
+    def run_iteration(self) -> None:
+        """Run one scenario."""
+        unit, scenario = self._unit, self._retry or self.draw_scenario()
+        # Shadows change the trace digest, so the unit's audit sample has none.
+        has_shadows = (
+            unit.feedback.shadows
+            and unit.audit_sample is not None
+            and self._random.random() < self._get_shadow_probability(scenario)
+        )
+        result = self._run_scenario(scenario, has_shadows=has_shadows)
+        if unit.audit_sample is None and result.ending != "stopped":
+            unit.audit_sample = AuditSample(
+                encode_scenario(scenario), result.trace_digest, result.step_digests
+            )
+        causes = unit.counter.add_run(
+            scenario, result, is_unique=scenario.seed not in self._parent_seeds, is_small=self._is_small
+        )
+        self._retry = (
+            choose_retry(self._random, scenario, causes[0], result.divergences[0].height) if causes else None
+        )
+        if self._on_run:
+            self._on_run(scenario, result)
+
+    @abstractmethod
+    def draw_scenario(self) -> Scenario:
+        """Return the next scenario."""
+
+    @abstractmethod
+    def _get_shadow_probability(self, scenario: Scenario) -> float: ...
+
+    def _run_scenario(self, scenario: Scenario, *, has_shadows: bool) -> RunResult:
+        return self._unit.run_scenario(scenario, has_shadows=has_shadows)
+
+
+class OrdinaryStage(ClusterStage):
+    """Runs scenarios of the campaign's length, and keeps those that reach new protocol states as parents."""
+
+    @property
+    def _pool(self) -> Pool:
+        return Pool.SMALL_CLUSTERS if self._is_small else Pool.CLUSTERS
+
+    def draw_scenario(self) -> Scenario:
+        # The size is drawn before the parent, so the corpus cannot skew it.
+        unit, generator, node_count = self._unit, self._generator, self._generator.choose_node_count()
+        if generate_baseline := BASELINES.get(generator.options.strategy):
+            return generate_baseline(generator, node_count)
+        is_mutant = unit.feedback.protocol_states and self._random.random() < tuning.MUTATION_PROBABILITY
+        if is_mutant and (parent := unit.corpus.choose_parent(self._random, self._pool, node_count)):
+            self._parent_seeds.add(parent.seed)
+            keeps_timing = self._random.random() < tuning.KEPT_TIMING_PROBABILITY
+            return Mutator(generator).mutate(parent, keeps_timing=keeps_timing)
+        return generator.generate_scenario(node_count)
+
+    def _get_shadow_probability(self, scenario: Scenario) -> float:
+        options, names = self._generator.options, self._generator.names
+        max_node_count = max(len(names), min(options.node_counts), *tuning.SMALL_NODE_COUNT_WEIGHTS)
+        is_cheap = scenario.heights <= options.heights and len(scenario.clients) <= max_node_count
+        return tuning.SHADOW_PROBABILITY * is_cheap
+
+    def _run_scenario(self, scenario: Scenario, *, has_shadows: bool) -> RunResult:
+        # A mutant of a larger scenario could only lose rules.
+        can_be_parent = self._unit.feedback.protocol_states and len(scenario.rules) < tuning.MUTANT_RULE_LIMIT
+        result = self._unit.run_scenario(scenario, has_shadows=has_shadows, collects_features=can_be_parent)
+        self._unit.corpus.add_scenario(scenario, self._pool.tag_features(result.features))
+        return result
+
+
+class DeepStage(ClusterStage):
+    """Runs long histories, with faults that take many steps."""
+
+    def draw_scenario(self) -> Scenario:
+        # A height has about 2 * node_count**2 events, so the smallest of several sizes is taken.
+        draw_count = 1 if self._is_small else tuning.DEEP_SIZE_DRAW_COUNT
+        node_count = min(self._generator.choose_node_count() for _ in range(draw_count))
+        # Slow builds get fewer heights, so that a run with shadows and restarts still reaches its end.
+        affordable_count = tuning.MAX_RUN_WORK / 4 / max(1, self._unit.work_per_event)
+        max_heights = int(min(tuning.MAX_DEEP_EVENT_COUNT, affordable_count)) // (2 * node_count**2)
+        return generate_deep_scenario(self._generator, node_count, max_heights)
+
+    def _get_shadow_probability(self, scenario: Scenario) -> float:
+        return tuning.DEEP_SHADOW_PROBABILITY

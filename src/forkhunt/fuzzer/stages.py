@@ -1,0 +1,59 @@
+"""Which stages search in a work unit (docs/search.md)."""
+
+from msgspec import structs
+
+from forkhunt.fuzzer import tuning
+from forkhunt.fuzzer.baselines import BASELINES
+from forkhunt.fuzzer.cluster_stages import ClusterStage, DeepStage, OrdinaryStage
+from forkhunt.fuzzer.escalation import EscalationStage
+from forkhunt.fuzzer.operands import OperandStage
+from forkhunt.fuzzer.scheduler import Stage
+from forkhunt.fuzzer.script_stages import RepairFunction, create_script_stages
+from forkhunt.fuzzer.unit import SearchUnit
+from forkhunt.model.work import SearchOptions
+from forkhunt.observers.constants import list_wasm_builds
+
+
+def _create_small_options(unit: SearchUnit) -> SearchOptions | None:
+    """Return the options of small clusters, unless the campaign has such sizes itself."""
+    options, weights = unit.request.options, tuning.SMALL_NODE_COUNT_WEIGHTS
+    # A small cluster has a node of every build, and one more that can be Byzantine.
+    node_counts = tuple(max(count, len(unit.simulator.client_names) + 1) for count in weights)
+    if max(node_counts) >= min(options.node_counts):
+        return None
+    return structs.replace(options, node_counts=node_counts, node_count_weights=tuple(weights.values()))
+
+
+def create_stages(unit: SearchUnit, repair_builds: RepairFunction) -> dict[str, Stage]:
+    """Return the stages that the strategy, the plug-in and the builds allow, by field of `StageWeights`."""
+    options, protocol = unit.request.options, unit.simulator.protocol
+    escalation = EscalationStage(unit) if unit.is_guided and options.stages.escalation else None
+    stages = {}
+
+    def add_cluster_stage(name: str, stage_type: type[ClusterStage], stage_options: SearchOptions) -> None:
+        generator = unit.create_generator(name, stage_options)
+        stages[name] = Stage(
+            stage_type(unit, generator, escalation.add_run if escalation else None).run_iteration
+        )
+
+    add_cluster_stage("large", OrdinaryStage, options)
+    if options.strategy in BASELINES:
+        return stages
+    if small_options := _create_small_options(unit):
+        add_cluster_stage("small", OrdinaryStage, small_options)
+    if escalation:
+        stages["escalation"] = Stage(escalation.run_iteration, escalation.has_scenarios)
+    if (
+        unit.is_guided
+        and protocol.has_variables
+        and unit.corpus.is_started
+        and list_wasm_builds(unit.simulator)
+    ):
+        stages["operands"] = Stage(OperandStage(unit).run_iteration)
+    if unit.is_guided:
+        stages |= create_script_stages(unit, repair_builds)
+    if not protocol.has_connections:
+        add_cluster_stage("large_deep", DeepStage, options)
+        if small_options:
+            add_cluster_stage("small_deep", DeepStage, small_options)
+    return stages

@@ -1,0 +1,92 @@
+"""The scheduler divides a unit's work between the stages, and bounds it."""
+
+from collections import Counter
+from pathlib import Path
+
+import pytest
+from msgspec import structs
+from search_units import SHORT_RUNS, create_unit
+
+from forkhunt.fuzzer import tuning
+from forkhunt.fuzzer.cluster_stages import DeepStage, OrdinaryStage
+from forkhunt.fuzzer.scheduler import Scheduler, Stage
+from forkhunt.model.scenario import SCENARIO_VERSION, Scenario
+from forkhunt.model.work import ExploreRequest, SearchOptions, StageWeights
+from forkhunt.runtimes.work_clock import WORK_PER_SECOND, WorkBudget, charge_work
+
+SLOW_PATCH = Path(__file__).parent / "patches" / "slow-messages.patch"
+
+
+def schedule_fixed_stages(simulator, budget, iteration_work, idle_stage=None, **weights):
+    """Return the work that each stage got, if its iterations take `iteration_work`."""
+    spent = Counter()
+
+    def create_stage(name):
+        def run_iteration():
+            charge_work(iteration_work[name])
+            spent[name] += iteration_work[name]
+
+        return Stage(run_iteration, lambda: name != idle_stage)
+
+    unit = create_unit(simulator, SearchOptions(stages=StageWeights(**weights)), work=budget)
+    Scheduler(unit.request, unit.counter).run_stages({name: create_stage(name) for name in iteration_work})
+    return spent
+
+
+def test_ready_stages_share_the_budget_by_weight(clean_simulator):
+    iteration_work = {"large": 1, "small": 10, "lift": 1, "operands": 1}
+    spent = schedule_fixed_stages(clean_simulator, 1000, iteration_work, "lift", large=3, small=1, operands=0)
+    assert spent == pytest.approx({"large": 750, "small": 250}, abs=10)
+
+
+@pytest.mark.parametrize("small_work", [1, 500])
+def test_large_clusters_get_half_whatever_the_weights_and_iterations(clean_simulator, small_work):
+    spent = schedule_fixed_stages(clean_simulator, 100, {"large": 1, "small": small_work}, large=1, small=9)
+    assert 0.5 < spent["large"] / spent.total() < 0.6
+
+
+def test_slow_iterations_extend_a_unit_to_every_stage_but_not_beyond_the_overrun_limit(clean_simulator):
+    iteration_work = dict.fromkeys(("large", "small", "large_deep", "small_deep"), WORK_PER_SECOND)
+    spent = schedule_fixed_stages(clean_simulator, WORK_PER_SECOND, iteration_work)
+    assert spent.keys() == iteration_work.keys()
+    assert spent.total() == WORK_PER_SECOND + tuning.MAX_OVERRUN_WORK
+
+
+def test_slow_build_gets_bounded_runs_and_shorter_histories(
+    build_clients, load_engine, clean_simulator, monkeypatch
+):
+    monkeypatch.setattr(tuning, "MAX_RUN_WORK", WORK_PER_SECOND // 2)
+    scenario = Scenario(
+        version=SCENARIO_VERSION, protocol="nerova", heights=400, clients=("c",) * 7, stakes=(1,) * 7
+    )
+    endings, max_heights = [], []
+    for simulator in (clean_simulator, load_engine(build_clients(patches=[SLOW_PATCH])).simulator):
+        unit, budget = create_unit(simulator), WorkBudget(WORK_PER_SECOND)
+        endings.append(unit.run_scenario(scenario).ending)
+        assert not budget.is_spent
+        stage = DeepStage(unit, unit.create_generator("large_deep", SHORT_RUNS))
+        max_heights.append(max(stage.draw_scenario().heights for _ in range(30)))
+    assert endings == ["finished", "stopped"]
+    assert max_heights[0] > 5 * max_heights[1]
+
+
+def test_unit_ends_at_its_candidate_limit(build_clients, load_engine):
+    unit = create_unit(load_engine(build_clients(["expiry-signed"])).simulator)
+    scheduler = Scheduler(unit.request, unit.counter)
+    stage = OrdinaryStage(unit, unit.create_generator("large", SHORT_RUNS))
+    scheduler.run_stages({"large": Stage(stage.run_iteration)})
+    assert scheduler.progress < 1
+    hit = unit.counter.new_hits[0]
+    assert hit.divergence in unit.simulator.run(hit.scenario).divergences
+
+
+@pytest.mark.parametrize(
+    ("changes", "has_scripts"),
+    [({}, True), ({"strategy": "unguided"}, False), ({"stages": StageWeights(single_node=0, lift=0)}, False)],
+)
+def test_scripts_are_counted_apart_and_only_guided(load_engine, clean_builds, changes, has_scripts):
+    engine, options = load_engine(clean_builds), structs.replace(SHORT_RUNS, **changes)
+    statistics = engine.explore(ExploreRequest(1, 400_000, options=options)).statistics
+    assert statistics.node_count_histogram == {7: statistics.scenario_count}
+    assert (statistics.script_count > 0) == has_scripts
+    assert (engine.stage_cpu_seconds.get("single_node", 0) > 0) == has_scripts
