@@ -13,7 +13,7 @@ from forkhunt.cluster.tasks import ExploreTask
 from forkhunt.model.work import CorpusEntry
 
 ENTRY_SIZE = 1000
-BUILD_SET = BuildSet("nerova", {})
+BUILD_SET = BuildSet("nerova", 1, {})
 CAMPAIGN = CampaignState("campaign", CampaignSpec(build_set=BUILD_SET), "builds", 0.0)
 
 
@@ -28,7 +28,7 @@ def add_entry(monkeypatch):
         entry = CorpusEntry(bytes(ENTRY_SIZE), (feature,), b"record" if is_record else None)
         new_records = list(corpus.create_corpus_records(state, CAMPAIGN, [entry]))
         for record in new_records:
-            apply_record(state, 0, record)
+            apply_record(state, (0, 0), record)
         return bool(new_records)
 
     return offer_entry
