@@ -13,9 +13,9 @@ from random import Random
 from typing import Any
 
 from msgspec.structs import replace
+from payload_features import describe_payloads
 
 from forkhunt.model.scenario import SCENARIO_VERSION, Scenario, Skew, Submit
-from forkhunt.protocols.nerova.describe.features import describe_payloads
 from forkhunt.protocols.nerova.generate.genesis import generate_genesis
 from forkhunt.protocols.nerova.generate.mutation import renumber_payloads
 from forkhunt.protocols.nerova.generate.transactions import generate_transactions

@@ -5,10 +5,10 @@ from typing import Any
 import msgspec
 import pytest
 from msgspec.structs import replace
+from payload_features import describe_payloads
 
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import EPOCH_MS, MAX_UINT64, SCENARIO_VERSION, Scenario, Skew
-from forkhunt.protocols.nerova.describe.features import describe_payloads
 from forkhunt.protocols.nerova.inputs.addresses import ADDRESS_STYLES, AddressStyle, list_addresses
 from forkhunt.protocols.nerova.inputs.genesis import (
     DEFAULT_BALANCE,

@@ -11,9 +11,9 @@ import msgspec
 import pytest
 from faulty_ledgers import BUGS, find_divergence, generate_scenario, get_signature, minimize_scenario
 from msgspec.structs import replace
+from payload_features import describe_payloads
 
 from forkhunt.model.scenario import Scenario
-from forkhunt.protocols.nerova.describe.features import describe_payloads
 from forkhunt.protocols.nerova.generate.mutation import mutate_payloads, renumber_payloads
 from forkhunt.protocols.nerova.inputs.genesis import Account, Genesis, ProposerChoice, encode_genesis
 from forkhunt.protocols.nerova.inputs.transaction_types import Step, Transaction, create_submit, find_submits

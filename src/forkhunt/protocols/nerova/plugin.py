@@ -6,7 +6,7 @@ from typing import Final
 
 from msgspec import structs
 
-from forkhunt.model.protocol import HeaderLayout, Message, PayloadFeatures, Variable
+from forkhunt.model.protocol import HeaderLayout, Message, Variable
 from forkhunt.model.scenario import Nodes, Scenario
 from forkhunt.protocols.bft.forgery import BlockChoice, list_forge_rules
 from forkhunt.protocols.bft.forgery_generation import replace_proposal
@@ -14,7 +14,6 @@ from forkhunt.protocols.bft.interface import ProposerChoice
 from forkhunt.protocols.bft.plugin import BftProtocol
 from forkhunt.protocols.nerova.attack.vote_codec import NerovaCodec
 from forkhunt.protocols.nerova.describe import evidence
-from forkhunt.protocols.nerova.describe.features import describe_payloads
 from forkhunt.protocols.nerova.describe.formatter import NerovaFormatter
 from forkhunt.protocols.nerova.generate import stake_shifts, variables
 from forkhunt.protocols.nerova.generate.genesis import generate_genesis, generate_history_genesis
@@ -154,10 +153,6 @@ class Nerova(BftProtocol, NerovaScripting):
     def simplify_payloads(self, scenario: Scenario) -> Iterator[Scenario]:
         yield from simplify_payloads(scenario)
         yield from super().simplify_payloads(scenario)
-
-    def describe_payloads(self, scenario: Scenario) -> PayloadFeatures:
-        features = describe_payloads(scenario)
-        return features._replace(by_rule=features.by_rule | super().describe_payloads(scenario).by_rule)
 
     def renumber_payloads(self, scenario: Scenario, new_indexes: Sequence[int]) -> Scenario:
         return renumber_payloads(scenario, new_indexes)

@@ -4,8 +4,7 @@ from bisect import bisect_right
 from functools import lru_cache
 from typing import Final, get_args
 
-from forkhunt.model.scenario import Scenario
-from forkhunt.protocols.nerova.describe.features import FAILING_AMOUNTS, MAGNITUDES, STAKE_MAGNITUDES
+from forkhunt.model.scenario import MAX_UINT64, Scenario
 from forkhunt.protocols.nerova.inputs.addresses import ADDRESS_STYLES, parse_address
 from forkhunt.protocols.nerova.inputs.genesis import DEFAULT_BALANCE, DEFAULT_GENESIS, Genesis, get_genesis
 from forkhunt.protocols.nerova.inputs.quantities import Quantity, evaluate_quantity, format_constant, get_base
@@ -20,6 +19,16 @@ from forkhunt.protocols.nerova.inputs.transaction_types import (
     get_target_height,
 )
 from forkhunt.protocols.nerova.wire.encoding_faults import VARINT_FIELDS, Fault
+
+# Where magnitude classes start: varints of two bytes, i32, u32, doubles, i64, and the limit itself.
+MAGNITUDES: Final = (1 << 7, 1 << 31, 1 << 32, 1 << 53, 1 << 63, MAX_UINT64)
+# Totals are multiplied by 3 or 2 in quorum checks, so their last class starts lower.
+STAKE_MAGNITUDES: Final = (1 << 29, 1 << 61)
+# Balances and rewards add up over a run, so the genesis value that a bug needs varies more.
+GENESIS_MAGNITUDES: Final = (1 << 31, 1 << 53)
+# These fail a step whatever the state, so their size is incidental.
+FAILING_AMOUNTS: Final = ("balance+1", "headroom+1", "stake+1")
+MANY_ACCOUNTS: Final = 64
 
 # Preferred values of each field, from the simplest on.
 PREFERRED_AMOUNTS: Final[tuple[Quantity, ...]] = (1, 0, *FAILING_AMOUNTS)

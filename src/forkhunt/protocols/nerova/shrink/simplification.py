@@ -11,7 +11,6 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from forkhunt.model.scenario import MAX_UINT64, Scenario
-from forkhunt.protocols.nerova.describe.features import FAILING_AMOUNTS, GENESIS_MAGNITUDES, MANY_ACCOUNTS
 from forkhunt.protocols.nerova.generate.mutation import rewrite_addresses
 from forkhunt.protocols.nerova.generate.transactions import list_entry_nodes
 from forkhunt.protocols.nerova.inputs.addresses import ADDRESS_STYLES, resolve_address
@@ -36,6 +35,9 @@ from forkhunt.protocols.nerova.inputs.transaction_types import (
 from forkhunt.protocols.nerova.ledger.model import Result
 from forkhunt.protocols.nerova.ledger.prediction import FUTURE_MS, Outcome, predict_run
 from forkhunt.protocols.nerova.shrink.complexity import (
+    FAILING_AMOUNTS,
+    GENESIS_MAGNITUDES,
+    MANY_ACCOUNTS,
     PREFERRED_BALANCES,
     PREFERRED_EXPIRIES,
     PREFERRED_GENESIS_NONCES,

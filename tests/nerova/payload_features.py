@@ -1,7 +1,7 @@
 """Describes payloads by what they do in the ledger model, free of indexes, heights and values.
 
-A default has no feature, and a larger value has every feature of a smaller one. Features that
-minimization would leave behind by accident are omitted: they would split one bug into several signatures.
+Tests of the simplifier compare these features. A default has none, and a larger value has every feature
+of a smaller one.
 """
 
 from bisect import bisect_right
@@ -20,6 +20,13 @@ from forkhunt.protocols.nerova.inputs.transaction_types import STEP_CODES, Step,
 from forkhunt.protocols.nerova.ledger.model import MAX_QUEUE_SIZE, NEW_ACCOUNT, Result
 from forkhunt.protocols.nerova.ledger.prediction import FUTURE_MS, BlockTrace, Outcome, StepTrace, predict_run
 from forkhunt.protocols.nerova.ledger.validators import choose_powers
+from forkhunt.protocols.nerova.shrink.complexity import (
+    FAILING_AMOUNTS,
+    GENESIS_MAGNITUDES,
+    MAGNITUDES,
+    MANY_ACCOUNTS,
+    STAKE_MAGNITUDES,
+)
 from forkhunt.protocols.nerova.wire.codec import MAX_BLOCK_TRANSACTIONS
 from forkhunt.protocols.nerova.wire.encoding_faults import Overflow, Overlong
 from forkhunt.protocols.nerova.wire.ledger_codec import (
@@ -31,16 +38,6 @@ from forkhunt.protocols.nerova.wire.ledger_codec import (
     UNBOND,
     WireGenesis,
 )
-
-# Where magnitude classes start: varints of two bytes, i32, u32, doubles, i64, and the limit itself.
-MAGNITUDES: Final = (1 << 7, 1 << 31, 1 << 32, 1 << 53, 1 << 63, MAX_UINT64)
-# Totals are multiplied by 3 or 2 in quorum checks, so their last class starts lower.
-STAKE_MAGNITUDES: Final = (1 << 29, 1 << 61)
-# Balances and rewards add up over a run, so the genesis value that a bug needs varies more.
-GENESIS_MAGNITUDES: Final = (1 << 31, 1 << 53)
-# These fail a step whatever the state, so their size is incidental.
-FAILING_AMOUNTS: Final = ("balance+1", "headroom+1", "stake+1")
-MANY_ACCOUNTS: Final = 64
 
 _KIND_NAMES: Final = {code: name for name, code in STEP_CODES.items()}
 _DEFAULTS: Final = frozenset({_KIND_NAMES[TRANSFER]})
