@@ -11,6 +11,7 @@ from forkhunt.cluster.tasks import KnownCause
 from forkhunt.engine.local import create_engine
 from forkhunt.explain import wording
 from forkhunt.files.bundle import read_bundle
+from forkhunt.files.migrations import decode_stored
 from forkhunt.model.behavior import Behavior
 from forkhunt.model.identity import compute_signature, encode_behavior, encode_trigger
 from forkhunt.model.triggers import Trigger
@@ -52,12 +53,37 @@ def test_feed_item_of_version_1_is_migrated(key, is_fork, behavior):
     keys = ("close & transaction", "crash", "genesis: block reward")
     stored = {"signature": "s", "summary": "t", "clients": ["go"], "deviation": key, "trigger": keys}
     data = msgspec.msgpack.encode({"occurrence": "o", "cause": stored | {"is_fork": is_fork}})
-    item = msgspec.msgpack.decode(data, type=KnownCause)
+    item = decode_stored(data, KnownCause)
 
     trigger = Trigger(("block reward",), (("close", "transaction"), ("crash",)))
     assert (item.cause.signature, item.cause.behavior, item.cause.trigger) == ("s", behavior, trigger)
     assert (encode_behavior(behavior, is_execution=not is_fork), encode_trigger(trigger)) == (key, keys)
     assert msgspec.msgpack.decode(msgspec.msgpack.encode(item), type=KnownCause) == item
+
+
+def test_cause_with_earlier_evidence_keeps_its_signature_and_locations():
+    location = {"client": "c", "function": "f", "file": None, "line": None, "confidence": "high"}
+    intervention = {"client": "c", "switches": [1], "broken_count": 0, "is_local": True}
+    evidence = {
+        "builds_key": "k",
+        "client": "c",
+        "kind": "execution",
+        "hit_key": "",
+        "interventions": [intervention],
+    }
+    stored = {
+        "signature": "s",
+        "summary": "t",
+        "clients": ["c"],
+        "evidence": evidence,
+        "locations": [location],
+    }
+    cause = decode_stored(msgspec.msgpack.encode({"occurrence": "o", "cause": stored}), KnownCause).cause
+    assert (cause.signature, cause.locations[0].function, cause.evidence) == ("s", "f", None)
+    with pytest.raises(msgspec.ValidationError, match="later_field"):
+        decode_stored(
+            msgspec.msgpack.encode({"occurrence": "o", "cause": stored | {"later_field": 1}}), KnownCause
+        )
 
 
 @pytest.mark.parametrize("path", VERSION_1_BUNDLES, ids=lambda path: path.stem)
@@ -70,6 +96,7 @@ def test_cause_of_version_1_matches_new_hits_and_keeps_its_json(path):
     assert (cause.signature, cause.is_exact) == (bundle.cause.signature, True)
     with zipfile.ZipFile(path) as archive:
         stored = json.loads(archive.read("manifest.json"))["cause"]
+    del stored["hit_rate"]  # Internal to the triage of version 1.
     assert stored.items() <= json.loads(json.dumps(wording.convert_cause(bundle.cause))).items()
 
 

@@ -7,6 +7,7 @@ import msgspec
 from forkhunt.cluster.api import CampaignSpec, Decision
 from forkhunt.cluster.streams import Entry, Lengths, Position
 from forkhunt.cluster.tasks import AnalyzeTask, AuditTask, ExploreTask, Failed, ScenarioTask
+from forkhunt.files.migrations import decode_stored
 from forkhunt.model.coverage import Coverage
 from forkhunt.model.errors import UnavailableError
 from forkhunt.model.finding import Cause, ReportKind
@@ -289,7 +290,7 @@ def encode_entry(record: LogRecord, dependencies: Lengths) -> bytes:
 def decode_entry(entry: Entry) -> Envelope:
     """Return the content of `entry`. An unknown record is never skipped: it could forbid `clean`."""
     try:
-        return _decoder.decode(entry.data)
+        return decode_stored(entry.data, Envelope)
     except msgspec.DecodeError as error:
         raise UnavailableError(
             f"entry {entry.index} of stream {entry.stream} needs a later release of forkhunt: {error}"

@@ -9,6 +9,7 @@ from msgspec import Meta, Struct, structs
 
 from forkhunt.cluster.api import BuildSet
 from forkhunt.cluster.streams import Lengths, Position
+from forkhunt.files.migrations import decode_stored
 from forkhunt.model.finding import Cause, KnownReport, Report, Reproduction
 from forkhunt.model.scenario import Record
 from forkhunt.model.work import (
@@ -313,7 +314,7 @@ def decode_batch(kind: BatchKind, payload: bytes) -> list[bytes]:
         case "reproduction":
             return [msgspec.msgpack.decode(payload, type=Reproduction).scenario]
         case "report" | "minimized_report":
-            report = msgspec.msgpack.decode(payload, type=Report)
+            report = decode_stored(payload, Report)
             original = report.scenario if kind == "report" else None
             return [scenario for scenario in (original, report.minimized_scenario) if scenario]
 

@@ -17,6 +17,7 @@ import msgspec
 
 from forkhunt.files.atomic_file import commit_file, create_temporary_file
 from forkhunt.files.cache import get_cache_directory
+from forkhunt.files.migrations import decode_stored
 from forkhunt.model.build import Build, RuntimeName
 from forkhunt.model.campaign import MAX_BUILD_SIZE, MAX_BUILDS
 from forkhunt.model.errors import InputError
@@ -197,7 +198,7 @@ def _decode_manifest(data: bytes) -> _Manifest:
     version = msgspec.json.decode(data, type=_VersionHeader).version
     if not 1 <= version <= BUNDLE_VERSION:
         raise InputError(f"version {version} is not supported; expected 1 to {BUNDLE_VERSION}")
-    return msgspec.json.decode(data, type=_Manifest)
+    return decode_stored(data, _Manifest, msgspec.json)
 
 
 def _open_member(archive: zipfile.ZipFile, name: str, max_size: int) -> IO[bytes]:

@@ -2,11 +2,10 @@
 
 from typing import Literal
 
-from msgspec import field, structs
+from msgspec import field
 
 from forkhunt.model.behavior import Behavior
 from forkhunt.model.evidence import BrokenRule, CauseLocation, Evidence
-from forkhunt.model.identity import decode_behavior, decode_trigger
 from forkhunt.model.scenario import Record
 from forkhunt.model.triggers import Trigger
 
@@ -61,19 +60,6 @@ class Cause(Record):
     isolation: tuple[int, ...] = ()
     hit_classes: tuple[str, ...] = ()
     hit_key: str = ""
-    # Only stored causes have this, and nothing reads it.
-    hit_rate: float = 0.0
-    # How version 1 stored `behavior` and `trigger`. Both are None after construction.
-    behavior_key: str | None = field(default=None, name="deviation")
-    trigger_keys: tuple[str, ...] | None = field(default=None, name="trigger")
-
-    def __post_init__(self) -> None:
-        if self.behavior_key is not None:
-            behavior = decode_behavior(self.behavior_key, is_execution=not self.is_fork)
-            structs.force_setattr(self, "behavior", behavior)
-            structs.force_setattr(self, "trigger", decode_trigger(self.trigger_keys or ()))
-        structs.force_setattr(self, "behavior_key", None)
-        structs.force_setattr(self, "trigger_keys", None)
 
     @property
     def is_exact(self) -> bool:

@@ -30,6 +30,7 @@ from forkhunt.cluster.streams import (
 )
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.peers import TRANSFER_TIMEOUT_S, Peer, call_hedged, discard_outcome
+from forkhunt.files.migrations import decode_stored
 from forkhunt.model.errors import UnavailableError
 
 T = TypeVar("T")
@@ -129,7 +130,7 @@ class ReplicatedLog:
     async def read_payload(self, position: Position, payload_type: type[T]) -> T:
         """Return the decoded payload at `position`."""
         [data] = await self.read_payloads([position])
-        return msgspec.msgpack.decode(data, type=payload_type)
+        return decode_stored(data, payload_type)
 
     async def serve_waiters(self) -> None:
         """Run until cancelled. A round serves only the callers that were waiting when it began."""
