@@ -5,6 +5,7 @@ import pytest
 from msgspec import structs
 
 from forkhunt.cluster import api, tasks
+from forkhunt.model.behavior import Behavior
 from forkhunt.model.evidence import CauseLocation, Evidence, Intervention
 from forkhunt.model.finding import Report
 from forkhunt.model.work import Analysis, ExploreResult, Statistics
@@ -104,3 +105,10 @@ def test_report_is_linked_to_the_finding_of_its_bug(cluster, worker, analyze):
 
     links = {report.key: report.merged_into for report in cluster.admin.list_reports(analyze.campaign)}
     assert links == {"same bug": finding.id, "other bug": None}
+
+
+def test_new_bug_in_the_same_function_does_not_take_over_a_finding_of_other_builds(analyze):
+    old = create_cause("a", 1)
+    analyze(structs.replace(old, evidence=structs.replace(old.evidence, builds_key="old builds")))
+    assert len(analyze(old)) == 1
+    assert len(analyze(structs.replace(old, behavior=Behavior("different_value", "overflow")))) == 2

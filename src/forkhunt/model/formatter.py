@@ -47,6 +47,10 @@ class Formatter:
         """Describe the code of a STATE record."""
         return f"state {code}"
 
+    def compute_expected_value(self, history: History, height: int, value: bytes) -> bytes | None:
+        """Return what a reference model finalizes for the decision in `value`, or None without a model."""
+        return None
+
     def explain_execution(
         self, history: History, height: int, values: Mapping[str, tuple[bytes, bytes]]
     ) -> list[str]:

@@ -9,6 +9,14 @@ from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
 
 
+def list_scenario_clients(scenario: Scenario) -> set[str]:
+    """Return the clients that the nodes of `scenario` start or restart with."""
+    return {
+        *scenario.clients,
+        *(rule.client for rule in scenario.rules if isinstance(rule, Crash) and rule.client),
+    }
+
+
 def replace_client(scenario: Scenario, nodes: Collection[int], client: str) -> Scenario:
     """Return `scenario` with `nodes` running `client`, after their restarts too."""
     rules = tuple(

@@ -182,7 +182,7 @@ class _SubmissionWriter:
         candidate_ids = tuple(
             self._add_candidate(item, cpu_seconds, submission.worker) for item in candidates
         )
-        if isinstance(submission.task, ExploreTask):
+        if isinstance(submission.outcome, Explored):
             for hit_class, sample, finder in self._sampler.take_samples(builds):
                 self._add_candidate(sample, cpu_seconds, finder, hit_class)
         if isinstance(submission.outcome, Explored):
@@ -250,8 +250,9 @@ class _SubmissionWriter:
             return
         if analysis.minimized:
             cause = grouping.assign_signature(self._state, self._builds, analysis.cause)
-            # A sample was already counted as a duplicate.
-            finding = self._count_hits(cause.signature, not task.is_sample)
+            finding = grouping.compute_finding_id(self._builds, cause.signature)
+            # A sample was already counted as a duplicate, though not of a new finding.
+            self._count_hits(cause.signature, not task.is_sample or finding not in self._builds.hits)
             if is_better_form(self._builds, finding, cause):
                 original = analysis.original or candidate
                 position = task.candidate if original == candidate else self._log.append_payload(original)

@@ -18,8 +18,10 @@ from forkhunt.model.triggers import Trigger, create_trigger, describe_scenario
 from forkhunt.model.violation import Violation
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.observers.symptoms import Symptom, find_symptom, list_symptoms
+from forkhunt.simulator.history import MessageHistory
 from forkhunt.simulator.oracle import Divergence, Side
-from forkhunt.simulator.result import Hit
+from forkhunt.simulator.result import Hit, RunResult
+from forkhunt.simulator.run import Run
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
 from forkhunt.triage.substitution import (
@@ -95,11 +97,30 @@ def find_joining_clients(
     return clients
 
 
-def _attribute_execution(
-    simulator: Simulator, scenario: Scenario, divergence: Divergence
-) -> tuple[Symptom, set[str]]:
+def find_correct_clients(simulator: Simulator, hit: Hit) -> set[str]:
+    """Return the clients whose nodes all have the value that the plug-in's reference model computes."""
+    formatter = simulator.protocol.create_formatter(hit.scenario)
+    height, sides = hit.divergence.height, hit.divergence.sides
+    expected: list[bytes | None] = []
+
+    def observe_expected_value(run: Run, result: RunResult) -> RunResult:
+        expected.append(formatter.compute_expected_value(MessageHistory(run.memory), height, sides[0].value))
+        return result
+
+    simulator.run(hit.scenario, observers=[observe_expected_value])
+    wrong = {client for side in sides if side.value not in expected for client in side.clients}
+    return {client for side in sides for client in side.clients} - wrong
+
+
+def _attribute_execution(simulator: Simulator, hit: Hit) -> tuple[Symptom, set[str]]:
     """Return the side that the most other clients would not join, and the clients that would."""
-    symptoms = list_symptoms(simulator.protocol, divergence)
+    scenario, _, divergence = hit
+    correct = find_correct_clients(simulator, hit)
+    symptoms = [
+        item
+        for item in list_symptoms(simulator.protocol, divergence)
+        if correct.isdisjoint(item.side.clients)
+    ]
     # Shadows give the exact answer, since a substituted client can also change the schedule.
     for deviation in run_with_shadows(simulator, scenario).deviations:
         if not deviation.is_minority or deviation.height != divergence.height:
@@ -173,7 +194,7 @@ def derive_outside_cause(simulator: Simulator, minimal: Hit, suspect: str | None
         )
     is_fork = list_symptoms(simulator.protocol, divergence)[0].is_fork
     if not is_fork:
-        symptom, names = _attribute_execution(simulator, scenario, divergence)
+        symptom, names = _attribute_execution(simulator, minimal)
         clients, behavior = tuple(sorted(names)), symptom.difference
     elif (
         (deviation := find_causal_deviation(simulator, scenario, divergence))

@@ -18,6 +18,7 @@ from forkhunt.triage.attribution.behaviors import (
     derive_outside_cause,
     find_behavior,
     find_broken_rule,
+    find_correct_clients,
     list_fork_violations,
 )
 from forkhunt.triage.attribution.black_box import BlackBoxAttribution
@@ -26,7 +27,7 @@ from forkhunt.triage.causes.differences import Difference
 from forkhunt.triage.causes.inspector import Diagnosis, Inspector
 from forkhunt.triage.causes.matching import Matcher
 from forkhunt.triage.minimize.goals import DivergenceGoal
-from forkhunt.triage.substitution import substitute_client
+from forkhunt.triage.substitution import list_scenario_clients, substitute_client
 
 # How well cluster runs tie a form to its evidence: not at all, its mask removes the divergence, or its
 # imitation alone makes another client fork.
@@ -105,7 +106,7 @@ class WhiteBoxAttribution:
         cause = Cause(
             "",
             "",
-            (client,),
+            difference.list_faulty_clients(),
             find_behavior(simulator, minimal, client),
             is_fork=is_forking,
             evidence=diagnosis.evidence,
@@ -131,8 +132,14 @@ class WhiteBoxAttribution:
     ) -> Iterator[Difference]:
         """Yield one difference of each class. Those of known causes that are harmless here come last."""
         seen, harmless = set(), []
+        is_forking = is_fork(simulator.protocol, minimal.divergence)
+        correct = set() if is_forking else find_correct_clients(simulator, minimal)
+        # A build without nodes in the form cannot be its cause.
+        possible = list_scenario_clients(minimal.scenario) - correct
         for differences in self._iterate_differences(simulator, minimal):
-            attributions = (item for difference in differences for item in difference.list_attributions())
+            attributions = (
+                item for difference in differences for item in difference.list_attributions(possible)
+            )
             for difference in sorted(attributions, key=lambda item: item.client != suspect):
                 for part in self._matcher.split_difference(difference):
                     evidence = part.cause and part.cause.evidence
@@ -140,11 +147,10 @@ class WhiteBoxAttribution:
                     if key in seen:
                         continue
                     seen.add(key)
-                    if evidence and (
-                        evidence.client != difference.client
-                        or self._verify_evidence(simulator, minimal, evidence) == _UNVERIFIED
-                    ):
+                    if evidence and evidence.client != difference.client and evidence.client in possible:
                         harmless.append(part.difference.attribute_to(evidence.client))
+                    elif evidence and self._verify_evidence(simulator, minimal, evidence) == _UNVERIFIED:
+                        harmless.append(part.difference)
                     else:
                         yield part.difference
         yield from harmless
@@ -202,7 +208,7 @@ def derive_signature(cause: Cause, difference: Difference) -> str:
     if cause.locations and (
         difference.kind == "execution" or (cause.evidence and cause.evidence.interventions)
     ):
-        return hash_keys(difference.client, cause.locations[0].function)
+        return hash_keys(*cause.clients, cause.locations[0].function)
     if difference.kind == "storage":
         return hash_keys(difference.client, difference.kind, difference.column)
     rule = cause.broken_rule

@@ -97,13 +97,19 @@ class Difference(NamedTuple):
         """Return the same disagreement with `client` as the suspect."""
         return self if client == self.client else self._replace(client=client, references=(self.client,))
 
-    def list_attributions(self) -> list["Difference"]:
-        """Return this, and for a tie in execution also the same with each reference as the suspect.
+    def list_attributions(self, possible_clients: Collection[str]) -> list["Difference"]:
+        """Return this disagreement for each of `possible_clients` that can be the wrong one.
 
-        A build can cause a fork only on its own nodes.
+        A reference can be so in execution only: a build can cause a fork only on its own nodes.
         """
-        names = self.references if self.margin == 1 and self.kind == "execution" else ()
-        return [self, *map(self.attribute_to, names)]
+        is_open = self.kind == "execution" and (self.margin == 1 or self.client not in possible_clients)
+        names = (self.client, *self.references) if is_open else (self.client,)
+        return [self.attribute_to(name) for name in names if name in possible_clients]
+
+    def list_faulty_clients(self) -> tuple[str, ...]:
+        """Return `client`, and the builds of a minority that it belongs to."""
+        peers = [name for name in self.digests if self.get_digest(name) == self.get_digest(self.client)]
+        return tuple(sorted(peers)) if len(peers) < self.margin else (self.client,)
 
 
 def _is_synchronized(own: Digests, other: Digests, step: int) -> bool:
@@ -133,6 +139,14 @@ class _TapeComparison:
         digests = {name: each[:end] for name, each in self._digests.items()}
         others = (name for name in digests if name != client)
         references = tuple(name for name in others if _is_synchronized(digests[client], digests[name], start))
+        # Builds with the same bug, such as two releases of a client, must not vouch for each other.
+        differing = tuple(
+            name
+            for name in references
+            if not np.array_equal(digests[name][start:, column], digests[client][start:, column])
+        )
+        if 2 * len(differing) > len(references):
+            references = differing
         return Difference(self._tape.truncate(end), client, references, column, digests, start)
 
     def find_execution(self, client: str) -> Difference | None:

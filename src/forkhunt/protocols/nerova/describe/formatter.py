@@ -93,6 +93,14 @@ class NerovaFormatter(BftFormatter):
         lock, valid = _RELATIONS[code // 4 % 3], _RELATIONS[code // 12 % 3]
         return f"step {_STEP_NAMES[code % 4]}, lock: {lock}, valid block: {valid}"
 
+    def compute_expected_value(self, history: History, height: int, value: bytes) -> bytes | None:
+        ledger = self._create_ledger()
+        values = [ledger.execute_block(data).value for data in _find_chain(history, height, value[:_ID_SIZE])]
+        return values[-1] if values else None
+
+    def _create_ledger(self) -> Ledger:
+        return Ledger(resolve_genesis(get_genesis(self.scenario), self.scenario.stakes))
+
     def explain_execution(
         self, history: History, height: int, values: Mapping[str, tuple[bytes, bytes]]
     ) -> list[str]:
@@ -100,7 +108,7 @@ class NerovaFormatter(BftFormatter):
         chain = _find_chain(history, height, next(iter(values.values()))[0][:_ID_SIZE])
         if not chain:
             return []
-        ledger = Ledger(resolve_genesis(get_genesis(self.scenario), self.scenario.stakes))
+        ledger = self._create_ledger()
         transaction_lines = []
         for data in chain:
             before, block = _list_state(ledger), codec.decode_block(data)

@@ -1,0 +1,68 @@
+"""Which duplicates the coordinator sends to a full analysis."""
+
+import fake_engine
+
+from forkhunt.cluster import tasks
+from forkhunt.cluster.api import BuildSet
+from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.sampling import HitSampler
+from forkhunt.cluster.coordinator.state import BuildState
+from forkhunt.model.work import Analysis, DuplicateHits, ExploreResult, Statistics
+
+OVER_SHARE = {"analyze": 50.0, "explore": 50.0}
+WITHIN_SHARE = {"analyze": 1.0, "explore": 99.0}
+
+
+def create_duplicate(hit_class, atom_count=9):
+    sample = fake_engine.create_reproduction(hit_class.encode(), "bug", atom_count)
+    return DuplicateHits("bug", 1, sample, hit_class=hit_class)
+
+
+def create_sampler(*duplicates, **duplicate_counts):
+    builds = BuildState("builds", BuildSet("fake", 1, {}), "", cpu_seconds=OVER_SHARE)
+    builds.consecutive_duplicate_counts = duplicate_counts
+    sampler = HitSampler()
+    for duplicate in duplicates:
+        sampler.offer_sample(builds, duplicate, "worker")
+    return sampler, builds
+
+
+def test_hit_of_a_familiar_class_waits_until_analysis_is_within_its_share():
+    duplicates = create_duplicate("familiar"), create_duplicate("rare")
+    sampler, builds = create_sampler(*duplicates, familiar=tuning.MIN_SAMPLES_PER_CLASS)
+    assert [sample.hit_class for sample in sampler.take_samples(builds)] == ["rare"]
+    assert sampler.take_samples(builds) == []
+    builds.cpu_seconds = WITHIN_SHARE
+    assert [sample.hit_class for sample in sampler.take_samples(builds)] == ["familiar"]
+
+
+def test_cheapest_hit_of_a_class_is_first():
+    sampler, builds = create_sampler(*(create_duplicate("class", count) for count in (9, 2, 5)))
+    assert [sample.reproduction.atom_count for sample in sampler.take_samples(builds)] == [2]
+
+
+def test_analyses_grow_slower_than_hits():
+    sampler, builds = create_sampler(ambiguous=0, bug=0)
+    builds.cpu_seconds, counts = WITHIN_SHARE, builds.consecutive_duplicate_counts
+    for _ in range(10_000):
+        for hit_class in counts:
+            sampler.offer_sample(builds, create_duplicate(hit_class), "worker")
+        for sample in sampler.take_samples(builds):
+            counts[sample.hit_class] += 1
+    assert 0 < 10 * counts["bug"] < counts["ambiguous"] < 500
+
+
+def test_sampled_duplicate_gets_its_own_finding(cluster, worker):
+    campaign = worker.run_clean_campaign()
+    cluster.admin.submit_scenarios(campaign, [b"scenario"])
+    result = ExploreResult(Statistics(), duplicates=(create_duplicate("class"),))
+    worker.submit_outcome(worker.take_task(tasks.ScenarioTask), tasks.Explored(result))
+    minimized = fake_engine.create_reproduction(b"minimized", "rare", 2)
+    recorded = fake_engine.create_reproduction(b"recorded", "rare")
+    analysis = Analysis(fake_engine.create_cause("rare"), minimized, original=recorded)
+    worker.submit_outcome(worker.take_task(tasks.AnalyzeTask), tasks.Analyzed(analysis))
+    for _ in range(tuning.MIN_CONFIRMATION_COUNT):
+        worker.complete_confirmation(worker.take_task(tasks.ConfirmTask))
+    (finding,) = cluster.admin.list_findings(campaign)
+    assert (finding.signature, finding.hit_count) == ("rare", 1)
+    assert cluster.admin.get_finding(finding.id, None).original == recorded

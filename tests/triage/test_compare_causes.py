@@ -1,0 +1,55 @@
+"""The one rule that groups hits, findings and reports."""
+
+import pytest
+from msgspec import structs
+
+from forkhunt.model.behavior import Behavior
+from forkhunt.model.evidence import BrokenRule, CauseLocation, Evidence, Intervention
+from forkhunt.model.finding import Cause
+from forkhunt.model.grouping import compare_causes
+
+OUTSIDE = Cause("signature", "", ("go",), Behavior("different_value", "accounts"))
+OTHER_SYMPTOM = Behavior("different_value", "stakes")
+
+
+def create_inside_cause(switches, functions="f", builds_key="old", **fields):
+    """`switches` is by client, and each letter of `functions` is a location."""
+    interventions = tuple(Intervention(client, indexes, 0) for client, indexes in switches.items())
+    locations = tuple(CauseLocation("go", function, None, None, "high") for function in functions)
+    evidence = Evidence(builds_key, "go", "execution", interventions)
+    return structs.replace(OUTSIDE, evidence=evidence, locations=locations, **fields)
+
+
+def create_rule_cause(*rule):
+    return Cause("signature", "", ("go",), is_fork=True, broken_rule=BrokenRule(*rule))
+
+
+INSIDE = create_inside_cause({"go": (1, 2), "c": (7,)})
+LOCK = create_rule_cause("lock", "after_restart", (("lock", "first"),))
+CASES = {
+    "shared repair": (INSIDE, create_inside_cause({"go": (2, 3)}, "g", behavior=OTHER_SYMPTOM), "same"),
+    "shared imitation": (INSIDE, create_inside_cause({"c": (7,)}), "same"),
+    "two bugs in one function": (INSIDE, create_inside_cause({"go": (3,)}), "different"),
+    "equal index in another build": (INSIDE, create_inside_cause({"rust": (1,)}), "different"),
+    "equal bug in another client": (INSIDE, create_inside_cause({"c": (7,)}, clients=("rust",)), "different"),
+    "one lacks interventions": (INSIDE, create_inside_cause({}), "unknown"),
+    "both lack interventions": (create_inside_cause({}), create_inside_cause({}), "unknown"),
+    "rebuilt": (INSIDE, create_inside_cause({"go": (9,)}, "gf", "new"), "same"),
+    "rebuilt, other function": (INSIDE, create_inside_cause({"go": (1,)}, "g", "new"), "different"),
+    "rebuilt, other symptom": (
+        INSIDE,
+        create_inside_cause({}, "f", "new", behavior=OTHER_SYMPTOM),
+        "different",
+    ),
+    "rule in another context": (LOCK, create_rule_cause("lock", "after_restart"), "same"),
+    "other variant of the rule": (LOCK, create_rule_cause("lock", "no_justification"), "different"),
+    "other rule": (LOCK, create_rule_cause("equivocation", "after_restart"), "different"),
+    "only the symptom": (INSIDE, OUTSIDE, "unknown"),
+    "other symptom": (OUTSIDE, structs.replace(OUTSIDE, behavior=OTHER_SYMPTOM), "different"),
+    "fork and execution": (LOCK, OUTSIDE, "different"),
+}
+
+
+@pytest.mark.parametrize(("left", "right", "expected"), CASES.values(), ids=CASES)
+def test_relation_is_symmetric_and_follows_the_evidence(left, right, expected):
+    assert compare_causes(left, right) == compare_causes(right, left) == expected
