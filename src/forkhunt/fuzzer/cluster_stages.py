@@ -1,19 +1,23 @@
 """The stages that run whole clusters: on ordinary scenarios with their mutants, and deep ones."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+
+from msgspec import structs
 
 from forkhunt.fuzzer import tuning
 from forkhunt.fuzzer.baselines import BASELINES
 from forkhunt.fuzzer.corpus import Pool
 from forkhunt.fuzzer.deep_generator import generate_deep_scenario
 from forkhunt.fuzzer.generator import Generator
+from forkhunt.fuzzer.header import assign_clients
 from forkhunt.fuzzer.mutators import Mutator
 from forkhunt.fuzzer.steering import choose_retry
 from forkhunt.fuzzer.unit import SearchUnit
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.work import AuditSample
+from forkhunt.runtimes.wasm.sanitized import select_sanitized_runtime
 from forkhunt.simulator.result import RunResult
 
 RunListener = Callable[[Scenario, RunResult], None]
@@ -110,3 +114,29 @@ class DeepStage(ClusterStage):
 
     def _get_shadow_probability(self, scenario: Scenario) -> float:
         return tuning.DEEP_SHADOW_PROBABILITY
+
+
+class SanitizerStage:
+    """Runs the scenarios of `sources` with most nodes on a build's sanitized variant."""
+
+    def __init__(self, unit: SearchUnit, sources: Sequence[ClusterStage]) -> None:
+        self._unit, self._sources, self._random = unit, sources, unit.create_random("sanitizer clients")
+        runtimes = unit.simulator.runtimes
+        self.client_names = [
+            name for name in runtimes if select_sanitized_runtime(runtimes[name]) is not runtimes[name]
+        ]
+
+    def run_iteration(self) -> None:
+        """Run one scenario."""
+        unit, random, simulator = self._unit, self._random, self._unit.simulator.origin
+        scenario = random.choice(self._sources).draw_scenario()
+        scenario = assign_clients(
+            random, scenario, simulator.client_names, random.choice(self.client_names), 1.0
+        )
+        sanitized = structs.replace(scenario, sanitized=True)
+        result = simulator.run(sanitized, work_limit=tuning.MAX_RUN_WORK)
+        # Triage needs the code of the builds themselves. The observation sink has seen any trap.
+        if result.divergences or (result.ending != "finished" and not result.failures):
+            unit.counter.add_run(scenario, unit.run_scenario(scenario), is_unique=False, is_small=True)
+        else:
+            unit.counter.add_run(sanitized, result, is_unique=False, is_small=True)

@@ -26,7 +26,7 @@ from forkhunt.runtimes.work_clock import charge_work
 # One height to submit at, and two for a stake change to show.
 _HEIGHTS: Final = 3
 # Reading the tables.
-_RUN_WORK: Final = 700
+_RUN_WORK: Final = 300
 # The level of a comparison's outcome: only a solver has reached it, or the generator too.
 _SOLVED, _GENERATED = 1, 2
 
@@ -93,8 +93,6 @@ class OperandStage:
         self._random = unit.create_random("operands")
         self._simulator = ProbedSimulator(unit.simulator, Probes.OPERANDS | Probes.COMPARISONS)
         self._solvers = [_BuildSolver(unit.corpus, runtime) for runtime in self._simulator.runtimes.values()]
-        # Solutions that reached new code, whose next condition may depend on any variable.
-        self._pending: list[Scenario] = []
         self._steps = self._explore_scenarios()
 
     def run_iteration(self) -> None:
@@ -103,10 +101,9 @@ class OperandStage:
 
     def _choose_scenario(self) -> tuple[Scenario, list[Variable], int]:
         random, protocol, names = self._random, self._protocol, self._counter.simulator.client_names
-        is_pending = bool(self._pending)
-        scenario = self._pending.pop() if is_pending else None
-        if not scenario and random.random() < tuning.OPERAND_PARENT_PROBABILITY:
-            scenario = self._corpus.choose_parent(random, Pool.OPERANDS)
+        # A parent has passed some conditions, and its next one may depend on any variable.
+        is_mutant = random.random() < tuning.OPERAND_PARENT_PROBABILITY
+        scenario = self._corpus.choose_parent(random, Pool.OPERANDS) if is_mutant else None
         level = _SOLVED if scenario else _GENERATED
         if not scenario:
             scenario = create_cluster(random, protocol, len(names), _HEIGHTS)
@@ -115,7 +112,7 @@ class OperandStage:
             )
         variables = protocol.list_variables(random, scenario)
         random.shuffle(variables)
-        return scenario, variables if is_pending else variables[: tuning.OPERAND_VARIABLE_COUNT], level
+        return scenario, variables[: tuning.OPERAND_VARIABLE_COUNT], level
 
     def _run_scenario(
         self, scenario: Scenario, level: int = _SOLVED, *, is_solution: bool = False
@@ -126,8 +123,7 @@ class OperandStage:
         if has_no_reports(result):
             operands = [] if is_solution else [solver.read_operands() for solver in self._solvers]
             features = [feature for solver in self._solvers for feature in solver.collect_features(level)]
-            if self._corpus.add_scenario(scenario, features) and is_solution:
-                self._pending.append(scenario)
+            self._corpus.add_scenario(scenario, features)
         charge_work(_RUN_WORK)
         self._counter.add_run(scenario, result, is_unique=False, is_small=True)
         return operands
@@ -162,6 +158,7 @@ class OperandStage:
             for value, level in levels.items()
             if value <= variable.limit and random.random() < tuning.OPERAND_SOLUTION_PROBABILITIES[level]
         ]
-        for value in random.sample(values, min(len(values), tuning.OPERAND_SOLUTION_COUNT)):
+        random.shuffle(values)
+        for value in sorted(values, key=levels.__getitem__)[: tuning.OPERAND_SOLUTION_COUNT]:
             self._run_scenario(variable.assign(value), is_solution=True)
             yield

@@ -4,7 +4,7 @@ from msgspec import structs
 
 from forkhunt.fuzzer import tuning
 from forkhunt.fuzzer.baselines import BASELINES
-from forkhunt.fuzzer.cluster_stages import ClusterStage, DeepStage, OrdinaryStage
+from forkhunt.fuzzer.cluster_stages import ClusterStage, DeepStage, OrdinaryStage, SanitizerStage
 from forkhunt.fuzzer.escalation import EscalationStage
 from forkhunt.fuzzer.operands import OperandStage
 from forkhunt.fuzzer.scheduler import Stage
@@ -52,6 +52,13 @@ def create_stages(unit: SearchUnit, repair_builds: RepairFunction) -> dict[str, 
         stages["operands"] = Stage(OperandStage(unit).run_iteration)
     if unit.is_guided:
         stages |= create_script_stages(unit, repair_builds)
+    if unit.is_guided and unit.corpus.is_started:
+        generator = unit.create_generator("sanitizer", small_options or options)
+        ordinary, deep = OrdinaryStage(unit, generator), DeepStage(unit, generator)
+        large = OrdinaryStage(unit, unit.create_generator("large sanitizer", options))
+        sanitizer = SanitizerStage(unit, [*[ordinary] * 8, deep, large])
+        if sanitizer.client_names:
+            stages["sanitizer"] = Stage(sanitizer.run_iteration)
     if not protocol.has_connections:
         add_cluster_stage("large_deep", DeepStage, options)
         if small_options:

@@ -153,4 +153,4 @@ OPERAND_STEPS: Final = (1, 1, 1, 1, 1000, 1 << 20)
 
 # For operands that were never equal, equal only in solutions, or equal in generated scenarios too. Equal
 # operands can matter again when other conditions hold.
-OPERAND_SOLUTION_PROBABILITIES: Final = (1.0, 0.5, 0.04)
+OPERAND_SOLUTION_PROBABILITIES: Final = (1.0, 0.25, 0.04)

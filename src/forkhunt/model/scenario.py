@@ -191,7 +191,8 @@ class Network(Record):
 class Scenario(Record, kw_only=True):
     """`clients` and `stakes` have one entry per node. `genesis` has the plug-in's type.
 
-    The twin of `twins[k]` is instance `len(clients) + k` in rules.
+    The twin of `twins[k]` is instance `len(clients) + k` in rules. With `sanitized`, each build that has a
+    sanitized variant runs as that.
     """
 
     version: int
@@ -202,6 +203,7 @@ class Scenario(Record, kw_only=True):
     stakes: tuple[Annotated[int, Meta(ge=0)], ...]
     byzantine: Nodes = ()
     twins: Nodes = ()
+    sanitized: bool = False
     network: Network = Network()
     genesis: Any = None
     rules: Annotated[tuple[Rule, ...], Meta(max_length=MAX_RULES)] = ()

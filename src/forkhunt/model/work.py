@@ -28,7 +28,8 @@ class StageWeights(Record):
     large_deep: Weight = 20
     small: Weight = 14
     small_deep: Weight = 8
-    operands: Weight = 3
+    operands: Weight = 4
+    sanitizer: Weight = 3
     escalation: Weight = 30
     single_node: Weight = 11
     lift: Weight = 10

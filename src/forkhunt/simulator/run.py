@@ -11,6 +11,7 @@ from forkhunt.model.protocol import Adversary, Message, Protocol
 from forkhunt.model.scenario import MAX_UINT64, Corrupt, Crash, Forge, Inject, Reset, Scenario
 from forkhunt.model.scenario_encoding import encode_genesis
 from forkhunt.runtimes.interface import Instance, Runtime
+from forkhunt.runtimes.wasm.sanitized import select_sanitized_runtime
 from forkhunt.runtimes.work_clock import charge_work
 from forkhunt.simulator import entries, state
 from forkhunt.simulator.disk import EMPTY_DISK, Disk, crash_disk
@@ -79,6 +80,8 @@ class Run:
     def __init__(
         self, memory: KernelMemory, protocol: Protocol, runtimes: Mapping[str, Runtime], scenario: Scenario
     ) -> None:
+        if scenario.sanitized:
+            runtimes = {name: select_sanitized_runtime(runtime) for name, runtime in runtimes.items()}
         self.memory, self.protocol, self.runtimes, self.scenario = memory, protocol, runtimes, scenario
         self.client_names = tuple(runtimes)
         restart_names = (rule.client for rule in scenario.rules if isinstance(rule, Crash) and rule.client)

@@ -110,9 +110,9 @@ class WasmRuntime:
     # The cache key of `_plan_instrumentation`.
     _variant = ""
 
-    def __init__(self, build: Build, *, fuel_factor: int = 1) -> None:
-        """Each step gets `fuel_factor` times the fuel in the settings of `build`."""
-        self.build = build
+    def __init__(self, build: Build, *, fuel_factor: int = 1, module: Build | None = None) -> None:
+        """Each step gets `fuel_factor` times the fuel of `build`. `module` replaces its code."""
+        self.build, self._module = build, module or build
         try:
             execution = read_settings(build).execution
             self.execution = structs.replace(execution, fuel=fuel_factor * execution.fuel)
@@ -146,7 +146,7 @@ class WasmRuntime:
     def _backtrace_map(self) -> SourceMap | None:
         """None if the file of the build is gone, and the cache does not hold its map."""
         try:
-            return load_rewritten_source_map(self.build, self._variant, self._plan_instrumentation)
+            return load_rewritten_source_map(self._module, self._variant, self._plan_instrumentation)
         except InputError:
             return None
 
@@ -184,7 +184,7 @@ class WasmRuntime:
         self._free_slots.append(slot)
 
     def _load_module(self) -> CompiledModule:
-        return load_module(self.build, self._variant, self._plan_instrumentation)
+        return load_module(self._module, self._variant, self._plan_instrumentation)
 
     def _plan_instrumentation(self) -> Instrumentation:
         return NO_INSTRUMENTATION

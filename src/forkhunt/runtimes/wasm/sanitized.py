@@ -1,0 +1,46 @@
+"""The sanitized variant of a build, which traps at memory errors that WebAssembly itself allows.
+
+The build carries it in a custom section, so its digest and every bundle cover it (docs/adding-a-client.md).
+"""
+
+import hashlib
+from functools import lru_cache
+from typing import Final
+
+from forkhunt.files.atomic_file import write_atomically
+from forkhunt.files.cache import get_cache_directory
+from forkhunt.model.build import Build
+from forkhunt.runtimes.interface import Runtime
+from forkhunt.runtimes.wasm import layout
+from forkhunt.runtimes.wasm.binary import read_custom_sections
+from forkhunt.runtimes.wasm.compiler import read_build
+from forkhunt.runtimes.wasm.runtime import WasmRuntime
+from forkhunt.runtimes.wasm.slot import Slot
+
+SECTION_NAME: Final = "forkhunt_sanitized"
+# The checks use fuel too.
+_FUEL_FACTOR: Final = 16
+
+
+class SanitizedRuntime(WasmRuntime):
+    """Runs `module` as `build`, with that one's settings."""
+
+    def _create_slot(self) -> Slot:
+        slot = super()._create_slot()
+        slot.set_field(layout.STEP_FUEL, _FUEL_FACTOR * self.execution.fuel)
+        return slot
+
+
+@lru_cache(maxsize=32)
+def _load_variant(build: Build) -> SanitizedRuntime | None:
+    if (content := read_custom_sections(read_build(build)).get(SECTION_NAME)) is None:
+        return None
+    digest = hashlib.sha256(content).hexdigest()
+    path = get_cache_directory("builds", digest) / f"{SECTION_NAME}.wasm"
+    write_atomically(path, content)
+    return SanitizedRuntime(build, module=Build(digest, "wasm", path))
+
+
+def select_sanitized_runtime(runtime: Runtime) -> Runtime:
+    """Return the sanitized variant of the plain `runtime`. One with probes, or without a variant, stays."""
+    return (_load_variant(runtime.build) if type(runtime) is WasmRuntime else None) or runtime
