@@ -131,12 +131,12 @@ def test_an_empty_value_is_an_error(cluster, daemon, key):
 
 def test_a_second_vote_is_a_blocking_report_and_no_divergence(cluster):
     cluster.write_campaign("-vote", "-chunk=10", daemon=VOTES)
-    assert cluster.run(node_count=4).equivocations == ()
+    assert cluster.run(node_count=4).violations == ()
     crash = Crash(at=Match(time_ms=50), nodes=(1,))
-    assert cluster.run(crash, node_count=4, byzantine=(1,)).equivocations == ()
+    assert cluster.run(crash, node_count=4, byzantine=(1,)).violations == ()
 
     result = cluster.run(crash, node_count=4)
-    assert [(each.node, each.client, each.round) for each in result.equivocations] == [(1, "b", 1)]
+    assert [(each.node, each.client, each.round) for each in result.violations] == [(1, "b", 1)]
     assert result.divergences == ()
     ((report, _),) = collect_reports(cluster.simulator, cluster.scenario, result)
     assert (report.kind, report.client, report.is_blocking) == ("equivocation", "b", True)

@@ -73,7 +73,7 @@ def test_cometbft_signs_twice_only_if_a_power_loss_undoes_its_signing_state(buil
             second = Crash(at=Match(height=3, event="precommit"), nodes=(0,), down_ms=300, disk=disk)
             scenario = create_scenario(simulator, first, second, submission, heights=4)
             result = simulator.run(structs.replace(scenario, clients=(client,), stakes=(1,)))
-            assert [(each.client, each.height) for each in result.equivocations] == expected
+            assert [(each.client, each.height) for each in result.violations] == expected
             assert result.divergences == ()
 
 

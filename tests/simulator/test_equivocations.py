@@ -17,7 +17,9 @@ def list_equivocations(votes, *rules, **fields):
         return []
 
     result, _ = run_script(send_votes, *rules, node_count=4, **fields)
-    return [(each.node, each.height, each.votes) for each in result.equivocations]
+    return [
+        (each.node, each.height, each.detail) for each in result.violations if each.rule == "equivocation"
+    ]
 
 
 def test_two_values_at_one_position_conflict():
@@ -48,5 +50,5 @@ def test_a_corrupt_copy_is_not_the_senders_vote():
 def test_a_restart_bug_equivocates(build_clients, load_engine, clean_simulator):
     name = "second-vote-after-restart"
     witness = load_scenario(CLIENTS_DIRECTORY / "bugs" / name / "witness.toml")
-    assert load_engine(build_clients([name])).simulator.run(witness).equivocations
-    assert clean_simulator.run(witness).equivocations == ()
+    assert load_engine(build_clients([name])).simulator.run(witness).violations
+    assert clean_simulator.run(witness).violations == ()

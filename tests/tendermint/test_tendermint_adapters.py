@@ -81,7 +81,7 @@ def run_cluster(request, engine):
         scenario = create_scenario((other, subject, *[other] * (node_count - 2)), *rules, **fields)
         trace = Trace(node_count)
         result = engine.simulator.run(scenario, on_step=trace.add_step)
-        assert result.divergences + result.contradictions + result.failures + result.equivocations == ()
+        assert result.divergences + result.contradictions + result.failures + result.violations == ()
         assert result.ending == "finished"
         assert result.fired_rules == set(range(len(rules)))
         return trace
@@ -255,7 +255,7 @@ def generate_runs(simulator, count):
 
 def test_generated_scenarios_finish_on_the_unpatched_libraries(engine):
     for result in generate_runs(engine.simulator, 200):
-        assert result.divergences + result.contradictions + result.failures + result.equivocations == ()
+        assert result.divergences + result.contradictions + result.failures + result.violations == ()
         assert result.ending == "finished"
 
 

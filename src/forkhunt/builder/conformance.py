@@ -6,7 +6,7 @@ from typing import Final, NamedTuple
 
 from msgspec import structs
 
-from forkhunt.explain.wording import format_equivocation, format_labels
+from forkhunt.explain.wording import format_labels, format_violation
 from forkhunt.model import abi
 from forkhunt.model.build import Build
 from forkhunt.model.protocol import Protocol
@@ -110,8 +110,8 @@ def _find_problem(result: RunResult, scenario: Scenario, protocol: Protocol) -> 
     if result.contradictions:
         report = result.contradictions[0]
         return f"node {report.node} ({report.client}) finalized two values at height {report.height}"
-    if result.equivocations:
-        return format_equivocation(result.equivocations[0])
+    if result.violations:
+        return format_violation(result.violations[0])
     if result.divergences:
         height, (left, right, *_) = result.divergences[0]
         difference = format_labels(compare_values(protocol, left, right))

@@ -25,7 +25,7 @@ from forkhunt.simulator.run import Run
 from forkhunt.simulator.simulator import Simulator, create_simulator
 from forkhunt.simulator.trace import TraceStep
 from forkhunt.triage.opened_bundle import OpenBundle
-from forkhunt.triage.reports import find_reported_deviation, run_report_scenario
+from forkhunt.triage.reports import find_reported_deviation, identify_violation, run_report_scenario
 
 _MAX_LINE_LENGTH: Final = 320
 
@@ -194,9 +194,9 @@ def _choose_focus(
         node, height = result.contradictions[0].node, result.contradictions[0].height
         # The second value comes after a restart, which can be at any later height.
         return node, None, range(height, max(height, result.finalized_heights.get(node, 0)) + 2)
-    for each in result.equivocations if kind == "equivocation" else ():
-        if report and each.client == report.client:
-            return each.node, each.time_ms, range(each.height, each.height + 1)
+    for violation in result.violations if kind in ("equivocation", "violation") else ():
+        if report and identify_violation(violation).key == report.key:
+            return violation.node, violation.time_ms, range(violation.height, violation.height + 1)
     if result.failures and (kind == "client_failure" or not result.finalized_heights):
         named = (failure for failure in result.failures if report and failure.client == report.client)
         node, _, time_ms, _ = next(named, result.failures[0])

@@ -4,12 +4,13 @@ from collections.abc import Sequence
 from itertools import zip_longest
 from typing import Any, Final
 
-from forkhunt.explain.wording import format_equivocation, format_evidence
+from forkhunt.explain.wording import convert_violation, format_evidence, format_violation
 from forkhunt.files.bundle import Bundle
 from forkhunt.model.formatter import format_indexes, format_nodes
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario, count_atoms
 from forkhunt.model.scenario_codec import decode_scenario
+from forkhunt.model.violation import EQUIVOCATION
 from forkhunt.observers.symptoms import compare_values
 from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.result import RunResult
@@ -34,7 +35,12 @@ def convert_result(result: RunResult, divergence: Divergence | None = None) -> d
         "divergences": [convert_divergence(divergence) for divergence in result.divergences],
         "over_budget_forks": [convert_divergence(fork) for fork in result.over_budget_forks],
         "failures": [failure._asdict() for failure in result.failures],
-        "equivocations": [equivocation._asdict() for equivocation in result.equivocations],
+        "violations": list(map(convert_violation, result.violations)),
+        "equivocations": [
+            convert_violation(violation) | {"votes": violation.detail}
+            for violation in result.violations
+            if violation.rule == EQUIVOCATION
+        ],
         "contradictions": [
             {"node": report.node, "client": report.client, "height": report.height}
             for report in result.contradictions
@@ -71,7 +77,7 @@ def format_result(result: RunResult, scenario: Scenario, protocol: Protocol) -> 
         f"Self-contradiction: node {report.node} ({report.client}) has two values at height {report.height}."
         for report in result.contradictions
     ]
-    lines += [f"Equivocation: {format_equivocation(each)}." for each in result.equivocations]
+    lines += [f"Rule violation: {format_violation(violation)}." for violation in result.violations]
     lines += format_failures(result)
     if result.ending == "stopped":
         lines.append(f"Stopped after event {result.event_count}.")

@@ -11,9 +11,10 @@ from forkhunt.model.behavior import Behavior, BehaviorKind, Deviation
 from forkhunt.model.evidence import CauseLocation
 from forkhunt.model.finding import Cause, Report
 from forkhunt.model.triggers import Trigger
+from forkhunt.model.violation import EQUIVOCATION, Violation
 from forkhunt.simulator.oracle import Finalization
 from forkhunt.simulator.publication import ValueDifference
-from forkhunt.simulator.result import ClientFailure, Equivocation
+from forkhunt.simulator.result import ClientFailure
 
 if TYPE_CHECKING:
     from forkhunt.simulator.trace import TraceStep
@@ -99,11 +100,25 @@ def convert_deviation(deviation: Deviation) -> dict[str, Any]:
     return deviation._asdict() | text
 
 
-def format_equivocation(equivocation: Equivocation) -> str:
-    """Say which node signed what."""
-    node, client, height, round_number, time_ms, votes = equivocation
-    position = f"height {height}, round {round_number}"
-    return f"{client} signed two votes at {position} on node {node}, the second at {time_ms} ms: {votes}"
+def format_broken_rule(rule: str, variant: str) -> str:
+    """Describe the rule and the variant of a violation, as a predicate whose subject is a client."""
+    predicate = "signs two votes" if rule == EQUIVOCATION else f"breaks the {rule.replace('_', ' ')} rule"
+    return f"{predicate} {variant}".rstrip()
+
+
+def format_violation(violation: Violation) -> str:
+    """Say which node broke which rule, and how."""
+    position = f"at height {violation.height}, round {violation.round} on node {violation.node}"
+    upgrade = f" (the node ran {violation.previous_client} before)" if violation.previous_client else ""
+    return (
+        f"{violation.client} {format_broken_rule(violation.rule, violation.variant)} {position}, "
+        f"at {violation.time_ms} ms: {violation.detail}{upgrade}"
+    )
+
+
+def convert_violation(violation: Violation) -> dict[str, Any]:
+    """Return the JSON object for `violation`."""
+    return structs.asdict(violation) | {"value": violation.value.hex(), "context": dict(violation.context)}
 
 
 def add_report_message(observed: ObservedReport) -> Report:
@@ -112,8 +127,8 @@ def add_report_message(observed: ObservedReport) -> Report:
     match evidence:
         case ClientFailure(node, client, time_ms, failure):
             message = f"{client} failed on node {node} at {time_ms} ms: {failure}"
-        case Equivocation():
-            message = format_equivocation(evidence)
+        case Violation():
+            message = format_violation(evidence)
         case Finalization(node, client, height):
             message = f"{client} finalized two values at height {height} on node {node}"
         case Deviation(client=client, behavior=behavior, height=height, other_clients=other_clients):

@@ -43,6 +43,11 @@ def _list_problems(protocol: Protocol, entry_point_name: str) -> Iterator[str]:
             return
     if protocol.name != entry_point_name:
         yield f"name is {protocol.name!r}, but its entry point is {entry_point_name!r}"
+    if (
+        hasattr(protocol, "describe_equivocation")
+        and type(protocol).find_violations is Protocol.find_violations
+    ):
+        yield "describe_equivocation is never called; implement find_violations of the SafetyRules role"
     for name, code in protocol.message_types.items():
         if name != name.lower() or name in OUTPUT_TYPES:
             yield f"message type {name!r} must be in lower case, and none of {', '.join(OUTPUT_TYPES)}"

@@ -11,7 +11,7 @@ from forkhunt.model.triggers import Trigger
 
 ReportKind = Literal[
     "stall", "lag", "client_failure", "self_contradiction", "nondeterminism", "deviation", "equivocation",
-    "value_difference", "slow_step",
+    "value_difference", "slow_step", "violation",
 ]  # fmt: skip
 
 

@@ -13,6 +13,7 @@ from forkhunt.model.daemon import Daemon
 from forkhunt.model.errors import InputError
 from forkhunt.model.formatter import Formatter
 from forkhunt.model.scenario import Match, Nodes, Rule, Scenario
+from forkhunt.model.violation import StepLog, Violation
 
 GenesisT = TypeVar("GenesisT")
 TransactionT = TypeVar("TransactionT")
@@ -28,7 +29,7 @@ class HeaderLayout(NamedTuple):
     """Byte offsets of a message's `u8` type, `u64` height and `u32` round, all little-endian.
 
     Messages of `vote_types` carry at `value_offset` the first 8 bytes of the value that they vote
-    for, or zeros for none. Coverage and `Equivocations` use that.
+    for, or zeros for none. Coverage and the rule monitor use that.
     """
 
     type_offset: int
@@ -204,15 +205,15 @@ class Forgeries(Generic[ForgeryT]):
         return []
 
 
-class Equivocations:
-    """Detection of honest nodes that sign conflicting votes, among the header layout's `vote_types`."""
+class SafetyRules:
+    """The rule monitor: judges each honest node by what it received, sent and finalized."""
 
-    def describe_equivocation(self, first: Message, second: Message) -> str | None:
-        """Describe two votes that one node sent for one type, height and round, with different values.
+    def find_violations(self, scenario: Scenario, log: StepLog) -> Sequence[Violation]:
+        """Return the first violation of each client and rule, and also at each fork height, in time order.
 
-        None means that they do not conflict, for example because the node only relayed them.
+        It is called after every run. A violation forbids `clean`, so a correct build must never have one.
         """
-        return None
+        return ()
 
 
 class Schedules:
@@ -272,5 +273,5 @@ class Formatting(Wire):
         return Formatter(cast("Protocol", self), scenario)  # Loading has added the other roles.
 
 
-class Protocol(Workload[Any, Any], Forgeries[Any], Equivocations, Schedules, Shrinking, Formatting):
+class Protocol(Workload[Any, Any], Forgeries[Any], SafetyRules, Schedules, Shrinking, Formatting):
     """All roles, with their defaults. A loaded plug-in has the default of whatever it lacks."""

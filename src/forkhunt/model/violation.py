@@ -1,6 +1,7 @@
-"""An honest node's breach of one of its protocol's safety rules."""
+"""A breach of a protocol's safety rules by an honest node, and the log in which a monitor finds it."""
 
-from typing import Final
+import typing
+from typing import Final, NamedTuple
 
 from msgspec import Struct
 
@@ -28,3 +29,28 @@ class Violation(Struct, frozen=True):
     context: tuple[tuple[str, str], ...] = ()
     detail: str = ""
     previous_client: str | None = None
+
+
+class LoggedStep(NamedTuple):
+    """What one call of a client took and produced. `finalized` has (height, value) pairs."""
+
+    step_index: int
+    time_ms: int
+    node: int
+    client: str
+    is_start: bool
+    received: list[bytes]
+    sent: list[bytes]
+    finalized: list[tuple[int, bytes]]
+
+
+class StepLog(typing.Protocol):
+    """The steps of a run. It is valid only during the call that gets it."""
+
+    # The nodes that must follow the rules: they are not Byzantine, and lose no synced data.
+    honest_nodes: frozenset[int]
+    # The heights at which nodes finalized different values.
+    fork_heights: frozenset[int]
+
+    def read_steps(self, node: int, first_step: int = 0, end_step: int | None = None) -> list[LoggedStep]:
+        """Return the steps of `node` whose indexes are from `first_step` to below `end_step`."""

@@ -66,7 +66,8 @@ def load_file(states: KernelStates, node_index: int, file: int, address: int, le
 
 
 @compile_function
-def _select_record(state: KernelState, count: int, record: StoredRecord, detail: int) -> int:
+def select_record(state: KernelState, count: int, record: StoredRecord, detail: int) -> int:
+    """Append `record` to the first `count` selected records. Return the new count."""
     selected = state.selection[count]
     selected.argument = record.header >> 16 & 0xFFFF
     selected.detail = detail
@@ -83,7 +84,7 @@ def select_messages(states: KernelStates, first_record: int, message_type: int, 
         record = state.records[index]
         is_sent = record.kind == abi.SEND and record.node < state.instance_count
         if is_sent and record.height == height and record.type == message_type:
-            count = _select_record(state, count, record, record.round_number)
+            count = select_record(state, count, record, record.round_number)
     return count
 
 
@@ -94,5 +95,5 @@ def select_disk_operations(states: KernelStates, first_record: int, node_index: 
     for index in range(first_record, state.record_count):
         record = state.records[index]
         if record.node == node_index and abi.WRITE <= record.kind <= abi.SYNC:
-            count = _select_record(state, count, record, record.kind)
+            count = select_record(state, count, record, record.kind)
     return count

@@ -24,17 +24,6 @@ class ClientFailure(NamedTuple):
     message: str
 
 
-class Equivocation(NamedTuple):
-    """An honest node signed a second vote for one height and round. `votes` describes the two."""
-
-    node: int
-    client: str
-    height: int
-    round: int
-    time_ms: int
-    votes: str
-
-
 class RunResult(NamedTuple):
     """`finalized_heights` has the last height of each honest node that did not fail, by node."""
 
@@ -59,7 +48,6 @@ class RunResult(NamedTuple):
     over_budget_forks: tuple[Divergence, ...] = ()
     # As `finalized_heights`, for the Byzantine and wiped nodes, which a run does not wait for.
     faulty_finalized_heights: Mapping[int, int] = MappingProxyType({})
-    equivocations: tuple[Equivocation, ...] = ()
     # In time order: the first of each client and rule, and also their first at each height with a fork.
     violations: tuple[Violation, ...] = ()
     # The bytes of all nodes' outputs.

@@ -9,12 +9,12 @@ from forkhunt.model.protocol import OTHER_DECISION
 from forkhunt.model.scenario import MAX_UINT64
 from forkhunt.simulator import state
 from forkhunt.simulator.daemon_events import read_daemon_events
-from forkhunt.simulator.equivocations import find_equivocations
 from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.memory import read_payload
 from forkhunt.simulator.oracle import FaultModel, Finalization, Judgement, Wipe, judge_finalizations
 from forkhunt.simulator.result import Ending, RunResult
 from forkhunt.simulator.run import Run
+from forkhunt.simulator.step_log import KernelStepLog
 
 
 def _list_finalizations(run: Run, conflict_height: int) -> list[tuple[int, Finalization]]:
@@ -100,6 +100,8 @@ def summarize_run(run: Run, reason: int) -> RunResult:
         if mask & mask - 1
     ]
     judgement = judge_run(run)
+    fork_heights = [fork.height for fork in (*judgement.divergences, *judgement.over_budget_forks)]
+    log = KernelStepLog(run, fork_heights + [report.height for report in judgement.contradictions])
     return RunResult(
         ending=ending,
         divergences=judgement.divergences,
@@ -116,7 +118,7 @@ def summarize_run(run: Run, reason: int) -> RunResult:
         },
         step_digests=memory.step_digests[: memory["step_count"]].tobytes(),
         features=tuple(memory.new_features[: memory["feature_count"]].tolist()),
-        equivocations=find_equivocations(run),
+        violations=tuple(run.protocol.find_violations(run.scenario, log)),
         output_size=int(nodes["output_size"].sum()),
         over_budget_forks=judgement.over_budget_forks,
         events=read_daemon_events(memory) if run.protocol.has_connections else (),

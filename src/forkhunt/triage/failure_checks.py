@@ -71,5 +71,5 @@ def is_failure_blocking(
         return True
     retry = retry_with_fuel(simulator, scenario, failure)
     has_failed = any(other.node == failure.node for other in retry.failures)
-    is_unsafe = bool(retry.contradictions or retry.equivocations) and not result.divergences
+    is_unsafe = bool(retry.contradictions or retry.violations) and not result.divergences
     return has_failed or is_unsafe or not _is_deep(scenario, result)

@@ -7,11 +7,12 @@ from forkhunt.model.behavior import Deviation
 from forkhunt.model.finding import KnownReport, Report, ReportKind
 from forkhunt.model.identity import encode_behavior
 from forkhunt.model.scenario import Scenario
+from forkhunt.model.violation import EQUIVOCATION, Violation
 from forkhunt.observers.deviations import ALL_NODES, run_with_shadows
 from forkhunt.observers.leaders import observe_leaders
 from forkhunt.simulator.oracle import Finalization
 from forkhunt.simulator.publication import ValueDifference
-from forkhunt.simulator.result import ClientFailure, Equivocation, RunResult
+from forkhunt.simulator.result import ClientFailure, RunResult
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.deviation_checks import list_confirmed_deviations, list_suspects
 from forkhunt.triage.failure_checks import is_out_of_fuel, retry_with_fuel
@@ -30,7 +31,7 @@ class StallEvidence(NamedTuple):
     is_after_fork: bool
 
 
-Evidence = ClientFailure | Equivocation | Finalization | StallEvidence | Deviation | ValueDifference
+Evidence = ClientFailure | Violation | Finalization | StallEvidence | Deviation | ValueDifference
 
 
 class ObservedReport(NamedTuple):
@@ -61,6 +62,15 @@ def identify_difference(difference: ValueDifference) -> KnownReport:
     return create_identity("value_difference", f"{' or '.join(suspects)}: {' / '.join(labels)}", suspects)
 
 
+def identify_violation(violation: Violation) -> KnownReport:
+    """Return the identity of the report on `violation`. An equivocation has a kind of its own."""
+    suspects = sorted(filter(None, (violation.client, violation.previous_client)))
+    names = " or ".join(suspects)
+    if violation.rule == EQUIVOCATION:
+        return create_identity("equivocation", names, suspects)
+    return create_identity("violation", f"{names}: {violation.rule} {violation.variant}".rstrip(), suspects)
+
+
 def identify_stall(result: RunResult, client: str | None) -> KnownReport:
     """Return the identity of the stall or lag in `result`, as specific to `client` unless that is None."""
     kind: ReportKind = "lag" if result.ending == "lag" else "stall"
@@ -81,8 +91,8 @@ def list_evident_reports(result: RunResult) -> Iterator[tuple[KnownReport, Evide
     )
     if finalization := next(unexplained, None):
         yield KnownReport("self_contradiction", finalization.client, finalization.client), finalization
-    for equivocation in result.equivocations:
-        yield KnownReport("equivocation", equivocation.client, equivocation.client), equivocation
+    for violation in result.violations:
+        yield identify_violation(violation), violation
 
 
 def run_report_scenario(simulator: Simulator, scenario: Scenario, report: Report) -> RunResult:

@@ -1,6 +1,6 @@
 """The base class of plug-ins for protocols in the style of Tendermint (docs/adding-a-protocol.md)."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from random import Random
 
 from msgspec import structs
@@ -8,20 +8,23 @@ from msgspec import structs
 from forkhunt.model.formatter import Formatter
 from forkhunt.model.protocol import Adversary, History, PayloadFeatures
 from forkhunt.model.scenario import Forge, Match, Nodes, Rule, Scenario, replace_rule
+from forkhunt.model.violation import StepLog, Violation
 from forkhunt.protocols.bft import forgery_generation, schedule
 from forkhunt.protocols.bft.adversary import Coalition, has_forged_signature
 from forkhunt.protocols.bft.forgery import Forgery, list_forge_rules
 from forkhunt.protocols.bft.forgery_simplification import simplify_forgeries
 from forkhunt.protocols.bft.formatter import BftFormatter, describe_forgery
 from forkhunt.protocols.bft.interface import BftInterface
+from forkhunt.protocols.bft.monitor.monitor import MonitorOptions, check_signed_votes
 
 
 class BftProtocol(BftInterface):
-    """Implements the forgery and schedule roles from the methods of `BftInterface`."""
+    """Implements the forgery, schedule and safety rule roles from the methods of `BftInterface`."""
 
     round_steps = ("proposal", "prevote", "precommit")
     forgery_type = Forgery
     has_signatures = True
+    monitor_options = MonitorOptions()
 
     def get_fault_limit(self, total_weight: int) -> int:
         return (total_weight - 1) // 3
@@ -34,6 +37,9 @@ class BftProtocol(BftInterface):
 
     def has_forged_signature(self, scenario: Scenario, history: History, data: bytes) -> bool:
         return has_forged_signature(self, self.create_codec(scenario), scenario, history, data)
+
+    def find_violations(self, scenario: Scenario, log: StepLog) -> Sequence[Violation]:
+        return check_signed_votes(self, scenario, log, self.monitor_options, self.create_codec(scenario))
 
     def create_formatter(self, scenario: Scenario) -> Formatter:
         return BftFormatter(self, scenario)

@@ -10,8 +10,10 @@ from msgspec import structs
 from forkhunt.model import segment
 from forkhunt.model.events import get_trigger
 from forkhunt.model.formatter import Formatter
-from forkhunt.model.protocol import OTHER_DECISION, HeaderLayout, History, Message, Protocol, SectorLayout
+from forkhunt.model.protocol import OTHER_DECISION, HeaderLayout, History, Protocol, SectorLayout
 from forkhunt.model.scenario import Match, Scenario, Submit
+from forkhunt.model.violation import StepLog, Violation
+from forkhunt.protocols.bft.monitor.monitor import ALL_RULES, MonitorOptions, check_logged_votes
 from forkhunt.protocols.daemon.formatter import DaemonFormatter, format_text
 
 # Few keys, so that transactions overwrite each other and their order matters.
@@ -28,6 +30,11 @@ _TYPE_NAMES: Final = {
     segment.PRECOMMIT_TYPE: "precommit",
     segment.LEADER_TYPE: "leader",
 }
+_TYPE_CODES: Final = {name: code for code, name in _TYPE_NAMES.items()}
+
+
+def _format_vote_value(vote: bytes) -> str:
+    return format_text(vote[segment.BODY_OFFSET + segment.VOTE_HASH_SIZE :])
 
 
 class DescribedProtocol(Protocol):
@@ -45,6 +52,7 @@ class DescribedProtocol(Protocol):
     # Production software relies on atomic sectors, and calls a partly written one corruption.
     sector_layout = SectorLayout(512, _FILE_HEADER_SIZE)
     has_connections = True
+    monitor_options = MonitorOptions()
     transaction_type = str
 
     def get_fault_limit(self, total_weight: int) -> int:
@@ -82,10 +90,8 @@ class DescribedProtocol(Protocol):
         ]
         return structs.replace(scenario, rules=(*scenario.rules, *rules))
 
-    def describe_equivocation(self, first: Message, second: Message) -> str | None:
-        offset = segment.BODY_OFFSET + segment.VOTE_HASH_SIZE
-        values = " and ".join(format_text(vote.data[offset:]) for vote in (first, second))
-        return f"{self.describe_message(first.data)} for {values}"
+    def find_violations(self, scenario: Scenario, log: StepLog) -> Sequence[Violation]:
+        return check_logged_votes(self, scenario, log, self.monitor_options, _TYPE_CODES, _format_vote_value)
 
     def describe_message(self, data: bytes) -> str:
         return _TYPE_NAMES.get(data[segment.TYPE_OFFSET] if segment.has_valid_checksum(data) else 0, "reset")
@@ -102,6 +108,8 @@ class DescribedBftProtocol(DescribedProtocol):
     """Nodes have stakes, and less than a third of the stake can be Byzantine."""
 
     name = "bft-daemon"
+    # CometBFT 0.38 and Tendermint Core release a lock on any other quorum.
+    monitor_options = MonitorOptions(ALL_RULES, unlocks_on_any_quorum=True)
 
     def get_fault_limit(self, total_weight: int) -> int:
         return (total_weight - 1) // 3

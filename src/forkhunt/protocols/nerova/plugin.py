@@ -6,11 +6,12 @@ from typing import Final
 
 from msgspec import structs
 
-from forkhunt.model.protocol import HeaderLayout, Message, Variable
+from forkhunt.model.protocol import HeaderLayout, Variable
 from forkhunt.model.scenario import Nodes, Scenario
 from forkhunt.protocols.bft.forgery import BlockChoice, list_forge_rules
 from forkhunt.protocols.bft.forgery_generation import replace_proposal
 from forkhunt.protocols.bft.interface import ProposerChoice
+from forkhunt.protocols.bft.monitor.monitor import ALL_RULES, MonitorOptions
 from forkhunt.protocols.bft.plugin import BftProtocol
 from forkhunt.protocols.nerova.attack.vote_codec import NerovaCodec
 from forkhunt.protocols.nerova.describe import evidence
@@ -42,6 +43,7 @@ class Nerova(BftProtocol, NerovaScripting):
     version = 1
     message_types = evidence.MESSAGE_TYPES
     header_layout = HeaderLayout(0, 1, 9, 14, (codec.PREVOTE, codec.PRECOMMIT))
+    monitor_options = MonitorOptions(ALL_RULES)
     genesis_type = genesis.Genesis
     transaction_type = transactions.Transaction
     message_layouts = schema.MESSAGE_LAYOUTS
@@ -85,15 +87,6 @@ class Nerova(BftProtocol, NerovaScripting):
 
     def add_stake_shift(self, random: Random, scenario: Scenario, height: int) -> Scenario:
         return stake_shifts.add_stake_shift(random, scenario, height)
-
-    def describe_equivocation(self, first: Message, second: Message) -> str | None:
-        if {len(first.data), len(second.data)} != {codec.VOTE_SIZE}:
-            return None
-        votes = [codec.decode_vote(message.data) for message in (first, second)]
-        if votes[0].signer != votes[1].signer:
-            return None
-        values = " and ".join("nil" if vote.block_id == codec.NIL else vote.block_id.hex() for vote in votes)
-        return f"{'prevote' if first.type == codec.PREVOTE else 'precommit'} for {values}"
 
     def describe_value_difference(self, expected: tuple[bytes, bytes], actual: tuple[bytes, bytes]) -> str:
         return evidence.describe_value_difference(expected, actual)

@@ -1,6 +1,7 @@
 """The messages of docs/tendermint.md, as the adversary of `protocols/bft` builds them."""
 
 import struct
+from collections.abc import Iterable, Iterator
 from typing import Final, get_args
 
 from forkhunt.model.scenario import MAX_UINT64
@@ -18,6 +19,8 @@ NO_ROUND: Final = 0xFFFFFFFF
 PROPOSAL_PREFIX: Final = struct.Struct("<BQIB8sI")
 
 _VOTE: Final = struct.Struct("<BQIB8s8x")
+# Round, block, vote count.
+_COMMIT_HEADER: Final = struct.Struct("<I8sH")
 _VOTE_TYPES: Final[dict[int, VoteType]] = {2: "prevote", 3: "precommit"}
 _NIL: Final = bytes(BLOCK.size)
 
@@ -70,5 +73,30 @@ class TendermintCodec(VoteCodec):
     def encode_commits(self, first_height: int, commits: tuple[Commit, ...]) -> bytes:
         parts = [HEADER.pack(MESSAGE_TYPES["blocks"], first_height, 0, 0)]
         for commit in commits:
-            parts += (struct.pack("<I8sH", commit.round, commit.block, len(commit.votes)), *commit.votes)
+            parts += (_COMMIT_HEADER.pack(commit.round, commit.block, len(commit.votes)), *commit.votes)
         return b"".join(parts)
+
+    def list_signed_parts(self, message: bytes) -> Iterable[bytes]:
+        """Clients verify a certificate's entry against the certificate's fields, and not against its own."""
+        parts = list(super().list_signed_parts(message))
+        for code, height, round_number, block, entries in self._list_certificates(message):
+            for offset in range(0, len(entries) - _VOTE.size + 1, _VOTE.size):
+                entry = entries[offset : offset + _VOTE.size]
+                header = HEADER.pack(code, height & MAX_UINT64, round_number, entry[HEADER.size - 1])
+                if (vote := header + block + entry[-self.signature_size :]) != entry:
+                    parts.append(vote)
+        return parts
+
+    def _list_certificates(self, message: bytes) -> Iterator[tuple[int, int, int, bytes, bytes]]:
+        """Yield the vote type, height, round, block and entries of each certificate in `message`."""
+        if len(message) < PROPOSAL_PREFIX.size:
+            return
+        code, height, _, _, block, valid_round = PROPOSAL_PREFIX.unpack_from(message)
+        if code == MESSAGE_TYPES["proposal"]:
+            yield MESSAGE_TYPES["prevote"], height, valid_round, block, message[PROPOSAL_PREFIX.size :]
+        offset = HEADER.size
+        while code == MESSAGE_TYPES["blocks"] and (start := offset + _COMMIT_HEADER.size) <= len(message):
+            round_number, block, count = _COMMIT_HEADER.unpack_from(message, offset)
+            offset = start + count * _VOTE.size
+            yield MESSAGE_TYPES["precommit"], height, round_number, block, message[start:offset]
+            height += 1

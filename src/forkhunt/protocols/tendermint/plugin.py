@@ -5,13 +5,14 @@ from random import Random
 
 from msgspec import structs
 
-from forkhunt.model.protocol import HeaderLayout, Message
+from forkhunt.model.protocol import HeaderLayout
 from forkhunt.model.scenario import Nodes, Scenario
 from forkhunt.protocols.bft.interface import ProposerChoice
+from forkhunt.protocols.bft.monitor.monitor import ALL_RULES, MonitorOptions
 from forkhunt.protocols.bft.plugin import BftProtocol
 from forkhunt.protocols.tendermint import genesis
 from forkhunt.protocols.tendermint.codec import HEADER, MESSAGE_TYPES, TendermintCodec
-from forkhunt.protocols.tendermint.formatter import TendermintFormatter, format_block
+from forkhunt.protocols.tendermint.formatter import TendermintFormatter
 from forkhunt.protocols.tendermint.genesis import Genesis, get_genesis
 
 
@@ -25,6 +26,7 @@ class Tendermint(BftProtocol):
     name = "tendermint"
     message_types = MESSAGE_TYPES
     header_layout = HeaderLayout(0, 1, 9, HEADER.size, (MESSAGE_TYPES["prevote"], MESSAGE_TYPES["precommit"]))
+    monitor_options = MonitorOptions(ALL_RULES)
     genesis_type = Genesis
 
     def get_initial_weights(self, scenario: Scenario) -> Sequence[int]:
@@ -38,12 +40,6 @@ class Tendermint(BftProtocol):
 
     def create_formatter(self, scenario: Scenario) -> TendermintFormatter:
         return TendermintFormatter(self, scenario)
-
-    def describe_equivocation(self, first: Message, second: Message) -> str | None:
-        earlier, later = (TendermintCodec().decode_vote(message.data) for message in (first, second))
-        if earlier is None or later is None or earlier.signer != later.signer:
-            return None
-        return f"{earlier.type} for {format_block(earlier.block_id)} and {format_block(later.block_id)}"
 
     def describe_state(self, code: int) -> str:
         return "while locked" if code >> 4 & 3 else ""

@@ -197,6 +197,7 @@ def _disable_payloads(protocol: Protocol, error: InputError) -> Protocol:
         protocol,
         **dict.fromkeys(("genesis_type", "transaction_type", "forgery_type"), Any),
         **dict.fromkeys((*encoders, "has_forged_signature"), raise_error),
+        find_violations=lambda *_: (),
     )
 
 

@@ -1,0 +1,1 @@
+"""Checks each honest node against the safety rules of Tendermint (journal/rule-monitor.md)."""

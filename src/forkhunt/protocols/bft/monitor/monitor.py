@@ -1,0 +1,171 @@
+"""The monitor's entry points: one for signed votes that clients exchange, one for votes that daemons log."""
+
+import ctypes
+import threading
+from collections.abc import Callable, Collection, Mapping, Sequence
+from typing import Final, NamedTuple, cast
+
+import numpy as np
+
+from forkhunt.model.protocol import Protocol
+from forkhunt.model.scenario import MAX_UINT64, Scenario
+from forkhunt.model.violation import EQUIVOCATION, StepLog, Violation
+from forkhunt.protocols.bft.codec import Vote, VoteCodec
+from forkhunt.protocols.bft.monitor.context import CastVote, FailedCheck, describe_violation
+from forkhunt.protocols.bft.monitor.state import MONITOR_STATE, RULE_NAMES
+from forkhunt.protocols.bft.monitor.steps import check_steps
+from forkhunt.protocols.bft.monitor.vote_reader import VoteReader
+from forkhunt.simulator.memory import create_argument_view, get_address, read_payload, reserve_memory
+from forkhunt.simulator.state import NONE
+from forkhunt.simulator.step_log import KernelStepLog
+
+ALL_RULES: Final = frozenset(RULE_NAMES)
+_LOGGED_VALUE_SIZE: Final = 8
+
+
+class MonitorOptions(NamedTuple):
+    """`rules` are some of `ALL_RULES`. All but equivocation need the types `prevote` and `precommit`.
+
+    With `unlocks_on_any_quorum`, a quorum of prevotes for nil or for any other block releases a lock.
+    """
+
+    rules: Collection[str] = frozenset({EQUIVOCATION})
+    unlocks_on_any_quorum: bool = False
+
+
+class _VoteLayout(NamedTuple):
+    vote_size: int
+    signer_offset: int
+    nil_value: bytes
+    type_codes: Mapping[str, int]
+
+
+class _MonitorMemory(threading.local):
+    """One state for each thread, reused by every run."""
+
+    def __init__(self) -> None:
+        fields = np.frombuffer(reserve_memory(MONITOR_STATE.itemsize), MONITOR_STATE)
+        self.states, self.state = create_argument_view(fields), fields[0]
+        self.state["initial_weights_address"] = self.state["initial_weights"].ctypes.data
+
+
+_memory: Final = _MonitorMemory()
+
+
+def check_signed_votes(
+    protocol: Protocol, scenario: Scenario, log: StepLog, options: MonitorOptions, codec: VoteCodec
+) -> list[Violation]:
+    """Return the violations in `log`. Each node is judged by the votes that it has received."""
+    kernel_log, reader = cast("KernelStepLog", log), VoteReader(codec, len(scenario.clients))
+    first, second = (codec.encode_vote(Vote("prevote", 1, 0, signer, None)) for signer in (0, 1))
+    signer_offset = next(offset for offset, byte in enumerate(first) if byte != second[offset])
+    value_offset, value_size = protocol.header_layout.value_offset, len(codec.compute_block_id(bytes(8)))
+    layout = _VoteLayout(
+        codec.vote_size, signer_offset, first[value_offset:][:value_size], protocol.message_types
+    )
+    vote_lists = map(reader.join_signed_votes, kernel_log.list_injected_messages(0))
+    injected = b"".join(len(votes).to_bytes(8, "little") + votes for votes in vote_lists)
+    _memory.state["injected_address"] = get_address(injected)
+    checks = _run_checks(protocol, scenario, kernel_log, options, layout)
+    return [describe_violation(protocol, check, reader, _format_block_id) for check in checks]
+
+
+def check_logged_votes(
+    protocol: Protocol,
+    scenario: Scenario,
+    log: StepLog,
+    options: MonitorOptions,
+    type_codes: Mapping[str, int],
+    format_value: Callable[[bytes], str],
+) -> list[Violation]:
+    """Return the violations in `log`, whose deliveries are opaque, so a node may know every earlier vote.
+
+    A vote is a sent message of the header layout's `vote_types`, which `type_codes` names. `format_value`
+    gets such a message. A node that logs no vote of a type counts as a signer of all of them.
+    """
+
+    def format_vote(vote: CastVote) -> str:
+        return format_value(vote.message) if vote.message else _format_block_id(vote)
+
+    layout = _VoteLayout(0, 0, bytes(_LOGGED_VALUE_SIZE), type_codes)
+    checks = _run_checks(protocol, scenario, cast("KernelStepLog", log), options, layout)
+    return [describe_violation(protocol, check, None, format_vote) for check in checks]
+
+
+def _format_block_id(vote: CastVote) -> str:
+    return "nil" if vote.block_id is None else vote.block_id.hex()
+
+
+def _run_checks(
+    protocol: Protocol, scenario: Scenario, log: KernelStepLog, options: MonitorOptions, layout: _VoteLayout
+) -> list[FailedCheck]:
+    if not protocol.header_layout.vote_types:
+        return []
+    state, weights = _memory.state, protocol.get_initial_weights(scenario)
+    state["node_count"], state["initial_weights"][: len(weights)] = len(weights), weights
+    state["honest_nodes"] = ctypes.c_int64(sum(1 << node for node in log.honest_nodes)).value
+    state["vote_size"], state["signer_offset"] = layout.vote_size, layout.signer_offset
+    state["value_size"], state["unlocks_on_any_quorum"] = len(layout.nil_value), options.unlocks_on_any_quorum
+    has_round_rules = any(rule != EQUIVOCATION for rule in options.rules)
+    for name in ("prevote", "precommit"):
+        state[f"{name}_type"] = layout.type_codes[name] if has_round_rules else NONE
+    check_count = check_steps(log.memory.states, _memory.states, get_address(layout.nil_value))
+    if check_count == 1:
+        return []
+    rows = state["checks"][1:check_count]
+    if not rows["has_failed"].any():
+        return []
+    return [
+        _read_check(log, layout, row)
+        for row in log.select_violations(rows[rows["has_failed"] != 0])
+        if RULE_NAMES[row["rule"]] in options.rules
+    ]
+
+
+def _read_check(log: KernelStepLog, layout: _VoteLayout, row: np.void) -> FailedCheck:
+    state = _memory.state
+    step_index, node, rule_code, height, _, subject, evidence, _ = row.tolist()
+    votes, tally_index = {}, int(state["heights"][height]["first_tally"])
+    while tally_index:
+        votes[tally_index] = _read_vote(log, layout, node, tally_index)
+        tally_index = int(state["tallies"][tally_index]["next_tally"])
+    view = _get_view(height, node)
+    # A node can buffer the messages of a height during the one before.
+    first_step = int(_get_view(height - 1, node)["first_step"]) if height > 1 else 0
+    weights: Sequence[int] = (ctypes.c_uint64 * view["weight_count"]).from_address(
+        int(view["weights_address"])
+    )[:]
+    rule = RULE_NAMES[rule_code]
+    has_other_vote = rule in (EQUIVOCATION, "round_order")
+    return FailedCheck(
+        rule=rule,
+        vote=votes[subject],
+        other_vote=votes[evidence] if has_other_vote else None,
+        signers=0 if has_other_vote else evidence & MAX_UINT64,
+        weights=weights,
+        cast_votes=[vote for vote in votes.values() if NONE < vote.step_index <= step_index],
+        height_step=int(view["first_step"]),
+        steps=log.read_steps(node, min(first_step, step_index), step_index + 1),
+    )
+
+
+def _get_view(height: int, node: int) -> np.void:
+    first_view = _memory.state["heights"][height]["first_view"]
+    view: np.void = _memory.state["views"][first_view and first_view + node]
+    return view
+
+
+def _read_vote(log: KernelStepLog, layout: _VoteLayout, node: int, tally_index: int) -> CastVote:
+    state = _memory.state
+    tally, vote = state["tallies"][tally_index], state["votes"][tally_index * state["node_count"] + node]
+    value = ctypes.string_at(int(tally["value_address"]), len(layout.nil_value))
+    message = read_payload(log.memory.records[vote["record"]]) if vote["is_cast"] and vote["record"] else b""
+    names = (name for name, code in layout.type_codes.items() if code == tally["type"])
+    return CastVote(
+        type=next(names, "vote"),
+        height=int(tally["height"]),
+        round=int(tally["round_number"]),
+        block_id=None if value == layout.nil_value else value,
+        step_index=int(vote["step_index"]) if vote["is_cast"] else NONE,
+        message=message,
+    )

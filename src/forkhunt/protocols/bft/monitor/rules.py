@@ -1,0 +1,263 @@
+"""The five safety rules, as checks of one node's votes and finalizations.
+
+If all honest nodes follow them, faulty nodes with less than a third of the power cannot cause a fork.
+Received votes stay counted after a restart, and the order of a step's outputs does not matter.
+"""
+
+from typing import Final
+
+from forkhunt.protocols.bft.monitor.state import (
+    CHECK_CAPACITY,
+    EQUIVOCATION_RULE,
+    FINALIZE_QUORUM_RULE,
+    LOCK_RULE,
+    PRECOMMIT_QUORUM_RULE,
+    ROUND_ORDER_RULE,
+    VIEW_CAPACITY,
+    MonitorState,
+    View,
+)
+from forkhunt.protocols.bft.monitor.tallies import get_bit, get_vote, intern_tally
+from forkhunt.runtimes.compilation import compile_function
+from forkhunt.runtimes.pointers import load_uint32
+from forkhunt.simulator.hashing import hash_memory
+from forkhunt.simulator.state import NONE
+
+_MAX_ROUND: Final = (1 << 32) - 1
+_LOW_HALF: Final = (1 << 32) - 1
+
+
+@compile_function
+def get_view(monitor: MonitorState, height: int, node: int) -> View:
+    """Return the state of `node` at `height`."""
+    height_index = monitor.heights[height]
+    if not height_index.first_view:
+        if monitor.view_count + monitor.node_count > VIEW_CAPACITY:
+            monitor.is_full = 1
+        else:
+            height_index.first_view = monitor.view_count
+            monitor.view_count += monitor.node_count
+        for index in range(height_index.first_view, height_index.first_view + monitor.node_count):
+            view = monitor.views[index]
+            view.weight_count = view.first_step = view.is_finalized = 0
+    view = monitor.views[height_index.first_view + node]
+    if not view.weight_count and (height <= 1 or not monitor.nodes[node].reports_weights):
+        view.weights_address, view.weight_count = monitor.initial_weights_address, monitor.node_count
+    return view
+
+
+@compile_function
+def _has_quorum(view: View, signers: int) -> bool:
+    """Test for more than two thirds of the powers that the node reported. If it reported none, pass."""
+    # The two halves of 3 * power - 2 * total, which needs more than 64 bits.
+    high = low = 0
+    for signer in range(view.weight_count):
+        factor = 1 if signers >> signer & 1 else -2
+        low += factor * load_uint32(view.weights_address + 8 * signer)
+        high += factor * load_uint32(view.weights_address + 8 * signer + 4)
+    high += low >> 32
+    return bool(not view.weight_count or high > 0 or (high == 0 and low & _LOW_HALF))
+
+
+@compile_function
+def _count_signers(signers: int) -> int:
+    count = 0
+    for signer in range(64):
+        count += signers >> signer & 1
+    return count
+
+
+@compile_function
+def _store_check(monitor: MonitorState, node: int, rule: int, tally_index: int, evidence: int) -> int:
+    """Store the check of an output, and return its index. An inferred vote has the check of its origin."""
+    vote, tally = get_vote(monitor, tally_index, node), monitor.tallies[tally_index]
+    if rule != FINALIZE_QUORUM_RULE and vote.check:
+        return int(vote.check)
+    if monitor.is_full or monitor.check_count == CHECK_CAPACITY:
+        monitor.is_full = 1
+        return 0
+    check = monitor.checks[monitor.check_count]
+    check.step_index, check.node, check.rule, check.tally = monitor.step_index, node, rule, tally_index
+    check.height, check.round_number = tally.height, tally.round_number
+    check.evidence, check.has_failed = evidence, 0
+    monitor.check_count += 1
+    return monitor.check_count - 1
+
+
+@compile_function
+def _fail_check(monitor: MonitorState, node: int, rule: int, tally_index: int, evidence: int) -> None:
+    monitor.checks[_store_check(monitor, node, rule, tally_index, evidence)].has_failed = 1
+
+
+@compile_function
+def cast_vote(
+    monitor: MonitorState, node: int, tally_index: int, record_index: int, check_index: int
+) -> None:
+    """Queue a vote of `node` for `check_votes`: one that it sent, or else one that a check inferred."""
+    vote = get_vote(monitor, tally_index, node)
+    if not vote.is_cast or vote.check:
+        vote.record, vote.check = record_index, check_index
+    if not vote.is_cast:
+        restart_step = monitor.nodes[node].restart_step
+        first_step = get_view(monitor, monitor.tallies[tally_index].height, node).first_step
+        vote.is_cast, vote.step_index = 1, monitor.step_index
+        vote.is_after_restart = restart_step >= first_step
+        vote.signers |= get_bit(node)
+        monitor.pending[monitor.pending_count] = tally_index
+        monitor.pending_count += 1
+
+
+@compile_function
+def _require_quorum(
+    monitor: MonitorState, node: int, rule: int, subject: int, first_round: int, last_round: int
+) -> None:
+    """Check that `node` has a quorum for the value of tally `subject`, in one of those rounds.
+
+    A crash can prevent the send of a logged vote. If the quorum needs the node's own vote, that vote is
+    inferred, and has to follow the rules too.
+    """
+    expected = monitor.tallies[subject]
+    vote_type = monitor.precommit_type if rule == FINALIZE_QUORUM_RULE else monitor.prevote_type
+    view = get_view(monitor, expected.height, node)
+    index = int(monitor.heights[expected.height].first_tally)
+    best_index = best_signers = inferred_index = inferred_count = 0
+    while index:
+        tally, signers = monitor.tallies[index], get_vote(monitor, index, node).signers
+        is_in_range = first_round <= tally.round_number <= last_round
+        if is_in_range and tally.type == vote_type and tally.value == expected.value:
+            if _has_quorum(view, signers):
+                return
+            if _has_quorum(view, signers | get_bit(node)) and not _find_conflict(monitor, node, index):
+                inferred_index = index
+                inferred_count += 1
+            if _count_signers(signers) > _count_signers(best_signers):
+                best_index, best_signers = index, signers
+        index = int(tally.next_tally)
+    # A node that is a quorum by itself needs no vote that anyone has seen.
+    if inferred_count > 1 or _has_quorum(view, get_bit(node)):
+        return
+    if rule == FINALIZE_QUORUM_RULE and best_index:
+        subject = best_index
+    check_index = _store_check(monitor, node, rule, subject, best_signers)
+    if inferred_count:
+        cast_vote(monitor, node, inferred_index, 0, check_index)
+    else:
+        monitor.checks[check_index].has_failed = 1
+
+
+@compile_function
+def _find_conflict(monitor: MonitorState, node: int, subject: int) -> int:
+    """Return the tally of a vote of `node` for another value, at the position of `subject`, or 0."""
+    position = monitor.tallies[subject]
+    index = int(monitor.heights[position.height].first_tally)
+    while index:
+        tally = monitor.tallies[index]
+        is_same_position = tally.type == position.type and tally.round_number == position.round_number
+        if is_same_position and index != subject and get_vote(monitor, index, node).is_cast:
+            break
+        index = int(tally.next_tally)
+    return index
+
+
+@compile_function
+def _check_equivocation(monitor: MonitorState, node: int, subject: int) -> None:
+    """A node votes for one value in each type, height and round."""
+    conflict = _find_conflict(monitor, node, subject)
+    if conflict and get_vote(monitor, conflict, node).check:
+        _fail_check(monitor, node, EQUIVOCATION_RULE, conflict, subject)
+    elif conflict and get_vote(monitor, conflict, node).record < get_vote(monitor, subject, node).record:
+        _fail_check(monitor, node, EQUIVOCATION_RULE, subject, conflict)
+
+
+@compile_function
+def _find_lock(monitor: MonitorState, node: int, height: int, end_round: int) -> int:
+    """Return the tally of the last precommit of `node` for a block in a round below `end_round`, or 0."""
+    index, lock_index, lock_round = int(monitor.heights[height].first_tally), 0, NONE
+    while index:
+        tally = monitor.tallies[index]
+        is_lock = tally.type == monitor.precommit_type and tally.value != monitor.nil_value
+        if is_lock and lock_round < tally.round_number < end_round and get_vote(monitor, index, node).is_cast:
+            lock_index, lock_round = index, tally.round_number
+        index = int(tally.next_tally)
+    return lock_index
+
+
+@compile_function
+def _is_unlocked(monitor: MonitorState, node: int, lock_index: int, last_round: int) -> bool:
+    """Test for a quorum of prevotes for nil or any other block, after the lock and up to `last_round`."""
+    lock = monitor.tallies[lock_index]
+    view, index = get_view(monitor, lock.height, node), int(monitor.heights[lock.height].first_tally)
+    while index:
+        tally = monitor.tallies[index]
+        if (
+            tally.type == monitor.prevote_type
+            and tally.value != lock.value
+            and lock.round_number < tally.round_number <= last_round
+            and _has_quorum(view, get_vote(monitor, index, node).signers)
+        ):
+            return True
+        index = int(tally.next_tally)
+    return False
+
+
+@compile_function
+def _check_lock(monitor: MonitorState, node: int, subject: int) -> None:
+    """After a precommit for a block, a prevote for another needs a quorum of prevotes since that round."""
+    prevote = monitor.tallies[subject]
+    lock_index = _find_lock(monitor, node, prevote.height, prevote.round_number)
+    lock = monitor.tallies[lock_index]
+    if not lock_index or prevote.value == lock.value or prevote.value == monitor.nil_value:
+        return
+    if not (monitor.unlocks_on_any_quorum and _is_unlocked(monitor, node, lock_index, prevote.round_number)):
+        _require_quorum(monitor, node, LOCK_RULE, subject, lock.round_number, prevote.round_number - 1)
+
+
+@compile_function
+def _check_round_order(monitor: MonitorState, node: int, subject: int) -> None:
+    """A node does not precommit a block once it has prevoted in a later round."""
+    precommit = monitor.tallies[subject]
+    is_inferred = get_vote(monitor, subject, node).check != 0
+    index = int(monitor.heights[precommit.height].first_tally)
+    while index:
+        tally, vote = monitor.tallies[index], get_vote(monitor, index, node)
+        if (
+            vote.is_cast
+            and tally.type == monitor.prevote_type
+            and tally.round_number > precommit.round_number
+        ):
+            if is_inferred or vote.is_after_restart:
+                # The precommit can be older than its first send. Then its lock applies to the prevote.
+                _check_lock(monitor, node, index)
+            elif vote.step_index < monitor.step_index:
+                _fail_check(monitor, node, ROUND_ORDER_RULE, subject, index)
+        index = int(tally.next_tally)
+
+
+@compile_function
+def check_votes(monitor: MonitorState, node: int) -> None:
+    """Check the votes that `cast_vote` has queued, and those that these checks infer."""
+    position = 0
+    while position < monitor.pending_count:
+        subject = int(monitor.pending[position])
+        position += 1
+        tally = monitor.tallies[subject]
+        _check_equivocation(monitor, node, subject)
+        if tally.type == monitor.prevote_type:
+            _check_lock(monitor, node, subject)
+        elif tally.type == monitor.precommit_type and tally.value != monitor.nil_value:
+            round_number = tally.round_number
+            _require_quorum(monitor, node, PRECOMMIT_QUORUM_RULE, subject, round_number, round_number)
+            _check_round_order(monitor, node, subject)
+    monitor.pending_count = 0
+
+
+@compile_function
+def check_finalization(monitor: MonitorState, node: int, height: int, value_address: int) -> None:
+    """A node finalizes a block only with a quorum of precommits for it in one round."""
+    view, value = get_view(monitor, height, node), hash_memory(value_address, monitor.value_size)
+    if not view.is_finalized or view.finalized_value != value:
+        view.is_finalized, view.finalized_value = 1, value
+        subject = intern_tally(monitor, monitor.precommit_type, height, 0, value_address)
+        if subject:
+            _require_quorum(monitor, node, FINALIZE_QUORUM_RULE, subject, 0, _MAX_ROUND)
+            check_votes(monitor, node)

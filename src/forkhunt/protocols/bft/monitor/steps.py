@@ -1,0 +1,118 @@
+"""Feeds the steps of a run to the rules, in time order."""
+
+from typing import Final
+
+import numba
+import numpy as np
+
+from forkhunt.model import abi
+from forkhunt.protocols.bft.monitor.rules import cast_vote, check_finalization, check_votes, get_view
+from forkhunt.protocols.bft.monitor.state import FORGED, MONITOR_STATE, MonitorState, MonitorStates
+from forkhunt.protocols.bft.monitor.tallies import get_bit, get_vote, index_records, is_single_vote
+from forkhunt.runtimes.compilation import compile_entry, compile_function
+from forkhunt.runtimes.pointers import load_uint32
+from forkhunt.simulator.hashing import hash_memory
+from forkhunt.simulator.memory import STATES_TYPE
+from forkhunt.simulator.state import HEIGHT_CAPACITY, NONE, KernelState, KernelStates, Step, StoredRecord
+
+# The `restart_step` of a node before its first start.
+_NOT_STARTED: Final = -2
+
+
+@compile_function
+def _receive_votes(monitor: MonitorState, node: int, record_index: int) -> None:
+    for group in range(monitor.first_groups[record_index], monitor.first_groups[record_index + 1]):
+        get_vote(monitor, monitor.group_tallies[group], node).signers |= monitor.group_signers[group]
+
+
+@compile_function
+def _enter_next_height(monitor: MonitorState, node: int, report: StoredRecord) -> None:
+    """Note the powers that a finalization gives the next height. Without any, they stay as they are."""
+    current, view = get_view(monitor, report.height, node), get_view(monitor, report.height + 1, node)
+    if not view.first_step:
+        view.first_step = monitor.step_index
+    weight_count = min(load_uint32(report.address + 12), monitor.node_count)
+    if weight_count:
+        monitor.nodes[node].reports_weights = 1
+        view.weights_address = report.address + abi.VALUE_OFFSET + load_uint32(report.address + 8)
+        view.weight_count = weight_count
+    else:
+        view.weights_address, view.weight_count = current.weights_address, current.weight_count
+
+
+@compile_function
+def _check_outputs(state: KernelState, monitor: MonitorState, step: Step) -> None:
+    node = int(step.node)
+    for index in range(step.first_record, step.record_end):
+        if state.records[index].kind == abi.FINALIZE:
+            _enter_next_height(monitor, node, state.records[index])
+    for index in range(step.first_record, step.record_end):
+        group = monitor.first_groups[index]
+        is_own = group < monitor.first_groups[index + 1] and monitor.group_signers[group] == get_bit(node)
+        if is_own and is_single_vote(state, monitor, state.records[index]):
+            tally_index = int(monitor.group_tallies[group])
+            if get_vote(monitor, tally_index, node).origin != FORGED:
+                cast_vote(monitor, node, tally_index, index, 0)
+    check_votes(monitor, node)
+    for index in range(step.first_record, step.record_end):
+        report = state.records[index]
+        is_checked = report.kind == abi.FINALIZE and monitor.precommit_type != NONE
+        if is_checked and load_uint32(report.address + 8) >= monitor.value_size:
+            check_finalization(monitor, node, report.height, report.address + abi.VALUE_OFFSET)
+
+
+@compile_function
+def _find_silent_nodes(state: KernelState, monitor: MonitorState, vote_type: int) -> int:
+    if monitor.vote_size:
+        return 0
+    nodes = NONE
+    for index in range(state.record_count):
+        record = state.records[index]
+        is_sent = record.kind == abi.SEND and record.input_type != NONE
+        if is_sent and record.type == vote_type and record.node < monitor.node_count:
+            nodes &= ~get_bit(record.node)
+    return nodes
+
+
+@compile_function
+def _reset_monitor(state: KernelState, monitor: MonitorState) -> None:
+    monitor.height_count = min(state.highest_output_height + 1, HEIGHT_CAPACITY)
+    for height in range(monitor.height_count + 1):
+        height_index = monitor.heights[height]
+        height_index.first_tally = height_index.tally_count = height_index.first_view = 0
+    for node in range(monitor.node_count):
+        monitor.nodes[node].restart_step, monitor.nodes[node].reports_weights = _NOT_STARTED, 0
+    monitor.silent_prevoters = _find_silent_nodes(state, monitor, monitor.prevote_type)
+    monitor.silent_precommitters = _find_silent_nodes(state, monitor, monitor.precommit_type)
+    monitor.tally_count = monitor.view_count = monitor.check_count = 1
+    monitor.indexed_record_count = monitor.group_count = monitor.pending_count = monitor.is_full = 0
+
+
+@compile_entry(STATES_TYPE, numba.typeof(np.empty(0, MONITOR_STATE)))
+def check_steps(states: KernelStates, monitors: MonitorStates, nil_address: int) -> int:
+    """Check every logged step. Return the count of stored checks, with the unused first one."""
+    state, monitor = states[0], monitors[0]
+    _reset_monitor(state, monitor)
+    monitor.nil_value = hash_memory(nil_address, monitor.value_size)
+    first_input = 0
+    for step_index in range(state.logged_step_count):
+        step = state.steps[step_index]
+        node, monitor.step_index = int(step.node), step_index
+        index_records(state, monitor, step.record_end)
+        if monitor.is_full:
+            break
+        if not monitor.vote_size:
+            for record_index in range(step.first_record, step.record_end):
+                for receiver in range(monitor.node_count):
+                    _receive_votes(monitor, receiver, record_index)
+        if node < monitor.node_count and monitor.honest_nodes >> node & 1:
+            node_state = monitor.nodes[node]
+            for position in range(first_input, step.input_end):
+                # The first record is the genesis, which a node gets at each start.
+                if state.inputs[position]:
+                    _receive_votes(monitor, node, state.inputs[position])
+                else:
+                    node_state.restart_step = NONE if node_state.restart_step == _NOT_STARTED else step_index
+            _check_outputs(state, monitor, step)
+        first_input = step.input_end
+    return monitor.check_count

@@ -1,0 +1,87 @@
+"""Reads the kernel's log of steps, for the rule monitor of a plug-in."""
+
+import ctypes
+from collections.abc import Iterable, Iterator
+
+import numpy as np
+
+from forkhunt.model import abi
+from forkhunt.model.violation import LoggedStep
+from forkhunt.runtimes.compilation import compile_entry
+from forkhunt.simulator.entries import select_record
+from forkhunt.simulator.history import decode_finalization
+from forkhunt.simulator.memory import STATES_TYPE, Table
+from forkhunt.simulator.run import Run
+from forkhunt.simulator.state import NONE, KernelStates
+
+
+@compile_entry(STATES_TYPE)
+def _select_injected_messages(states: KernelStates, first_record: int) -> int:
+    state, count = states[0], 0
+    for index in range(first_record, state.record_count):
+        record = state.records[index]
+        if record.kind == abi.SEND and record.input_type == NONE:
+            count = select_record(state, count, record, index)
+    return count
+
+
+class KernelStepLog:
+    """The `StepLog` of a run. A compiled monitor reads `memory` directly."""
+
+    def __init__(self, run: Run, fork_heights: Iterable[int]) -> None:
+        self.memory, self.client_names = run.memory, run.client_names
+        self.honest_nodes = frozenset(range(len(run.scenario.clients))) - run.faulty_nodes
+        self.fork_heights = frozenset(fork_heights)
+
+    def read_steps(self, node: int, first_step: int = 0, end_step: int | None = None) -> list[LoggedStep]:
+        """Return the steps of `node` whose indexes are from `first_step` to below `end_step`."""
+        steps = self.memory.steps[: self.memory["logged_step_count"]][first_step:end_step]
+        return [
+            self._read_step(first_step + index) for index in np.flatnonzero(steps["node"] == node).tolist()
+        ]
+
+    def list_injected_messages(self, first_record: int) -> list[bytes]:
+        """Return the messages that rules injected from record `first_record` on, in time order."""
+        count = _select_injected_messages(self.memory.states, first_record)
+        return [payload.tobytes() for _, _, payload in self.memory.read_selection(count)]
+
+    def select_violations(self, rows: Table) -> Iterator[np.void]:
+        """Yield those of `rows` that `RunResult.violations` lists, in its order.
+
+        A row has the fields `step_index`, `rule`, `height` and `round_number`.
+        """
+        rows = rows[np.lexsort((rows["round_number"], rows["height"], rows["step_index"]))]
+        clients = self.memory.steps["client"][rows["step_index"]].tolist()
+        seen: set[tuple[int, ...]] = set()
+        for index, (rule, height) in enumerate(rows[["rule", "height"]].tolist()):
+            key = clients[index], rule
+            if key not in seen or (height in self.fork_heights and (*key, height) not in seen):
+                seen |= {key, (*key, height)}
+                yield rows[index]
+
+    def _read_step(self, index: int) -> LoggedStep:
+        memory = self.memory
+        time_ms, input_end, first_record, record_end, node, client_index = memory.steps[index].tolist()
+        client = self.client_names[client_index]
+        first_input = memory.steps["input_end"][index - 1] if index else 0
+        inputs = _read_records(memory.records[memory.inputs[first_input:input_end]])
+        outputs = _read_records(memory.records[first_record:record_end])
+        reports = (decode_finalization(node, client, data) for kind, data in outputs if kind == abi.FINALIZE)
+        return LoggedStep(
+            step_index=index,
+            time_ms=time_ms,
+            node=node,
+            client=client,
+            is_start=any(kind == abi.START for kind, _ in inputs),
+            received=[data for kind, data in inputs if kind == abi.SEND],
+            sent=[data for kind, data in outputs if kind == abi.SEND],
+            finalized=[(report.height, report.value) for report in reports],
+        )
+
+
+def _read_records(records: Table) -> list[tuple[int, bytes]]:
+    columns = (records[name].tolist() for name in ("kind", "address", "header"))
+    return [
+        (kind, ctypes.string_at(address, header >> 32))
+        for kind, address, header in zip(*columns, strict=True)
+    ]
