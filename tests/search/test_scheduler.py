@@ -90,3 +90,9 @@ def test_scripts_are_counted_apart_and_only_guided(load_engine, clean_builds, ch
     assert statistics.node_count_histogram == {7: statistics.scenario_count}
     assert (statistics.script_count > 0) == has_scripts
     assert (engine.stage_cpu_seconds.get("single_node", 0) > 0) == has_scripts
+
+
+def test_only_a_far_slower_build_is_named(build_clients, load_engine, clean_builds):
+    request = ExploreRequest(1, WORK_PER_SECOND, options=SHORT_RUNS)
+    for directory, expected in ((clean_builds, []), (build_clients(patches=[SLOW_PATCH]), ["c"])):
+        assert list(load_engine(directory).explore(request).statistics.find_slow_builds()) == expected

@@ -171,8 +171,9 @@ class Verdict(Struct):
     waivers: list[Decision] = []
     over_budget_fork_count: int = 0
     dropped_hit_count: int = 0
-    # By client name. It never affects the verdict.
+    # By client name. Neither affects the verdict. A slow build takes that many times the work of the others.
     coverage: dict[str, CoverageSummary] = {}
+    slow_builds: dict[str, int] = {}
 
 
 class CampaignStatus(Struct):

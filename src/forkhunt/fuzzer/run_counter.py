@@ -21,6 +21,7 @@ class RunCounter:
         # By field of `Statistics`.
         self.counts: Counter[str] = Counter()
         self.new_hits: list[Hit] = []
+        self.build_work: dict[str, int] = {}
         self.cpu_meter = CpuMeter()
         self._node_counts: Counter[int] = Counter()
         self._fired_counts: Counter[str] = Counter()
@@ -67,6 +68,7 @@ class RunCounter:
             node_count_histogram=dict(sorted(self._node_counts.items())),
             fired_counts=dict(sorted(self._fired_counts.items())),
             compared_counts=dict(self._compared_counts),
+            build_work=self.build_work,
         )
         return structs.replace(statistics, **self.counts)
 

@@ -3,6 +3,7 @@
 import operator
 import typing
 from collections.abc import Mapping, Sequence
+from itertools import pairwise
 from typing import Annotated, Final, Literal
 
 from msgspec import Meta, structs
@@ -18,6 +19,8 @@ Weight = Annotated[int, Meta(ge=0, le=1_000_000)]
 RECHECK_EVENT_BUDGET: Final = 6_000_000
 # The share of a campaign's nodes whose coverage is measured. Probes slow a node by about 7%.
 COVERAGE_SHARE: Final = 0.25
+# Above the usual difference between languages.
+_SLOW_BUILD_FACTOR: Final = 10
 
 
 class StageWeights(Record):
@@ -79,7 +82,8 @@ class Statistics(Record):
     forked after their Byzantine share had left the fault model. `rejected_scenario_count` counts the stored
     scenarios that a rerun skipped because the installed plug-in rejects them. The `small_` counters are for
     clusters below the campaign's sizes, whose runs add only failures and deviations to the others.
-    `script_count` counts the executions of the single-node stage.
+    `script_count` counts the executions of the single-node stage. `build_work` is by client name: the work of
+    1,000 events, summed over the units that were slow.
     """
 
     scenario_count: int = 0
@@ -99,6 +103,14 @@ class Statistics(Record):
     node_count_histogram: dict[int, int] = {}
     fired_counts: dict[str, int] = {}
     compared_counts: dict[str, int] = {}
+    build_work: dict[str, int] = {}
+
+    def find_slow_builds(self) -> dict[str, int]:
+        """Return the builds that are far slower than the others, with the factor over the next one."""
+        for faster, slower in pairwise(sorted(self.build_work.values())):
+            if slower >= _SLOW_BUILD_FACTOR * faster:
+                return {name: work // faster for name, work in self.build_work.items() if work >= slower}
+        return {}
 
 
 class AuditSample(Record):

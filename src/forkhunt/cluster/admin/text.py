@@ -61,6 +61,10 @@ def format_verdict(verdict: Verdict, *, lists_items: bool = True) -> str:
         lines += [f"  {finding}" for finding in verdict.findings]
         lines += [f"  {kind} reports: {count}" for kind, count in sorted(verdict.report_counts.items())]
     lines += [f"  {description}: {count:,}" for description, count in list_notices(verdict)]
+    lines += [
+        f"  slow build: {name} takes {factor:,} times as long for an event as the other builds"
+        for name, factor in verdict.slow_builds.items()
+    ]
     lines += [f"  coverage of {name}: {format_coverage(item)}" for name, item in verdict.coverage.items()]
     lines += [f"  waived by {waiver.actor}: {waiver.subject}: {waiver.reason}" for waiver in verdict.waivers]
     return "\n".join(lines)

@@ -1,0 +1,28 @@
+"""Measures each build alone when a work unit was slow, so that the gate can name a slow build."""
+
+from typing import Final
+
+from forkhunt.fuzzer.run_counter import RunCounter
+from forkhunt.model.campaign import MIN_NODES
+from forkhunt.model.scenario import SCENARIO_VERSION, Scenario
+from forkhunt.runtimes.work_clock import WorkBudget
+
+# About five times what an event takes with fast builds.
+_SLOW_EVENT_WORK: Final = 15
+
+
+def measure_builds(counter: RunCounter) -> None:
+    """Set `counter.build_work`, from a fault-free run of each build for up to 1% of the unit."""
+    simulator, unit_work = counter.simulator.origin, counter.compute_cost()
+    if unit_work <= _SLOW_EVENT_WORK * (counter.counts["event_count"] + counter.counts["small_event_count"]):
+        return
+    for name in simulator.client_names:
+        scenario = Scenario(
+            version=SCENARIO_VERSION,
+            protocol=simulator.protocol.name,
+            clients=(name,) * MIN_NODES,
+            stakes=(1,) * MIN_NODES,
+        )
+        budget = WorkBudget(unit_work // 100)
+        event_count = simulator.run(scenario, work_limit=budget.limit).event_count
+        counter.build_work[name] = 1000 * budget.spent // max(1, event_count)
