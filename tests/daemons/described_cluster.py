@@ -55,7 +55,7 @@ class DescribedCluster:
             stakes=(1,) * node_count,
             heights=heights,
             rules=rules,
-            **fields,
+            **{"crash_model": "ext4"} | fields,
         )
         self.logs = {}
 

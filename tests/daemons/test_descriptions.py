@@ -188,11 +188,13 @@ def test_an_invalid_description_names_its_key(cluster, options, message):
         load_campaign(cluster.campaign_path, validates_protocol=False)
 
 
-def test_a_power_loss_tears_a_write_between_sectors(cluster):
+def test_the_weak_model_tears_a_write_between_sectors(cluster):
     cluster.write_campaign("-tear", "-chunk=10")
     sizes = set()
     for seed in range(12):
-        cluster.run(Crash(at=Match(time_ms=50), nodes=(0,), disk="tear"), heights=1, seed=seed)
+        cluster.run(
+            Crash(at=Match(time_ms=50), nodes=(0,), disk="tear"), heights=1, seed=seed, crash_model="weak"
+        )
         sizes.add(int(cluster.find_lines(0, "size ")[1]))
     torn_sizes = sizes - {100, 5000}
     assert len(torn_sizes) > 1

@@ -31,7 +31,9 @@ def load_simulator(directory):
 def create_scenario(simulator, *rules, **fields):
     clients = (simulator.client_names * 4)[:4]
     name = simulator.protocol.name
-    return Scenario(version=1, protocol=name, clients=clients, stakes=(1,) * 4, rules=rules, **fields)
+    return Scenario(
+        version=1, protocol=name, clients=clients, stakes=(1,) * 4, rules=rules, crash_model="ext4", **fields
+    )
 
 
 @pytest.mark.parametrize("target", ["cometbft", "etcd"])
@@ -60,17 +62,24 @@ def test_a_node_is_compared_after_it_catches_up(build_clients, target, expected_
     assert result.compared_counts[first] >= (12 if target == "cometbft" else 5)
 
 
-def test_cometbft_signs_twice_only_if_a_power_loss_undoes_its_signing_state(build_clients):
-    simulator = load_simulator(build_clients(protocol="cometbft", runtime="native"))
-    # The first crash leaves a WAL that cannot be replayed, and the second follows the node's votes.
+@pytest.mark.parametrize("has_wal_disk", [True, False])
+def test_cometbft_signs_twice_only_if_a_power_loss_undoes_its_signing_state(build_clients, has_wal_disk):
+    campaign_path = build_clients(protocol="cometbft", runtime="native") / "campaign.toml"
+    if has_wal_disk:
+        disks = '[daemon]\ndisks = ["/node/data/cs.wal"]\n'
+        campaign_path.write_text(campaign_path.read_text().replace("[daemon]\n", disks))
+    simulator = load_simulator(campaign_path.parent)
+    # The first crash leaves a WAL that cannot be replayed, and the second follows the prevote's WAL sync.
     # It loses the transactions too, so the node then proposes another block.
     first = Crash(
         at=Match(type="sync", path="*/blockstore.db/*.log", skip=1), nodes=(0,), down_ms=1, disk="cache"
     )
     submission = Submit(at=Match(event="block_replay"), transaction="key=value")
     for client in simulator.client_names:
-        for disk, expected in ("lose", [(client, 3)]), ("cache", []):
-            second = Crash(at=Match(height=3, event="precommit"), nodes=(0,), down_ms=300, disk=disk)
+        for disk, expected in ("lose", [(client, 3)] * has_wal_disk), ("cache", []):
+            second = Crash(
+                at=Match(log="added vote to prevote", restarts=1), nodes=(0,), down_ms=300, disk=disk
+            )
             scenario = create_scenario(simulator, first, second, submission, heights=4)
             result = simulator.run(structs.replace(scenario, clients=(client,), stakes=(1,)))
             assert [(each.client, each.height) for each in result.violations] == expected

@@ -7,25 +7,19 @@ from probe_harness import LineDaemon
 
 from forkhunt.model import abi
 from forkhunt.model.scenario import Crash, Match
+from forkhunt.runtimes.native.ext4.volume import Ext4Volume
 from forkhunt.runtimes.native.linux.files import Directory
 from forkhunt.runtimes.native.outbox import Outbox
-from forkhunt.runtimes.native.volume import Volume
-from forkhunt.simulator.disk import EMPTY_DISK, crash_disk
+from forkhunt.runtimes.native.weak_volume import WeakVolume
+from forkhunt.simulator.disk import EMPTY_DISK, EMPTY_EXT4_DISK, crash_disk, crash_ext4_disk
 
 
-def mount_volume(disk):
+def mount_volume(disk, is_ext4):
     outbox = Outbox()
-    volume = Volume(LineDaemon(), outbox)
+    volume = Ext4Volume(outbox) if is_ext4 else WeakVolume(LineDaemon(), outbox)
     volume.add_initial_file("/data/a/b", volume.create_disk_file(b"initial"))
     volume.recover({number: bytearray(content) for number, content in disk.files.items()})
     return volume, outbox
-
-
-def list_links(directory):
-    for link in directory.entries.values():
-        yield link
-        if isinstance(link.file, Directory):
-            yield from list_links(link.file)
 
 
 def read_tree(volume):
@@ -33,12 +27,12 @@ def read_tree(volume):
         f"{link.directory.get_path()}/{link.name}": None
         if isinstance(link.file, Directory)
         else link.file.read(0, 99)
-        for link in list_links(volume.root)
+        for link in volume.root.list_links()
     }
 
 
 def apply_random_operation(volume, random):
-    links = list(list_links(volume.root))
+    links = list(volume.root.list_links())
     directory = random.choice(
         [volume.root, *(link.file for link in links if isinstance(link.file, Directory))]
     )
@@ -75,11 +69,12 @@ def apply_random_operation(volume, random):
         link.file.sync()
 
 
+@pytest.mark.parametrize("is_ext4", [False, True])
 @pytest.mark.parametrize("first_seed", range(0, 900, 300))
-def test_restart_restores_the_tree_unless_unsynced_changes_are_lost(first_seed):
+def test_restart_restores_the_tree_unless_unsynced_changes_are_lost(first_seed, is_ext4):
     for seed in range(first_seed, first_seed + 300):
-        random, disk = Random(seed), EMPTY_DISK
-        volume, outbox = mount_volume(disk)
+        random, disk = Random(seed), EMPTY_EXT4_DISK if is_ext4 else EMPTY_DISK
+        volume, outbox = mount_volume(disk, is_ext4)
         for _ in range(6):
             for _ in range(random.randrange(30)):
                 apply_random_operation(volume, random)
@@ -88,7 +83,8 @@ def test_restart_restores_the_tree_unless_unsynced_changes_are_lost(first_seed):
                 volume.sync_all()
             expected = read_tree(volume)
             rule = Crash(at=Match(), nodes=(0,), disk=fault)
-            disk = crash_disk(disk, abi.decode_records(outbox.take()), rule, seed, lambda: 1 << 20)
-            volume, outbox = mount_volume(disk)
+            arguments = disk, abi.decode_records(outbox.take()), rule, seed
+            disk = crash_ext4_disk(*arguments, 0) if is_ext4 else crash_disk(*arguments, lambda: 1 << 20)
+            volume, outbox = mount_volume(disk, is_ext4)
             if is_synced or fault in ("cache", "keep"):
                 assert read_tree(volume) == expected, seed

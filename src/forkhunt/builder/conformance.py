@@ -11,6 +11,7 @@ from forkhunt.model import abi
 from forkhunt.model.build import Build
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import SCENARIO_VERSION, Crash, Match, Rule, Scenario
+from forkhunt.model.scenario_codec import fill_crash_model
 from forkhunt.observers.headers import decode_header
 from forkhunt.observers.symptoms import compare_values
 from forkhunt.simulator.result import RunResult
@@ -60,7 +61,7 @@ def check_build(protocol: Protocol, build: Build, references: Mapping[str, Build
 
 
 def _create_scenario(protocol: Protocol, clients: Sequence[str], *rules: Rule) -> Scenario:
-    return Scenario(
+    scenario = Scenario(
         version=SCENARIO_VERSION,
         protocol=protocol.name,
         heights=_HEIGHTS,
@@ -68,6 +69,7 @@ def _create_scenario(protocol: Protocol, clients: Sequence[str], *rules: Rule) -
         stakes=(100,) * len(clients),
         rules=rules,
     )
+    return fill_crash_model(scenario, protocol)
 
 
 def _add_transactions(protocol: Protocol, scenario: Scenario, seed: int) -> Scenario:

@@ -9,6 +9,7 @@ from forkhunt.fuzzer import tuning
 from forkhunt.model.groups import get_honest_nodes, shuffle_nodes, sort_nodes, take_within
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import MAX_UINT64, SCENARIO_VERSION, Network, Scenario
+from forkhunt.model.scenario_codec import fill_crash_model
 
 
 def generate_seed(random: Random) -> int:
@@ -85,7 +86,7 @@ def generate_network(random: Random) -> Network:
 
 def create_cluster(random: Random, protocol: Protocol, node_count: int, heights: int) -> Scenario:
     """Return a scenario with stakes and a network, whose clients are still unnamed."""
-    return Scenario(
+    scenario = Scenario(
         version=SCENARIO_VERSION,
         protocol=protocol.name,
         seed=generate_seed(random),
@@ -94,3 +95,4 @@ def create_cluster(random: Random, protocol: Protocol, node_count: int, heights:
         stakes=generate_stakes(random, node_count),
         network=generate_network(random),
     )
+    return fill_crash_model(scenario, protocol)

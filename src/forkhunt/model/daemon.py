@@ -42,6 +42,8 @@ class Launch(NamedTuple):
     heights: int = MAX_HEIGHTS
     rpc: RpcPlan = RpcPlan()
     triggers: tuple[Trigger, ...] = ()
+    # The mount points of further disks.
+    disks: tuple[str, ...] = ()
 
 
 class Daemon(ABC):

@@ -97,6 +97,7 @@ class Description(Record):
     environment: dict[str, str] = {}
     files: dict[str, str] = {}
     directories: tuple[str, ...] = ()
+    disks: tuple[str, ...] = ()
     lists: dict[str, NodeList] = {}
     log: LogPatterns = LogPatterns()
     query: Query | None = None
@@ -138,8 +139,8 @@ def _list_templates(description: Description) -> Iterator[tuple[KeyPath, str, se
     lists = set(description.lists)
     for name, node_list in description.lists.items():
         yield ("lists", name, "item"), node_list.item, set()
-    for key, texts in ("arguments", description.arguments), ("directories", description.directories):
-        yield from (((key, index), text, lists) for index, text in enumerate(texts))
+    for key in "arguments", "directories", "disks":
+        yield from (((key, index), text, lists) for index, text in enumerate(getattr(description, key)))
     for key, table in ("environment", description.environment), ("files", description.files):
         yield from (((key, name), text, lists) for name, value in table.items() for text in (name, value))
     requests = (
@@ -183,8 +184,8 @@ def validate_description(description: Description, path: KeyPath) -> None:
             raise FieldError(
                 (*path, *key), "expected $name, ${name} or $$ after each $, and no null character"
             )
-    for field, paths in ("files", description.files), ("directories", description.directories):
-        for name in paths:
+    for field in "files", "directories", "disks":
+        for name in getattr(description, field):
             if not posixpath.isabs(name) or posixpath.normpath(name) != name:
                 raise FieldError((*path, field), f"expected a normalized absolute path, got {name!r}")
     log, query = description.log, description.query

@@ -109,6 +109,9 @@ class Wire(ABC):
     round_steps: tuple[str, ...] = ()
     # None if the protocol has no native clients.
     daemon: Daemon | None = None
+    # Whether every client is a native daemon with ordinary files. Its default crash model is then "ext4".
+    has_file_system: bool = False
+    # Applies to the "weak" crash model.
     sector_layout: SectorLayout = SectorLayout()
     # Whether its messages are the segments of TCP connections, which a rule can reset.
     has_connections: bool = False

@@ -22,6 +22,7 @@ _HEX_PATTERN: Final = "^([0-9a-fA-F]{2})*$"
 Count = Annotated[int, Meta(ge=0, lt=1 << 31)]
 Milliseconds = Annotated[int, Meta(ge=0, le=86_400_000)]
 Nodes = tuple[int, ...]
+CrashModel = Literal["ext4", "weak"]
 DiskFault = Literal["lose", "tear", "keep", "cache", "wipe"]
 POWER_LOSSES: Final[tuple[DiskFault, ...]] = ("lose", "tear", "keep")
 
@@ -192,7 +193,7 @@ class Scenario(Record, kw_only=True):
     """`clients` and `stakes` have one entry per node. `genesis` has the plug-in's type.
 
     The twin of `twins[k]` is instance `len(clients) + k` in rules. With `sanitized`, each build that has a
-    sanitized variant runs as that.
+    sanitized variant runs as that. A `crash_model` of None is "weak", the only one without a file system.
     """
 
     version: int
@@ -207,6 +208,7 @@ class Scenario(Record, kw_only=True):
     network: Network = Network()
     genesis: Any = None
     rules: Annotated[tuple[Rule, ...], Meta(max_length=MAX_RULES)] = ()
+    crash_model: CrashModel | None = None
 
 
 def get_action(rule: Rule) -> str:

@@ -17,7 +17,16 @@ from forkhunt.model.documents import (
 from forkhunt.model.errors import InputError
 from forkhunt.model.events import FILE_OPERATIONS
 from forkhunt.model.protocol import Protocol
-from forkhunt.model.scenario import OUTPUT_TYPES, SCENARIO_VERSION, Crash, Forge, Rule, Scenario, Submit
+from forkhunt.model.scenario import (
+    OUTPUT_TYPES,
+    SCENARIO_VERSION,
+    Crash,
+    CrashModel,
+    Forge,
+    Rule,
+    Scenario,
+    Submit,
+)
 from forkhunt.model.scenario_validation import validate_scenario
 from forkhunt.model.toml_writer import format_pairs
 
@@ -32,7 +41,17 @@ class _Clients(Struct):
 
 def encode_scenario(scenario: Scenario) -> bytes:
     """Return the canonical encoding: equal scenarios give equal bytes."""
+    # "weak" has no key, so that scenarios stored before the key existed keep their model and their hashes.
+    if scenario.crash_model == "weak":
+        scenario = structs.replace(scenario, crash_model=None)
     return _ENCODER.encode(_share_defaults(scenario))
+
+
+def fill_crash_model(scenario: Scenario, protocol: Protocol, default: CrashModel = "ext4") -> Scenario:
+    """Return `scenario` with the model `default`, if it has none and `protocol` has more than one."""
+    if scenario.crash_model is None and protocol.has_file_system:
+        return structs.replace(scenario, crash_model=default)
+    return scenario
 
 
 def decode_scenario(data: bytes, protocol: Protocol) -> Scenario:
@@ -44,7 +63,7 @@ def decode_scenario(data: bytes, protocol: Protocol) -> Scenario:
     except (RecursionError, UnicodeDecodeError) as error:
         raise InputError(f"the scenario encoding is corrupt: {error}") from None
     validate_scenario(scenario, protocol)
-    return _convert_payloads(scenario, protocol)
+    return _convert_payloads(fill_crash_model(scenario, protocol, "weak"), protocol)
 
 
 def decode_clients(data: bytes) -> tuple[str, ...]:
@@ -67,12 +86,12 @@ def convert_scenario(document: object, protocol: Protocol) -> Scenario:
     for node, name in enumerate(scenario.clients):
         validate_client_name(name, ("clients", node))
     validate_scenario(scenario, protocol)
-    return _convert_payloads(scenario, protocol)
+    return _convert_payloads(fill_crash_model(scenario, protocol), protocol)
 
 
 def format_scenario(scenario: Scenario) -> str:
     """Return `scenario` as TOML, with one `[[rules]]` table for each rule."""
-    document = msgspec.json.decode(encode_scenario(scenario))
+    document = msgspec.json.decode(_ENCODER.encode(_share_defaults(scenario)))
     rules = document.pop("rules", ())
     lines = format_pairs(document)
     for rule in rules:

@@ -31,6 +31,8 @@ def validate_scenario(scenario: Scenario, protocol: Protocol) -> None:
     validate_version(scenario.version, SCENARIO_VERSION)
     if scenario.protocol != protocol.name:
         raise FieldError(("protocol",), f"expected {protocol.name!r}, got {scenario.protocol!r}")
+    if scenario.crash_model is not None and not protocol.has_file_system:
+        raise FieldError(("crash_model",), f"protocol {protocol.name!r} has only the disk of the client ABI")
     node_count = len(scenario.clients)
     if len(scenario.stakes) != node_count:
         raise FieldError(

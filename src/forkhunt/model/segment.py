@@ -26,6 +26,8 @@ _POSITION: Final = struct.Struct("<BIQ")
 
 # Flags. A segment with SYN, FIN or data has a sequence number of its own.
 SYN, FIN, RST, DATAGRAM, PROBE = 1, 2, 4, 8, 16
+# Stands for the FIN or RST of each connection of a dead process.
+EXIT: Final = 32
 # Flags, source and destination port, source and destination endpoint, sequence number, next expected
 # sequence number, and how many bytes the sender's application has read.
 SEGMENT_HEADER: Final = struct.Struct("<BHHQQIIQ")
@@ -44,6 +46,11 @@ def encode_message(message_type: int, height: int, round_number: int, body: byte
     """Return `body` after a checksum and the position by which rules select it."""
     message = _POSITION.pack(message_type, round_number, height) + body
     return zlib.crc32(message).to_bytes(TYPE_OFFSET, "little") + message
+
+
+def encode_exit(height: int, seed: int, restart_ms: int) -> bytes:
+    """Return the EXIT segment of the instance with `seed`. No port listens until the time `restart_ms`."""
+    return encode_message(SEGMENT_TYPE, height, 0, SEGMENT_HEADER.pack(EXIT, 0, 0, seed, 0, 0, 0, restart_ms))
 
 
 def has_valid_checksum(message: bytes) -> bool:

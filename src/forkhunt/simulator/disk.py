@@ -9,6 +9,9 @@ from typing import Final, NamedTuple
 from forkhunt.model import abi
 from forkhunt.model.protocol import SectorLayout
 from forkhunt.model.scenario import Crash
+from forkhunt.runtimes.native.ext4.operations import VOLUME_FILE, decode_operation
+from forkhunt.runtimes.native.ext4.power_loss import PowerLoss
+from forkhunt.runtimes.native.ext4.tree import Tree, encode_tree
 
 _POSITION_SIZE: Final = 8
 _BYTES: Final = SectorLayout()
@@ -31,6 +34,8 @@ class Disk(NamedTuple):
 
 
 EMPTY_DISK: Final = Disk({}, {})
+_EMPTY_TREE: Final = {VOLUME_FILE: encode_tree(Tree())}
+EMPTY_EXT4_DISK: Final = Disk(_EMPTY_TREE, _EMPTY_TREE)
 
 
 def _get_size(operation: Operation) -> int:
@@ -96,7 +101,7 @@ def crash_disk(
     get_free_space: Callable[[], int],
     sectors: SectorLayout = _BYTES,
 ) -> Disk:
-    """Return what `rule` leaves of `disk` and the later `operations` on it.
+    """Return what `rule` leaves of `disk` and the later `operations` on it, in the "weak" model.
 
     Raises OverflowError if the zeros that extend files exceed the free space.
     """
@@ -115,3 +120,20 @@ def crash_disk(
         return Disk(durable_files, durable_files)
     cached = tuple((kind, file, bytes(payload)) for kind, file, payload in chain(*unsynced.values()))
     return Disk(_apply_operations(durable_files, cached, get_free_space), durable_files, cached)
+
+
+def crash_ext4_disk(
+    disk: Disk, operations: Iterable[Operation], rule: Crash, seed: int, time_ms: int
+) -> Disk:
+    """As `crash_disk`, in the "ext4" model. `time_ms` is the node's monotonic clock."""
+    if rule.disk == "wipe":
+        return EMPTY_EXT4_DISK
+    logged = (*disk.unsynced, *((kind, file, bytes(payload)) for kind, file, payload in operations))
+    decoded = [decode_operation(payload) for _, _, payload in logged]
+    loss = PowerLoss(disk.durable_files[VOLUME_FILE], decoded, time_ms)
+    if rule.disk == "tear":
+        tree = loss.draw_tree(Random(seed))
+    else:
+        tree = loss.get_expected_tree() if rule.disk == "lose" else loss.cached_tree
+    files = {VOLUME_FILE: encode_tree(tree)}
+    return Disk(files, disk.durable_files, logged) if rule.disk == "cache" else Disk(files, files)

@@ -49,6 +49,12 @@ def inject_message(states: KernelStates, row_index: int, sender: int, address: i
 
 
 @compile_entry(STATES_TYPE)
+def broadcast_message(states: KernelStates, sender: int, address: int, length: int) -> None:
+    """Call `network.send_message` for all other nodes."""
+    network.send_message(states[0], sender, abi.BROADCAST, address, length)
+
+
+@compile_entry(STATES_TYPE)
 def load_file(states: KernelStates, node_index: int, file: int, address: int, length: int) -> bool:
     """Hand a file to a restarted instance, one chunk a step. Return whether the instance survived."""
     state = states[0]

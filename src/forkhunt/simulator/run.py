@@ -10,11 +10,12 @@ from forkhunt.model.errors import InputError
 from forkhunt.model.protocol import Adversary, Message, Protocol
 from forkhunt.model.scenario import MAX_UINT64, Corrupt, Crash, Forge, Inject, Reset, Scenario
 from forkhunt.model.scenario_encoding import encode_genesis
+from forkhunt.model.segment import encode_exit
 from forkhunt.runtimes.interface import Instance, Runtime
 from forkhunt.runtimes.wasm.sanitized import select_sanitized_runtime
 from forkhunt.runtimes.work_clock import charge_work
 from forkhunt.simulator import entries, state
-from forkhunt.simulator.disk import EMPTY_DISK, Disk, crash_disk
+from forkhunt.simulator.disk import EMPTY_DISK, EMPTY_EXT4_DISK, Disk, crash_disk, crash_ext4_disk
 from forkhunt.simulator.history import MessageHistory, read_message
 from forkhunt.simulator.memory import KernelMemory, get_address, read_payload
 from forkhunt.simulator.result import ClientFailure
@@ -30,6 +31,9 @@ _RULE_WORK: Final = 25
 _INJECTION_WORK: Final = 200
 _INJECTED_BYTES_PER_WORK: Final = 10
 _DISK_OPERATION_WORK: Final = 2
+_EXT4_OPERATION_WORK: Final = 15
+# A failed client never restarts.
+_FAILED_DOWN_MS: Final = 1 << 40
 _FAILURE_MESSAGES: Final = {
     state.MALFORMED_OUTPUT: "malformed outbox record",
     state.OVERSIZED_FILES: "files exceed the capacity of a run",
@@ -42,9 +46,6 @@ class CrashState(NamedTuple):
     disk: Disk
     first_record: int
     crash_count: int
-
-
-_NO_CRASH: Final = CrashState(EMPTY_DISK, 0, 0)
 
 
 class AdversaryCall(NamedTuple):
@@ -96,6 +97,7 @@ class Run:
         nodes = frozenset(range(len(scenario.clients)))
         # The run lasts until these finish. It must last even if a rule wipes every node later.
         self._awaited_nodes = nodes - self.faulty_nodes or nodes.difference(scenario.byzantine)
+        self._has_ext4 = scenario.crash_model == "ext4"
         self.instances: dict[int, Instance] = {}
         self.disks: dict[int, CrashState] = {}
         # (index of the next record, node)
@@ -224,11 +226,14 @@ class Run:
 
     def _start_instance(self, node: int, client: int) -> None:
         instance = self.instances[node] = self.runtimes[self.client_names[client]].start(
-            derive_seed(self.scenario.seed, node, self.disks.get(node, _NO_CRASH).crash_count)
+            self._get_instance_seed(node)
         )
         entries.start_node(
             self.memory.states, node, instance.context, instance.inbox_address, instance.step_address
         )
+        for file, content in self._get_crash_state(node).disk.files.items():
+            if not entries.load_file(self.memory.states, node, file, get_address(content), len(content)):
+                return
 
     def _crash(self, rule: Crash, node: int) -> None:
         if node not in self.instances:
@@ -238,21 +243,49 @@ class Run:
         memory.statuses[node] = state.DOWN
         if rule.disk == "wipe":
             self.wipes.append((memory["record_count"], node))
-        previous = self.disks.get(node, _NO_CRASH)
-        operations = memory.read_selection(
-            entries.select_disk_operations(memory.states, previous.first_record, node)
-        )
-        charge_work(_DISK_OPERATION_WORK * len(operations))
-        # Equal for a node and its shadows, so that their files tear alike.
-        seed = self.scenario.seed + memory["now"]
+        if rule.disk == "cache":
+            self._announce_exit(node, rule.down_ms)
         try:
-            disk = crash_disk(
-                previous.disk, operations, rule, seed, self._get_free_disk_space, self.protocol.sector_layout
-            )
+            disk = self.read_disk(node, rule)
         except OverflowError:
             entries.fail_node(memory.states, node, state.OVERSIZED_FILES)
             return
-        self.disks[node] = CrashState(disk, memory["record_count"], previous.crash_count + 1)
+        self.disks[node] = CrashState(
+            disk, memory["record_count"], self._get_crash_state(node).crash_count + 1
+        )
+
+    def _get_crash_state(self, node: int) -> CrashState:
+        return self.disks.get(node) or CrashState(EMPTY_EXT4_DISK if self._has_ext4 else EMPTY_DISK, 0, 0)
+
+    def _get_instance_seed(self, node: int) -> int:
+        return derive_seed(self.scenario.seed, node, self._get_crash_state(node).crash_count)
+
+    def read_disk(self, node: int, rule: Crash) -> Disk:
+        """Return what `rule` would leave now of the disk of `node`, whose operations the run must keep."""
+        memory, previous = self.memory, self._get_crash_state(node)
+        operations = memory.read_selection(
+            entries.select_disk_operations(memory.states, previous.first_record, node)
+        )
+        # Equal for a node and its shadows, so that their files tear alike.
+        seed = self.scenario.seed + memory["now"]
+        if self._has_ext4:
+            charge_work(_EXT4_OPERATION_WORK * (len(previous.disk.unsynced) + len(operations)))
+            return crash_ext4_disk(
+                previous.disk, operations, rule, seed, memory["now"] * memory["time_scale"]
+            )
+        charge_work(_DISK_OPERATION_WORK * len(operations))
+        return crash_disk(
+            previous.disk, operations, rule, seed, self._get_free_disk_space, self.protocol.sector_layout
+        )
+
+    def _announce_exit(self, node: int, down_ms: int) -> None:
+        """Close the connections of a dead process, and refuse new ones for `down_ms`, as its kernel does."""
+        memory = self.memory
+        if self._has_ext4 and self.protocol.has_connections and node < memory["instance_count"]:
+            height = min(int(memory.nodes["finalized_height"][node]) + 1, self.scenario.heights)
+            restart_ms = (memory["now"] + down_ms) * memory["time_scale"]
+            data = encode_exit(height, self._get_instance_seed(node), restart_ms)
+            entries.broadcast_message(memory.states, node, get_address(data), len(data))
 
     def _get_free_disk_space(self) -> int:
         return _DISK_CAPACITY - sum(crash.disk.size for crash in self.disks.values())
@@ -263,9 +296,6 @@ class Run:
         if new_client is not None:
             row["client"] = self.client_names.index(new_client)
         self._start_instance(node, row["client"])
-        for file, content in self.disks[node].disk.files.items():
-            if not entries.load_file(self.memory.states, node, file, get_address(content), len(content)):
-                return
 
     def _inject(self, rule: Corrupt | Forge | Inject | Reset, row_index: int, record_index: int) -> None:
         if isinstance(rule, Forge):
@@ -308,3 +338,4 @@ class Run:
     def _report_failure(self, node: int, reason: int) -> None:
         if node < self.memory["instance_count"]:
             self.add_failure(node, _FAILURE_MESSAGES.get(reason) or self.instances[node].get_failure())
+            self._announce_exit(node, _FAILED_DOWN_MS)

@@ -11,7 +11,8 @@ _FLAG_NAMES: Final = {
     segment.FIN: "FIN",
     segment.RST: "RST",
     segment.DATAGRAM: "datagram",
-    segment.PROBE: "window probe",
+    segment.PROBE: "probe",
+    segment.EXIT: "FIN or RST on each connection",
 }
 
 

@@ -53,6 +53,7 @@ class DescribedProtocol(Protocol):
     sector_layout = SectorLayout(512, _FILE_HEADER_SIZE)
     has_connections = True
     monitor_options = MonitorOptions()
+    has_file_system = True
     transaction_type = str
 
     def get_fault_limit(self, total_weight: int) -> int:

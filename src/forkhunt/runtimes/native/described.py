@@ -74,6 +74,7 @@ class DescribedDaemon(Daemon):
             heights=decoded.heights,
             rpc=RpcPlan(description.query, description.submit, variables),
             triggers=decoded.triggers,
+            disks=tuple(map(expand, description.disks)),
         )
 
     def parse_report(self, line: bytes) -> tuple[int, bytes] | None:

@@ -44,6 +44,8 @@ class _FrameReader(Struct, gc=False):
 class FramedTransport:
     """Implements `Transport`. A peer connects when its first message arrives, and again after a close."""
 
+    ignores_options = True
+
     def __init__(self, daemon: Daemon, addresses: Sequence[Address], index: int, outbox: Outbox) -> None:
         self._daemon = daemon
         # A broadcast writes the same bytes to each connection.
@@ -82,6 +84,9 @@ class FramedTransport:
             self._bound = bound
             for _ in range(len(self._early_messages)):
                 self.deliver(*self._early_messages.popleft())
+
+    def is_listening(self, address: Address) -> bool:
+        return self._bound is not None and address.port == self._own_address.port
 
     def deliver(self, sender: int | None, message: bytes) -> None:
         connection = self._connections.get(sender)

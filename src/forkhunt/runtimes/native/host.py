@@ -8,6 +8,7 @@ from forkhunt.model.segment import (
     BODY_OFFSET,
     DATA_OFFSET,
     DATAGRAM,
+    EXIT,
     RST,
     SEGMENT_HEADER,
     SEGMENT_TYPE,
@@ -37,7 +38,10 @@ _LOOPBACK_HOST: Final = "127.0.0.1"
 class Host:
     """Implements `Transport`, and the `Stack` of its connections."""
 
-    def __init__(self, launch: Launch, index: int, seed: int, outbox: Outbox, console: Console) -> None:
+    def __init__(
+        self, launch: Launch, index: int, seed: int, outbox: Outbox, console: Console, ignores_options: bool
+    ) -> None:
+        self.ignores_options = ignores_options
         self._console = console
         self._launch, self._index, self._seed, self._outbox = launch, index, seed, outbox
         self._hosts = hosts = [address.host for address in launch.addresses]
@@ -49,6 +53,8 @@ class Host:
         # The connections that peers opened, by peer and remote id.
         self._accepted: dict[tuple[int, int], Connection] = {}
         self._peer_start_times: dict[int, int] = {}
+        # By peer whose process has died: when it restarts.
+        self._peer_restart_times_ns: dict[int, int] = {}
         self._unflushed: list[Connection] = []
         self._ticking: dict[Connection, None] = {}
         self._id_prefix = self._endpoint_count = self._height = 0
@@ -92,6 +98,12 @@ class Host:
 
     def attach(self, bound: Socket) -> None:
         self._bound[bound.socket_type, bound.local_address.port] = bound
+
+    def is_listening(self, address: Address) -> bool:
+        bound = self._bound.get((Socket.socket_type, address.port))
+        if bound is not None and address.host == "0.0.0.0":
+            address = bound.local_address
+        return self._find_bound(Socket, address) is not None
 
     def connect(self, socket: Socket, address: Address) -> None:
         if self._is_local(address.host):
@@ -153,6 +165,18 @@ class Host:
         for connection in connections:
             connection.handle_tick(now_ns)
 
+    def schedule_keepalive(self, time_ns: int) -> None:
+        deadlines = self._scheduler.deadlines
+        deadlines[self._handle_keepalive] = min(time_ns, deadlines.get(self._handle_keepalive, time_ns))
+
+    def _handle_keepalive(self) -> None:
+        del self._scheduler.deadlines[self._handle_keepalive]
+        for connection in list(self._connections.values()):
+            connection.check_keepalive()
+
+    def is_refusing(self, peer: int) -> bool:
+        return self.get_time() < self._peer_restart_times_ns.get(peer, 0)
+
     def accept_connection(self, connection: Connection) -> None:
         if (listener := self._find_bound(Socket, connection.socket.local_address)) is None:
             connection.abort()
@@ -193,10 +217,18 @@ class Host:
         source, destination = Address(self._hosts[peer], source_port), Address(self._own_host, port)
         if flags & DATAGRAM:
             self._receive_datagram(source, destination, message[DATA_OFFSET:])
+        elif flags & EXIT:
+            self._handle_exit(peer, source_id, counts[-1])
         elif flags & SYN and not local_id and self._find_bound(Socket, destination):
             self._handle_syn(peer, source_id, source, destination)
         elif not flags & RST and not self._is_for_twin(local_id):
             self.send_segment(peer, SEGMENT_HEADER.pack(RST, port, source_port, local_id, source_id, 0, 0, 0))
+
+    def _handle_exit(self, peer: int, seed: int, restart_ms: int) -> None:
+        self._peer_restart_times_ns[peer] = restart_ms * MILLISECOND_NS
+        for connection in self._list_connections(peer):
+            if connection.remote_id and (connection.remote_id >> _COUNTER_BITS ^ seed) & _SEED_MASK == 0:
+                connection.handle_peer_exit()
 
     def _is_for_twin(self, local_id: int) -> bool:
         """Test whether `local_id` is of another instance of this node that did not start before this one."""

@@ -7,6 +7,8 @@ from forkhunt.model import abi
 from forkhunt.model.daemon import Daemon
 from forkhunt.runtimes.native.console import Console
 from forkhunt.runtimes.native.events import EventMatcher
+from forkhunt.runtimes.native.ext4.operations import VOLUME_FILE
+from forkhunt.runtimes.native.ext4.volume import Ext4Volume
 from forkhunt.runtimes.native.frames import FramedTransport
 from forkhunt.runtimes.native.host import Host
 from forkhunt.runtimes.native.image import Image
@@ -15,7 +17,7 @@ from forkhunt.runtimes.native.process import Process
 from forkhunt.runtimes.native.sandbox import Sandbox
 from forkhunt.runtimes.native.scheduler import MILLISECOND_NS
 from forkhunt.runtimes.native.stub import CLOCK_NS, WALL_OFFSET_NS
-from forkhunt.runtimes.native.volume import Volume
+from forkhunt.runtimes.native.weak_volume import WeakVolume
 from forkhunt.runtimes.work_clock import charge_work
 
 # The one ABI timer, for the process's earliest deadline. Protocols leave the high ids to clients.
@@ -29,6 +31,7 @@ class _Running(NamedTuple):
     sandbox: Sandbox
     process: Process
     transport: Host | FramedTransport
+    volume: WeakVolume | Ext4Volume
 
 
 class Node:
@@ -64,7 +67,8 @@ class Node:
                 self._timer_ms = None
         if self._running is None:
             return b""
-        sandbox, process, _ = self._running
+        sandbox, process, _, volume = self._running
+        volume.time_ms = monotonic_ns // MILLISECOND_NS
         # Calls and short sleeps take time, so the process's clock can be slightly ahead.
         sandbox.words[CLOCK_NS] = max(sandbox.words[CLOCK_NS], monotonic_ns)
         sandbox.words[WALL_OFFSET_NS] = wall_ns - monotonic_ns
@@ -91,13 +95,16 @@ class Node:
             self._outbox.events = EventMatcher(
                 self._daemon.log_patterns.get_event_patterns(), launch.triggers
             )
+        is_weak = VOLUME_FILE not in self._saved_files
         transport = (
-            Host(launch, index, self._seed, self._outbox, self.console)
+            Host(launch, index, self._seed, self._outbox, self.console, is_weak)
             if self._daemon.transport == "host"
             else FramedTransport(self._daemon, launch.addresses, index, self._outbox)
         )
         sandbox = self._sandbox = Sandbox(self._image.descriptor)
-        volume = Volume(self._daemon, self._outbox)
+        volume = WeakVolume(self._daemon, self._outbox) if is_weak else Ext4Volume(self._outbox)
+        for path in sorted(launch.disks):
+            volume.add_disk(path)
         process = Process(sandbox, self._image, self._seed, transport, volume)
         for path in launch.directories:
             volume.add_initial_directory(path)
@@ -105,7 +112,7 @@ class Node:
             volume.add_initial_file(path, volume.create_disk_file(content))
         volume.recover(self._saved_files)
         process.start(launch.arguments, launch.environment, self.console.write_output, self.console.write_log)
-        self._running = _Running(sandbox, process, transport)
+        self._running = _Running(sandbox, process, transport, volume)
 
     def stop(self) -> None:
         """Kill the process, if there is one."""

@@ -38,6 +38,7 @@ WALL_OFFSET_NS: Final = 5
 TIME_SLICE: Final = 6  # How many more calls the stub may answer by itself.
 LOG_LENGTH: Final = 7
 PAUSES_AFTER_CALLS: Final = 8  # 0 to run the client right after the host calls.
+LOGS_SOCKET_OPTIONS: Final = 9  # 0 if only SO_RCVTIMEO matters to the supervisor.
 
 # Offsets in the shared memory.
 HOST_CALLS_OFFSET: Final = 0x100
@@ -54,6 +55,8 @@ SLOT_SIZE: Final = 256
 SLOT_COUNT: Final = 256
 # A descriptor, then the length of the written bytes that follow, or minus the length of a read.
 LOG_HEADER: Final = struct.Struct("<Ii")
+# Marks the value of a socket option. The bytes above the descriptor are its level and its name.
+LOGGED_OPTION_FLAG: Final = 1 << 24
 # A number and six arguments. The stub replaces the number with the result.
 HOST_CALL_CAPACITY: Final = 32
 HOST_CALL: Final = struct.Struct("<7q")
@@ -126,12 +129,32 @@ _SOURCE: Final = f"""
     cmp rax, 1                      # read is 0 and write is 1
     jb read_slot
     je log_write
-    cmp rax, 54                     # setsockopt, which matters only for SO_RCVTIMEO
+    cmp rax, 54                     # setsockopt
     jne check_socket_call
+    cmp ecx, 20                     # SO_RCVTIMEO
+    je notify
     xor eax, eax
-    cmp ecx, 20
-    jne answer
-    jmp notify
+    cmp {_word(LOGS_SOCKET_OPTIONS)}, 0
+    je answer
+    mov rdx, {_saved("rsi")}        # the level
+    mov esi, edx
+    or esi, ecx
+    cmp esi, 0xff
+    ja answer
+    mov dh, cl
+    shl edx, 8
+    lea r12d, [r12 + rdx + {LOGGED_OPTION_FLAG}]
+    mov rcx, {_saved("r8")}
+    cmp rcx, 8
+    ja answer
+    mov [r13 + {SHARED_ADDRESS + LOG_OFFSET}], r12d
+    mov [r13 + {SHARED_ADDRESS + LOG_OFFSET + 4}], ecx
+    lea rdx, [rcx + {LOG_HEADER.size}]
+    add {_word(LOG_LENGTH)}, rdx
+    mov rsi, {_saved("r10")}
+    lea rdi, [r13 + {SHARED_ADDRESS + LOG_OFFSET + LOG_HEADER.size}]
+    rep movsb
+    jmp answer
 check_socket_call:
     cmp {_saved("r8")}, 0           # an address
     jne notify

@@ -7,7 +7,15 @@ from typing import Final
 
 from forkhunt.model.abi import PAYLOAD_CAPACITY
 from forkhunt.model.segment import DATA_OFFSET, FIN, PROBE, RST, SEGMENT_HEADER, SYN
-from forkhunt.runtimes.native.linux.sockets import BUFFER_SIZE, Link, Socket
+from forkhunt.runtimes.native.linux.sockets import (
+    BUFFER_SIZE,
+    KEEPALIVE,
+    KEEPALIVE_COUNT,
+    KEEPALIVE_IDLE,
+    KEEPALIVE_INTERVAL,
+    Link,
+    Socket,
+)
 from forkhunt.runtimes.native.scheduler import MILLISECOND_NS, SECOND_NS
 
 MAX_DATA_SIZE: Final = PAYLOAD_CAPACITY - DATA_OFFSET
@@ -34,6 +42,12 @@ class Stack(typing.Protocol):
 
     def schedule_tick(self, connection: "Connection") -> None:
         """Call `connection.handle_tick` at the next tick."""
+
+    def schedule_keepalive(self, time_ns: int) -> None:
+        """Call `check_keepalive` of every connection, at `time_ns` at the latest."""
+
+    def is_refusing(self, peer: int) -> bool:
+        """Test whether node `peer` is up without a process, so that its kernel refuses connections."""
 
     def accept_connection(self, connection: "Connection") -> None:
         """Hand a connection that a peer opened to its listener."""
@@ -62,6 +76,7 @@ class Connection(Link):
         self._received_size = self._announced_size = 0
         self._owes_acknowledgment = self._has_sent_fin = self._has_received_fin = False
         self._is_closed = self._is_removed = False
+        self._received_time_ns, self._probe_count = stack.get_time(), 0
         socket.link, socket.sink = self, self._write
 
     def open(self) -> None:
@@ -118,7 +133,7 @@ class Connection(Link):
 
     def close(self) -> None:
         self._is_closed = True
-        if self.socket.unread or not self.remote_id:
+        if self.socket.unread or not self.remote_id or self.socket.resets_on_close():
             self.abort()
         else:
             self.close_output()
@@ -139,6 +154,32 @@ class Connection(Link):
         code = errno.ECONNRESET if self.remote_id else errno.ECONNREFUSED
         self.socket.fail(0 if self._has_received_fin else code)
 
+    def handle_peer_exit(self) -> None:
+        """End the stream. It is a reset if the dead process had not received or delivered everything."""
+        self._has_received_fin |= not (self._unacknowledged or self._pending or self._out_of_order)
+        self.handle_reset()
+
+    def check_keepalive(self) -> None:
+        """Probe an idle connection, or fail it after too many probes without an answer."""
+        options, now_ns = self.socket.options, self._stack.get_time()
+        if self._is_removed or not options[KEEPALIVE][0]:
+            return
+        interval_ns = options[KEEPALIVE_INTERVAL][0] * SECOND_NS
+        due_ns = (
+            self._received_time_ns + options[KEEPALIVE_IDLE][0] * SECOND_NS + self._probe_count * interval_ns
+        )
+        # While data is in flight, its retransmissions probe the peer.
+        if now_ns >= due_ns and not self._unacknowledged:
+            if self._probe_count >= options[KEEPALIVE_COUNT][0]:
+                self._remove()
+                self.socket.fail(errno.ETIMEDOUT)
+                return
+            self._probe_count += 1
+            self._send(PROBE)
+        self._stack.schedule_keepalive(due_ns if now_ns < due_ns else now_ns + interval_ns)
+
+    note_options = check_keepalive
+
     def _remove(self) -> None:
         self._is_removed = True
         self._pending.clear()
@@ -152,6 +193,9 @@ class Connection(Link):
     def handle_tick(self, now_ns: int) -> None:
         """Retransmit, probe a closed window, or send a delayed acknowledgment."""
         if self._is_removed:
+            return
+        if not self.remote_id and self._stack.is_refusing(self.peer):
+            self.handle_reset()
             return
         is_waiting = bool(self._unacknowledged or self._pending) or self.get_free_size() < _WINDOW_UPDATE_SIZE
         if is_waiting and not self._pending and now_ns >= self._deadline_ns:
@@ -174,6 +218,7 @@ class Connection(Link):
         if is_connecting and not flags & SYN:
             return
         self.remote_id = source_id
+        self._received_time_ns, self._probe_count = self._stack.get_time(), 0
         self._handle_acknowledgment(expected, read_size)
         if self._is_accepting and expected:
             self._is_accepting = False

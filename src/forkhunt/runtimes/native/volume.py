@@ -1,82 +1,73 @@
-"""A node's directory tree, stored in the numbered files of the ABI (journal/native-file-system.md).
-
-Each directory has a log file. A record says where one link is now, so a rename is one record and is
-atomic. A restart replays the surviving records of all logs, in their original order, over the initial
-files. Syncing a new file copies the record of its creation to the journal, which is always synced.
-"""
+"""A node's directory tree, which all its processes share."""
 
 import posixpath
 import stat
-import struct
-from collections.abc import Iterator
+from abc import ABC, abstractmethod
+from collections.abc import Mapping
 from itertools import count
-from typing import Final, NamedTuple
+from typing import Final
 
-from forkhunt.model import abi
-from forkhunt.model.daemon import Daemon
-from forkhunt.runtimes.native.disk_file import FIXED_NUMBER_LIMIT, DiskFile
-from forkhunt.runtimes.native.errors import DeniedCallError
-from forkhunt.runtimes.native.linux.files import Directory, File, Link, Symlink, decode_path, encode_path
+from forkhunt.runtimes.native.disk_file import DiskFile
+from forkhunt.runtimes.native.linux.files import Directory, File, Link
 from forkhunt.runtimes.native.outbox import Outbox
 
-# Numbers are never reused, because a power loss can bring back the link of a deleted file.
-_JOURNAL_NUMBER: Final = FIXED_NUMBER_LIMIT
-_ROOT_NUMBER: Final = _JOURNAL_NUMBER + 1
-_FIRST_FILE_NUMBER: Final = 3 * FIXED_NUMBER_LIMIT
-_NUMBER_LIMIT: Final = 1 << 16
-# The fields of `_Record`, with the lengths of the name and the target, which follow.
-_RECORD_HEADER: Final = struct.Struct("<IIHHHBH")
+# Above the numbers of ABI files.
+_FIRST_INITIAL_INODE: Final = 1 << 16
 
 
-class _Record(NamedTuple):
-    sequence: int
-    link_id: int
-    number: int
-    directory_number: int  # 0 removes the link.
-    mode: int
-    name: bytes
-    target: bytes
+class Volume(ABC):
+    """Add the disks and the initial files, then call `recover`. Callers check each operation's arguments.
 
-    def encode(self) -> bytes:
-        return _RECORD_HEADER.pack(*self[:5], len(self.name), len(self.target)) + self.name + self.target
+    Each crash model has a subclass that stores the changes.
+    """
 
+    def __init__(self, outbox: Outbox) -> None:
+        self.outbox = outbox
+        self.root = Directory()
+        self.disk_count = 1
+        # The monotonic clock at the current step.
+        self.time_ms = 0
+        self._initial_inodes = count(_FIRST_INITIAL_INODE)
 
-def _decode_records(log: bytes) -> Iterator[_Record]:
-    """Yield the complete records. A power loss can have torn the last one."""
-    offset = 0
-    while (start := offset + _RECORD_HEADER.size) <= len(log):
-        *fields, name_size, target_size = _RECORD_HEADER.unpack_from(log, offset)
-        offset = start + name_size + target_size
-        if offset <= len(log):
-            yield _Record._make([*fields, log[start : start + name_size], log[start + name_size : offset]])
-
-
-class Volume:
-    """Add the initial files, then call `recover`. Callers check the arguments of each operation."""
-
-    def __init__(self, daemon: Daemon, outbox: Outbox) -> None:
-        self._daemon = daemon
-        self._outbox = outbox
-        self._initial_inodes = count(_NUMBER_LIMIT)
-        self.root, self._journal = Directory(), Directory()
-        self.root.number = self.root.inode = _ROOT_NUMBER
-        self._journal.number = _JOURNAL_NUMBER
-        # Every numbered file, with those that no path leads to.
-        self._files: dict[int, File] = {_ROOT_NUMBER: self.root, _JOURNAL_NUMBER: self._journal}
-        self._directory_numbers = iter(range(_ROOT_NUMBER + 1, _FIRST_FILE_NUMBER))
-        self._file_numbers = iter(range(_FIRST_FILE_NUMBER, _NUMBER_LIMIT))
-        self._sequence = 0
-        self._has_moved_links = False
-
+    @abstractmethod
     def create_disk_file(self, content: bytes = b"", permissions: int = 0o644) -> DiskFile:
         """Return a regular file that has no link yet."""
-        return DiskFile(self._outbox, self, content, permissions)
+
+    @abstractmethod
+    def recover(self, saved_files: Mapping[int, bytes | bytearray]) -> None:
+        """Apply the ABI files with which the instance starts."""
+
+    @abstractmethod
+    def sync_all(self, disk: int | None = None) -> None:
+        """Sync every file and directory on `disk`, or for None on all disks."""
+
+    @abstractmethod
+    def _add_link(self, directory: Directory, name: str, file: File) -> None: ...
+
+    @abstractmethod
+    def _remove_link(self, link: Link) -> None: ...
+
+    @abstractmethod
+    def _move_link(self, link: Link, directory: Directory, name: str) -> None: ...
+
+    @abstractmethod
+    def _set_mode(self, file: File, mode: int) -> None: ...
+
+    @abstractmethod
+    def _sync_directory(self, directory: Directory) -> None: ...
+
+    def add_disk(self, path: str) -> None:
+        """Mount another, empty disk at `path`."""
+        self.add_initial_directory(path).disk = self.disk_count
+        self.disk_count += 1
 
     def add_initial_file(self, path: str, file: File) -> None:
         """Put `file` at the absolute `path`, as if it had been installed before the first start."""
         parent, name = posixpath.split(posixpath.normpath("/" + path.lstrip("/")))
         file.inode = file.inode or file.number or next(self._initial_inodes)
-        Link(file, self.add_initial_directory(parent), name).attach()
+        directory = self.add_initial_directory(parent)
+        file.disk = directory.disk
+        Link(file, directory, name).attach()
 
     def add_initial_directory(self, path: str) -> Directory:
         """Return the directory at `path`, and create what is missing."""
@@ -85,223 +76,37 @@ class Volume:
             child = directory.entries[name].file if name in directory.entries else None
             if not isinstance(child, Directory):
                 child = Directory()
-                child.inode = next(self._initial_inodes)
+                child.inode, child.disk = next(self._initial_inodes), directory.disk
                 Link(child, directory, name).attach()
             directory = child
         return directory
 
-    def recover(self, saved_files: dict[int, bytearray]) -> None:
-        """Apply the disk of an earlier instance."""
-        logs = {
-            number: list(_decode_records(bytes(content)))
-            for number, content in saved_files.items()
-            if _JOURNAL_NUMBER <= number < _FIRST_FILE_NUMBER
-        }
-        records = sorted({record for log in logs.values() for record in log})
-        recorded_numbers = {record.number for record in records}
-        for number in sorted({*saved_files, *(self._daemon.implied_files if saved_files else ())}):
-            if number >= _FIRST_FILE_NUMBER or number < FIXED_NUMBER_LIMIT:
-                file = self._files[number] = self.create_disk_file()
-                file.load(number, saved_files.get(number, bytearray()))
-                if number < FIXED_NUMBER_LIMIT and number not in recorded_numbers:
-                    self.add_initial_file(self._daemon.get_file_path(number), file)
-        links: dict[int, Link] = {}
-        for record in records:
-            self._replay(record, links)
-        for record in logs.get(_JOURNAL_NUMBER, ()):
-            if record.link_id in links:
-                links[record.link_id].creation = None
-        for number, log in logs.items():
-            directory = self._get_directory(number)
-            directory.log_size = sum(len(record.encode()) for record in log)
-            # After a process crash, any of the records can still be unsynced.
-            directory.has_unsynced_records = True
-            if directory.log_size < len(saved_files[number]):
-                self._outbox.add_record(abi.TRUNCATE, number, directory.log_size.to_bytes(8, "little"))
-        self._sync_log(self._journal)
-
-    def _get_directory(self, number: int) -> Directory:
-        directory = self._files.setdefault(number, Directory())
-        assert isinstance(directory, Directory)
-        directory.number = number
-        return directory
-
-    def _replay(self, record: _Record, links: dict[int, Link]) -> None:
-        self._sequence = record.sequence
-        self._has_moved_links |= record.sequence != record.link_id
-        name = decode_path(record.name)
-        if (old_link := links.pop(record.link_id, None)) is not None:
-            old_link.detach()
-            old_link.directory.vacated_names.add(old_link.name)
-        if stat.S_ISDIR(record.mode):
-            self._get_directory(record.number)
-        elif record.number not in self._files:
-            is_symlink = stat.S_ISLNK(record.mode)
-            self._files[record.number] = Symlink(record.target) if is_symlink else self.create_disk_file()
-        file = self._files[record.number]
-        file.number, file.inode, file.mode = record.number, record.number, record.mode
-        if not record.directory_number:
-            return
-        directory = self._get_directory(record.directory_number)
-        replaced = directory.entries[name].file if name in directory.entries else None
-        if isinstance(file, Directory) and isinstance(replaced, Directory) and replaced.number is None:
-            for child in list(replaced.entries.values()):  # The record adopts an initial directory.
-                child.detach()
-                child.directory = file
-                child.attach()
-        creation = old_link.creation if old_link else (directory, name, record.encode())
-        links[record.link_id] = Link(file, directory, name, record.link_id, creation)
-        links[record.link_id].attach()
-
-    def _allocate_number(self, file: File) -> int:
-        is_directory = isinstance(file, Directory)
-        for number in self._directory_numbers if is_directory else self._file_numbers:
-            if self._files.setdefault(number, file) is file:
-                return number
-        raise DeniedCallError(
-            f"too many {'directories' if is_directory else 'files'} were created on one disk"
-        )
-
-    def _encode_record(self, link: Link, is_removed: bool = False) -> bytes:
-        self._sequence += 1
-        link.id = link.id or self._sequence
-        file, directory_number = link.file, 0 if is_removed else link.directory.number
-        assert file.number is not None
-        assert directory_number is not None
-        target = bytes(file.content) if isinstance(file, Symlink) else b""
-        name = encode_path(link.name)
-        return _Record(
-            self._sequence, link.id, file.number, directory_number, file.mode, name, target
-        ).encode()
-
-    def _append_record(self, directory: Directory, record: bytes) -> None:
-        assert directory.number is not None
-        self._outbox.write_file(directory.number, directory.log_size, record)
-        directory.log_size += len(record)
-        directory.has_unsynced_records = True
-
-    def _sync_log(self, directory: Directory) -> None:
-        if directory.has_unsynced_records and directory.number is not None:
-            self._outbox.add_record(abi.SYNC, directory.number)
-        directory.has_unsynced_records = False
-        directory.vacated_names.clear()
-
-    def _adopt(self, file: File) -> None:
-        if not file.links or file.links[0].id:
-            return
-        link = file.links[0]
-        self._adopt(link.directory)
-        self._copy_creation(link.directory)
-        if file.number is None:
-            number = self._allocate_number(file)
-            if isinstance(file, DiskFile):
-                file.store(number)
-            file.number = number
-        self._append_record(self._journal, self._encode_record(link))
-
-    def adopt(self, file: File) -> None:
-        """Give an initial or fixed file a number and a durable record, unless its number implies it."""
-        if file.number not in self._daemon.implied_files:
-            self._adopt(file)
-            self._sync_log(self._journal)
-
-    def _adopt_all(self, *files: File) -> None:
-        for file in files:
-            self._adopt(file)
-        self._sync_log(self._journal)
-
-    def _copy_creation(self, file: File) -> None:
-        for link in file.links:
-            if link.creation is not None:
-                (directory, name, record), link.creation = link.creation, None
-                self._copy_creation(directory)
-                if name in directory.vacated_names:
-                    # By itself, the record would replace a file whose rename is not durable.
-                    self._sync_log(directory)
-                else:
-                    self._append_record(self._journal, record)
-            self._copy_creation(link.directory)
-
-    def commit_creation(self, file: File) -> None:
-        """Make the creation of `file` and of the directories above it durable."""
-        self._copy_creation(file)
-        self._sync_log(self._journal)
-
-    def sync_directory(self, directory: Directory) -> None:
-        """Make every change of the entries durable."""
-        self.commit_creation(directory)
-        self._sync_log(directory)
-        for link in directory.entries.values():
-            link.creation = None
-        self._outbox.add_file_event("sync", directory.get_path())
-
-    def sync_all(self) -> None:
-        """Sync every file and directory."""
-        for file in list(self._files.values()):
-            if isinstance(file, Directory):
-                self.sync_directory(file)
-            elif file.links:
-                file.sync()
-
     def create(self, directory: Directory, name: str, file: File) -> None:
         """Link a new file."""
-        number = None
-        if isinstance(file, DiskFile):
-            number = self._daemon.get_file_number(f"{directory.get_path()}/{name}")
-        is_fixed = number is not None and number < FIXED_NUMBER_LIMIT and number not in self._files
-        file.number = file.inode = number if is_fixed and number is not None else self._allocate_number(file)
-        self._files[file.inode] = file
-        if file.number in self._daemon.implied_files and not self._has_moved_links:
-            # Its number implies its path, so the client's records equal those of a WebAssembly build.
-            Link(file, directory, name).attach()
-        else:
-            self.add_link(directory, name, file)
+        file.disk = directory.disk
+        self.add_link(directory, name, file)
 
     def add_link(self, directory: Directory, name: str, file: File) -> None:
         """Give `file` another name."""
-        self._adopt_all(directory, file)
-        link = Link(file, directory, name)
-        link.creation = directory, name, self._encode_record(link)
-        self._append_record(directory, link.creation[2])
-        link.attach()
-        self._outbox.add_file_event("create", f"{directory.get_path()}/{name}")
-
-    def _detach(self, link: Link) -> None:
-        self._has_moved_links = True
-        link.directory.vacated_names.add(link.name)
-        link.detach()
+        self._add_link(directory, name, file)
+        self.outbox.add_file_event("create", directory.entries[name].get_path())
 
     def remove_link(self, link: Link) -> None:
         """Remove a directory entry."""
-        self._adopt_all(link.file)
-        self._append_record(link.directory, self._encode_record(link, is_removed=True))
-        self._outbox.add_file_event("remove", f"{link.directory.get_path()}/{link.name}")
-        self._detach(link)
+        self._remove_link(link)
+        self.outbox.add_file_event("remove", link.get_path())
 
     def move_link(self, link: Link, directory: Directory, name: str) -> None:
-        """Rename `link`. A sync of either directory makes that durable."""
-        source, replaced = link.directory, directory.entries.get(name)
-        self._adopt_all(link.file, directory, *([replaced.file] if replaced else []))
-        if source is not directory:
-            # The record can survive in the source's log alone, and must not lose a file then.
-            self.commit_creation(directory)
-            if name in directory.vacated_names:
-                self._sync_log(directory)
-        self._detach(link)
-        link.directory, link.name = directory, name
-        link.attach()
-        record = self._encode_record(link)
-        self._append_record(directory, record)
-        if source is not directory:
-            self._append_record(source, record)
-            if isinstance(link.file, Directory):
-                self._sync_log(directory)  # A subset of such moves could form a cycle.
-        self._outbox.add_file_event("rename", f"{directory.get_path()}/{name}")
+        """Rename `link`, and replace any entry that has the new name."""
+        self._move_link(link, directory, name)
+        self.outbox.add_file_event("rename", directory.entries[name].get_path())
 
     def set_permissions(self, file: File, permissions: int) -> None:
-        """Change the mode. Like a rename, that is durable after a sync of the directory."""
+        """Change the mode."""
         if stat.S_IMODE(file.mode) != permissions:
-            self._adopt_all(file)
-            file.mode = stat.S_IFMT(file.mode) | permissions
-            for link in file.links[:1]:
-                self._append_record(link.directory, self._encode_record(link))
+            self._set_mode(file, stat.S_IFMT(file.mode) | permissions)
+
+    def sync_directory(self, directory: Directory) -> None:
+        """Make every change of the entries durable."""
+        self._sync_directory(directory)
+        self.outbox.add_file_event("sync", directory.get_path())

@@ -41,6 +41,9 @@ class Description:
         """Return how many bytes were accepted, or None if that would block."""
         raise SystemCallError(errno.EINVAL)
 
+    def set_option(self, level: int, name: int, value: bytes) -> None:
+        """Store a socket option, or ignore one that has no effect or an invalid `value`."""
+
     def update_slot(self) -> None:
         """Tell the stub which calls it may answer. By default it answers none."""
 

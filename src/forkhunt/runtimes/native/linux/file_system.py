@@ -162,20 +162,26 @@ class FileSystem:
         self._scheduler.block(finish, (), self._scheduler.get_time() + self._sync_latency_ns)
         return None
 
-    def sys_fsync(self, number: int, *_: int) -> int | None:
+    def _sync_file(self, number: int, is_data_only: bool) -> int | None:
         file = self._get_file(number, error_code=errno.EINVAL).file
         if isinstance(file, Directory):
             return self._run_sync(lambda: self._volume.sync_directory(file), file.has_unsynced_records)
-        return self._run_sync(file.sync, isinstance(file, DiskFile))
+        return self._run_sync(lambda: file.sync(is_data_only), isinstance(file, DiskFile))
 
-    sys_fdatasync = sys_fsync
+    def sys_fsync(self, number: int, *_: int) -> int | None:
+        return self._sync_file(number, is_data_only=False)
+
+    def sys_fdatasync(self, number: int, *_: int) -> int | None:
+        return self._sync_file(number, is_data_only=True)
 
     def sys_sync(self, *_: int) -> int | None:
         return self._run_sync(self._volume.sync_all, has_latency=True)
 
     def sys_syncfs(self, number: int, *_: int) -> int | None:
-        self._descriptors.get(number)
-        return self.sys_sync()
+        description = self._descriptors.get(number)
+        if not isinstance(description, OpenFile):
+            return 0
+        return self._run_sync(lambda: self._volume.sync_all(description.file.disk), has_latency=True)
 
     def sys_sync_file_range(self, number: int, *_: int) -> int:
         # It flushes neither metadata nor the disk's cache, so it makes nothing durable.
@@ -192,8 +198,8 @@ class FileSystem:
         """Write a struct stat."""
         size = file.get_size()
         link_count = 1 if file is self._volume.root else len(file.links)
-        fields = 1, file.inode, link_count, file.mode, USER_ID, USER_ID, size, 4096, (size + 511) // 512
-        self._sandbox.write(address, _STAT.pack(*fields))
+        fields = file.inode, link_count, file.mode, USER_ID, USER_ID, size, 4096, (size + 511) // 512
+        self._sandbox.write(address, _STAT.pack(1 + file.disk, *fields))
         return 0
 
     def sys_fstat(self, number: int, address: int, *_: int) -> int:

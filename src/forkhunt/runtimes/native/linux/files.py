@@ -45,8 +45,8 @@ class File:
         self.content = content
         self.mode = mode
         self.image_offset = image_offset
-        self.inode = 0
-        # The ABI file that stores it. An initial file has none until it changes.
+        self.inode = self.disk = 0
+        # Identifies the file in its records. An initial file has none until it changes.
         self.number: int | None = None
         self.links: list[Link] = []
         self.locks: list[Lock] = []
@@ -54,7 +54,7 @@ class File:
 
     def get_path(self) -> str:
         """Return an absolute path. It is empty for the root, and for a file without a link."""
-        return f"{self.links[0].directory.get_path()}/{self.links[0].name}" if self.links else ""
+        return self.links[0].get_path() if self.links else ""
 
     def get_size(self) -> int:
         """Return the length in bytes."""
@@ -70,8 +70,11 @@ class File:
     def truncate(self, length: int) -> None:
         """Cut or extend the content."""
 
-    def sync(self) -> None:
-        """Make earlier changes durable."""
+    def sync(self, is_data_only: bool = False) -> None:
+        """Make earlier changes durable, as fsync does, or with `is_data_only` as fdatasync does."""
+
+    def note_close(self) -> None:
+        """React to the closing of an open file."""
 
     def set_locks(self, locks: list[Lock]) -> None:
         """Replace the locks, and let the threads that wait for one try again."""
@@ -101,7 +104,7 @@ class Symlink(File):
 
 
 class Directory(File):
-    """`entries` is by name. The other fields describe its log (volume.py)."""
+    """`entries` is by name. `log_size` and `vacated_names` describe its log (weak_volume.py)."""
 
     def __init__(self, permissions: int = 0o755) -> None:
         super().__init__(mode=stat.S_IFDIR | permissions)
@@ -118,6 +121,14 @@ class Directory(File):
         """Return the directory that `..` names."""
         return self.links[0].directory if self.links else self
 
+    def list_links(self) -> list["Link"]:
+        """Return the entries of this directory and of all below it. A directory precedes its entries."""
+        links = list(self.entries.values())
+        for link in links:
+            if isinstance(link.file, Directory):
+                links += link.file.entries.values()
+        return links
+
 
 class Link(Struct, eq=False):
     """A directory entry, which keeps its `id` in a rename. The id is 0 while no record mentions it."""
@@ -128,6 +139,10 @@ class Link(Struct, eq=False):
     id: int = 0
     # The directory, name and record of its creation, unless the journal has that record.
     creation: tuple[Directory, str, bytes] | None = None
+
+    def get_path(self) -> str:
+        """Return the absolute path of the entry."""
+        return f"{self.directory.get_path()}/{self.name}"
 
     def attach(self) -> None:
         """Enter `directory` under `name`, and replace any entry of that name."""
@@ -167,9 +182,10 @@ class OpenFile(Description):
             offset = self.file.get_size()
         self.file.write(offset, data)
         if self.flags & os.O_DSYNC:
-            self.file.sync()
+            self.file.sync(is_data_only=self.flags & os.O_SYNC != os.O_SYNC)
         return offset + len(data)
 
     def close(self) -> None:
+        self.file.note_close()
         # Closing any description of a file also releases the process's POSIX locks on it.
         self.file.set_locks([lock for lock in self.file.locks if lock.owner not in (self, None)])

@@ -127,7 +127,7 @@ class Memory:
             return -errno.EINVAL if address % PAGE_SIZE else -errno.ENOMEM
         for mapping in self.mappings.find_overlapping(address, address + size):
             if flags & _MS_SYNC and mapping.is_shared and mapping.may_write:
-                mapping.file.sync()
+                mapping.file.sync(is_data_only=True)
         return 0
 
     def sys_munmap(self, address: int, size: int, *_: int) -> int:

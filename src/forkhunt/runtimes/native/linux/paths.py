@@ -50,6 +50,8 @@ class _Location(NamedTuple):
         _check_changeable(self.get_file())
         if self.name not in self.directory.entries:
             raise SystemCallError(errno.EINVAL if self.name == "." else errno.EBUSY)
+        if self.get_file().disk != self.directory.disk:
+            raise SystemCallError(errno.EBUSY)
         return self.directory.entries[self.name]
 
 
@@ -172,7 +174,7 @@ class Paths:
         location = self._resolve(number, address)
         if location.file is not None:
             return -errno.EEXIST
-        if not isinstance(file, DiskFile | Symlink):
+        if not isinstance(file, DiskFile | Symlink) or file.disk != location.directory.disk:
             return -errno.EPERM if isinstance(file, Directory) else -errno.EXDEV
         self._check_new_entry(location, file)
         self._volume.add_link(location.directory, location.name, file)
@@ -200,6 +202,8 @@ class Paths:
         if to_int32(flags) & ~_RENAME_NOREPLACE:
             return -errno.EINVAL
         link, location = self._resolve(old_number, old_address).get_link(), self._resolve(number, address)
+        if link.file.disk != location.directory.disk:
+            return -errno.EXDEV
         if location.file is not None and flags & _RENAME_NOREPLACE:
             return -errno.EEXIST
         if location.file is link.file:

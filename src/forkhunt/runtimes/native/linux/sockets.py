@@ -6,6 +6,7 @@ import socket
 import struct
 import typing
 from collections import deque
+from collections.abc import Mapping
 from select import POLLERR, POLLHUP, POLLIN, POLLOUT
 from typing import Final
 
@@ -17,7 +18,7 @@ from forkhunt.runtimes.native.linux.streams import Sink, Stream
 from forkhunt.runtimes.native.linux.transfers import Transfers
 from forkhunt.runtimes.native.sandbox import Sandbox
 from forkhunt.runtimes.native.scheduler import SECOND_NS, Scheduler
-from forkhunt.runtimes.native.stub import LOG_CAPACITY
+from forkhunt.runtimes.native.stub import LOG_CAPACITY, LOGS_SOCKET_OPTIONS
 
 _UNSPECIFIED: Final = Address("0.0.0.0", 0)
 _FIRST_EPHEMERAL_PORT: Final = 32768
@@ -25,6 +26,20 @@ _TYPE_MASK: Final = 0xF
 _MAX_DATAGRAM_SIZE: Final = 65507
 # How many bytes a connection takes before its reader has read any.
 BUFFER_SIZE: Final = 1 << 20
+LINGER: Final = socket.SOL_SOCKET, socket.SO_LINGER
+KEEPALIVE: Final = socket.SOL_SOCKET, socket.SO_KEEPALIVE
+KEEPALIVE_IDLE: Final = socket.IPPROTO_TCP, socket.TCP_KEEPIDLE
+KEEPALIVE_INTERVAL: Final = socket.IPPROTO_TCP, socket.TCP_KEEPINTVL
+KEEPALIVE_COUNT: Final = socket.IPPROTO_TCP, socket.TCP_KEEPCNT
+# By level and name, the 32-bit words of each stored option (tcp(7)). Times are in seconds.
+Options = Mapping[tuple[int, int], tuple[int, ...]]
+_DEFAULT_OPTIONS: Final[Options] = {
+    LINGER: (0, 0),
+    KEEPALIVE: (0,),
+    KEEPALIVE_IDLE: (7200,),
+    KEEPALIVE_INTERVAL: (75,),
+    KEEPALIVE_COUNT: (9,),
+}
 
 
 def _encode_address(address: Address) -> bytes:
@@ -33,6 +48,9 @@ def _encode_address(address: Address) -> bytes:
 
 class Network(typing.Protocol):
     """Everything outside the process."""
+
+    # Whether port conflicts, SO_LINGER and keepalive are ignored, as in the "weak" crash model.
+    ignores_options: bool
 
     def set_scheduler(self, scheduler: Scheduler) -> None:
         """Take the process's clock and deadlines, before any other call."""
@@ -45,6 +63,9 @@ class Network(typing.Protocol):
 
     def attach(self, bound: "Socket") -> None:
         """Learn of a socket that now listens, or is bound for datagrams."""
+
+    def is_listening(self, address: Address) -> bool:
+        """Test whether a stream socket listens on an address that overlaps `address`."""
 
 
 class Link:
@@ -63,11 +84,14 @@ class Link:
     def close(self) -> None:
         """React to the closing of the socket."""
 
+    def note_options(self) -> None:
+        """React to a change of the socket's `options`."""
+
 
 class Socket(Stream):
     """A stream socket. `backlog` is set while it listens, and `error` is the pending SO_ERROR."""
 
-    __slots__ = ("backlog", "error", "is_connecting", "link", "local_address", "remote_address")
+    __slots__ = ("backlog", "error", "is_connecting", "link", "local_address", "options", "remote_address")
     socket_type = socket.SOCK_STREAM
 
     def __init__(self, flags: int = 0, sink: Sink | None = None) -> None:
@@ -78,12 +102,26 @@ class Socket(Stream):
         self.link: Link | None = None
         self.is_connecting = False
         self.error = 0
+        self.options = _DEFAULT_OPTIONS
 
     def add_to_backlog(self, connection: "Socket") -> None:
         """Let the process accept `connection` from this listening socket."""
         assert self.backlog is not None
+        connection._set_options(self.options)
         self.backlog.append(connection)
         self.notify()
+
+    def set_option(self, level: int, name: int, value: bytes) -> None:
+        word_count = len(_DEFAULT_OPTIONS.get((level, name), ()))
+        if word_count and len(value) >= 4 * word_count:
+            words = struct.unpack_from(f"<{word_count}i", value)
+            if level == socket.SOL_SOCKET or words[0] > 0:
+                self._set_options({**self.options, (level, name): words})
+
+    def _set_options(self, options: Options) -> None:
+        self.options = options
+        if self.link is not None:
+            self.link.note_options()
 
     def fail(self, code: int) -> None:
         """End both directions. The next call after the unread bytes fails with `code`, unless that is 0."""
@@ -141,7 +179,14 @@ class Socket(Stream):
             self.backlog.popleft().close()
         if self.link is not None:
             self.link.close()
+        elif isinstance(self.peer, Socket) and self.resets_on_close():
+            self.peer.fail(errno.ECONNRESET)
         Stream.close(self)
+
+    def resets_on_close(self) -> bool:
+        """Test whether SO_LINGER is on, with a timeout of 0."""
+        is_on, timeout_seconds = self.options[LINGER]
+        return bool(is_on) and not timeout_seconds
 
     def get_source(self) -> Address | None:
         """Return the address that recvfrom reports for the next read."""
@@ -187,7 +232,7 @@ class DatagramSocket(Socket):
 
 
 class Sockets:
-    """Options other than SO_RCVTIMEO are ignored, and a backlog has no limit."""
+    """Options other than SO_RCVTIMEO and `_DEFAULT_OPTIONS` are ignored, and a backlog has no limit."""
 
     def __init__(
         self, sandbox: Sandbox, descriptors: DescriptorTable, transfers: Transfers, network: Network
@@ -197,6 +242,7 @@ class Sockets:
         self._transfers = transfers
         self._network = network
         self._port_count = 0
+        sandbox.words[LOGS_SOCKET_OPTIONS] = not network.ignores_options
         network.set_scheduler(transfers.scheduler)
 
     def _get(self, number: int) -> Socket:
@@ -236,9 +282,15 @@ class Sockets:
             return -errno.EOPNOTSUPP
         return self._transfers.add_pair(address, Socket(socket_type), Socket(socket_type))
 
+    def _check_address_is_free(self, address: Address) -> None:
+        if not self._network.ignores_options and self._network.is_listening(address):
+            raise SystemCallError(errno.EADDRINUSE)
+
     def sys_bind(self, number: int, address: int, *_: int) -> int:
         target = self._get(number)
         local = self._read_address(address)
+        if not isinstance(target, DatagramSocket):
+            self._check_address_is_free(local)
         target.local_address = local if local.port else self.allocate_address(local.host)
         if isinstance(target, DatagramSocket):
             self._network.attach(target)
@@ -251,6 +303,7 @@ class Sockets:
         if target.backlog is None:
             if not target.local_address.port:
                 target.local_address = self.allocate_address(_UNSPECIFIED.host)
+            self._check_address_is_free(target.local_address)
             target.backlog = deque()
             self._network.attach(target)
         return 0
@@ -308,11 +361,13 @@ class Sockets:
             return -errno.ENOTCONN
         return self._store_address(target.remote_address, address, length_address)
 
-    def sys_setsockopt(self, number: int, level: int, option: int, address: int, *_: int) -> int:
+    def sys_setsockopt(self, number: int, level: int, option: int, address: int, size: int, _: int) -> int:
         target = self._get(number)
         if (level, option) == (socket.SOL_SOCKET, socket.SO_RCVTIMEO):
             seconds, microseconds = self._sandbox.read_words(address, 2)
             target.receive_timeout_ns = seconds * SECOND_NS + microseconds * 1000
+        elif not self._network.ignores_options and (level, option) in _DEFAULT_OPTIONS:
+            target.set_option(level, option, self._sandbox.read(address, min(size & 0xFFFFFFFF, 8)))
         return 0
 
     def sys_getsockopt(

@@ -13,7 +13,7 @@ from forkhunt.runtimes.native.linux.descriptions import DESCRIPTOR_LIMIT, Descri
 from forkhunt.runtimes.native.linux.streams import PipeEnd, Stream, connect_streams
 from forkhunt.runtimes.native.sandbox import Sandbox
 from forkhunt.runtimes.native.scheduler import Scheduler
-from forkhunt.runtimes.native.stub import LOG_CAPACITY, LOG_HEADER, LOG_LENGTH, LOG_OFFSET
+from forkhunt.runtimes.native.stub import LOG_CAPACITY, LOG_HEADER, LOG_LENGTH, LOG_OFFSET, LOGGED_OPTION_FLAG
 
 _unpack_log_header: Final = LOG_HEADER.unpack_from
 _CHANGEABLE_FLAGS: Final = os.O_NONBLOCK | os.O_APPEND
@@ -28,7 +28,7 @@ class Transfers:
         self._descriptors = descriptors
 
     def replay_log(self) -> None:
-        """Apply the reads and writes that the stub has answered."""
+        """Apply the reads, writes and socket options that the stub has answered."""
         entries, words = self._descriptors.entries, self._sandbox.words
         log = self._sandbox.shared[LOG_OFFSET : LOG_OFFSET + min(words[LOG_LENGTH], LOG_CAPACITY)]
         words[LOG_LENGTH] = offset = 0
@@ -37,6 +37,12 @@ class Transfers:
         while offset <= last_offset:
             number, length = _unpack_log_header(log, offset)
             offset += 8
+            if number & LOGGED_OPTION_FLAG and length >= 0:
+                number, level, name, _ = number.to_bytes(4, "little")
+                if number in entries:
+                    entries[number].set_option(level, name, log[offset : offset + length])
+                offset += length
+                continue
             stream = entries.get(number)
             if not isinstance(stream, Stream) or stream.sink is None:
                 raise ClientError("overwrote the memory that it shares with the supervisor")

@@ -1,0 +1,129 @@
+"""Which of a node's file operations are durable. Each disk has one journal, which commits in order."""
+
+import stat
+from collections import defaultdict
+from collections.abc import Sequence
+from typing import Final
+
+from msgspec import Struct
+
+from forkhunt.runtimes.native.ext4.operations import (
+    Fdatasync,
+    Flush,
+    Fsync,
+    Install,
+    Operation,
+    Syncfs,
+    Truncate,
+    Write,
+)
+from forkhunt.runtimes.native.ext4.tree import Inode, Tree, list_pages
+
+# The mount option commit=5, whose timer the kernel rounds up to a whole second.
+MAX_METADATA_AGE_MS: Final = 6_000
+# vm.dirty_expire_centisecs and vm.dirty_writeback_centisecs, and then the commit of the new blocks.
+MAX_DATA_AGE_MS: Final = 30_000 + 5_000 + MAX_METADATA_AGE_MS
+# One tick at HZ=100. A write within the tick of the last change leaves the inode's timestamps as they are.
+_TIMESTAMP_RESOLUTION_MS: Final = 10
+
+
+class _InodeChanges(Struct):
+    """Each `_end` is the count of the operations up to the inode's last change of that kind."""
+
+    # A change of size or blocks, for which fdatasync waits (`i_datasync_tid`).
+    layout_end: int = 0
+    # Any change of metadata, for which fsync waits (`i_sync_tid`).
+    metadata_end: int = 0
+    # These also include each write, which changes the timestamps unless it is within their resolution.
+    any_end: int = 0
+    time_ms: int = -MAX_DATA_AGE_MS
+    # Whether its writeback will allocate blocks, in the transaction that is running then.
+    needs_blocks: bool = False
+    # The size and `layout_end` before the unsynced changes, while a truncation to that size undoes them all.
+    unchanged_layout: tuple[int, int] | None = None
+
+
+class Journal:
+    """Analyzes the `operations` on `tree` before a power loss at `time_ms`, and applies them to `tree`.
+
+    The results are counts of leading operations. By disk, the metadata of `certain_ends` is committed
+    however background commits fall, and that of `expected_ends` if there are none.
+    """
+
+    def __init__(self, tree: Tree, operations: Sequence[Operation], time_ms: int) -> None:
+        self.certain_ends: defaultdict[int, int] = defaultdict(int)
+        self.expected_ends: defaultdict[int, int] = defaultdict(int)
+        self._inodes = tree.inodes
+        self._changes: defaultdict[int, _InodeChanges] = defaultdict(_InodeChanges)
+        self._file_sync_ends: defaultdict[int, int] = defaultdict(int)
+        self._disk_sync_ends: defaultdict[int, int] = defaultdict(int)
+        self._expired_data_end = 0
+        for end, operation in enumerate(operations, 1):
+            if isinstance(operation, Fsync | Fdatasync | Syncfs):
+                self._note_sync(operation, end)
+            elif not isinstance(operation, Install | Flush):
+                self._note_change(operation, end)
+            tree.apply_operation(operation)
+            if time_ms - operation.time_ms > MAX_METADATA_AGE_MS:
+                self._commit(self.get_disk(operation.number), end)
+            if time_ms - operation.time_ms > MAX_DATA_AGE_MS:
+                self._expired_data_end = end
+
+    def get_disk(self, number: int) -> int:
+        """Return the disk of inode `number`."""
+        return self._inodes[number].disk
+
+    def get_data_end(self, number: int) -> int:
+        """Return the count of leading operations whose changes to the content of `number` are durable."""
+        disk_end = self._disk_sync_ends[self.get_disk(number)]
+        return max(self._file_sync_ends[number], disk_end, self._expired_data_end)
+
+    def _commit(self, disk: int, end: int) -> None:
+        self.certain_ends[disk] = self.expected_ends[disk] = end
+
+    def _note_change(self, operation: Operation, end: int) -> None:
+        changes, inode = self._changes[operation.number], self._inodes.get(operation.number)
+        if inode is None:
+            changes.layout_end, changes.unchanged_layout = end, (0, end)
+        elif isinstance(operation, Truncate):
+            self._note_layout_change(operation.number, min(operation.size, inode.size), end)
+            if changes.unchanged_layout is not None and changes.unchanged_layout[0] == operation.size:
+                changes.layout_end, changes.needs_blocks = changes.unchanged_layout[1], False
+        elif isinstance(operation, Write):
+            allocates = _has_new_pages(inode, operation)
+            changes.needs_blocks |= allocates
+            if allocates or operation.offset + len(operation.data) > inode.size:
+                self._note_layout_change(operation.number, operation.offset if allocates else inode.size, end)
+        if not isinstance(operation, Write) or operation.time_ms - changes.time_ms > _TIMESTAMP_RESOLUTION_MS:
+            changes.metadata_end = end
+        changes.any_end, changes.time_ms = end, operation.time_ms
+
+    def _note_layout_change(self, number: int, offset: int, end: int) -> None:
+        changes = self._changes[number]
+        if changes.layout_end <= self.get_data_end(number):
+            changes.unchanged_layout = self._inodes[number].size, changes.layout_end
+        if changes.unchanged_layout is not None and offset < changes.unchanged_layout[0]:
+            changes.unchanged_layout = None
+        changes.layout_end = changes.metadata_end = end
+
+    def _note_sync(self, operation: Fsync | Fdatasync | Syncfs, end: int) -> None:
+        if isinstance(operation, Syncfs):
+            self._disk_sync_ends[operation.disk] = end
+            self._commit(operation.disk, end)
+            return
+        inode, changes = self._inodes[operation.number], self._changes[operation.number]
+        if stat.S_ISDIR(inode.mode):
+            self._commit(inode.disk, end)
+            return
+        # A sync waits only for the transaction of the inode's own last change (`ext4_fsync_journal`).
+        certain_end, possible_end = changes.metadata_end, changes.any_end
+        if isinstance(operation, Fdatasync):
+            certain_end = possible_end = changes.layout_end
+        self.certain_ends[inode.disk] = max(self.certain_ends[inode.disk], certain_end)
+        if changes.needs_blocks or possible_end > self.expected_ends[inode.disk]:
+            self.expected_ends[inode.disk] = end
+        self._file_sync_ends[operation.number], changes.needs_blocks = end, False
+
+
+def _has_new_pages(inode: Inode, write: Write) -> bool:
+    return any(index not in inode.pages for index in list_pages(write.offset, len(write.data)))

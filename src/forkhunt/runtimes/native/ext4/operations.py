@@ -1,0 +1,105 @@
+"""The file operations of a node, and their encoding as WRITE and SYNC records."""
+
+from typing import Final
+
+import msgspec
+from msgspec import Struct
+
+from forkhunt.model import abi
+
+# The ABI file of every operation's record, and of the tree that a starting node reads.
+VOLUME_FILE: Final = 0xFFFF
+# The event kernel expects an offset at the start of a WRITE record.
+_OFFSET: Final = bytes(8)
+
+
+class BaseOperation(Struct, array_like=True, tag=str.lower, gc=False):
+    """An operation on inode `number`, at `time_ms` of the node's monotonic clock. `path` is for people."""
+
+    time_ms: int
+    number: int
+    path: bytes
+
+
+class Create(BaseOperation):
+    """Links the inode as `name` in `directory`. A new one gets `mode`, and a symbolic link's `content`."""
+
+    directory: int
+    name: bytes
+    mode: int
+    disk: int
+    content: bytes
+
+
+class Install(Create):
+    """Copies an initial file into the tree before its first change. No crash undoes this."""
+
+
+class Remove(BaseOperation):
+    """Removes the entry `name` of `directory`."""
+
+    directory: int
+    name: bytes
+
+
+class Rename(Remove):
+    """Moves the entry to `new_name` in `new_directory`."""
+
+    new_directory: int
+    new_name: bytes
+    new_path: bytes
+
+
+class Chmod(BaseOperation):
+    """Sets the mode."""
+
+    mode: int
+
+
+class Write(BaseOperation):
+    """Puts `data` into the page cache."""
+
+    offset: int
+    data: bytes
+
+
+class Truncate(BaseOperation):
+    """Shortens or extends the file."""
+
+    size: int
+
+
+class Flush(BaseOperation):
+    """Starts writeback without waiting for it, as `auto_da_alloc` does for a file that replaces another."""
+
+
+class Fsync(BaseOperation):
+    """Syncs a file or a directory."""
+
+
+class Fdatasync(BaseOperation):
+    """Syncs a regular file's data, and only the metadata that reading it needs."""
+
+
+class Syncfs(BaseOperation):
+    """Syncs everything on `disk`."""
+
+    disk: int
+
+
+Operation = Create | Install | Remove | Rename | Chmod | Write | Truncate | Flush | Fsync | Fdatasync | Syncfs
+ContentOperation = Write | Truncate | Flush
+
+_ENCODER: Final = msgspec.msgpack.Encoder()
+_DECODER: Final[msgspec.msgpack.Decoder[Operation]] = msgspec.msgpack.Decoder(Operation)
+
+
+def encode_operation(operation: Operation) -> tuple[int, int, bytes]:
+    """Return the kind, argument and payload of the record of `operation`."""
+    kind = abi.SYNC if isinstance(operation, Fsync | Fdatasync | Syncfs) else abi.WRITE
+    return kind, VOLUME_FILE, _OFFSET + _ENCODER.encode(operation)
+
+
+def decode_operation(payload: bytes | memoryview) -> Operation:
+    """Return the operation in a payload from `encode_operation`."""
+    return _DECODER.decode(payload[len(_OFFSET) :])

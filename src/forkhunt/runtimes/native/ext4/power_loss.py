@@ -1,0 +1,56 @@
+"""The tree that a node finds after a power loss."""
+
+from collections.abc import Mapping, Sequence
+from random import Random
+
+from forkhunt.runtimes.native.ext4.journal import Journal
+from forkhunt.runtimes.native.ext4.operations import ContentOperation, Install, Operation
+from forkhunt.runtimes.native.ext4.tree import Tree, decode_tree
+from forkhunt.runtimes.native.ext4.writeback import Writeback
+
+
+class PowerLoss:
+    """A power loss at `time_ms`, after `operations` on the encoded `durable_tree`."""
+
+    def __init__(self, durable_tree: bytes, operations: Sequence[Operation], time_ms: int) -> None:
+        self._durable_tree, self._operations = durable_tree, operations
+        self.cached_tree = decode_tree(durable_tree)
+        self.journal = Journal(self.cached_tree, operations, time_ms)
+
+    def replay_journal(self, commit_ends: Mapping[int, int]) -> tuple[Tree, dict[int, Writeback]]:
+        """Return the tree if each disk has committed the first `commit_ends[disk]` operations.
+
+        Its files have their synced content. The second result has their other outcomes, by inode number.
+        """
+        tree, journal, writebacks = decode_tree(self._durable_tree), self.journal, {}
+        for index, operation in enumerate(self._operations):
+            number = operation.number
+            is_committed = index < commit_ends[journal.get_disk(number)]
+            if not isinstance(operation, ContentOperation):
+                if is_committed or isinstance(operation, Install):
+                    tree.apply_operation(operation)
+            elif index < journal.get_data_end(number):
+                tree.apply_operation(operation)
+            elif number in tree.inodes:
+                if number not in writebacks:
+                    writebacks[number] = Writeback(tree.inodes[number])
+                writebacks[number].add_operation(operation, is_committed)
+        return tree, writebacks
+
+    def get_expected_tree(self) -> Tree:
+        """Return what survives if the kernel has written nothing before it had to."""
+        tree, writebacks = self.replay_journal(self.journal.expected_ends)
+        for writeback in writebacks.values():
+            writeback.keep_nothing()
+        return tree
+
+    def draw_tree(self, random: Random) -> Tree:
+        """Return what survives after random background commits and writeback."""
+        commit_ends, last_end = {}, len(self._operations)
+        for disk in sorted({inode.disk for inode in self.cached_tree.inodes.values()}):
+            any_end = random.randint(self.journal.certain_ends[disk], last_end)
+            commit_ends[disk] = random.choice((self.journal.expected_ends[disk], any_end, any_end, last_end))
+        tree, writebacks = self.replay_journal(commit_ends)
+        for writeback in writebacks.values():
+            writeback.keep_random_part(random)
+        return tree

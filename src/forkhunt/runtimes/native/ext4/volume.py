@@ -1,0 +1,133 @@
+"""The files of a running node on ext4. Each change is one record, so a crash can follow any of them."""
+
+import stat
+from collections.abc import Mapping
+from itertools import count
+from typing import Any
+
+from forkhunt.runtimes.native.disk_file import DiskFile
+from forkhunt.runtimes.native.ext4 import operations
+from forkhunt.runtimes.native.ext4.tree import ROOT_NUMBER, Inode, decode_tree
+from forkhunt.runtimes.native.linux.files import Directory, File, Link, Symlink, decode_path, encode_path
+from forkhunt.runtimes.native.volume import Volume
+
+
+class Ext4File(DiskFile):
+    """Implements the storage of `DiskFile`."""
+
+    def __init__(self, volume: "Ext4Volume", content: bytes, permissions: int, size: int) -> None:
+        super().__init__(volume.outbox, content, permissions)
+        self._volume, self.minimum_size = volume, size
+        self._flushes_on_close = False
+
+    def _prepare_change(self) -> None:
+        self._volume.install_file(self)
+
+    def _store_write(self, offset: int, data: bytes) -> None:
+        self._volume.log_operation(operations.Write, self, offset, data)
+
+    def _store_size(self, size: int) -> None:
+        if size != self.get_size():
+            self._volume.log_operation(operations.Truncate, self, size)
+        self.minimum_size = size
+        self._flushes_on_close |= not size
+
+    def _store_sync(self, is_data_only: bool) -> None:
+        self._volume.log_operation(operations.Fdatasync if is_data_only else operations.Fsync, self)
+
+    def note_close(self) -> None:
+        if self._flushes_on_close:
+            self._flushes_on_close = False
+            self._volume.log_operation(operations.Flush, self)
+
+
+class Ext4Volume(Volume):
+    """Implements the storage of `Volume`."""
+
+    def create_disk_file(self, content: bytes = b"", permissions: int = 0o644) -> DiskFile:
+        return Ext4File(self, content, permissions, 0)
+
+    def recover(self, saved_files: Mapping[int, bytes | bytearray]) -> None:
+        tree = decode_tree(saved_files[operations.VOLUME_FILE])
+        self._numbers = count(tree.last_number + 1)
+        # An initial directory keeps the initial files that the tree does not know.
+        directories = {ROOT_NUMBER: self.root}
+        for number, parent, name in tree.origins:
+            if parent in directories and (link := directories[parent].entries.get(decode_path(name))):
+                link.detach()
+                if isinstance(link.file, Directory):
+                    directories[number] = link.file
+        files = {
+            number: directories.get(number) or self._load_file(inode) for number, inode in tree.inodes.items()
+        }
+        for number, inode in tree.inodes.items():
+            file = files[number]
+            file.number, file.inode, file.mode, file.disk = number, number, inode.mode, inode.disk
+            if isinstance(file, Directory):
+                for name, child in inode.entries.items():
+                    Link(files[child], file, decode_path(name)).attach()
+
+    def _load_file(self, inode: Inode) -> File:
+        if stat.S_ISDIR(inode.mode):
+            return Directory()
+        if stat.S_ISLNK(inode.mode):
+            return Symlink(inode.read_content())
+        return Ext4File(self, inode.read_content(), stat.S_IMODE(inode.mode), inode.size)
+
+    def install_file(self, file: File) -> int:
+        """Return the inode number of `file`. An initial file gets one, and its place in the tree, first."""
+        if file.number is None:
+            link = file.links[0]
+            self._log_link(operations.Install, link.directory, link.name, file)
+        assert file.number is not None
+        return file.number
+
+    def log_operation(self, kind: type[operations.Operation], file: File, *fields: Any) -> None:
+        """Add the record of an operation on `file`. `fields` are those that `kind` adds to the base class."""
+        operation = kind(self.time_ms, self.install_file(file), encode_path(file.get_path()), *fields)
+        self.outbox.add_record(*operations.encode_operation(operation))
+
+    def _log_link(self, kind: type[operations.Create], directory: Directory, name: str, file: File) -> None:
+        directory_number, content = self.install_file(directory), b""
+        if file.number is None:
+            file.number, content = next(self._numbers), bytes(file.content)
+            file.inode = file.inode or file.number
+        self.log_operation(kind, file, directory_number, encode_path(name), file.mode, file.disk, content)
+
+    def _add_link(self, directory: Directory, name: str, file: File) -> None:
+        if file.links:
+            self.install_file(file)
+        Link(file, directory, name).attach()
+        self._log_link(operations.Create, directory, name, file)
+        directory.has_unsynced_records = True
+
+    def _remove_link(self, link: Link) -> None:
+        directory_number = self.install_file(link.directory)
+        self.log_operation(operations.Remove, link.file, directory_number, encode_path(link.name))
+        link.detach()
+        link.directory.has_unsynced_records = True
+
+    def _move_link(self, link: Link, directory: Directory, name: str) -> None:
+        if name in directory.entries:
+            self.install_file(directory.entries[name].file)
+            if isinstance(link.file, DiskFile):
+                self.log_operation(operations.Flush, link.file)
+        source = self.install_file(link.directory), encode_path(link.name)
+        target = self.install_file(directory), encode_path(name)
+        new_path = encode_path(f"{directory.get_path()}/{name}")
+        self.log_operation(operations.Rename, link.file, *source, *target, new_path)
+        link.detach()
+        link.directory.has_unsynced_records = directory.has_unsynced_records = True
+        Link(link.file, directory, name).attach()
+
+    def _set_mode(self, file: File, mode: int) -> None:
+        self.log_operation(operations.Chmod, file, mode)
+        file.mode = mode
+
+    def _sync_directory(self, directory: Directory) -> None:
+        self.log_operation(operations.Fsync, directory)
+        directory.has_unsynced_records = False
+
+    def sync_all(self, disk: int | None = None) -> None:
+        for index in range(self.disk_count) if disk is None else (disk,):
+            self.log_operation(operations.Syncfs, self.root, index)

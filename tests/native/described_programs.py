@@ -1,0 +1,48 @@
+"""Runs programs/described.c from a campaign file and a scenario file."""
+
+import json
+from collections import defaultdict
+from pathlib import Path
+
+from program_builds import PROGRAMS, compile_c
+
+from forkhunt.files.loading import load_campaign, load_scenario
+from forkhunt.files.plugins import load_protocol
+from forkhunt.runtimes.native.archive import pack_executable
+from forkhunt.simulator.simulator import create_simulator
+
+CAMPAIGN = """\
+version = 1
+protocol = "daemon"
+builds.a = { path = "build", runtime = "native" }
+builds.b = { path = "build", runtime = "native", daemon.environment.BUILD = "b" }
+[daemon]
+directories = ["/data"]
+disks = ["/wal"]
+"""
+LOG_PATTERN = r"log.finalized = 'height=(?P<height>\d+) value=(?P<value>\w+)'"
+SCENARIO = 'version = 1\nprotocol = "daemon"\nheights = 2\nclients = ["a", "b"]\nstakes = [1, 1]\n'
+
+
+class DescribedRun:
+    """The build also has the program as /bin/tool. `logs` has the lines of each node."""
+
+    def __init__(
+        self, directory: Path, arguments: str, scenario: str = "", daemon: str = LOG_PATTERN
+    ) -> None:
+        program = compile_c(PROGRAMS / "described.c")
+        (directory / "build").write_bytes(pack_executable(program, data=[(program, "/bin/tool")]))
+        self.campaign_path, self.scenario_path = directory / "campaign.toml", directory / "scenario.toml"
+        self.campaign_path.write_text(f"{CAMPAIGN}arguments = {json.dumps(arguments.split())}\n{daemon}")
+        self.scenario_path.write_text(SCENARIO + scenario)
+        self.simulator = create_simulator(load_protocol("daemon"), load_campaign(self.campaign_path)[1])
+        self.scenario, self.logs = load_scenario(self.scenario_path), defaultdict(list)
+        self.result = self.simulator.run(
+            self.scenario, on_step=lambda step: self.logs[step.node].extend(step.log.decode().splitlines())
+        )
+
+
+def format_crash(disk: str = "lose", down_ms: int = 100) -> str:
+    """Return the rules of a scenario file that crash node 0 after one second."""
+    fields = f'at = {{ time_ms = 1000 }}, nodes = [0], disk = "{disk}", down_ms = {down_ms}'
+    return f'rules = [{{ action = "crash", {fields} }}]\n'
