@@ -1,6 +1,7 @@
 """Each library drives the other through every part of Tendermint that the adapters cover."""
 
 import struct
+from pathlib import Path
 from random import Random
 
 import pytest
@@ -8,7 +9,7 @@ from msgspec import structs
 
 from forkhunt.builder.conformance import check_build
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
-from forkhunt.files.loading import load_campaign
+from forkhunt.files.loading import load_campaign, load_scenario
 from forkhunt.files.plugins import load_protocol
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.model import abi
@@ -30,6 +31,7 @@ from forkhunt.triage.minimize.node_merging import merge_nodes
 TENDERMINT = load_protocol("tendermint")
 CLIENTS = ("cometbft", "malachite")
 PATCHES = CLIENTS_DIRECTORY / "tendermint" / "patches"
+SCENARIOS = Path(__file__).parent / "scenarios"
 HEIGHTS = 4
 OPTIONS = SearchOptions(node_counts=(4, 5), node_count_weights=(1, 1), heights=2)
 
@@ -284,3 +286,12 @@ def test_chosen_leader_proposes():
     scenario = TENDERMINT.choose_leader(create_scenario(CLIENTS * 2, stakes=(5, 3, 2, 1)), 3, 1, (3,))
 
     assert TENDERMINT.get_proposer(scenario, scenario.stakes, 3, 1) == 3
+
+
+def test_catch_up_after_a_backward_skew_starts_the_next_height(engine):
+    assert engine.simulator.run(load_scenario(SCENARIOS / "catch-up-after-skew.toml")).ending == "finished"
+
+
+def test_a_proposer_keeps_its_value_over_torn_writes(engine):
+    result = engine.simulator.run(load_scenario(SCENARIOS / "proposer-restarts.toml"))
+    assert (result.ending, result.violations) == ("finished", ())

@@ -35,7 +35,6 @@ thread_local! {
 #[link(wasm_import_module = "wasi_snapshot_preview1")]
 unsafe extern "C" {
     fn fd_write(descriptor: u32, vectors: *const [usize; 2], vector_count: usize, written: *mut usize) -> i32;
-    fn random_get(buffer: *mut u32, length: usize) -> i32;
 }
 
 /// Appends an outbox record whose payload is `words`, then `data`.
@@ -48,13 +47,6 @@ pub fn emit_record(kind: u16, argument: u16, words: &[u64], data: &[u8]) {
         outbox.extend_from_slice(data);
         outbox.resize(outbox.len().next_multiple_of(8), 0);
     });
-}
-
-pub fn draw_nonce() -> u32 {
-    let mut nonce = 0;
-    // SAFETY: the call writes the 4 bytes of `nonce`.
-    unsafe { random_get(&mut nonce, 4) };
-    nonce
 }
 
 fn log_panic(info: &std::panic::PanicHookInfo) {
