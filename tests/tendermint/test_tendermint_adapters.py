@@ -16,6 +16,7 @@ from forkhunt.model import abi
 from forkhunt.model.scenario import MAX_UINT64, Corrupt, Crash, Drop, Forge, Match, Partition, Pause, Scenario
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.model.work import SearchOptions
+from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.protocols.bft.forgery import (
     PADDINGS,
     BlockChoice,
@@ -26,6 +27,7 @@ from forkhunt.protocols.bft.forgery import (
 )
 from forkhunt.protocols.tendermint.codec import BLOCK, DEFECTS, HEADER, TendermintCodec
 from forkhunt.protocols.tendermint.genesis import Genesis
+from forkhunt.simulator.releases import list_comparable_groups
 from forkhunt.triage.minimize.node_merging import merge_nodes
 
 TENDERMINT = load_protocol("tendermint")
@@ -295,3 +297,21 @@ def test_catch_up_after_a_backward_skew_starts_the_next_height(engine):
 def test_a_proposer_keeps_its_value_over_torn_writes(engine):
     result = engine.simulator.run(load_scenario(SCENARIOS / "proposer-restarts.toml"))
     assert (result.ending, result.violations) == ("finished", ())
+
+
+def test_a_release_shadows_only_its_own_client(build_clients, load_engine):
+    patches = [PATCHES / "cometbft-lock.patch"]
+    simulator = load_engine(
+        build_clients(protocol="tendermint", patches=patches, keeps_unpatched=True)
+    ).simulator
+    assert list_comparable_groups(simulator) == [("cometbft", "cometbft-unpatched")]
+    # CometBFT draws its blocks at random, so a shadow needs the seed of its node.
+    assert (
+        run_with_shadows(simulator, create_scenario((*simulator.client_names, "cometbft"))).deviations == ()
+    )
+
+    generator = Generator(Random(0), TENDERMINT, CLIENTS, OPTIONS)
+    results = (run_with_shadows(simulator, generator.generate_scenario(4)) for _ in range(200))
+    result = next(result for result in results if result.violations)
+    deviation = next(deviation for deviation in result.deviations if deviation.is_decisive)
+    assert (deviation.clients, deviation.other_clients) == (("cometbft",), ("cometbft-unpatched",))

@@ -29,6 +29,7 @@ from forkhunt.model.errors import InputError
 from forkhunt.model.toml_writer import format_key, format_pairs
 
 DEFAULT_DURATION: Final = "2m"
+UNPATCHED_SUFFIX: Final = "-unpatched"
 
 _ARTIFACT_PATTERNS: Final = ("target", "vendor", ".zig-cache", "*.wasm")
 _MAX_LOG_LENGTH: Final = 6000
@@ -52,12 +53,14 @@ def build_clients(
     bugs: Iterable[str] = (),
     patches: Iterable[Path | str] = (),
     clients: Collection[str] = (),
+    keeps_unpatched: bool = False,
     runtime: RuntimeName = "wasm",
     protocol: str | None = None,
     report_progress: ProgressCallback = lambda message: None,
 ) -> BuildResult:
     """Write `campaign.toml` and builds of `clients` (default: all), with `bugs` and then `patches` applied.
 
+    `keeps_unpatched` adds each changed client without them, as another release of it.
     A build is a pure function of its patched sources, recipe and toolchain, and is cached by those.
     """
     protocol = resolve_protocol_name(protocol)
@@ -73,13 +76,18 @@ def build_clients(
 
     contents = compile_clients(selected, custom)
     _reject_ineffective_patches(custom, contents, compile_clients)
+    main_names = {}
+    if keeps_unpatched:
+        for name, content in _compile_clients(recipe, selected, [], runtime, report_progress).items():
+            if content != contents[name]:
+                contents[name + UNPATCHED_SUFFIX], main_names[name + UNPATCHED_SUFFIX] = content, name
     builds = {}
     for name, content in contents.items():
         path = output_directory.absolute() / (f"{name}.wasm" if runtime == "wasm" else f"{name}-daemon")
         write_atomically(path, content, mode=0o666 if runtime == "wasm" else 0o777)
         builds[name] = Build(hashlib.sha256(content).hexdigest(), runtime, path)
     campaign_path = output_directory / "campaign.toml"
-    campaign = _format_campaign(recipe.protocol or protocol, builds) + recipe.campaign
+    campaign = _format_campaign(recipe.protocol or protocol, builds, main_names) + recipe.campaign
     write_atomically(campaign_path, campaign.encode())
     return BuildResult(campaign_path, builds, list(bug_patches))
 
@@ -172,11 +180,13 @@ def _compute_input_digest(directory: Path, script: str, toolchain: str) -> str:
     return hashlib.sha256(msgspec.json.encode(inputs)).hexdigest()
 
 
-def _format_campaign(protocol: str, builds: dict[str, Build]) -> str:
+def _format_campaign(protocol: str, builds: dict[str, Build], main_names: dict[str, str]) -> str:
     lines = format_pairs(
         {"version": CAMPAIGN_VERSION, "protocol": protocol, "duration": DEFAULT_DURATION, "seed": 0}
     )
     for name, build in builds.items():
         table = {"path": build.path.name, "runtime": build.runtime}
+        if name in main_names:
+            table["release_of"] = main_names[name]
         lines += ["", f"[builds.{format_key(name)}]", *format_pairs(table)]
     return "\n".join(lines) + "\n"

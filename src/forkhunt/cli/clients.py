@@ -41,6 +41,9 @@ def run_build(
     clients: Annotated[
         list[str] | None, typer.Option("--client", metavar="NAME", help="Build only this client. Repeatable.")
     ] = None,
+    keeps_unpatched: Annotated[
+        bool, typer.Option("--keep-unpatched", help="Add each changed client's unpatched build, to compare.")
+    ] = False,
     runtime: RuntimeOption = "wasm",
     protocol: ProtocolOption = None,
     as_json: JsonOption = False,
@@ -51,6 +54,7 @@ def run_build(
         bugs=bugs or (),
         patches=patches or (),
         clients=clients or (),
+        keeps_unpatched=keeps_unpatched,
         runtime=runtime,
         protocol=protocol,
         report_progress=print_progress,

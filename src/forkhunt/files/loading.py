@@ -46,7 +46,8 @@ def load_campaign(
         for name, build_file in campaign.builds.items():
             try:
                 build = load_build(path.parent / build_file.path, build_file.runtime)
-                builds[name] = apply_settings(build, BuildSettings(campaign.execution, build_file.daemon))
+                settings = BuildSettings(campaign.execution, build_file.daemon, build_file.release_of)
+                builds[name] = apply_settings(build, settings)
             except InputError as error:
                 raise FieldError(("builds", name, "path"), str(error)) from None
         if needs_distinct_builds:

@@ -1,7 +1,8 @@
 """Generates whole scenarios by swarm testing: each enables only some kinds of input."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from random import Random
+from types import MappingProxyType
 
 from msgspec import structs
 
@@ -14,12 +15,18 @@ from forkhunt.model.work import SearchOptions
 
 
 class Generator:
-    """Draws scenarios for one campaign. `names` are its clients."""
+    """Draws scenarios for one campaign. `names` are its clients, and `releases` their other builds."""
 
     def __init__(
-        self, random: Random, protocol: Protocol, names: Sequence[str], options: SearchOptions
+        self,
+        random: Random,
+        protocol: Protocol,
+        names: Sequence[str],
+        options: SearchOptions,
+        releases: Mapping[str, Sequence[str]] = MappingProxyType({}),
     ) -> None:
         self.random, self.protocol, self.names, self.options = random, protocol, names, options
+        self._releases = releases
 
     def choose_node_count(self) -> int:
         """Draw from the campaign's distribution, with room for every build."""
@@ -40,7 +47,15 @@ class Generator:
         scenario = structs.replace(scenario, genesis=protocol.generate_genesis(random, scenario))
         if has_byzantine:
             scenario = choose_byzantine(random, protocol, scenario, len(self.names))
-        return assign_clients(random, scenario, self.names, suspect)
+        return self._mix_releases(assign_clients(random, scenario, self.names, suspect))
+
+    def _mix_releases(self, scenario: Scenario) -> Scenario:
+        if not any(self._releases.values()) or self.random.random() >= tuning.MIXED_RELEASE_PROBABILITY:
+            return scenario
+        clients = tuple(
+            self.random.choice((name, *self._releases.get(name, ()))) for name in scenario.clients
+        )
+        return structs.replace(scenario, clients=clients)
 
     def add_faults(self, scenario: Scenario, count: int) -> Scenario:
         """Add `count` faults of a few kinds."""

@@ -38,6 +38,8 @@ GENERAL_SCHEDULE_PROBABILITY: Final = 0.04
 
 # A voting bug forks only if its client has most of the stake, and other bugs need an even mix.
 SUSPECT_PROBABILITY: Final = 0.5
+# Nodes of a client's other releases take power from the build under test, so most scenarios have none.
+MIXED_RELEASE_PROBABILITY: Final = 0.25
 
 # Each kind of input is absent from some scenarios, so that a frequent bug in it hides no other.
 BYZANTINE_PROBABILITY: Final = 0.8

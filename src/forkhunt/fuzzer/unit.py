@@ -13,6 +13,7 @@ from forkhunt.observers.constants import load_dictionary
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.observers.probing import has_no_reports
 from forkhunt.runtimes.work_clock import WorkBudget
+from forkhunt.simulator.releases import group_releases
 from forkhunt.simulator.result import RunResult
 
 
@@ -37,8 +38,8 @@ class SearchUnit:
 
     def create_generator(self, stage_name: str, options: SearchOptions) -> Generator:
         """Return the generator of one stage."""
-        simulator = self.simulator
-        return Generator(self.create_random(stage_name), simulator.protocol, simulator.client_names, options)
+        random, releases = self.create_random(stage_name), group_releases(self.simulator)
+        return Generator(random, self.simulator.protocol, tuple(releases), options, releases)
 
     def run_scenario(
         self, scenario: Scenario, *, has_shadows: bool = False, collects_features: bool = False

@@ -36,6 +36,7 @@ class BuildFile(Record):
     path: Annotated[str, Meta(min_length=1, pattern=r"^[^\x00]*$")]
     runtime: RuntimeName = "wasm"
     daemon: Description | None = None
+    release_of: str | None = None
 
 
 class GateOptions(Record):
@@ -141,6 +142,8 @@ def _convert_build(value: object, shared: dict[str, Any] | None, path: KeyPath) 
     table = fold_case(convert_value(value, dict[str, Any], path), BuildFile, path)
     own = table.pop("daemon", None)
     build: BuildFile = convert_value(table, BuildFile, path)
+    if build.release_of is not None:
+        build = structs.replace(build, release_of=build.release_of.lower())
     if own is None and shared is None:
         return build
     if build.runtime != "native":
@@ -158,6 +161,13 @@ def _convert_builds(value: object, shared: dict[str, Any] | None) -> dict[str, B
         builds[name.lower()] = _convert_build(table, shared, path)
     if not 2 <= len(builds) <= MAX_BUILDS:
         raise FieldError(("builds",), f"expected 2 to {MAX_BUILDS} builds, got {len(builds)}")
+    main_names = [name for name, build in builds.items() if build.release_of is None]
+    for name, build in builds.items():
+        if build.release_of not in (None, *main_names):
+            raise FieldError(
+                ("builds", name, "release_of"),
+                f"expected the name of another build that has no release_of; got {build.release_of!a}",
+            )
     return dict(sorted(builds.items()))
 
 

@@ -29,10 +29,11 @@ class ExecutionOptions(Record):
 
 
 class BuildSettings(Record):
-    """`daemon` replaces the plug-in's daemon interface."""
+    """`daemon` replaces the plug-in's daemon interface. `release_of` names another build of the client."""
 
     execution: ExecutionOptions = ExecutionOptions()
     daemon: Description | None = None
+    release_of: str | None = None
 
 
 def encode_trailer(settings: BuildSettings) -> bytes:

@@ -16,6 +16,7 @@ from forkhunt.model.scenario import MAX_NODES, Scenario
 from forkhunt.observers.symptoms import compare_values
 from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.memory import Table, read_payload
+from forkhunt.simulator.releases import get_comparable_group
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.run import NEVER, Run
 from forkhunt.simulator.simulator import Observer, Simulator
@@ -28,6 +29,13 @@ _VALUE_SIZE: Final = 8
 _TIMER_LABEL: Final = "a timer"
 
 
+def choose_shadows(simulator: Simulator, client: str) -> tuple[str, ...]:
+    """Return the builds that can shadow a node of `client`: the next comparable ones by name."""
+    names = get_comparable_group(simulator, client)
+    index = names.index(client)
+    return (names[index + 1 :] + names[:index])[:MAX_SHADOWS]
+
+
 def run_with_shadows(
     simulator: Simulator,
     scenario: Scenario,
@@ -38,19 +46,10 @@ def run_with_shadows(
     on_step: Callable[[TraceStep], None] | None = None,
     work_limit: int | None = None,
 ) -> RunResult:
-    """Return a result with `deviations`. The shadows of each of `nodes` are the next builds by name.
-
-    A protocol without comparable outputs gets no shadows.
-    """
-    names = simulator.client_names
-    successors = {
-        name: (names[index + 1 :] + names[:index])[:MAX_SHADOWS] for index, name in enumerate(names)
-    }
-    shadows = {}
-    if simulator.protocol.has_comparable_outputs:
-        shadows = {
-            node: successors.get(name, ()) for node, name in enumerate(scenario.clients) if node in nodes
-        }
+    """Return a result with `deviations`. Each of `nodes` has the shadows that `choose_shadows` gives it."""
+    successors = {name: choose_shadows(simulator, name) for name in set(scenario.clients)} if nodes else {}
+    clients = enumerate(scenario.clients)
+    shadows = {node: successors[name] for node, name in clients if node in nodes and successors[name]}
     observers = (*observers, observe_deviations) if shadows else observers
     return simulator.run(
         scenario,

@@ -106,6 +106,7 @@ class Run:
         self.adversary_calls: list[AdversaryCall] = []
         # Only in a traced run. By (sender, message): a bit for each node to which a rule has injected it.
         self.injection_targets: dict[tuple[int, bytes], int] = {}
+        self._shadowed_nodes: dict[int, int] = {}
         self._adversary: Adversary | None = None
         # It searches each record once, however many raw messages are checked against it.
         self._raw_history = MessageHistory(memory)
@@ -210,6 +211,7 @@ class Run:
                 raise ValueError(f"node {node} has {len(names)} shadows; the limit is {state.MAX_SHADOWS}")
             first_shadows.append(len(clients))
             shadow_counts.append(len(names))
+            self._shadowed_nodes |= dict.fromkeys(range(len(clients), len(clients) + len(names)), node)
             clients += map(self.client_names.index, names)
             keeps_disk += [keeps_disk[node]] * len(names)
         nodes = self.memory.nodes[: len(clients)]
@@ -258,7 +260,9 @@ class Run:
         return self.disks.get(node) or CrashState(EMPTY_EXT4_DISK if self._has_ext4 else EMPTY_DISK, 0, 0)
 
     def _get_instance_seed(self, node: int) -> int:
-        return derive_seed(self.scenario.seed, node, self._get_crash_state(node).crash_count)
+        # A shadow draws the random numbers of its node.
+        seed_node = self._shadowed_nodes.get(node, node)
+        return derive_seed(self.scenario.seed, seed_node, self._get_crash_state(node).crash_count)
 
     def read_disk(self, node: int, rule: Crash) -> Disk:
         """Return what `rule` would leave now of the disk of `node`, whose operations the run must keep."""

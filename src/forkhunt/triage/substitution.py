@@ -5,6 +5,7 @@ from collections.abc import Collection
 from msgspec import structs
 
 from forkhunt.model.scenario import Crash, Scenario
+from forkhunt.simulator.releases import list_comparable_groups
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
 
@@ -61,7 +62,7 @@ def find_forking_clients(simulator: Simulator, scenario: Scenario) -> tuple[str,
 def has_exact_shadows(simulator: Simulator) -> bool:
     """Test whether a shadow deviates only because of a bug. One with its own timers also does without."""
     runtimes = simulator.runtimes.values()
-    return simulator.protocol.has_comparable_outputs and all(each.has_protocol_timers for each in runtimes)
+    return bool(list_comparable_groups(simulator)) and all(item.has_protocol_timers for item in runtimes)
 
 
 def is_faulty_client(simulator: Simulator, scenario: Scenario, client: str) -> bool:

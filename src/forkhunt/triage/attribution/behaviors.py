@@ -20,6 +20,7 @@ from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.observers.symptoms import Symptom, find_symptom, list_symptoms
 from forkhunt.simulator.history import MessageHistory
 from forkhunt.simulator.oracle import Divergence, Side
+from forkhunt.simulator.releases import are_all_comparable
 from forkhunt.simulator.result import Hit, RunResult
 from forkhunt.simulator.run import Run
 from forkhunt.simulator.simulator import Simulator
@@ -156,7 +157,11 @@ def derive_plain_fork_cause(simulator: Simulator, scenario: Scenario) -> Cause:
     """Return the cause of a fork in which shadows show no deviation that matters."""
     # A shadow is not compared after its first differing vote, so one client can still be at fault.
     clients = find_forking_clients(simulator, scenario)
-    if has_exact_shadows(simulator) and clients in ((), simulator.client_names):
+    if (
+        are_all_comparable(simulator)
+        and has_exact_shadows(simulator)
+        and clients in ((), simulator.client_names)
+    ):
         # All builds act alike here, so they share the bug, or the protocol itself is unsafe.
         return create_cause(simulator.protocol, scenario, (), Behavior("fork"), is_fork=True)
     behavior = Behavior("fork" if clients else "mixed_fork")
