@@ -1,6 +1,7 @@
 """A breach of a protocol's safety rules by an honest node, and the log in which a monitor finds it."""
 
 import typing
+from collections.abc import Mapping
 from typing import Final, NamedTuple
 
 from msgspec import Struct
@@ -54,3 +55,6 @@ class StepLog(typing.Protocol):
 
     def read_steps(self, node: int, first_step: int = 0, end_step: int | None = None) -> list[LoggedStep]:
         """Return the steps of `node` whose indexes are from `first_step` to below `end_step`."""
+
+    def list_recoveries(self) -> list[tuple[LoggedStep, Mapping[int, bytes]]]:
+        """Return one late restart of each client's honest nodes: its first step, and its files by id."""

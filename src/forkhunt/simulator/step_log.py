@@ -1,7 +1,8 @@
 """Reads the kernel's log of steps, for the rule monitor of a plug-in."""
 
 import ctypes
-from collections.abc import Iterable, Iterator
+from bisect import bisect_left
+from collections.abc import Iterable, Iterator, Mapping
 
 import numpy as np
 
@@ -32,6 +33,7 @@ class KernelStepLog:
         self.memory, self.client_names = run.memory, run.client_names
         self.honest_nodes = frozenset(range(len(run.scenario.clients))) - run.faulty_nodes
         self.fork_heights = frozenset(fork_heights)
+        self._disks = run.disks
 
     def read_steps(self, node: int, first_step: int = 0, end_step: int | None = None) -> list[LoggedStep]:
         """Return the steps of `node` whose indexes are from `first_step` to below `end_step`."""
@@ -39,6 +41,22 @@ class KernelStepLog:
         return [
             self._read_step(first_step + index) for index in np.flatnonzero(steps["node"] == node).tolist()
         ]
+
+    def list_recoveries(self) -> list[tuple[LoggedStep, Mapping[int, bytes]]]:
+        """Return one late restart of each client's honest nodes: its first step, and its files by id."""
+        # A run keeps only the disk of each node's last crash.
+        nodes = sorted(
+            self.honest_nodes & self._disks.keys(), key=lambda node: (self._disks[node].first_record, node)
+        )
+        steps, recoveries = self.memory.steps[: self.memory["logged_step_count"]], []
+        for node in {self.memory.nodes["client"][node]: node for node in nodes}.values():
+            crash = self._disks[node]
+            first_step = bisect_left(steps["first_record"], crash.first_record)
+            indexes = first_step + np.flatnonzero(steps["node"][first_step:] == node)
+            later_steps = (self._read_step(int(index)) for index in indexes)
+            if step := next((step for step in later_steps if step.is_start), None):
+                recoveries.append((step, crash.disk.files))
+        return recoveries
 
     def list_injected_messages(self, first_record: int) -> list[bytes]:
         """Return the messages that rules injected from record `first_record` on, in time order."""

@@ -8,6 +8,7 @@ from msgspec import structs
 
 from forkhunt.model.protocol import HeaderLayout, Variable
 from forkhunt.model.scenario import Nodes, Scenario
+from forkhunt.model.violation import StepLog, Violation
 from forkhunt.protocols.bft.forgery import BlockChoice, list_forge_rules
 from forkhunt.protocols.bft.forgery_generation import replace_proposal
 from forkhunt.protocols.bft.interface import ProposerChoice
@@ -25,6 +26,7 @@ from forkhunt.protocols.nerova.inputs import genesis
 from forkhunt.protocols.nerova.ledger import transactions
 from forkhunt.protocols.nerova.ledger.prediction import predict_run
 from forkhunt.protocols.nerova.ledger.validators import choose_proposer
+from forkhunt.protocols.nerova.recovery_rule import find_ignored_snapshots
 from forkhunt.protocols.nerova.scripts.role import NerovaScripting
 from forkhunt.protocols.nerova.shrink.simplification import simplify_payloads
 from forkhunt.protocols.nerova.wire import codec, schema
@@ -87,6 +89,10 @@ class Nerova(BftProtocol, NerovaScripting):
 
     def add_stake_shift(self, random: Random, scenario: Scenario, height: int) -> Scenario:
         return stake_shifts.add_stake_shift(random, scenario, height)
+
+    def find_violations(self, scenario: Scenario, log: StepLog) -> Sequence[Violation]:
+        violations = (*super().find_violations(scenario, log), *find_ignored_snapshots(scenario, log))
+        return sorted(violations, key=lambda violation: violation.step_index)
 
     def describe_value_difference(self, expected: tuple[bytes, bytes], actual: tuple[bytes, bytes]) -> str:
         return evidence.describe_value_difference(expected, actual)
