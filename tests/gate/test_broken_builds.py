@@ -165,3 +165,20 @@ def test_deviation_blocks_without_a_majority_of_correct_builds(gate, workspace, 
     )
     gate.assert_verdict(campaign, "incomplete")
     assert "deviation" in {report["kind"] for report in gate.list_blocking_reports(campaign)}
+
+
+def test_report_that_names_two_builds_is_cleared_by_a_fix_of_one(gate, workspace):
+    broken, correct = workspace.build_clients("parent-unchecked"), workspace.build_clients()
+    scenario = workspace.create_path(".toml")
+    scenario.write_text((INPUTS / "wrong-parent.toml").read_text().replace('"rust"', '"go"'))
+
+    def write_pair(c_build, go_build):
+        return workspace.write_campaign({"c": c_build, "go": go_build}, "scenarios = 5")
+
+    verdict = gate.assert_verdict(
+        gate.complete_campaign(write_pair(broken["c"], correct["go"]), scenario), "incomplete"
+    )
+    assert all("whether c or go is at fault" in reason["message"] for reason in verdict["reasons"])
+    rebuilt = write_pair(broken["c"], workspace.rebuild_client(correct["go"]))
+    gate.assert_verdict(gate.start_campaign(rebuilt), "incomplete")
+    gate.assert_verdict(gate.start_campaign(write_pair(correct["c"], correct["go"])), "clean")

@@ -106,3 +106,32 @@ def test_replay_finds_the_bug_under_any_name(workspace, tmp_path, layout):
     builds = LAYOUTS[layout](old, workspace.build_clients(), workspace.rebuild_client)
     replay = call_json_command("replay", bundle, "--builds", workspace.write_campaign(builds))
     assert replay["diverged"] or not replay["reached_state"], replay
+
+
+@pytest.mark.parametrize("has_old_build", [True, False])
+def test_removal_of_the_correct_builds_is_no_fix(gate, workspace, has_old_build):
+    builds = workspace.build_clients("rare-credit")
+    path = workspace.write_campaign(builds, "scenarios = 3")
+    gate.assert_verdict(gate.complete_campaign(path, workspace.write_transfers(9173)), "blocked")
+    first = builds["c"] if has_old_build else workspace.rebuild_client(builds["c"])
+    path = workspace.write_campaign({"c": first, "c-next": workspace.rebuild_client(first)}, "scenarios = 5")
+    campaign = gate.complete_campaign(path)
+    gate.assert_verdict(campaign, "incomplete")
+    assert [finding["status"] for finding in gate.list_findings(campaign).values()] == ["inconclusive"]
+
+
+def test_fix_of_a_bug_that_the_majority_shares_is_fixed_and_clean(gate, workspace):
+    path = workspace.write_campaign(workspace.build_clients("shared-quorum"), "scenarios = 30")
+    gate.assert_verdict(gate.complete_campaign(path), "blocked")
+    campaign = gate.start_campaign(workspace.write_campaign(workspace.build_clients(), "scenarios = 5"))
+    gate.assert_verdict(campaign, "clean")
+    assert {finding["status"] for finding in gate.list_findings(campaign).values()} == {"fixed"}
+
+
+def test_new_bug_in_the_same_function_does_not_take_over_a_fixed_finding(gate, workspace):
+    path = workspace.write_campaign(workspace.build_clients("go-bond"), "scenarios = 40")
+    old_findings = gate.list_findings(gate.complete_campaign(path)).keys()
+    path = workspace.write_campaign(workspace.build_clients("go-bond-other"), "scenarios = 40")
+    findings = gate.list_findings(gate.complete_campaign(path))
+    assert {findings[key]["status"] for key in old_findings} == {"fixed"}
+    assert {findings[key]["status"] for key in findings.keys() - old_findings} == {"reproduces"}

@@ -4,6 +4,7 @@ import pytest
 
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
 from forkhunt.files.loading import load_scenario
+from forkhunt.model.finding import Cause
 from forkhunt.model.scenario import Crash, Match, Scenario, Submit
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.model.work import ExploreRequest, RecheckRequest, SearchOptions
@@ -39,9 +40,27 @@ def test_search_finds_the_missing_sync_that_0_6_0_fixes(load_release):
     recheck = RecheckRequest(analysis.cause, (analysis.minimized,), seed=1, event_budget=300_000)
     assert engine.recheck(recheck, engine.simulator.builds).reproduction is not None
     fixed = load_release("raft-0.6.0").recheck(recheck, engine.simulator.builds)
-    assert (fixed.reproduction, fixed.candidates) == (None, ())
-    # Another release sends other messages, so a rule can stop firing. Nothing else may be in doubt.
-    assert all(reason.endswith("fire only on the old builds") for reason in fixed.inconclusive_reasons)
+    assert (fixed.reproduction, fixed.candidates, fixed.inconclusive_reasons) == (None, (), ())
+
+
+def test_fix_is_verified_although_the_next_release_writes_at_other_heights(load_release):
+    old, new = load_release("raft-0.4.2"), load_release("raft-0.6.0")
+    scenario = Scenario(
+        version=1,
+        protocol="raft",
+        seed=2850140883595127190,
+        clients=("rust", "go", "rust"),
+        stakes=(1, 1, 1),
+        genesis=Genesis(first_candidate=2),
+        rules=(
+            Crash(at=Match(4, type="write"), nodes=(2,), down_ms=1, disk="keep"),
+            Crash(at=Match(5, type="write"), nodes=(2,), down_ms=1),
+        ),
+    )
+    assert new.simulator.run(scenario).fired_rules == {0}
+    form = old.run_scenarios([encode_scenario(scenario)], ()).candidates[0]
+    request = RecheckRequest(Cause("", "", ("rust",), is_fork=True), (form,), seed=1, event_budget=0)
+    assert new.recheck(request, old.simulator.builds).inconclusive_reasons == ()
 
 
 @pytest.mark.parametrize(("release", "is_diverging"), [("raft-0.4.0", True), ("raft-0.4.2", False)])

@@ -8,6 +8,7 @@ from msgspec import structs
 
 from forkhunt.cli.main import run_command
 from forkhunt.engine.bundles import create_bundle
+from forkhunt.engine.local import create_engine
 from forkhunt.explain import wording
 from forkhunt.files.bundle import write_bundle
 from forkhunt.model.finding import KnownReport
@@ -23,6 +24,7 @@ from forkhunt.protocols.nerova.plugin import Nerova
 from forkhunt.triage.deviation_checks import list_confirmed_deviations
 from forkhunt.triage.reports import is_report_reproduced
 from forkhunt.triage.sink import ObservationSink
+from forkhunt.triage.substitution import substitute_client
 
 PATCHES = Path(__file__).parent / "patches"
 PLAIN = Scenario(
@@ -156,3 +158,34 @@ def test_rerun_counts_a_rejected_scenario_and_runs_the_others(load_patched, even
     assert "removed_key" in caplog.text
     statistics = engine.rerun(structs.replace(request, scenarios=(rejected,))).statistics
     assert (statistics.rejected_scenario_count, statistics.scenario_count) == (1, 0)
+
+
+def test_deviation_between_two_builds_names_both(load_patched):
+    builds = load_patched("parent-unchecked").simulator.builds
+    engine = create_engine("nerova", {name: builds[name] for name in ("c", "go")})
+    reports = submit_scenarios(engine, substitute_client(WRONG_PARENT, "rust", "go"))
+    assert {(report.client, report.suspects) for report in reports} == {(None, ("c", "go"))}
+    report = engine.minimize_report(next(report for report in reports if report.kind == "deviation"))
+    minimized = decode_scenario(report.minimized_scenario, engine.simulator.protocol)
+    assert is_report_reproduced(engine.simulator, minimized, report)
+
+
+def test_one_of_two_builds_is_named_if_it_halts_without_faults(load_patched):
+    builds = load_patched("halt-on-transaction").simulator.builds
+    engine = create_engine("nerova", {name: builds[name] for name in ("c", "go")})
+    reports = submit_scenarios(engine, substitute_client(WITH_TRANSACTION, "rust", "go"))
+    assert [report.client for report in reports if report.kind == "stall"] == ["c"]
+
+
+@pytest.mark.parametrize("is_fixed", [True, False])
+def test_deviation_that_no_rerun_reaches_is_tested_on_its_old_inputs(
+    load_patched, load_engine, clean_builds, is_fixed
+):
+    old = load_patched("parent-unchecked")
+    reports = [report for report in submit_scenarios(old, WRONG_PARENT) if report.kind == "deviation"]
+    new = load_engine(clean_builds) if is_fixed else old
+    new.take_observations()
+    new.rerun(
+        RerunRequest((), old.simulator.digests, reports=tuple(reports[:1]), old_builds=old.simulator.builds)
+    )
+    assert len(new.take_observations().inconclusive_reasons) == (0 if is_fixed else 1)

@@ -34,6 +34,7 @@ CpuSeconds = Annotated[float, Meta(ge=0, le=1e12)]
 # The payload of a batch of kept scenarios: see `decode_batch`.
 BatchKind = Literal["hits", "reproduction", "submitted", "report", "minimized_report"]
 HIT_KINDS: Final[tuple[BatchKind, ...]] = ("hits", "reproduction")
+REPORT_KINDS: Final[tuple[BatchKind, ...]] = ("report", "minimized_report")
 
 
 class FeedSnapshot(Record):

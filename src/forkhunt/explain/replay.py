@@ -11,6 +11,9 @@ from forkhunt.triage.fix_verification import FixCheck, FixReason, FixReasonKind
 from forkhunt.triage.opened_bundle import OpenBundle
 from forkhunt.triage.replay import Replay
 
+DISPUTED_OUTPUT_REASON: Final = (
+    "on the inputs of the reported run, these builds still vote or decide differently"
+)
 _REASONS: Final[dict[FixReasonKind, str]] = {
     "same_cause": "with seed = {seed}, a variant of the scenario still diverges",
     "other_cause": "with seed = {seed}, these builds diverge at height {height}",
@@ -22,6 +25,7 @@ _REASONS: Final[dict[FixReasonKind, str]] = {
     "equal_outputs": "on the finding's inputs, the new builds vote and finalize as the old ones did",
     "unchanged_suspect": "the finding names {clients}, whose build is unchanged",
     "unchanged_reported_client": "the report names {clients}, whose build is unchanged",
+    "disputed_output": DISPUTED_OUTPUT_REASON,
     "rejected": "the plug-in rejects a scenario of the report",
 }
 

@@ -19,6 +19,7 @@ from forkhunt.simulator.result import ClientFailure
 if TYPE_CHECKING:
     from forkhunt.simulator.trace import TraceStep
     from forkhunt.triage.reports import ObservedReport
+    from forkhunt.triage.stalls import Stall, StallReason
 
 MAX_SUMMARY_LENGTH: Final = 100
 _PREDICATES: Final[dict[BehaviorKind, str]] = {
@@ -28,6 +29,12 @@ _PREDICATES: Final[dict[BehaviorKind, str]] = {
     "unjustified_message": "sends an unjustified {}",
     "fork": "forks",
     "mixed_fork": "agrees with itself here, but a mixed cluster forks",
+}
+_STALL_REASONS: Final[dict[StallReason, str]] = {
+    "protocol": "",
+    "specific": "whether the cluster finishes depends on its builds: ",
+    "incompatible": "each build finishes alone, but together they halt without any fault: ",
+    "data_loss": "the cluster never recovers from a power loss, unless unsynced writes survive it: ",
 }
 
 
@@ -138,13 +145,24 @@ def add_report_message(observed: ObservedReport) -> Report:
             message = f"{' and '.join(clients)} finalized {format_labels(evidence.behavior)} at height "
             message += f"{height} on node {node}, unlike {' and '.join(other_clients)}; "
             message += "no scenario shows this as a divergence yet"
-        case _ if evidence.is_after_fork:
-            message = "nodes stopped after a fork beyond the fault budget"
         case _:
-            message = f"{report.client} stalls where another build finishes: " if report.client else ""
-            message += f"nodes of {', '.join(evidence.clients) or 'no client'} stopped at height "
-            message += f"{evidence.height} of {evidence.target_height}"
+            message = _format_stall(evidence)
+    if report.suspects:
+        message += f"; the evidence does not tell whether {' or '.join(report.suspects)} is at fault"
     return structs.replace(report, message=message)
+
+
+def _format_stall(stall: Stall) -> str:
+    if stall.result.over_budget_forks:
+        return "nodes stopped after a fork beyond the fault budget"
+    heights = stall.result.finalized_heights
+    lowest = min(heights.values(), default=0)
+    clients = sorted({stall.scenario.clients[node] for node, height in heights.items() if height == lowest})
+    reason = _STALL_REASONS[stall.reason]
+    if stall.reason == "specific" and len(stall.suspects) == 1:
+        reason = f"{stall.suspects[0]} stalls where another build finishes: "
+    position = f"height {lowest} of {stall.scenario.heights}"
+    return f"{reason}nodes of {', '.join(clients) or 'no client'} stopped at {position}"
 
 
 def format_nondeterminism(clients: tuple[str, ...], step: TraceStep | None) -> str:

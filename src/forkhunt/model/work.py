@@ -222,7 +222,7 @@ class RerunRequest(Record):
     """Runs `scenarios` that first ran on other builds, whose `digests` are by client name.
 
     Hits need only the plain runs. A submitted scenario or that of a report also needs `has_shadows`, and a
-    report a search around its scenarios for `event_budget`.
+    report a search around its scenarios for `event_budget`. Such `reports` also run on their `old_builds`.
     """
 
     scenarios: tuple[bytes, ...]
@@ -232,18 +232,22 @@ class RerunRequest(Record):
     has_shadows: bool = False
     known: tuple[Cause, ...] = ()
     known_reports: tuple[KnownReport, ...] = ()
+    reports: tuple[Report, ...] = ()
+    old_builds: dict[str, Build] = {}
 
 
 class Observations(Record):
     """What the runs of a task showed besides its result.
 
     `hit_scenarios` diverged in experiments on a hit. Other builds rerun them, but they get no analysis.
+    `inconclusive_reasons` say why a report that a rerun did not show again is still not fixed.
     """
 
     candidates: tuple[Reproduction, ...] = ()
     duplicates: tuple[DuplicateHits, ...] = ()
     reports: tuple[Report, ...] = ()
     hit_scenarios: tuple[bytes, ...] = ()
+    inconclusive_reasons: tuple[str, ...] = ()
 
     def __add__(self, other: "Observations") -> "Observations":
         return Observations(*map(operator.add, structs.astuple(self), structs.astuple(other)))

@@ -77,11 +77,24 @@ def get_minority_client(deviation: Deviation) -> str:
 
 
 def confirm_deviation(
-    simulator: Simulator, scenario: Scenario, deviation: Deviation, client: str
+    simulator: Simulator, scenario: Scenario, deviation: Deviation
 ) -> ConfirmedDeviation | None:
-    """Return a variant of `scenario` in which the node of `deviation` runs `client` and still deviates."""
-    if client != deviation.client:
-        scenario = replace_client(scenario, (deviation.node,), client)
-    scenario = _move_crashes_between_steps(simulator, scenario, deviation.node)
-    confirmed = list_confirmed_deviations(scenario, run_with_shadows(simulator, scenario))
-    return next((ConfirmedDeviation(scenario, each) for each in confirmed if each.client == client), None)
+    """Return a variant of `scenario` in which the node of `deviation` runs a suspect and still deviates.
+
+    Two builds tie when a third has stopped being compared, so a deviation with a majority is preferred.
+    """
+    first, tie = get_minority_client(deviation), None
+    has_absent_build = (
+        len(deviation.clients) == len(deviation.other_clients) < len(simulator.client_names) / 2
+    )
+    for client in (first, deviation.other_clients[0]) if has_absent_build else (first,):
+        variant = (
+            scenario if client == deviation.client else replace_client(scenario, (deviation.node,), client)
+        )
+        variant = _move_crashes_between_steps(simulator, variant, deviation.node)
+        for confirmed in list_confirmed_deviations(variant, run_with_shadows(simulator, variant)):
+            if confirmed.client == client and confirmed.is_minority:
+                return ConfirmedDeviation(variant, confirmed)
+            if confirmed.client == client:
+                tie = tie or ConfirmedDeviation(variant, confirmed)
+    return tie

@@ -13,6 +13,7 @@ from forkhunt.model.scenario import Crash, Scenario
 from forkhunt.runtimes.interface import Instance, Runtime
 from forkhunt.runtimes.wasm.failure import OUT_OF_FUEL_LINE
 from forkhunt.runtimes.wasm.runtime import WasmRuntime
+from forkhunt.runtimes.work_clock import exclude_work
 from forkhunt.simulator.result import ClientFailure, RunResult
 from forkhunt.simulator.run import derive_seed
 from forkhunt.simulator.simulator import Simulator
@@ -20,6 +21,7 @@ from forkhunt.triage import tuning
 
 
 @lru_cache(maxsize=MAX_BUILDS)
+@exclude_work()
 def _load_retry_runtime(build: Build) -> WasmRuntime:
     return WasmRuntime(build, fuel_factor=tuning.RETRY_FUEL_FACTOR)
 

@@ -4,38 +4,37 @@ A finding is fixed if neither its scenarios nor a search around them diverge, no
 instead, and the builds that changed act differently in the state that mattered.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from functools import partial
 from itertools import chain, islice
 from typing import Literal, NamedTuple
 
 from msgspec import structs
 
-from forkhunt.model.behavior import Deviation
+from forkhunt.model.behavior import Behavior, Deviation
 from forkhunt.model.build import Build
 from forkhunt.model.finding import Cause, Report, Reproduction
-from forkhunt.model.scenario import Crash, Scenario
+from forkhunt.model.inheritance import is_report_inherited
+from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import decode_scenario
 from forkhunt.model.work import RerunRequest
-from forkhunt.observers.deviations import list_omitted_outputs
-from forkhunt.runtimes.loader import load_runtime
+from forkhunt.observers.symptoms import list_symptoms
 from forkhunt.simulator.result import ClientFailure, Hit, RunResult
-from forkhunt.simulator.run import Run
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.simulator.state import MAX_SHADOWS
-from forkhunt.triage.binding import Binding, bind_scenario, list_bindings
+from forkhunt.triage.binding import Binding, bind_scenario
 from forkhunt.triage.failure_checks import is_failure_blocking
 from forkhunt.triage.inputs.replay import apply_recorded_inputs
 from forkhunt.triage.reports import ObservedReport
 from forkhunt.triage.reproduction import find_divergence
-from forkhunt.triage.rerun import generate_neighbors, rerun_scenarios
+from forkhunt.triage.rerun import generate_neighbors, rerun_scenarios, retarget_rules
 from forkhunt.triage.stalls import attribute_stall, is_stalled
+from forkhunt.triage.succession import Succession
 from forkhunt.triage.unit_result import UnitResultBuilder
 
 # `explain/replay.py` has the meaning of each.
 FixReasonKind = Literal[
     "same_cause", "other_cause", "divergence", "stall", "unfinished", "missed_nodes", "missed_rules",
-    "equal_outputs", "unchanged_suspect", "unchanged_reported_client", "rejected",
+    "equal_outputs", "unchanged_suspect", "unchanged_reported_client", "rejected", "disputed_output",
 ]  # fmt: skip
 
 
@@ -84,8 +83,8 @@ def _list_halts(
     simulator: Simulator, scenario: Scenario, result: RunResult
 ) -> list[FixReason | ClientFailure]:
     """Return the first client failure in `result`, or a stall that is specific to one build."""
-    if is_stalled(result) and (client := attribute_stall(simulator, scenario, result)):
-        return [FixReason("stall", (client,), ending=result.ending)]
+    if is_stalled(result) and (suspects := attribute_stall(simulator, scenario, result).suspects):
+        return [FixReason("stall", suspects, ending=result.ending)]
     is_blocking = partial(is_failure_blocking, simulator, scenario, result)
     return list(islice(filter(is_blocking, result.failures), 1))
 
@@ -94,14 +93,11 @@ class FixVerifier:
     """Compares the builds of `simulator` with the `old_builds` on which a finding was saved."""
 
     def __init__(self, simulator: Simulator, old_builds: Mapping[str, Build]) -> None:
-        self._simulator, self._digests = simulator, simulator.digests
-        self._old_digests = {name: build.digest for name, build in old_builds.items()}
-        self._bindings = list_bindings(self._old_digests, self._digests)
-        loaded = {digest: simulator.runtimes[name] for name, digest in self._digests.items()}
-        self._old_runtimes = {
-            name: loaded.get(build.digest) or load_runtime(build, daemon=simulator.protocol.daemon)
-            for name, build in old_builds.items()
-        }
+        self._simulator, self._succession = simulator, Succession(simulator, old_builds)
+        self._bindings = self._succession.bindings
+        # How the values differ in the finding's forms on the old builds.
+        self._old_differences: set[Behavior] = set()
+        self._unrelated_scenarios: set[Scenario] = set()
 
     def bind_cause(self, cause: Cause | None) -> list[Cause]:
         """Return `cause` under each binding: the known causes of the builder that `verify_fix` needs."""
@@ -143,19 +139,19 @@ class FixVerifier:
         builder.add_incidental_hits()
         if builder.hits.duplicates:
             return FixCheck(builder, [FixReason("same_cause")], self.bind_cause(cause)[0])
-        # A change to another build can hide a fork, but it cannot fix it. A difference in execution is
-        # exempt: it ends only if the outputs agree, whichever side changed.
-        if cause and cause.is_fork and cause.clients and all(map(self._is_unchanged, cause.clients)):
-            reasons.append(FixReason("unchanged_suspect", cause.clients))
-        if builder.hits.candidates:
-            reasons.append(FixReason("other_cause", height=builder.hits.candidates[0].height))
+        for hit in [hit for hit in builder.new_hits if hit.scenario not in self._unrelated_scenarios][:1]:
+            reasons.append(FixReason("other_cause", height=hit.divergence.height))
         if all(case.list_missed_nodes(result) for case, result in runs):
             reasons.append(FixReason("missed_nodes"))
+        suspects = cause.clients if cause else ()
+        is_unchanged = bool(suspects) and all(map(self._succession.is_unchanged, suspects))
         evidence = None
         if simulator.protocol.has_comparable_outputs:
-            evidence = next(filter(None, map(self._find_changed_output, reproductions)), None)
-            if evidence is None:
-                reasons.append(FixReason("equal_outputs"))
+            if (evidence := self._find_evidence(suspects, reproductions)) is None:
+                reasons.append(FixReason("unchanged_suspect" if is_unchanged else "equal_outputs", suspects))
+        # A change to another build can hide a fork, but not a difference in execution from that build.
+        elif cause and is_unchanged and (cause.is_fork or self._succession.list_removed_clients()):
+            reasons.append(FixReason("unchanged_suspect", suspects))
         elif not any(case.fired_rules <= result.fired_rules for case, result in runs):
             reasons.append(FixReason("missed_rules"))
         case, result = runs[0]
@@ -166,7 +162,9 @@ class FixVerifier:
         """Rerun the scenarios of `report` as the gate does. Any divergence or blocking report is a reason."""
         simulator = self._simulator
         encoded = dict.fromkeys(filter(None, (report.minimized_scenario, report.scenario)))
-        request = RerunRequest(tuple(encoded), self._old_digests, event_budget=event_budget, has_shadows=True)
+        request = RerunRequest(
+            tuple(encoded), self._succession.old_digests, event_budget=event_budget, has_shadows=True
+        )
         rerun_scenarios(builder, request)
         builder.add_incidental_hits()
         reasons: list[FixReason | ObservedReport] = [
@@ -180,12 +178,39 @@ class FixVerifier:
             scenario = bind_scenario(decode_scenario(report.scenario, simulator.protocol), self._bindings[0])
             if (ending := simulator.run(scenario).ending) != "finished":
                 reasons.append(FixReason("unfinished", ending=ending))
-        elif report.client and self._is_unchanged(report.client):
-            reasons.append(FixReason("unchanged_reported_client", (report.client,)))
+        elif (
+            is_report_inherited(
+                report.kind, report.named_clients, self._succession.old_digests, simulator.digests
+            )
+            and report.named_clients
+        ):
+            reasons.append(FixReason("unchanged_reported_client", report.named_clients))
+        elif not reasons and self._succession.is_deviation_disputed(report):
+            reasons.append(FixReason("disputed_output"))
         return FixCheck(builder, reasons)
 
-    def _is_unchanged(self, old_name: str) -> bool:
-        return self._old_digests.get(old_name) in self._digests.values()
+    def _find_evidence(
+        self, suspects: Sequence[str], reproductions: Sequence[Reproduction]
+    ) -> Deviation | None:
+        """Return a vote or decision of the old run whose omission by a successor shows the fix."""
+        succession = self._succession
+
+        def find_changed_output(clients: Collection[str]) -> Deviation | None:
+            outputs = (
+                succession.find_changed_output(reproduction, clients) for reproduction in reproductions
+            )
+            return next(filter(None, outputs), None)
+
+        clients, removed = succession.old_digests.keys(), succession.list_removed_clients()
+        if not suspects:
+            # In a smaller set, the build with the bug can take the role of a correct one.
+            return find_changed_output(
+                clients - removed if len(self._simulator.digests) < len(clients) else clients
+            )
+        if evidence := find_changed_output(suspects):
+            return evidence
+        # The others were the wrong ones only if they are all still there, and now agree with the suspects.
+        return None if removed or succession.is_disputed(reproductions[0]) else find_changed_output(clients)
 
     def _run_variant(
         self, builder: UnitResultBuilder, scenario: Scenario, case: _BoundCase | None
@@ -201,19 +226,30 @@ class FixVerifier:
             # The recorded values identify the finding better than any experiment.
             builder.add_duplicate(case.cause, Hit(scenario, result, divergence))
             return result, [case.cause]
+        if case is None and self._has_only_unrelated_divergences(result):
+            # The sink makes a candidate of it. It can neither be the finding nor mask it in its own forms.
+            self._unrelated_scenarios.add(scenario)
+            return result, []
         with builder.use_simulator(simulator):
             return result, builder.add_run(scenario, result, is_unique=False)
 
+    def _has_only_unrelated_divergences(self, result: RunResult) -> bool:
+        protocol = self._simulator.protocol
+        symptoms = [item for divergence in result.divergences for item in list_symptoms(protocol, divergence)]
+        differences = {symptom.difference for symptom in symptoms}
+        return bool(differences and self._old_differences) and differences.isdisjoint(self._old_differences)
+
     def _list_cases(self, cause: Cause | None, reproductions: Sequence[Reproduction]) -> list[_BoundCase]:
-        old_simulator = Simulator(self._simulator.protocol, self._old_runtimes)
         cases: dict[Scenario, _BoundCase] = {}
         for reproduction in reproductions:
             simulator, scenario = apply_recorded_inputs(
-                old_simulator, reproduction.scenario, reproduction.inputs
+                self._succession.old_simulator, reproduction.scenario, reproduction.inputs
             )
             result = simulator.run(scenario)
             divergence = result.get_divergence(reproduction.height)
             nodes = {node for side in divergence.sides for node in side.nodes} if divergence else set()
+            symptoms = list_symptoms(simulator.protocol, divergence) if divergence else ()
+            self._old_differences.update(symptom.difference for symptom in symptoms)
             # A run ends at `heights`, although nodes can go on while others lag.
             height = min(reproduction.height, scenario.heights)
             counted_nodes = frozenset(nodes).difference(failure.node for failure in result.failures)
@@ -222,34 +258,11 @@ class FixVerifier:
                 cases.setdefault(
                     bound[1], _BoundCase(reproduction, *bound, height, counted_nodes, result.fired_rules)
                 )
+        if not self._simulator.protocol.has_comparable_outputs:
+            for case in list(cases.values()):
+                retargeted = retarget_rules(self._simulator, case.scenario, case.fired_rules)
+                cases.setdefault(retargeted, case._replace(scenario=retargeted))
         return list(cases.values())
-
-    def _find_changed_output(self, reproduction: Reproduction) -> Deviation | None:
-        """Repeat the old run with the successors as shadows, and return a vote or decision that they omit.
-
-        They get the inputs on which the old builds failed, whatever timing they would have by themselves.
-        """
-        binding = {
-            old: new for old, new in self._bindings[0].items() if self._old_digests[old] != self._digests[new]
-        }
-        # A successor can have its predecessor's name, so it runs under its digest.
-        successors = {old: self._digests[new] for old, new in binding.items()}
-        runtimes = {self._digests[new]: self._simulator.runtimes[new] for new in binding.values()}
-        simulator = Simulator(self._simulator.protocol, self._old_runtimes | runtimes)
-        simulator, scenario = apply_recorded_inputs(simulator, reproduction.scenario, reproduction.inputs)
-        crashes = [rule for rule in scenario.rules if isinstance(rule, Crash)]
-        shadows = {}
-        for node, client in enumerate(scenario.clients):
-            clients = client, *(rule.client for rule in crashes if node in rule.nodes)
-            shadows[node] = [*dict.fromkeys(successors[old] for old in clients if old in successors)][
-                :MAX_SHADOWS
-            ]
-
-        def observe_omissions(run: Run, result: RunResult) -> RunResult:
-            return result._replace(deviations=tuple(list_omitted_outputs(run, successors)))
-
-        omitted = simulator.run(scenario, shadows=shadows, observers=[observe_omissions]).deviations
-        return next((deviation for deviation in omitted if deviation.height <= reproduction.height), None)
 
 
 def _bind_cause(cause: Cause, binding: Binding) -> Cause:

@@ -14,24 +14,20 @@ from forkhunt.simulator.oracle import Finalization
 from forkhunt.simulator.publication import ValueDifference
 from forkhunt.simulator.result import ClientFailure, RunResult
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.triage.deviation_checks import list_confirmed_deviations, list_suspects
+from forkhunt.triage.deviation_checks import get_minority_client, list_confirmed_deviations, list_suspects
 from forkhunt.triage.failure_checks import is_out_of_fuel, retry_with_fuel
+from forkhunt.triage.stalls import Stall, StallReason, keep_unsynced_writes
+from forkhunt.triage.substitution import create_uniform_scenario, substitute_client
 
 STALL_KINDS: Final = ("stall", "lag")
-# The key of every stall or lag that is not specific to a build.
-_PROTOCOL_KEY: Final = "protocol"
+_STALL_KEYS: Final[dict[StallReason, str]] = {
+    "protocol": "protocol",
+    "specific": "specific to {}",
+    "incompatible": "incompatibility of {}",
+    "data_loss": "data loss in {}",
+}
 
-
-class StallEvidence(NamedTuple):
-    """The slowest nodes run `clients`, and finalized `height` of `target_height`."""
-
-    clients: list[str]
-    height: int
-    target_height: int
-    is_after_fork: bool
-
-
-Evidence = ClientFailure | Violation | Finalization | StallEvidence | Deviation | ValueDifference
+Evidence = ClientFailure | Violation | Finalization | Stall | Deviation | ValueDifference
 
 
 class ObservedReport(NamedTuple):
@@ -48,10 +44,16 @@ def create_identity(kind: ReportKind, key: str, suspects: Sequence[str]) -> Know
     return KnownReport(kind, key, None, tuple(sorted(suspects)))
 
 
-def identify_deviation(client: str, deviation: Deviation) -> KnownReport:
-    """Return the identity of the report on `deviation`, whose suspect is `client`."""
-    key = f"{client}: {encode_behavior(deviation.behavior.clear_restart())}"
-    return create_identity("deviation", key, [client])
+def _create_deviation_key(suspects: Sequence[str], deviation: Deviation) -> str:
+    return f"{' or '.join(suspects)}: {encode_behavior(deviation.behavior.clear_restart())}"
+
+
+def identify_deviation(deviation: Deviation) -> KnownReport:
+    """Return the identity of the report on `deviation`."""
+    is_tied = len(deviation.clients) == len(deviation.other_clients)
+    sides = deviation.clients, deviation.other_clients
+    suspects = list_suspects(*sides) if is_tied else (get_minority_client(deviation),)
+    return create_identity("deviation", _create_deviation_key(suspects, deviation), suspects)
 
 
 def identify_difference(difference: ValueDifference) -> KnownReport:
@@ -71,10 +73,24 @@ def identify_violation(violation: Violation) -> KnownReport:
     return create_identity("violation", f"{names}: {violation.rule} {violation.variant}".rstrip(), suspects)
 
 
-def identify_stall(result: RunResult, client: str | None) -> KnownReport:
-    """Return the identity of the stall or lag in `result`, as specific to `client` unless that is None."""
-    kind: ReportKind = "lag" if result.ending == "lag" else "stall"
-    return KnownReport(kind, f"specific to {client}" if client else _PROTOCOL_KEY, client)
+def identify_stall(stall: Stall) -> KnownReport:
+    """Return the identity of the report on `stall`."""
+    kind: ReportKind = "lag" if stall.result.ending == "lag" else "stall"
+    key = _STALL_KEYS[stall.reason].format(" or ".join(stall.suspects))
+    return create_identity(kind, key, stall.suspects)
+
+
+def list_stall_references(simulator: Simulator, scenario: Scenario, report: Report) -> list[Scenario]:
+    """Return variants of `scenario`, of which one finishes if it stalls for the reason of `report`."""
+    names = simulator.client_names
+    if report.key.startswith(_STALL_KEYS["data_loss"].format("")):
+        return [keep_unsynced_writes(scenario)]
+    uniform = [create_uniform_scenario(scenario, name) for name in names if name != report.client]
+    if report.client is None:
+        return uniform
+    return [
+        substitute_client(scenario, report.client, name) for name in names if name != report.client
+    ] + uniform
 
 
 def list_evident_reports(result: RunResult) -> Iterator[tuple[KnownReport, Evidence]]:
@@ -113,7 +129,11 @@ def run_report_scenario(simulator: Simulator, scenario: Scenario, report: Report
 def find_reported_deviation(scenario: Scenario, result: RunResult, report: Report) -> Deviation | None:
     """Return the deviation in `result` that has the key of `report`."""
     for deviation in list_confirmed_deviations(scenario, result):
-        if identify_deviation(deviation.client, deviation).key == report.key:
+        # A report names the node's client, or all suspects.
+        if report.key in (
+            _create_deviation_key([deviation.client], deviation),
+            identify_deviation(deviation).key,
+        ):
             return deviation
     return None
 

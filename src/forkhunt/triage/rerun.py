@@ -10,12 +10,14 @@ from msgspec import structs
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.mutators import Mutator
 from forkhunt.model.errors import InputError
-from forkhunt.model.scenario import Scenario
+from forkhunt.model.finding import Report
+from forkhunt.model.scenario import Match, Scenario
 from forkhunt.model.scenario_codec import decode_scenario
 from forkhunt.model.work import RerunRequest, SearchOptions
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
 from forkhunt.triage.binding import bind_scenario, list_bindings
+from forkhunt.triage.succession import Succession
 from forkhunt.triage.unit_result import UnitResultBuilder
 
 _logger = logging.getLogger(__name__)
@@ -35,6 +37,33 @@ def generate_neighbors(
             yield index, structs.replace(parents[index], seed=run_index)
         else:
             yield None, mutator.mutate(parents[index])
+
+
+def _list_nearby_triggers(at: Match) -> list[Match]:
+    relaxed = structs.replace(at, round=None, skip=0)
+    heights = [at.height + offset for offset in (1, -1, 2) if at.height and at.height + offset > 0]
+    return [
+        relaxed,
+        *(structs.replace(relaxed, height=height) for height in heights),
+        structs.replace(relaxed, type=None),
+    ]
+
+
+def retarget_rules(simulator: Simulator, scenario: Scenario, expected_rules: frozenset[int]) -> Scenario:
+    """Return `scenario` with nearby triggers for those of `expected_rules` that do not fire.
+
+    Another release sends and writes at other heights, so a rule can miss the output that it waits for.
+    """
+    fired_rules = simulator.run(scenario).fired_rules & expected_rules
+    for index in sorted(expected_rules - fired_rules)[: tuning.MAX_RETARGETED_RULE_COUNT]:
+        rules = list(scenario.rules)
+        for at in () if index in fired_rules else _list_nearby_triggers(rules[index].at):
+            rules[index] = structs.replace(rules[index], at=at)
+            variant = structs.replace(scenario, rules=tuple(rules))
+            if (reached := simulator.run(variant).fired_rules & expected_rules) > fired_rules:
+                scenario, fired_rules = variant, reached
+                break
+    return scenario
 
 
 def rerun_scenarios(builder: UnitResultBuilder, request: RerunRequest) -> None:
@@ -65,3 +94,13 @@ def rerun_scenarios(builder: UnitResultBuilder, request: RerunRequest) -> None:
     ):
         _, variant = next(neighbors)
         builder.add_rerun(variant, simulator.run(variant), has_shadows=request.has_shadows)
+
+
+def list_disputed_reports(builder: UnitResultBuilder, request: RerunRequest) -> list[Report]:
+    """Return the deviations of `request` that the current builds still have, although no run showed one."""
+    kinds = {known.kind for known in request.known_reports}
+    kinds.update(observed.report.kind for observed in builder.sink.reports)
+    deviations = [report for report in request.reports if report.kind == "deviation"]
+    if not deviations or "deviation" in kinds or request.known or builder.hits.candidates:
+        return []
+    return list(filter(Succession(builder.simulator, request.old_builds).is_deviation_disputed, deviations))

@@ -23,11 +23,11 @@ from forkhunt.simulator.publication import Observation, PublishedRun, ValueDiffe
 from forkhunt.simulator.result import ClientFailure, Hit, RunResult
 from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator
 from forkhunt.triage import reports, tuning
-from forkhunt.triage.deviation_checks import confirm_deviation, get_minority_client
+from forkhunt.triage.deviation_checks import confirm_deviation
 from forkhunt.triage.failure_checks import is_failure_blocking
-from forkhunt.triage.reports import Evidence, ObservedReport, StallEvidence
+from forkhunt.triage.reports import Evidence, ObservedReport
 from forkhunt.triage.reproduction import attach_report_inputs
-from forkhunt.triage.stalls import attribute_stall, is_stalled, list_slowest_clients
+from forkhunt.triage.stalls import Stall, attribute_stall, is_stalled
 from forkhunt.triage.substitution import has_exact_shadows, replace_client, substitute_client
 
 # The plug-in's labels for how the values differ, and the clients of the smallest side.
@@ -94,28 +94,25 @@ class ObservationSink:
         if not is_stalled(result):
             return
         stalling = {
-            known.client for known in self._reported if known.kind in reports.STALL_KINDS and known.client
+            name
+            for known in self._reported
+            if known.kind in reports.STALL_KINDS
+            for name in ((known.client,) if known.client else known.suspects[1:])
         }
         others = [name for name in simulator.client_names if name not in stalling]
         if not others:
             return
         if stalling:
-            # A build that is known to stall must not hide the stall of another.
+            # A build that is known to stall must not hide the stall of another, and is no reference.
             for name in sorted(stalling):
                 scenario = substitute_client(scenario, name, others[0])
             if not is_stalled(result := simulator.run(scenario)):
                 return
-        self.add_stall(simulator, scenario, result, attribute_stall(simulator, scenario, result))
+        self.add_stall(simulator, attribute_stall(simulator, scenario, result, others))
 
-    def add_stall(
-        self, simulator: Simulator, scenario: Scenario, result: RunResult, client: str | None
-    ) -> None:
-        """Report the stall or lag in `result`, as specific to `client` unless that is None."""
-        height = min(result.finalized_heights.values(), default=0)
-        evidence = StallEvidence(
-            list_slowest_clients(scenario, result), height, scenario.heights, bool(result.over_budget_forks)
-        )
-        self._add_report(simulator, reports.identify_stall(result, client), scenario, evidence)
+    def add_stall(self, simulator: Simulator, stall: Stall) -> None:
+        """Report `stall`."""
+        self._add_report(simulator, reports.identify_stall(stall), stall.scenario, stall)
 
     def take_new_hits(self) -> Iterator[tuple[Simulator, Hit]]:
         """Yield and claim each divergence whose labels no claimed one has, as a run that a replay repeats."""
@@ -181,7 +178,7 @@ class ObservationSink:
             identity not in self._reported
             and self._attempt_counts[identity] < tuning.MAX_CONFIRMATION_ATTEMPTS
         ):
-            self._checks.setdefault(identity, check)
+            self._checks[identity] = check
 
     def _note_divergence(self, run: PublishedRun, divergence: Divergence) -> None:
         symptom = self._classify_divergence(divergence)
@@ -203,7 +200,7 @@ class ObservationSink:
         # A node's later deviations are mostly effects of its first.
         consensus = (deviation for deviation in reversed(run.result.deviations) if deviation.is_consensus)
         for deviation in {deviation.node: deviation for deviation in consensus}.values():
-            identity = reports.identify_deviation(get_minority_client(deviation), deviation)
+            identity = reports.identify_deviation(deviation)
             self._schedule_check(identity, partial(self._check_deviation, run, identity, deviation))
 
     def _note_difference(self, difference: ValueDifference) -> None:
@@ -223,9 +220,9 @@ class ObservationSink:
 
     def _check_deviation(self, run: PublishedRun, identity: KnownReport, deviation: Deviation) -> None:
         self._attempt_counts[identity] += 1
-        simulator, client = self._get_simulator(run), get_minority_client(deviation)
-        if confirmed := confirm_deviation(simulator, run.scenario, deviation, client):
-            self._add_report(simulator, reports.identify_deviation(client, confirmed.deviation), *confirmed)
+        simulator = self._get_simulator(run)
+        if confirmed := confirm_deviation(simulator, run.scenario, deviation):
+            self._add_report(simulator, reports.identify_deviation(confirmed.deviation), *confirmed)
 
     def _lift_difference(self, identity: KnownReport, difference: ValueDifference) -> None:
         """Put a build of each side on the node, so that the oracle compares it with the other nodes."""
@@ -277,7 +274,7 @@ def collect_reports(simulator: Simulator, scenario: Scenario, result: RunResult)
         sink.check_stall(simulator, scenario, result)
         if result.over_budget_forks and result.ending in reports.STALL_KINDS:
             # A campaign only counts such runs, but `explain` needs a bundle.
-            sink.add_stall(simulator, scenario, result, None)
+            sink.add_stall(simulator, Stall("protocol", (), scenario, result))
         add_deviations(simulator, scenario, result)
         sink.finish(())
     return sorted(sink.reports, key=lambda observed: not observed.report.is_blocking)

@@ -1,26 +1,76 @@
-"""Tells a stall or lag that one build causes from those of the protocol itself.
+"""Tells a stall or lag that builds cause from those of the protocol itself (journal/broken-builds.md).
 
 A stall often depends on timing, which every client draws differently, so one run without the suspect shows
-little. The test repeats the scenario with other timing, with the suspect and without it.
+little. The tests repeat the scenario with other timing, with the suspect and without it.
+
+A build that finishes is not thereby correct: it can accept a block that the others are right to refuse.
 """
 
-from collections.abc import Callable, Sequence
-from functools import cache
-from itertools import count
+from collections.abc import Sequence
+from itertools import count, takewhile
+from typing import Literal, NamedTuple
 
 from msgspec import structs
 
-from forkhunt.model.scenario import Crash, Scenario
+from forkhunt.model.scenario import Crash, Scenario, Submit
+from forkhunt.observers.deviations import run_with_shadows
+from forkhunt.runtimes.work_clock import WorkBudget
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
-from forkhunt.triage.substitution import create_uniform_scenario, substitute_client
+from forkhunt.triage.substitution import create_uniform_scenario, has_exact_shadows, substitute_client
+
+# "specific": the scenario finishes without the suspects. "incompatible": without any rule, they halt together
+# but not alone. "data_loss": they never recover from a power loss, unless unsynced writes survive it.
+StallReason = Literal["protocol", "specific", "incompatible", "data_loss"]
+
+
+class Stall(NamedTuple):
+    """`scenario` stalls, as in `result`. At least one of `suspects`, if there are any, is at fault."""
+
+    reason: StallReason
+    suspects: tuple[str, ...]
+    scenario: Scenario
+    result: RunResult
 
 
 def is_stalled(result: RunResult) -> bool:
     """Test whether honest nodes stopped, and no fork or client failure in `result` is the reason."""
     has_reason = result.divergences or result.over_budget_forks or result.failures
     return result.ending in ("lag", "stall") and not has_reason
+
+
+def keep_unsynced_writes(scenario: Scenario) -> Scenario:
+    """Return `scenario` with crashes that lose nothing."""
+    rules = (
+        structs.replace(rule, disk="keep", torn_writes=()) if isinstance(rule, Crash) else rule
+        for rule in scenario.rules
+    )
+    return structs.replace(scenario, rules=tuple(rules))
+
+
+def _select_rules(scenario: Scenario, *rule_types: type) -> Scenario:
+    """Return `scenario` without faulty nodes, and with only the rules of `rule_types`."""
+    node_count = len(scenario.clients)
+    rules = []
+    for rule in scenario.rules:
+        nodes = rule.nodes if isinstance(rule, Crash) else (rule.node,) if isinstance(rule, Submit) else ()
+        has_twin = any(node >= node_count for node in (*nodes, *(rule.at.senders or ())))
+        is_wipe = isinstance(rule, Crash) and rule.disk == "wipe"
+        if isinstance(rule, rule_types) and not has_twin and not is_wipe:
+            rules.append(rule)
+    return structs.replace(scenario, rules=tuple(rules), byzantine=(), twins=())
+
+
+def _remove_unreached_rules(scenario: Scenario, result: RunResult) -> Scenario:
+    """A reference gets further than `result`, and the rules there could stall it for their own reasons."""
+    height = max((*result.finalized_heights.values(), *result.faulty_finalized_heights.values()), default=0)
+    rules = (
+        rule
+        for index, rule in enumerate(scenario.rules)
+        if index in result.fired_rules or isinstance(rule, Submit) or (rule.at.height or 0) <= height + 1
+    )
+    return structs.replace(scenario, rules=tuple(rules))
 
 
 def _vary_timing(scenario: Scenario, trial: int) -> Scenario:
@@ -33,53 +83,119 @@ def _vary_timing(scenario: Scenario, trial: int) -> Scenario:
     return structs.replace(scenario, seed=scenario.seed ^ trial, rules=rules)
 
 
-def _is_specific(
-    simulator: Simulator, is_trial_stalled: Callable[[int], bool], references: Sequence[Scenario]
-) -> bool:
-    """Test whether the trials stall often, while `references` finish with the same timing."""
-    stall_count = 0
-    for trial in count():
-        if (
-            stall_count == tuning.REQUIRED_STALL_COUNT
-            or trial > tuning.TRIALS_PER_STALL * stall_count + tuning.SPARE_TRIAL_COUNT
+class _StallTest:
+    """Experiments with the builds `names` on `scenario`, which has stalled once."""
+
+    def __init__(self, simulator: Simulator, scenario: Scenario, names: Sequence[str]) -> None:
+        self._simulator, self._scenario, self._names = simulator, scenario, names
+        self._stalled_trials = [True]
+        self._budget = WorkBudget(tuning.STALL_TEST_WORK)
+
+    def is_finishing(self, scenario: Scenario) -> bool:
+        return self._simulator.run(scenario).ending == "finished"
+
+    def is_specific(self, references: Sequence[Scenario], required_count: int) -> bool:
+        """Test whether `required_count` trials soon stall, while `references` finish with their timing."""
+        stall_count = 0
+        for trial in count():
+            if self._budget.is_spent:
+                required_count = min(required_count, tuning.MIN_REQUIRED_STALL_COUNT)
+            trial_limit = tuning.TRIALS_PER_STALL * stall_count + tuning.SPARE_TRIAL_COUNT
+            if stall_count >= required_count or trial > trial_limit:
+                break
+            # Each reference gets both an even and an odd trial in turn.
+            if not self.is_finishing(_vary_timing(references[trial // 2 % len(references)], trial)):
+                return False
+            if trial == len(self._stalled_trials):
+                result = self._simulator.run(_vary_timing(self._scenario, trial))
+                self._stalled_trials.append(is_stalled(result))
+            stall_count += self._stalled_trials[trial]
+        return stall_count >= required_count
+
+    def list_stalling_alone(self, scenario: Scenario) -> list[str]:
+        return [
+            name for name in self._names if not self.is_finishing(create_uniform_scenario(scenario, name))
+        ]
+
+    def find_suspects(self) -> tuple[str, ...]:
+        """Return the build without which the scenario finishes, or all that the evidence cannot separate."""
+        scenario, names = self._scenario, self._names
+        results = {name: self._simulator.run(create_uniform_scenario(scenario, name)) for name in names}
+        stalling = [name for name in names if results[name].ending != "finished"]
+        # To finish by breaking a safety rule does not show that the others should have.
+        if len(names) < 2 or all(name in stalling or results[name].violations for name in names):
+            return ()
+        suspects = [name for name in names if self._is_necessary(name)]
+        finishing = [name for name in names if name not in stalling]
+        if len(suspects) == 1 and len(names) > 2:
+            return tuple(suspects)
+        # If several builds stall, replacing one of them is not enough.
+        if not suspects and not (
+            set(stalling) & set(scenario.clients)
+            and self._is_confirmed([create_uniform_scenario(scenario, name) for name in finishing])
         ):
-            break
-        stall_count += is_trial_stalled(trial)
-        # Each reference gets both an even and an odd trial in turn.
-        reference = references[trial // 2 % len(references)]
-        if simulator.run(_vary_timing(reference, trial)).ending != "finished":
+            return ()
+        if stalling and (len(stalling) < len(finishing) or self._are_stalling_without_faults(stalling)):
+            return (min(stalling, key=lambda name: name not in scenario.clients),)
+        return tuple(suspects if len(suspects) > 1 else names)
+
+    def _is_necessary(self, suspect: str) -> bool:
+        others = (name for name in self._names if name != suspect)
+        references = [substitute_client(self._scenario, suspect, name) for name in others]
+        return references[0] != self._scenario and self._is_confirmed(references)
+
+    def _is_confirmed(self, references: Sequence[Scenario]) -> bool:
+        simulator = self._simulator
+        if not self.is_specific(references, tuning.REQUIRED_STALL_COUNT):
             return False
-    return stall_count == tuning.REQUIRED_STALL_COUNT
+        if not has_exact_shadows(simulator) or run_with_shadows(simulator, self._scenario).deviations:
+            return True
+        # All builds send the same on the same inputs. Either one omits a timer, or its file operations
+        # and timeouts only happen to meet a stall of the protocol, which other timing shows in the others.
+        for trial in takewhile(lambda _: not self._budget.is_spent, range(tuning.WIDE_TRIAL_COUNT)):
+            variant = _vary_timing(references[trial % len(references)], trial // len(references) * 2 + 1)
+            latency_ms = tuning.WIDE_TRIAL_LATENCIES_MS[trial % len(tuning.WIDE_TRIAL_LATENCIES_MS)]
+            network = structs.replace(variant.network, latency_ms=latency_ms)
+            if not self.is_finishing(structs.replace(variant, network=network)):
+                return False
+        return True
+
+    def _are_stalling_without_faults(self, names: list[str]) -> bool:
+        """No protocol lets a cluster halt without faults, so this needs no majority."""
+        return self.list_stalling_alone(_select_rules(self._scenario, Submit)) == names
 
 
-def list_slowest_clients(scenario: Scenario, result: RunResult) -> list[str]:
-    """Return the clients of the nodes with the lowest finalized height."""
-    lowest = min(result.finalized_heights.values(), default=0)
-    return sorted({scenario.clients[node] for node, h in result.finalized_heights.items() if h == lowest})
-
-
-def attribute_stall(simulator: Simulator, scenario: Scenario, result: RunResult) -> str | None:
-    """Return a client that the stall or lag in `result` is specific to, if experiments show one."""
-
-    @cache
-    def is_trial_stalled(trial: int) -> bool:
-        return trial == 0 or is_stalled(simulator.run(_vary_timing(scenario, trial)))
-
-    names = simulator.client_names
-    uniform = {name: create_uniform_scenario(scenario, name) for name in names}
-    finishing = [name for name in names if simulator.run(uniform[name]).ending == "finished"]
-    if not finishing or len(names) < 2:
+def _find_incompatibility(simulator: Simulator, scenario: Scenario) -> Stall | None:
+    plain, clients = _select_rules(scenario), sorted(set(scenario.clients))
+    is_slow = plain.network.latency_ms + plain.network.jitter_ms > tuning.MAX_FAULT_FREE_LATENCY_MS
+    if len(clients) < 2 or is_slow or not is_stalled(result := simulator.run(plain)):
         return None
-    # With two builds, replacing either one ends a stall that needs both. The order breaks that tie.
-    slowest = list_slowest_clients(scenario, result)
-    suspects = sorted(names, key=lambda name: (name in finishing, name not in slowest))
-    for suspect in suspects:
-        references = [substitute_client(scenario, suspect, name) for name in names if name != suspect]
-        if references[0] != scenario and _is_specific(simulator, is_trial_stalled, references):
-            return suspect
-    # If several builds stall, replacing one of them is not enough.
-    if suspects[0] not in finishing and suspects[0] in scenario.clients:
-        for name in finishing:
-            if _is_specific(simulator, is_trial_stalled, [uniform[name]]):
-                return suspects[0]
-    return None
+    test = _StallTest(simulator, plain, clients)
+    if test.list_stalling_alone(plain):
+        return None
+    suspects = test.find_suspects() if len(clients) > 2 else ()
+    return Stall("incompatible", suspects or tuple(clients), plain, result)
+
+
+def _find_data_loss(simulator: Simulator, scenario: Scenario) -> Stall | None:
+    crashes = _select_rules(scenario, Crash)
+    reference = keep_unsynced_writes(crashes)
+    if reference == crashes or not is_stalled(result := simulator.run(crashes)):
+        return None
+    clients = sorted(set(scenario.clients))
+    test = _StallTest(simulator, crashes, clients)
+    if not test.is_specific([reference], tuning.REQUIRED_DATA_LOSS_COUNT):
+        return None
+    return Stall("data_loss", tuple(test.list_stalling_alone(crashes)[:1] or clients), crashes, result)
+
+
+def attribute_stall(
+    simulator: Simulator, scenario: Scenario, result: RunResult, names: Sequence[str] = ()
+) -> Stall:
+    """Return the reason for the stall or lag in `result`. `names`, if any, are the only builds to try."""
+    reached = _remove_unreached_rules(scenario, result)
+    if stall := _find_incompatibility(simulator, reached):
+        return stall
+    if suspects := _StallTest(simulator, reached, names or simulator.client_names).find_suspects():
+        return Stall("specific", suspects, reached, result)
+    return _find_data_loss(simulator, reached) or Stall("protocol", (), scenario, result)

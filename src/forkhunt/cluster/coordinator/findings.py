@@ -133,6 +133,6 @@ def complete_recheck(state: CoordinatorState, builds: BuildState, record: record
     recheck.inconclusive_reasons.update(record.inconclusive_reasons)
     is_new = not recheck.covered.issuperset(record.rechecked)
     recheck.covered.update(record.rechecked)
-    recheck.has_candidates |= bool(record.candidates)
+    recheck.candidates.update(record.candidates)
     update_recheck(state, builds, finding)
     return is_new

@@ -113,6 +113,9 @@ def _find_inconclusive_rechecks(builds: BuildState) -> Iterator[Reason]:
             reasons = sorted(recheck.inconclusive_reasons)
             message = f"the recheck of {finding} is inconclusive: {'; '.join(reasons)}"
             yield Reason("inconclusive", message, compute_id("inconclusive", builds.id, finding, reasons))
+    for reason in sorted(builds.inconclusive_reruns):
+        message = f"the rerun of an earlier report is inconclusive: {reason}"
+        yield Reason("inconclusive", message, compute_id("inconclusive", builds.id, reason))
 
 
 def _find_unmet_minimums(campaign: CampaignState) -> Iterator[Reason]:

@@ -190,6 +190,8 @@ def _complete_task(state: CoordinatorState, record: records.TaskCompleted) -> No
     builds = state.builds[record.build_set]
     if record.statistics.rejected_scenario_count:
         builds.incomplete_reruns.add((record.task, record.rerun_end))
+    if record.rerun_end:
+        builds.inconclusive_reruns.update(record.inconclusive_reasons or ())
     task = reruns.find_task(state, builds, record.task)
     if isinstance(task, RerunTask) and not reruns.complete_rerun(state, builds, task, record.rerun_end):
         task = None

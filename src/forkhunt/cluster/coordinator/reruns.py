@@ -11,9 +11,7 @@ from forkhunt.cluster.api import compute_id
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.state import BuildState, CoordinatorState, RerunCursor, Series
 from forkhunt.cluster.streams import Position
-from forkhunt.cluster.tasks import BatchKind, RerunTask, Task
-
-REPORT_KINDS: Final[tuple[BatchKind, ...]] = ("report", "minimized_report")
+from forkhunt.cluster.tasks import REPORT_KINDS, BatchKind, RerunTask, Task
 
 # How many plain runs a scenario counts as. Each report gets a search, and so a task, of its own.
 _WEIGHTS: Final[dict[BatchKind, int]] = {

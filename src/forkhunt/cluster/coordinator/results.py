@@ -150,6 +150,7 @@ class _SubmissionWriter:
                 self._add_reports(result.reports)
                 statistics, candidates = result.statistics, result.candidates
                 details["rerun_end"] = task.start + len(task.batches)
+                details["inconclusive_reasons"] = submission.outcome.observations.inconclusive_reasons
             case MinimizeTask() as task, Minimized(report=report):
                 self._add_minimized_report(task, report)
             case AnalyzeTask() as task, Analyzed(analysis=analysis) if candidate is not None:

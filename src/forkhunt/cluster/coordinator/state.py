@@ -70,7 +70,8 @@ class Recheck(Struct):
 
     task: str
     covered: set[Position] = set()
-    has_candidates: bool = False
+    # The ids of the analyses of other divergences near the finding.
+    candidates: set[str] = set()
     inconclusive_reasons: set[str] = set()
 
 
@@ -128,6 +129,8 @@ class BuildState(Struct):
     unexplained_reruns: dict[str, str] = {}
     # The id and end of each rerun that skipped scenarios which the plug-in rejects.
     incomplete_reruns: set[tuple[str, int]] = set()
+    # Why reports of other sets are not fixed on this one, although their reruns did not show them.
+    inconclusive_reruns: set[str] = set()
     retried_attempts: set[str] = set()
     over_budget_fork_count: int = 0
     dropped_hit_count: int = 0

@@ -196,8 +196,9 @@ def get_finding_status(state: CoordinatorState, builds: BuildState, finding: str
     recheck = builds.rechecks[finding]
     if builds.find_task(recheck.task):
         return "pending"
-    # Another divergence near the finding can end the search early, or mask the finding's own.
-    if recheck.inconclusive_reasons or recheck.has_candidates:
+    # Until its analysis, another divergence near the finding can still have the same cause.
+    is_open = any(builds.find_task(item) or item in builds.unreproduced for item in recheck.candidates)
+    if recheck.inconclusive_reasons or is_open:
         return "inconclusive"
     # Batches mix the hits of findings, so all those from the builds on which it has hits must have run.
     origins = {

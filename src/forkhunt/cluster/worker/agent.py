@@ -203,9 +203,8 @@ class Agent:
         job = Job(task, build_set.protocol, builds, await self._link.fetch_payloads(_get_inputs(task)), part)
         if origin := assignment.origin:
             job.old_digests = {name: build.digest for name, build in origin.builds.items()}
-            job.old_builds = (
-                await self._builds.fetch_builds(origin) if isinstance(task, tasks.RecheckTask) else {}
-            )
+            if not isinstance(task, tasks.RerunTask) or task.batch_kind in tasks.REPORT_KINDS:
+                job.old_builds = await self._builds.fetch_builds(origin)
         corpus = await self._link.fetch_feed(task.corpus) if isinstance(task, ExploreTask) else None
         needs_known = not isinstance(task, tasks.ConfirmTask | tasks.RecheckTask | tasks.AuditTask)
         known = await self._link.fetch_feed(assignment.known) if needs_known else None

@@ -149,6 +149,8 @@ def _call_engine(
                 has_shadows=task.batch_kind not in tasks.HIT_KINDS,
                 known=known,
                 known_reports=known_reports,
+                reports=tuple(decode_payloads(Report) if task.batch_kind in tasks.REPORT_KINDS else ()),
+                old_builds=job.old_builds,
             )
             return tasks.Explored(engine.rerun(rerun))
         case tasks.MinimizeTask():

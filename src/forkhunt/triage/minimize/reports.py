@@ -5,33 +5,56 @@ from msgspec import structs
 from forkhunt.model.finding import Report
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
+from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage import tuning
 from forkhunt.triage.minimize.goals import Goal
 from forkhunt.triage.minimize.minimizer import Minimizer
-from forkhunt.triage.reports import is_report_shown, run_report_scenario
+from forkhunt.triage.reports import (
+    find_reported_deviation,
+    is_report_shown,
+    list_stall_references,
+    run_report_scenario,
+)
 from forkhunt.triage.stalls import attribute_stall, is_stalled
-from forkhunt.triage.substitution import substitute_client
 
 
 class _ReportGoal(Goal):
-    """The same report. A stall must also still need the client that it names."""
+    """The same report. A stall must still need its suspects, and a deviation keeps its majority."""
 
     def __init__(self, simulator: Simulator, scenario: Scenario, report: Report) -> None:
         super().__init__(simulator, scenario, simulator.run(scenario), scenario.heights)
-        self._report = report
+        self._report, self._needs_majority = report, False
+        self.adopted: list[tuple[Scenario, RunResult]] = []
 
     def adopt_scenario(self, scenario: Scenario) -> bool:
         simulator, report = self.simulator, self._report
         result = run_report_scenario(simulator, scenario, report)
         if not is_report_shown(scenario, result, report):
             return False
-        if report.is_attributed and report.client is not None:
-            others = (name for name in simulator.client_names if name != report.client)
-            references = (substitute_client(scenario, report.client, name) for name in others)
-            if not is_stalled(result) or all(simulator.run(each).ending != "finished" for each in references):
+        if deviation := find_reported_deviation(scenario, result, report):
+            if self._needs_majority and not deviation.is_minority:
+                return False
+            self._needs_majority = deviation.is_minority
+        if report.is_attributed:
+            endings = (
+                simulator.run(other).ending for other in list_stall_references(simulator, scenario, report)
+            )
+            if not is_stalled(result) or "finished" not in endings:
                 return False
         self.scenario, self.result = scenario, result
+        self.adopted.append((scenario, result))
         return True
+
+
+def _select_attributed(goal: _ReportGoal, report: Report) -> Scenario | None:
+    """Return a late scenario that passes the full test: a single reference run can finish by chance."""
+    step = max(1, len(goal.adopted) // tuning.STALL_FALLBACK_COUNT)
+    for scenario, result in goal.adopted[::-step][: tuning.STALL_FALLBACK_COUNT]:
+        suspects = attribute_stall(goal.simulator, scenario, result).suspects
+        if not set(suspects).isdisjoint(report.named_clients):
+            return scenario
+    return None
 
 
 def minimize_report(simulator: Simulator, report: Report) -> Report:
@@ -46,10 +69,5 @@ def minimize_report(simulator: Simulator, report: Report) -> Report:
                 goal.height = heights
                 break
         Minimizer(goal).minimize()
-        # A single reference run can finish by chance, so the result gets the full test.
-        if (
-            not report.is_attributed
-            or attribute_stall(simulator, goal.scenario, goal.result) == report.client
-        ):
-            scenario = goal.scenario
+        scenario = (_select_attributed(goal, report) or scenario) if report.is_attributed else goal.scenario
     return structs.replace(report, minimized_scenario=encode_scenario(scenario))
