@@ -2,6 +2,7 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
+from typing import Final
 
 from msgspec import structs
 
@@ -18,7 +19,11 @@ from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.work import AuditSample
 from forkhunt.runtimes.wasm.sanitized import select_sanitized_runtime
+from forkhunt.runtimes.work_clock import charge_work
 from forkhunt.simulator.result import RunResult
+
+_GENERATION_WORK: Final = 800
+_RULE_GENERATION_WORK: Final = 40
 
 RunListener = Callable[[Scenario, RunResult], None]
 
@@ -36,6 +41,7 @@ class ClusterStage(ABC):
     def run_iteration(self) -> None:
         """Run one scenario."""
         unit, scenario = self._unit, self._retry or self.draw_scenario()
+        charge_work(_GENERATION_WORK + _RULE_GENERATION_WORK * len(scenario.rules))
         # Shadows change the trace digest, so the unit's audit sample has none.
         has_shadows = (
             unit.feedback.shadows
@@ -104,12 +110,13 @@ class DeepStage(ClusterStage):
     """Runs long histories, with faults that take many steps."""
 
     def draw_scenario(self) -> Scenario:
-        # A height has about 2 * node_count**2 events, so the smallest of several sizes is taken.
-        draw_count = 1 if self._is_small else tuning.DEEP_SIZE_DRAW_COUNT
-        node_count = min(self._generator.choose_node_count() for _ in range(draw_count))
+        node_count = min(self._generator.choose_node_count(), self._generator.choose_node_count())
+        height_event_count, limits = 2 * node_count**2, tuning.DEEP_EVENT_LIMIT_WEIGHTS
+        [event_limit] = self._random.choices(list(limits), list(limits.values()))
+        event_limit = max(event_limit, tuning.MIN_DEEP_HEIGHT_LIMIT * height_event_count)
         # Slow builds get fewer heights, so that a run with shadows and restarts still reaches its end.
         affordable_count = tuning.MAX_RUN_WORK / 4 / max(1, self._unit.work_per_event)
-        max_heights = int(min(tuning.MAX_DEEP_EVENT_COUNT, affordable_count)) // (2 * node_count**2)
+        max_heights = int(min(event_limit, affordable_count)) // height_event_count
         return generate_deep_scenario(self._generator, node_count, max_heights)
 
     def _get_shadow_probability(self, scenario: Scenario) -> float:

@@ -39,6 +39,7 @@ class DeepFaultGenerator:
         self.kinds: tuple[Callable[[], list[Rule]], ...] = (
             *(self.generate_restarts,) * 5,
             *(self.generate_lag, self.generate_late_rounds) * 3,
+            self.generate_late_heights,
             self.generate_clock_jumps,
             self.generate_stale_messages,
         )
@@ -71,7 +72,8 @@ class DeepFaultGenerator:
     def generate_restarts(self) -> list[Rule]:
         """Restart the same nodes many times: within one height, every few heights, or anywhere."""
         random = self._random
-        crash_count = draw_size(random, 2, tuning.MAX_RESTART_COUNT)
+        affordable_count = tuning.MAX_RECOVERED_HEIGHTS // (len(self._heights) * len(self._restarted))
+        crash_count = draw_size(random, 2, min(tuning.MAX_EPISODE_LENGTH, 2 + affordable_count))
         stride = random.choice((0, 0, 1, 1, 2, 3, 4, 5, None, None, None))
         if stride is None:
             return [
@@ -145,6 +147,13 @@ class DeepFaultGenerator:
             if (receivers := sort_nodes(set(order).difference(group)))
         ]
 
+    def generate_late_heights(self) -> list[Rule]:
+        """Fail the first round of many consecutive heights."""
+        if not self._protocol.round_steps:
+            return self.generate_lag()
+        heights = self._heights[-draw_size(self._random, min(8, len(self._heights)), len(self._heights)) :]
+        return [rule for height in heights for rule in self._fail_round(height, 0, is_narrow=False)]
+
     def generate_late_rounds(self) -> list[Rule]:
         """Fail the first rounds of some heights. Some of those rounds leave locks, and some have restarts."""
         random, steps = self._random, self._protocol.round_steps
@@ -152,11 +161,11 @@ class DeepFaultGenerator:
             return self.generate_restarts()
         rules: list[Rule] = []
         round_count = draw_size(
-            random, 1, min(tuning.MAX_ROUND_COUNT, tuning.MAX_NODE_ROUNDS // len(self._weights))
+            random, 1, min(tuning.MAX_EPISODE_LENGTH, tuning.MAX_NODE_ROUNDS // len(self._weights))
         )
         # A narrow round can end in a decision, so a long series has few.
         narrow_rate, crash_rate = (random.choice((0, 1, 3)) / (round_count + 1) for _ in range(2))
-        height_count = random.choice((1, 1, 1 + tuning.MAX_ROUND_COUNT // (8 * round_count)))
+        height_count = random.choice((1, 1, 1 + tuning.MAX_EPISODE_LENGTH // (8 * round_count)))
         for height in dict.fromkeys(self._choose_height() for _ in range(height_count)):
             for round_number in range(round_count):
                 rules += self._fail_round(height, round_number, is_narrow=random.random() < narrow_rate)

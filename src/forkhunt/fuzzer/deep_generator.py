@@ -57,7 +57,11 @@ def generate_deep_scenario(generator: Generator, node_count: int, max_heights: i
         scenario = choose_byzantine(random, protocol, scenario, len(names))
         scenario = assign_clients(random, scenario, names, random.choice([None, *names]))
     if random.random() < tuning.HISTORY_PROBABILITY:
-        scenario = protocol.generate_history(random, scenario, 1)
+        # A late start fills the last heights, and keeps a frequent bug from ending the comparison early.
+        first_height = random.choice(
+            (1, 1, 1, max(1, heights - draw_size(random, tuning.MIN_DEEP_HEIGHTS, heights)))
+        )
+        scenario = protocol.generate_history(random, scenario, first_height)
     scenario = _add_episodes(generator, scenario)
     for _ in range(random.choice((0, 2, 8)) if scenario.byzantine else 0):
         scenario = protocol.generate_forgery(random, scenario)

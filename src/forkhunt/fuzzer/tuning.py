@@ -110,8 +110,11 @@ SMALL_NODE_COUNT_WEIGHTS: Final = {4: 3, 5: 3, 6: 1, 7: 2}
 # Shadows triple the cost of a deep run.
 DEEP_SHADOW_PROBABILITY: Final = 0.12
 
-# About a third of a second, with fast builds.
-MAX_DEEP_EVENT_COUNT: Final = 160_000
+# The events of a deep scenario. The first takes a third of a second. The rare ones let a long campaign go
+# deeper than a short one.
+DEEP_EVENT_LIMIT_WEIGHTS: Final = {160_000: 30, 640_000: 1}
+# Even in the largest cluster, a deep scenario can pass a window of 64 heights.
+MIN_DEEP_HEIGHT_LIMIT: Final = 70
 MIN_DEEP_HEIGHTS: Final = 12
 
 # Most deep scenarios have content, and a few are only long, which no bug in a transaction can disturb.
@@ -130,18 +133,16 @@ MAX_CLOCK_JUMP_S: Final = 1 << 25
 # The number of episodes, such as a series of restarts, in a deep scenario.
 EPISODE_COUNTS: Final = (0, 1, 1, 1, 2, 2, 3)
 
-# Just beyond the range of a byte. Rounds get longer, so their cost grows with the square of their count.
-MAX_RESTART_COUNT: Final = 270
-MAX_ROUND_COUNT: Final = 270
+# In restarts or rounds: just beyond the range of a byte.
+MAX_EPISODE_LENGTH: Final = 270
+# Each restart reads the whole history. The restarts of an episode times its heights take about a second.
+MAX_RECOVERED_HEIGHTS: Final = 100_000
 
 # The rounds of a height times the node count. Its messages grow with the square of both.
 MAX_NODE_ROUNDS: Final = 1100
 
 # Converts a lag in heights to a duration. With a slower protocol, the lag has fewer heights.
 FAULTLESS_HEIGHT_MS: Final = 220
-
-# A large deep scenario has the smallest of this many drawn sizes, since its cost grows with their square.
-DEEP_SIZE_DRAW_COUNT: Final = 4
 
 # A parent has passed some conditions already, and a new scenario has other kinds of transactions.
 OPERAND_PARENT_PROBABILITY: Final = 0.4

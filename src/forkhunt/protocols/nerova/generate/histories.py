@@ -23,12 +23,13 @@ from forkhunt.protocols.nerova.generate.swarm import Swarm
 from forkhunt.protocols.nerova.generate.transactions import Batches, add_retry, create_rules, generate_clamp
 from forkhunt.protocols.nerova.inputs.addresses import MAX_NEW_INDEX
 from forkhunt.protocols.nerova.inputs.quantities import format_expression
-from forkhunt.protocols.nerova.inputs.transaction_types import Step, Transaction, find_submits
+from forkhunt.protocols.nerova.inputs.transaction_types import STAKE_KINDS, Step, Transaction, find_submits
 from forkhunt.protocols.nerova.wire.codec import MAX_ADDRESS_SIZE, MAX_BLOCK_TRANSACTIONS
 from forkhunt.protocols.nerova.wire.ledger_codec import MAX_MEMO_SIZE, MAX_STEPS
 
 # The swarm's own `new` addresses come before it.
 _FIRST_NEW_INDEX: Final = 4
+_FAILING_STEP: Final = Step(amount="balance+1")
 
 
 class _History:
@@ -37,6 +38,8 @@ class _History:
     def __init__(self, swarm: Swarm, earlier: list[Transaction]) -> None:
         self.swarm, self.random = swarm, swarm.random
         self.batches: Batches = {}
+        # The number of transactions that are taken from the current phase.
+        self.phase_size = 0
         # The funded accounts beyond the swarm's favorites, oldest first.
         self.accounts = [f"account:{index}" for index in range(_FIRST_NEW_INDEX, swarm.account_count)]
         targets = (step.target for transaction in earlier for step in transaction.steps)
@@ -61,7 +64,7 @@ class _History:
         """Fund new accounts. Some phases roll every transaction back."""
         step_count = choose_item(self.random, (1, MAX_STEPS, MAX_STEPS))
         amount = choose_item(self.random, (0, 1, 50, 50, 50))
-        failure = (Step(amount="balance+1"),) if self.random.random() < 0.08 else ()
+        failure = (_FAILING_STEP,) if self.random.random() < 0.08 else ()
         for sender in cycle(self._choose_payers()):
             targets = [f"new:{index}" for index in islice(self._new_indexes, step_count)]
             self.accounts += () if failure else targets
@@ -71,9 +74,17 @@ class _History:
     def iterate_sweep(self) -> Iterator[Transaction]:
         """Let each account in turn send, receive or close."""
         random, swarm = self.random, self.swarm
-        if len(self.accounts) < MAX_BLOCK_TRANSACTIONS:
-            yield from islice(self.iterate_creations(), draw_size(random, 4, 64))
-        addresses = self.accounts[:: choose_item(random, (1, 1, -1))] or self._choose_payers()
+        # Up to half of the phase, so that each account has a second turn after all others.
+        account_count = draw_size(random, max(2, self.phase_size // 8), self.phase_size // 2)
+        payer = swarm.choose_sender(needs_stake=False)
+        while len(self.accounts) < account_count:
+            self.accounts += (f"new:{index}" for index in islice(self._new_indexes, MAX_STEPS))
+            yield Transaction(
+                payer, steps=tuple(Step("transfer", target, 50) for target in self.accounts[-MAX_STEPS:])
+            )
+        addresses = self.accounts[:: choose_item(random, (1, 1, -1))][
+            : choose_item(random, (account_count, None))
+        ]
         other, action = swarm.choose_sender(needs_stake=False), random.randrange(4)
         for index in count():
             address = addresses[index % len(addresses)]
@@ -98,6 +109,47 @@ class _History:
             yield Transaction(payer, steps=(Step("transfer", address, amount),))
             # The fee makes the bytes differ from those of the last close, whose nonce was equal.
             yield Transaction(address, fee=amount, steps=(Step("close", payer),))
+
+    def iterate_renamed_cycle(self) -> Iterator[Transaction]:
+        """Repeat a few transactions, with some of their addresses replaced by new ones each time.
+
+        The tables grow meanwhile, so each of the operations also happens at every size and every rehash.
+        """
+        random, swarm = self.random, self.swarm
+        templates = [swarm.generate_transaction() for _ in range(choose_item(random, (1, 1, 2, 3)))]
+        if random.random() < 0.3:
+            templates[0] = replace(templates[0], steps=(*templates[0].steps[: MAX_STEPS - 1], _FAILING_STEP))
+        payer, growth = swarm.choose_sender(needs_stake=False), choose_item(random, (0, 1, 1, 2))
+        # An account can close only once.
+        senders = [item.sender for item in templates if item.steps[-1:] and item.steps[-1].kind == "close"]
+        senders += [item.sender for item in templates if random.random() < 0.3]
+        steps = [step for item in templates for step in item.steps if step.kind not in STAKE_KINDS]
+        targets = [step.target for step in steps if random.random() < 0.7]
+        while True:
+            names = {
+                address: f"new:{next(self._new_indexes)}" for address in dict.fromkeys(senders + targets)
+            }
+            funded = [
+                *map(names.__getitem__, senders),
+                *(f"new:{index}" for index in islice(self._new_indexes, growth)),
+            ]
+            self.accounts += funded[len(senders) :]
+            if funded:
+                yield Transaction(payer, steps=tuple(Step("transfer", target, 500) for target in funded))
+            for template in templates:
+                renamed = (
+                    replace(step, target=names.get(step.target, step.target)) for step in template.steps
+                )
+                sender = names[template.sender] if template.sender in senders else template.sender
+                yield replace(template, sender=sender, steps=tuple(renamed))
+
+    def iterate_membership_changes(self) -> Iterator[Transaction]:
+        """Let some validators leave the set and join it again."""
+        nodes = self.swarm.nodes[: choose_item(self.random, (1, 1, 2))]
+        amount = choose_item(self.random, ("1", "tie", "top"))
+        while True:
+            yield from (Transaction(node, steps=(Step("unbond", amount="stake"),)) for node in nodes)
+            yield from (Transaction(node, steps=(Step("bond", node, amount),)) for node in nodes)
 
     def iterate_stake_changes(self) -> Iterator[Transaction]:
         """Change the validator set again and again, and keep the queue filled."""
@@ -142,7 +194,9 @@ class _History:
     def add_phase(self, heights: range) -> None:
         """Add one phase within `heights`: spread evenly, in full blocks, or all at once."""
         random = self.random
-        limit = min(tuning.MAX_PHASE_TRANSACTIONS, MAX_BLOCK_TRANSACTIONS * len(heights))
+        limit = min(
+            choose_item(random, tuning.PHASE_TRANSACTION_LIMITS), MAX_BLOCK_TRANSACTIONS * len(heights)
+        )
         size = draw_size(random, tuning.MIN_PHASE_TRANSACTIONS, limit)
         if len(heights) > size and random.random() < 0.5:
             size = min(len(heights), limit)
@@ -151,6 +205,7 @@ class _History:
         slack = len(heights) - -(-size // min(rate, MAX_BLOCK_TRANSACTIONS))
         start = heights.start + choose_item(random, (0, max(0, int(slack))))
         noise = choose_item(random, (0, 0, 0.1))
+        self.phase_size = size
         envelope = self._choose_envelope()
         for index, transaction in enumerate(islice(choose_item(random, _PHASES)(self), size)):
             transaction = replace(transaction, **envelope) if envelope else transaction
@@ -189,6 +244,10 @@ _PHASES: Final[tuple[Callable[[_History], Iterator[Transaction]], ...]] = (
     _History.iterate_sweep,
     _History.iterate_sweep,
     _History.iterate_cycle,
+    _History.iterate_renamed_cycle,
+    _History.iterate_renamed_cycle,
+    _History.iterate_renamed_cycle,
+    _History.iterate_membership_changes,
     _History.iterate_stake_changes,
     _History.iterate_stake_changes,
     _History.iterate_large_transactions,

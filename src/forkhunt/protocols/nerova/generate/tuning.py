@@ -25,8 +25,8 @@ HISTORY_FEATURE_DENSITIES: Final = (0.0, 0.0, 0.08, 0.08, 0.2, 0.4)
 # The share of the constants, small values and memo sizes that come from the builds' own comparisons.
 DICTIONARY_PROBABILITY: Final = 0.25
 
-# Just beyond a table of 1,024 entries. A minimizer needs a run for each transaction, so more cost minutes.
-MAX_PHASE_TRANSACTIONS: Final = 1100
+# Just beyond a table of 1,024 or 4,096 entries. The larger hits take minutes to minimize.
+PHASE_TRANSACTION_LIMITS: Final = (1100, 1100, 1100, 4300)
 MIN_PHASE_TRANSACTIONS: Final = 12
 
 # Each phase of a history ends with a few transactions on the addresses of the first ones.
@@ -49,6 +49,7 @@ HISTORY_REWARD_PROBABILITY: Final = 0.35
 
 # A condition on a large amount is only reached if the sender can pay it.
 RICH_SENDER_PROBABILITY: Final = 0.6
+VALID_WORKLOAD_PROBABILITY: Final = 0.5
 
 # Most phases have plain transactions, which the fewest bugs disturb.
 PHASE_ENVELOPE_PROBABILITY: Final = 0.25

@@ -11,12 +11,14 @@ from forkhunt.model.protocol import Variable
 from forkhunt.model.scenario import MAX_UINT64, Scenario
 from forkhunt.protocols.nerova.generate import tuning
 from forkhunt.protocols.nerova.generate.genesis import generate_history_genesis
-from forkhunt.protocols.nerova.generate.sampling import choose_item
+from forkhunt.protocols.nerova.generate.sampling import choose_item, sample_memo_size, sample_small_value
 from forkhunt.protocols.nerova.generate.swarm import Swarm
 from forkhunt.protocols.nerova.inputs.addresses import resolve_address
 from forkhunt.protocols.nerova.inputs.genesis import DEFAULT_GENESIS, Account, get_genesis, resolve_genesis
 from forkhunt.protocols.nerova.inputs.quantities import format_constant
 from forkhunt.protocols.nerova.inputs.transaction_types import (
+    Step,
+    StepKind,
     Transaction,
     create_submit,
     find_submits,
@@ -24,18 +26,48 @@ from forkhunt.protocols.nerova.inputs.transaction_types import (
 )
 from forkhunt.protocols.nerova.ledger.prediction import Outcome, predict_run
 from forkhunt.protocols.nerova.wire.codec import MAX_ADDRESS_SIZE
-from forkhunt.protocols.nerova.wire.ledger_codec import MAX_MEMO_SIZE, Accounts
+from forkhunt.protocols.nerova.wire.ledger_codec import MAX_MEMO_SIZE, MAX_STEPS, Accounts
 
 _WORD_SIZE: Final = 8
 # Pays nearly any amount, and leaves room to receive it.
 _RICH_BALANCE: Final = "2^62"
+_VALIDATORS: Final = ("node:0", "node:1")
+_RECIPIENTS: Final = ("account:1", "new:0", "node:1")
 
 # A value, its limit, and a function from another value to the changed object.
 _Field = tuple[int, int, Callable[[int], Any]]
 
 
+def _generate_valid_workload(random: Random, scenario: Scenario) -> Scenario:
+    """Return `scenario` with one transaction of any kinds of steps, which succeeds for most amounts."""
+    kinds: list[StepKind] = random.choices(
+        ("transfer", "bond", "unbond"), k=choose_item(random, (1, 1, 1, 2, 4, MAX_STEPS))
+    )
+    kinds[-1] = choose_item(random, (kinds[-1], kinds[-1], kinds[-1], "close"))
+    steps = tuple(
+        Step(
+            kind,
+            choose_item(random, _VALIDATORS if kind == "bond" else _RECIPIENTS),
+            sample_small_value(random),
+        )
+        for kind in kinds
+    )
+    fee, memo_size = (
+        choose_item(random, (0, sample(random))) for sample in (sample_small_value, sample_memo_size)
+    )
+    transaction = Transaction(_VALIDATORS[0], fee=fee, memo_size=memo_size, steps=steps)
+    return replace(
+        scenario,
+        stakes=(1 << 60, *(sample_small_value(random) for _ in scenario.stakes[1:])),
+        genesis=replace(DEFAULT_GENESIS, accounts=(Account(transaction.sender, _RICH_BALANCE),)),
+        rules=(create_submit(1, 0, transaction),),
+    )
+
+
 def generate_short_workload(random: Random, scenario: Scenario) -> Scenario:
     """Return `scenario` with a genesis and up to three transactions."""
+    if random.random() < tuning.VALID_WORKLOAD_PROBABILITY:
+        return _generate_valid_workload(random, scenario)
     genesis = replace(generate_history_genesis(random, scenario), account_count=DEFAULT_GENESIS.account_count)
     swarm = Swarm(random, replace(scenario, genesis=genesis), densities=tuning.HISTORY_FEATURE_DENSITIES)
     transactions = [swarm.generate_transaction() for _ in range(choose_item(random, (1, 1, 2, 3)))]
