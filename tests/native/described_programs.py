@@ -8,7 +8,9 @@ from program_builds import PROGRAMS, compile_c
 
 from forkhunt.files.loading import load_campaign, load_scenario
 from forkhunt.files.plugins import load_protocol
+from forkhunt.model import abi
 from forkhunt.runtimes.native.archive import pack_executable
+from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.simulator import create_simulator
 
 CAMPAIGN = """\
@@ -25,7 +27,7 @@ SCENARIO = 'version = 1\nprotocol = "daemon"\nheights = 2\nclients = ["a", "b"]\
 
 
 class DescribedRun:
-    """The build also has the program as /bin/tool. `logs` has the lines of each node."""
+    """The build also has the program as /bin/tool. `logs` and `finalized_values` are by node."""
 
     def __init__(
         self, directory: Path, arguments: str, scenario: str = "", daemon: str = LOG_PATTERN
@@ -37,9 +39,14 @@ class DescribedRun:
         self.scenario_path.write_text(SCENARIO + scenario)
         self.simulator = create_simulator(load_protocol("daemon"), load_campaign(self.campaign_path)[1])
         self.scenario, self.logs = load_scenario(self.scenario_path), defaultdict(list)
-        self.result = self.simulator.run(
-            self.scenario, on_step=lambda step: self.logs[step.node].extend(step.log.decode().splitlines())
-        )
+        self.finalized_values = defaultdict(list)
+        self.result = self.simulator.run(self.scenario, on_step=self._record_step)
+
+    def _record_step(self, step) -> None:
+        self.logs[step.node] += step.log.decode().splitlines()
+        for kind, _, payload in step.outputs:
+            if kind == abi.FINALIZE:
+                self.finalized_values[step.node].append(decode_finalization(step.node, "", payload).value)
 
 
 def format_crash(disk: str = "lose", down_ms: int = 100) -> str:

@@ -7,7 +7,7 @@ from pathlib import Path
 from random import Random
 
 from forkhunt.model import abi
-from forkhunt.runtimes.native.ext4.operations import VOLUME_FILE, decode_operation
+from forkhunt.runtimes.native.ext4.operations import VOLUME_FILE, decode_operations
 from forkhunt.runtimes.native.ext4.power_loss import PowerLoss
 from forkhunt.runtimes.native.ext4.tree import PAGE_SIZE, ROOT_NUMBER, Tree, encode_tree, list_pages
 from forkhunt.runtimes.native.ext4.volume import Ext4Volume
@@ -88,7 +88,7 @@ class ModelDisk:
 
     def lose_power(self, time_ms: int = 0) -> PowerLoss:
         records = abi.decode_records(self.volume.outbox.take())
-        self._operations += [decode_operation(payload) for _, _, payload in records]
+        self._operations += [decode_operations(payload)[0] for _, _, payload in records]
         return PowerLoss(self._durable_tree, self._operations, time_ms)
 
     def can_leave(self, state: State, time_ms: int = 0) -> bool:

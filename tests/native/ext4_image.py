@@ -5,6 +5,7 @@ Usage: unshare --mount python tests/native/ext4_image.py SEQUENCE_COUNT
 
 import fcntl
 import os
+import shutil
 import struct
 import subprocess
 import sys
@@ -70,6 +71,7 @@ def classify_sequence(image_path: Path, seed: int) -> str:
         _cut_power(mount_point)
     with mount_image(image_path):
         state = read_real_state(directory)
+        shutil.rmtree(directory)
     if state == read_model_state(disk.lose_power().get_expected_tree()):
         return "expected"
     return "possible" if disk.can_leave(state) else "impossible"

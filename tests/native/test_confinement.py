@@ -17,7 +17,7 @@ from forkhunt.runtimes.native.errors import SandboxError, UnsupportedError
 
 
 def get_process_id(probe) -> int:
-    return probe.instance._node._sandbox._child.pid
+    return probe.instance._node._running.processes.daemon._sandbox._child.pid
 
 
 def count_descriptors() -> int:
@@ -61,7 +61,7 @@ def test_loop_without_calls_is_a_client_failure(start_probe, monkeypatch):
 
 @pytest.mark.parametrize("seed", range(4))
 def test_arbitrary_arguments_never_break_the_supervisor(start_probe, seed):
-    handlers = start_probe("idle").instance._node._running.process._handlers
+    handlers = start_probe("idle").instance._node._running.processes.daemon._handlers
     numbers = Random(seed).sample(sorted(handlers), len(handlers))
     for start in range(0, len(numbers), 2):
         # Any other exception of the supervisor propagates from here.

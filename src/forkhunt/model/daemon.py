@@ -7,7 +7,7 @@ from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
-from forkhunt.model.description import LogPatterns, Query, Submission, Variables
+from forkhunt.model.description import Command, LogPatterns, Query, Submission, Variables
 from forkhunt.model.events import Trigger
 from forkhunt.model.scenario import MAX_HEIGHTS
 
@@ -44,6 +44,9 @@ class Launch(NamedTuple):
     triggers: tuple[Trigger, ...] = ()
     # The mount points of further disks.
     disks: tuple[str, ...] = ()
+    # Commands that run in order before the first start, and commands that start with the daemon.
+    setup: tuple[Command, ...] = ()
+    processes: tuple[Command, ...] = ()
 
 
 class Daemon(ABC):

@@ -15,6 +15,8 @@ from forkhunt.model.segment import VOTE_TYPES
 Interval = Annotated[int, Meta(ge=1, le=3_600_000)]
 # One node's template variables, by name. The plug-in's genesis has them for every node.
 Variables = Mapping[str, str]
+# The path of an executable in the build, and its arguments.
+Command = Annotated[tuple[str, ...], Meta(min_length=1)]
 
 TRANSACTION_VARIABLES: Final = ("transaction", "transaction_hex", "transaction_base64")
 _MAX_ROUND: Final = (1 << 32) - 1
@@ -57,29 +59,33 @@ class LogPatterns(Record):
 
 
 class Request(Record):
-    """An HTTP request to `port` of the node: a POST if it has a `body`, and else a GET."""
+    """An HTTP request to `port` of the node (a POST if it has a `body`, and else a GET), or a `command`."""
 
-    port: Annotated[int, Meta(ge=1, le=65_535)]
-    path: Annotated[str, Meta(pattern=r"^/[!-~]*$")]
+    port: Annotated[int, Meta(ge=1, le=65_535)] | None = None
+    path: Annotated[str, Meta(pattern=r"^/[!-~]*$")] | None = None
     body: str | None = None
     method: Annotated[str, Meta(pattern=r"^[A-Z]+$")] | None = None
+    command: Command = ()
 
 
 class ResultsQuery(Request):
-    """Asks for the execution results at `$height`. `field` is as in `Query`."""
+    """Asks for the execution results at `$height`. `field` and `pattern` are as in `Query`."""
 
     field: str | None = None
+    pattern: str | None = None
 
 
 class Query(Request):
     """Asks for the value at `$height`. `field` is a dotted path in a JSON response; without it, the body.
 
+    With a `pattern`, the value is its `value` group in that text, and no match means "not yet".
     A response that matches the pattern `skip` says that the node will never have that height. `results`
     asks for the outcome of executing the value, which is then compared too.
     """
 
     field: str | None = None
     interval_ms: Interval = 100
+    pattern: str | None = None
     skip: str | None = None
     results: ResultsQuery | None = None
 
@@ -90,6 +96,13 @@ class Submission(Request):
     interval_ms: Interval | None = None
 
 
+class Companion(Record):
+    """A process that starts with the daemon of each of `nodes` (None: all), and again if it fails."""
+
+    command: Command
+    nodes: tuple[Annotated[int, Meta(ge=0)], ...] | None = None
+
+
 class Description(Record):
     """All strings but the patterns are templates, with `$name` for a variable and `$$` for a dollar sign."""
 
@@ -98,6 +111,8 @@ class Description(Record):
     files: dict[str, str] = {}
     directories: tuple[str, ...] = ()
     disks: tuple[str, ...] = ()
+    setup: tuple[Command, ...] = ()
+    processes: Annotated[tuple[Companion, ...], Meta(max_length=16)] = ()
     lists: dict[str, NodeList] = {}
     log: LogPatterns = LogPatterns()
     query: Query | None = None
@@ -134,6 +149,12 @@ def create_variables(description: Description, nodes: Sequence[Variables], index
     return variables
 
 
+def _list_requests(description: Description) -> dict[str, Request]:
+    query = description.query
+    requests = {"query": query, "query.results": query and query.results, "submit": description.submit}
+    return {key: request for key, request in requests.items() if request is not None}
+
+
 def _list_templates(description: Description) -> Iterator[tuple[KeyPath, str, set[str]]]:
     """Yield each template with its key, and the variables that it can use besides the node's own."""
     lists = set(description.lists)
@@ -143,15 +164,15 @@ def _list_templates(description: Description) -> Iterator[tuple[KeyPath, str, se
         yield from (((key, index), text, lists) for index, text in enumerate(getattr(description, key)))
     for key, table in ("environment", description.environment), ("files", description.files):
         yield from (((key, name), text, lists) for name, value in table.items() for text in (name, value))
-    requests = (
-        ("query", description.query, ("height",)),
-        ("query.results", description.query and description.query.results, ("height",)),
-        ("submit", description.submit, TRANSACTION_VARIABLES),
-    )
-    for key, request, names in requests:
-        if request is not None:
-            yield (*key.split("."), "path"), request.path, lists.union(names)
-            yield (*key.split("."), "body"), request.body or "", lists.union(names)
+    for index, command in enumerate(description.setup):
+        yield from ((("setup", index), text, lists) for text in command)
+    for index, process in enumerate(description.processes):
+        yield from ((("processes", index, "command"), text, lists) for text in process.command)
+    for key, request in _list_requests(description).items():
+        names = TRANSACTION_VARIABLES if key == "submit" else ("height",)
+        yield (*key.split("."), "path"), request.path or "", lists.union(names)
+        yield from (((*key.split("."), "command"), text, lists.union(names)) for text in request.command)
+        yield (*key.split("."), "body"), request.body or "", lists.union(names)
 
 
 def validate_variables(description: Description, node: Variables, path: KeyPath) -> None:
@@ -188,6 +209,12 @@ def validate_description(description: Description, path: KeyPath) -> None:
         for name in getattr(description, field):
             if not posixpath.isabs(name) or posixpath.normpath(name) != name:
                 raise FieldError((*path, field), f"expected a normalized absolute path, got {name!r}")
+    for name, request in _list_requests(description).items():
+        http_fields = request.port, request.path, request.body, request.method
+        if any(http_fields) if request.command else None in http_fields[:2]:
+            raise FieldError((*path, *name.split(".")), "set either port and path, or only command")
+        if isinstance(request, Query | ResultsQuery):
+            validate_pattern(request.pattern, {"value"}, set(), (*path, *name.split("."), "pattern"))
     log, query = description.log, description.query
     if (log.finalized is None) == (query is None):
         raise FieldError(path, "set exactly one of log.finalized and query")
@@ -204,7 +231,11 @@ def validate_description(description: Description, path: KeyPath) -> None:
     for name, pattern in log.events.items():
         validate_pattern(pattern, set(), {"value", *_POSITION_GROUPS}, (*path, "log", "events", name))
     validate_pattern(query.skip if query else None, set(), set(), (*path, "query", "skip"))
-    if query is not None and "height" not in Template(f"{query.path} {query.body}").get_identifiers():
-        raise FieldError((*path, "query"), "path or body must contain $height")
+    if (
+        query is not None
+        and "height" not in Template(f"{query.path} {query.body} {query.command}").get_identifiers()
+    ):
+        keys = "command" if query.command else "path or body"
+        raise FieldError((*path, "query"), f"{keys} must contain $height")
     for index, pattern in enumerate(log.votes):
         validate_pattern(pattern, {"value"}, _POSITION_GROUPS, (*path, "log", "votes", index))

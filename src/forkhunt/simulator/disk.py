@@ -9,7 +9,7 @@ from typing import Final, NamedTuple
 from forkhunt.model import abi
 from forkhunt.model.protocol import SectorLayout
 from forkhunt.model.scenario import Crash
-from forkhunt.runtimes.native.ext4.operations import VOLUME_FILE, decode_operation
+from forkhunt.runtimes.native.ext4.operations import VOLUME_FILE, decode_operations
 from forkhunt.runtimes.native.ext4.power_loss import PowerLoss
 from forkhunt.runtimes.native.ext4.tree import Tree, encode_tree
 
@@ -129,7 +129,7 @@ def crash_ext4_disk(
     if rule.disk == "wipe":
         return EMPTY_EXT4_DISK
     logged = (*disk.unsynced, *((kind, file, bytes(payload)) for kind, file, payload in operations))
-    decoded = [decode_operation(payload) for _, _, payload in logged]
+    decoded = [operation for _, _, payload in logged for operation in decode_operations(payload)]
     loss = PowerLoss(disk.durable_files[VOLUME_FILE], decoded, time_ms)
     if rule.disk == "tear":
         tree = loss.draw_tree(Random(seed))

@@ -7,6 +7,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
+#include <sys/un.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -83,9 +84,51 @@ static void watch_connection(const char *mode, int index) {
     log_result("connect", open_socket(connect, "10.0.0.1"));
 }
 
+static const struct sockaddr_un UNIX_ADDRESS = {AF_UNIX, "/data/socket"};
+
+// Serves one request on each connection: a number asks for that value, and any other text adds a value.
+static void serve_values(void) {
+    char values[8][32] = {0}, request[32];
+    read(open("/data/setup", O_RDONLY), values[1], 31);
+    int listener = socket(AF_UNIX, SOCK_STREAM, 0), count = 2;
+    unlink(UNIX_ADDRESS.sun_path);
+    bind(listener, (struct sockaddr *)&UNIX_ADDRESS, sizeof UNIX_ADDRESS);
+    listen(listener, 1);
+    lockf(creat("/data/lock", 0600), F_TLOCK, 0);
+    for (;;) {
+        int connection = accept(listener, NULL, NULL);
+        request[read(connection, request, 31)] = 0;
+        if (atoi(request)) {
+            dprintf(connection, "%s", values[atoi(request)]);
+        } else if (count < 8) {
+            strcpy(values[count++], request);
+        }
+        close(connection);
+    }
+}
+
+static int send_request(const char *request) {
+    char response[32] = {0};
+    int connection = socket(AF_UNIX, SOCK_STREAM, 0);
+    if (connect(connection, (struct sockaddr *)&UNIX_ADDRESS, sizeof UNIX_ADDRESS)) return 1;
+    dprintf(connection, "%s", request);
+    read(connection, response, 31);
+    return puts(response) < 0;
+}
+
 int main(int count, char **arguments) {
     const char *mode = arguments[1], *parameter = arguments[count - 1];
-    if (!strcmp(mode, "move")) {
+    if (!strcmp(mode, "request")) return send_request(parameter);
+    if (!strcmp(mode, "fail_before")) return log_result("started", read_time_ms() < atol(parameter));
+    if (!strcmp(mode, "lock")) return !log_result("lock", lockf(open("/data/lock", O_WRONLY), F_TLOCK, 0));
+    if (!strcmp(mode, "append")) {
+        return dprintf(open("/data/setup", O_CREAT | O_WRONLY | O_APPEND, 0600), "%s", parameter) < 0;
+    }
+    if (!strcmp(mode, "serve")) {
+        serve_values();
+    } else if (!strcmp(mode, "poll_clock")) {
+        while (read_time_ms() < atol(parameter)) continue;
+    } else if (!strcmp(mode, "move")) {
         move_file();
     } else if (!strcmp(mode, "fsync") || !strcmp(mode, "fdatasync")) {
         rename_file(strcmp(mode, "fsync") ? fdatasync : fsync, parameter);

@@ -58,6 +58,10 @@ def pack_executable(
             if path not in programs and not content.startswith(ELF_MAGIC):
                 continue
             elf = parse_elf(content, str(source))
+            if elf.interpreter and elf.interpreter not in sources and Path(elf.interpreter).is_file():
+                sources[elf.interpreter] = Path(elf.interpreter)
+                provided.add(Path(elf.interpreter).name)
+                pending.append(elf.interpreter)
             for name in elf.libraries:
                 library_path = f"{LIBRARY_DIRECTORY}/{name}"
                 if library_path in sources or name in provided:

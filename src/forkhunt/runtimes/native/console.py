@@ -2,12 +2,14 @@
 
 import re
 from collections.abc import Callable
+from functools import partial
 from typing import Final
 
 from forkhunt.model.abi import OUTBOX_CAPACITY, SEND
 from forkhunt.model.daemon import Daemon
 from forkhunt.model.segment import NO_RECEIVER
 from forkhunt.runtimes.native.errors import ClientError
+from forkhunt.runtimes.native.linux.streams import Sink
 from forkhunt.runtimes.native.outbox import Outbox
 
 _LOG_CAPACITY: Final = 1 << 16
@@ -33,21 +35,16 @@ class Console:
         self._failure_pattern = None if failure is None else re.compile(failure.encode())
         self._applied_pattern = None if applied is None else re.compile(applied.encode())
         self.on_applied: Callable[[], None] = lambda: None
-        self._partial_output, self._partial_error = bytearray(), bytearray()
         self._log = bytearray()
         # How much of the log's end the current step wrote.
         self.step_log_size = 0
 
-    def write_output(self, data: bytes) -> None:
-        """Take bytes of standard output."""
-        self._split_lines(self._partial_output, data)
-
-    def write_log(self, data: bytes) -> None:
-        """Take bytes of standard error."""
-        if self._daemon.logs_reports:
-            self._split_lines(self._partial_error, data)
-        else:
-            self.append_log(data)
+    def create_sinks(self) -> tuple[Sink, Sink]:
+        """Return the standard output and the standard error of a new process."""
+        write_error = (
+            partial(self._split_lines, bytearray()) if self._daemon.logs_reports else self.append_log
+        )
+        return partial(self._split_lines, bytearray()), write_error
 
     def _split_lines(self, partial_line: bytearray, data: bytes) -> None:
         *lines, rest = data.split(b"\n")

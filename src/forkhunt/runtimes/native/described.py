@@ -75,6 +75,12 @@ class DescribedDaemon(Daemon):
             rpc=RpcPlan(description.query, description.submit, variables),
             triggers=decoded.triggers,
             disks=tuple(map(expand, description.disks)),
+            setup=tuple(tuple(map(expand, command)) for command in description.setup),
+            processes=tuple(
+                tuple(map(expand, process.command))
+                for process in description.processes
+                if process.nodes is None or index in process.nodes
+            ),
         )
 
     def parse_report(self, line: bytes) -> tuple[int, bytes] | None:

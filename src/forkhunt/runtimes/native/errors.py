@@ -7,6 +7,14 @@ class ClientError(Exception):
     """The client crashed, exited or exceeded a limit. The message is equal for equal causes."""
 
 
+class ExitError(ClientError):
+    """The process exited with `status`. For a daemon, that is a failure."""
+
+    def __init__(self, status: int) -> None:
+        super().__init__(f"exited with status {status}")
+        self.status = status
+
+
 class DeniedCallError(Exception):
     """The current system call is unsupported with these arguments, which the message names."""
 

@@ -14,7 +14,6 @@ from forkhunt.runtimes.native.errors import ClientError, SystemCallError
 from forkhunt.runtimes.native.linux.sockets import DatagramSocket, Socket
 from forkhunt.runtimes.native.linux.streams import Sink
 from forkhunt.runtimes.native.outbox import Outbox
-from forkhunt.runtimes.native.scheduler import Scheduler
 
 _USER_ADDRESS: Final = Address("127.0.0.1", 60000)
 _FIRST_SOURCE_PORT: Final = 61000
@@ -44,7 +43,7 @@ class _FrameReader(Struct, gc=False):
 class FramedTransport:
     """Implements `Transport`. A peer connects when its first message arrives, and again after a close."""
 
-    ignores_options = True
+    has_weak_model = True
 
     def __init__(self, daemon: Daemon, addresses: Sequence[Address], index: int, outbox: Outbox) -> None:
         self._daemon = daemon
@@ -64,9 +63,6 @@ class FramedTransport:
         if peer is None:
             return lambda _data: None
         return _FrameReader(peer, skipped_size, self._split_frames, self._outbox).take_bytes
-
-    def set_scheduler(self, scheduler: Scheduler) -> None:
-        """These connections have no timers."""
 
     def connect(self, socket: Socket, address: Address) -> None:
         peer = self._indexes.get(address)

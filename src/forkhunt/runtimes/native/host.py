@@ -21,8 +21,9 @@ from forkhunt.runtimes.native.errors import SystemCallError
 from forkhunt.runtimes.native.linux.sockets import DatagramSocket, Socket
 from forkhunt.runtimes.native.linux.streams import connect_streams
 from forkhunt.runtimes.native.outbox import Outbox
+from forkhunt.runtimes.native.process_group import ProcessGroup
 from forkhunt.runtimes.native.rpc import RpcClient
-from forkhunt.runtimes.native.scheduler import MILLISECOND_NS, Scheduler
+from forkhunt.runtimes.native.scheduler import MILLISECOND_NS
 from forkhunt.runtimes.native.tcp import MAX_DATA_SIZE, Connection
 
 # The period of delayed acknowledgments and retransmission checks. One timer serves all connections.
@@ -39,9 +40,9 @@ class Host:
     """Implements `Transport`, and the `Stack` of its connections."""
 
     def __init__(
-        self, launch: Launch, index: int, seed: int, outbox: Outbox, console: Console, ignores_options: bool
+        self, launch: Launch, index: int, seed: int, outbox: Outbox, console: Console, has_weak_model: bool
     ) -> None:
-        self.ignores_options = ignores_options
+        self.has_weak_model = has_weak_model
         self._console = console
         self._launch, self._index, self._seed, self._outbox = launch, index, seed, outbox
         self._hosts = hosts = [address.host for address in launch.addresses]
@@ -60,13 +61,14 @@ class Host:
         self._id_prefix = self._endpoint_count = self._height = 0
         outbox.flush_streams = self._flush_connections
 
-    def set_scheduler(self, scheduler: Scheduler) -> None:
-        self._scheduler = scheduler
+    def attach_processes(self, processes: ProcessGroup) -> None:
+        """Take the daemon's clock and deadlines, before any other call."""
+        self._scheduler = scheduler = processes.daemon.scheduler
         self.get_time = scheduler.get_time
         # The clock is set only when the first step runs.
         scheduler.deadlines[self._set_id_prefix] = 0
         self._rpc = RpcClient(
-            self._launch, self._index, self._outbox, self._console, scheduler, self._find_local_listener
+            self._launch, self._index, self._outbox, self._console, processes, self._find_local_listener
         )
 
     def _create_id(self) -> int:

@@ -5,7 +5,7 @@ import fcntl
 import mmap
 import os
 import weakref
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 from forkhunt.model.errors import InputError
 from forkhunt.runtimes.memory_files import MFD_ALLOW_SEALING, MFD_EXEC, create_memory_file
@@ -14,6 +14,9 @@ from forkhunt.runtimes.native.elf import ELF_MAGIC, Elf, parse_elf
 from forkhunt.runtimes.native.errors import SandboxError
 from forkhunt.runtimes.native.processor import replace_instructions
 from forkhunt.runtimes.native.stub import PAGE_SIZE, build_stub
+
+# F_SEAL_WRITE fails with EBUSY if the kernel still refers to a page after 150 ms (`memfd_wait_for_pins`).
+_SEAL_FUTURE_WRITE: Final = 0x10
 
 
 class ImageFile(NamedTuple):
@@ -58,22 +61,26 @@ class Image:
                     file.seek(0, os.SEEK_END)
                 entries[path] = offset, len(content), elf
 
-        fcntl.fcntl(self.descriptor, fcntl.F_ADD_SEALS, fcntl.F_SEAL_WRITE | fcntl.F_SEAL_SHRINK)
+        fcntl.fcntl(self.descriptor, fcntl.F_ADD_SEALS, _SEAL_FUTURE_WRITE | fcntl.F_SEAL_SHRINK)
         view = memoryview(mmap.mmap(self.descriptor, 0, mmap.MAP_PRIVATE, mmap.PROT_READ))
         self.files = {
             path: ImageFile(offset, view[offset : offset + size], elf)
             for path, (offset, size, elf) in entries.items()
         }
-        interpreter = self.get_program(EXECUTABLE_PATH)[1].interpreter
-        if interpreter is not None and (interpreter not in entries or entries[interpreter][2] is None):
+        self.get_program(EXECUTABLE_PATH)
+
+    def get_program(self, path: str) -> tuple[int, Elf]:
+        """Return the offset and tables of an executable or its interpreter."""
+        file = self.files.get(path)
+        if file is None or file.elf is None:
+            raise InputError(
+                f"{self.name} has no executable {path}; add it with `forkhunt clients pack --data`"
+            )
+        interpreter = file.elf.interpreter
+        if interpreter is not None and (interpreter not in self.files or self.files[interpreter].elf is None):
+            name = self.name if path == EXECUTABLE_PATH else f"{path} in {self.name}"
             raise InputError(
                 f"{name} is dynamically linked and does not contain its loader {interpreter}; "
                 "pack it with `forkhunt clients pack`"
             )
-
-    def get_program(self, path: str) -> tuple[int, Elf]:
-        """Return the offset and tables of the executable or its interpreter."""
-        offset, _, elf = self.files[path]
-        if elf is None:
-            raise KeyError(path)
-        return offset, elf
+        return file.offset, file.elf

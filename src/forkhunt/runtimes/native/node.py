@@ -1,22 +1,23 @@
 """One native node: turns inbox records into a process's inputs, and its effects into outbox records."""
 
 from collections import defaultdict
+from random import Random
 from typing import Final, NamedTuple
 
 from forkhunt.model import abi
 from forkhunt.model.daemon import Daemon
 from forkhunt.runtimes.native.console import Console
 from forkhunt.runtimes.native.events import EventMatcher
-from forkhunt.runtimes.native.ext4.operations import VOLUME_FILE
-from forkhunt.runtimes.native.ext4.volume import Ext4Volume
 from forkhunt.runtimes.native.frames import FramedTransport
 from forkhunt.runtimes.native.host import Host
 from forkhunt.runtimes.native.image import Image
+from forkhunt.runtimes.native.mounting import create_system_files, mount_volume
 from forkhunt.runtimes.native.outbox import Outbox
-from forkhunt.runtimes.native.process import Process
-from forkhunt.runtimes.native.sandbox import Sandbox
+from forkhunt.runtimes.native.process import Machine
+from forkhunt.runtimes.native.process_group import ProcessGroup
 from forkhunt.runtimes.native.scheduler import MILLISECOND_NS
-from forkhunt.runtimes.native.stub import CLOCK_NS, WALL_OFFSET_NS
+from forkhunt.runtimes.native.startup import Startup
+from forkhunt.runtimes.native.volume import Volume
 from forkhunt.runtimes.native.weak_volume import WeakVolume
 from forkhunt.runtimes.work_clock import charge_work
 
@@ -24,18 +25,16 @@ from forkhunt.runtimes.work_clock import charge_work
 _DEADLINE_TIMER: Final = abi.TIMER_COUNT - 1
 _MAX_DELAY_MS: Final = 1 << 40
 _STEP_WORK: Final = 30
-_START_WORK: Final = 5_000
 
 
 class _Running(NamedTuple):
-    sandbox: Sandbox
-    process: Process
+    processes: ProcessGroup
     transport: Host | FramedTransport
-    volume: WeakVolume | Ext4Volume
+    volume: Volume
 
 
 class Node:
-    """The process starts at the START record."""
+    """The processes start at the START record."""
 
     def __init__(self, image: Image, daemon: Daemon, seed: int) -> None:
         self._image = image
@@ -44,7 +43,6 @@ class Node:
         self._outbox = Outbox()
         self.console = Console(daemon, self._outbox)
         self._saved_files: defaultdict[int, bytearray] = defaultdict(bytearray)
-        self._sandbox: Sandbox | None = None
         self._running: _Running | None = None
         # When the kernel's timer expires, in milliseconds of the monotonic clock.
         self._timer_ms: int | None = None
@@ -67,14 +65,8 @@ class Node:
                 self._timer_ms = None
         if self._running is None:
             return b""
-        sandbox, process, _, volume = self._running
-        volume.time_ms = monotonic_ns // MILLISECOND_NS
-        # Calls and short sleeps take time, so the process's clock can be slightly ahead.
-        sandbox.words[CLOCK_NS] = max(sandbox.words[CLOCK_NS], monotonic_ns)
-        sandbox.words[WALL_OFFSET_NS] = wall_ns - monotonic_ns
-        # The kernel's timers cannot be shorter than this, so earlier deadlines expire in this step.
-        process.run(monotonic_ns + MILLISECOND_NS - 1)
-        self._update_timer(min(process.scheduler.deadlines.values(), default=None), monotonic_ns)
+        self._running.volume.time_ms = monotonic_ns // MILLISECOND_NS
+        self._update_timer(self._running.processes.run_step(monotonic_ns, wall_ns), monotonic_ns)
         return self._outbox.take()
 
     def _update_timer(self, deadline_ns: int | None, monotonic_ns: int) -> None:
@@ -89,33 +81,29 @@ class Node:
             self._outbox.add_record(abi.SET_TIMER, _DEADLINE_TIMER, delay_ms.to_bytes(8, "little"))
 
     def _start(self, index: int, genesis: bytes) -> None:
-        charge_work(_START_WORK)
         launch = self._daemon.create_launch(index, genesis)
         if self._daemon.transport == "host":
             self._outbox.events = EventMatcher(
                 self._daemon.log_patterns.get_event_patterns(), launch.triggers
             )
-        is_weak = VOLUME_FILE not in self._saved_files
+        # Apart from the scheduler's generator, so that one more draw from either leaves the other's alone.
+        random = Random(2 * self._seed + 1)
+        system_files = create_system_files(self._image, random.randbytes)
+        volume = mount_volume(self._daemon, launch, system_files, self._saved_files, self._outbox)
         transport = (
-            Host(launch, index, self._seed, self._outbox, self.console, is_weak)
+            Host(launch, index, self._seed, self._outbox, self.console, isinstance(volume, WeakVolume))
             if self._daemon.transport == "host"
             else FramedTransport(self._daemon, launch.addresses, index, self._outbox)
         )
-        sandbox = self._sandbox = Sandbox(self._image.descriptor)
-        volume = WeakVolume(self._daemon, self._outbox) if is_weak else Ext4Volume(self._outbox)
-        for path in sorted(launch.disks):
-            volume.add_disk(path)
-        process = Process(sandbox, self._image, self._seed, transport, volume)
-        for path in launch.directories:
-            volume.add_initial_directory(path)
-        for path, content in launch.files.items():
-            volume.add_initial_file(path, volume.create_disk_file(content))
-        volume.recover(self._saved_files)
-        process.start(launch.arguments, launch.environment, self.console.write_output, self.console.write_log)
-        self._running = _Running(sandbox, process, transport, volume)
+        machine = Machine(self._image, transport, volume, random, {})
+        processes = ProcessGroup(machine, 2 * self._seed, launch.environment)
+        self._running = _Running(processes, transport, volume)
+        if isinstance(transport, Host):
+            transport.attach_processes(processes)
+        Startup(launch, processes, volume, self.console).start_programs()
 
     def stop(self) -> None:
-        """Kill the process, if there is one."""
-        if self._sandbox is not None:
-            self._sandbox.close()
-        self._sandbox = self._running = None
+        """Kill the processes, if there are any."""
+        if self._running is not None:
+            self._running.processes.close()
+        self._running = None

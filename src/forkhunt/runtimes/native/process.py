@@ -9,16 +9,15 @@ import struct
 from collections.abc import Callable, Mapping, Sequence
 from functools import cache
 from random import Random
-from typing import Final
+from typing import Final, NamedTuple
 
-from forkhunt.runtimes.native.archive import EXECUTABLE_PATH
 from forkhunt.runtimes.native.call_names import CALL_NAMES, CALL_NUMBERS
 from forkhunt.runtimes.native.errors import ClientError, DeniedCallError, SystemCallError, UnsupportedError
 from forkhunt.runtimes.native.image import Image
 from forkhunt.runtimes.native.linux.clocks import Clocks
 from forkhunt.runtimes.native.linux.descriptions import DescriptorTable
 from forkhunt.runtimes.native.linux.file_system import FileSystem
-from forkhunt.runtimes.native.linux.files import Device, File, OpenFile, Symlink
+from forkhunt.runtimes.native.linux.files import Device, OpenFile
 from forkhunt.runtimes.native.linux.locks import Locks
 from forkhunt.runtimes.native.linux.memory import Memory
 from forkhunt.runtimes.native.linux.paths import Paths
@@ -30,6 +29,7 @@ from forkhunt.runtimes.native.linux.streams import PipeEnd, Sink
 from forkhunt.runtimes.native.linux.system import CONSTANT_RESULTS, System
 from forkhunt.runtimes.native.linux.threads import YIELD_NS, Threads
 from forkhunt.runtimes.native.linux.transfers import Transfers
+from forkhunt.runtimes.native.linux.unix_sockets import UnixBindings, UnixSockets
 from forkhunt.runtimes.native.processor import (
     CPUID_CODE,
     MAX_INSTRUCTION_SIZE,
@@ -53,13 +53,20 @@ from forkhunt.runtimes.native.volume import Volume
 from forkhunt.runtimes.work_clock import charge_work
 
 # Calls in one step, those that the stub answers included.
-STEP_CALL_LIMIT: Final = 200_000
+STEP_CALL_LIMIT: Final = 300_000
+# A longer step may be polling the clock. Each check then advances it by this much for each further call,
+# which adds up to 100 ms in 11,000 calls, and to 8 seconds at the limit.
+_POLLING_CALL_COUNT: Final = 200_000
+_POLLING_NS: Final = 100
+# The limit of CPU time applies to this many calls, so that a slow host can reach the limit of calls.
+_METERED_CALL_COUNT: Final = 20_000
 _CHECK_INTERVAL: Final = 64
 _CALL_NS: Final = 200
 # Instructions cannot be counted, so a call's work includes the average computation between two calls.
 _CALL_WORK: Final = 5
 # The additional work of a call that the stub passes to the supervisor.
 _SUPERVISED_CALL_WORK: Final = 20
+_START_WORK: Final = 5_000
 _SYSCALL_SIZE: Final = 2
 # Each instance draws one. With 0, other threads run during a sync only if the time slice ends.
 _SYNC_LATENCIES_NS: Final = (0, 0, 10_000, 100_000)
@@ -100,21 +107,27 @@ _CONSTANT_HANDLERS: Final = {
 }
 
 
-class Process:
-    """Everything that it does is a function of `image`, `seed`, and what the caller feeds it."""
+class Machine(NamedTuple):
+    """What the processes of one node share. `random` is its source of entropy."""
 
-    def __init__(
-        self,
-        sandbox: Sandbox,
-        image: Image,
-        seed: int,
-        network: Network,
-        volume: Volume,
-    ) -> None:
-        self._sandbox = sandbox
-        self._image = image
-        # Separate generators, so that one more draw from either leaves the other's sequence alone.
-        schedule_random, self._random = Random(2 * seed), Random(2 * seed + 1)
+    image: Image
+    network: Network
+    volume: Volume
+    random: Random
+    unix_bindings: UnixBindings
+
+
+class Process:
+    """Everything that it does is a function of `machine`, `seed`, and what the caller feeds it.
+
+    The caller resets `call_count` at each step.
+    """
+
+    def __init__(self, machine: Machine, seed: int) -> None:
+        charge_work(_START_WORK)
+        self._image, network, volume, self._random, unix_bindings = machine
+        self._sandbox = sandbox = Sandbox(self._image.descriptor)
+        schedule_random = Random(seed)
         self.scheduler = scheduler = Scheduler(sandbox, schedule_random)
         self._descriptors = descriptors = DescriptorTable(sandbox)
         self._transfers = Transfers(sandbox, scheduler, descriptors)
@@ -122,16 +135,19 @@ class Process:
         self._memory = Memory(sandbox, descriptors)
         sync_latency_ns = schedule_random.choice(_SYNC_LATENCIES_NS)
         file_system = FileSystem(sandbox, scheduler, descriptors, self._transfers, volume, sync_latency_ns)
+        paths = Paths(sandbox, descriptors, volume, file_system)
         components: tuple[object, ...] = (
             self._transfers,
             self._signals,
             self._memory,
             file_system,
-            Paths(sandbox, descriptors, volume, file_system),
+            paths,
             Locks(sandbox, scheduler, descriptors, self._transfers),
             Clocks(sandbox, scheduler, descriptors),
             Polling(sandbox, scheduler, descriptors),
-            Sockets(sandbox, descriptors, self._transfers, network),
+            Sockets(sandbox, descriptors, self._transfers, network)
+            if network.has_weak_model
+            else UnixSockets(sandbox, descriptors, self._transfers, network, paths, unix_bindings),
             System(sandbox, self._random),
             Threads(sandbox, scheduler),
         )
@@ -141,34 +157,26 @@ class Process:
             for number, name in _list_handlers(type(component))  # type: ignore[arg-type]
         }
 
-        self._call_count = self._next_check_count = 0
-        self._null_device = Device(lambda _size: b"")
-        files: dict[str, File] = {"/dev/null": self._null_device, "/dev/zero": Device(bytes)}
-        files |= dict.fromkeys(("/dev/random", "/dev/urandom"), Device(self._random.randbytes))
-        files["/proc/self/exe"] = Symlink(EXECUTABLE_PATH.encode())
-        files |= {path: File(file.content, image_offset=file.offset) for path, file in image.files.items()}
-        for path, file in files.items():
-            volume.add_initial_file(path, file)
-        volume.add_initial_directory("/tmp")
+        self.call_count, self._next_check_count = 0, _CHECK_INTERVAL
 
     def start(
-        self, arguments: Sequence[str], environment: Mapping[str, str], write_output: Sink, write_error: Sink
+        self, command: Sequence[str], environment: Mapping[str, str], write_output: Sink, write_error: Sink
     ) -> None:
-        """Load the executable. Its first instruction runs in `run`."""
-        self._descriptors.add(OpenFile(self._null_device, os.O_RDONLY))
+        """Load the executable `command[0]`. Its first instruction runs in `run`."""
+        self._descriptors.add(OpenFile(Device(lambda _size: b""), os.O_RDONLY, self._descriptors))
         for sink in write_output, write_error:
             self._descriptors.add(PipeEnd(os.O_WRONLY, sink))
         try:
             entropy = self._random.randbytes(16)
-            load_program(self._sandbox, self._memory, self._image, arguments, environment, entropy)
+            load_program(self._sandbox, self._memory, self._image, command, environment, entropy)
         except SystemCallError:
             raise ClientError("the executable's segments cannot be loaded") from None
 
     def run(self, horizon_ns: int) -> None:
         """Run until every thread is blocked beyond `horizon_ns`."""
         scheduler, registers, words = self.scheduler, self._sandbox.registers, self._sandbox.words
-        self._call_count, self._next_check_count = 0, _CHECK_INTERVAL
-        self._sandbox.reset_cpu_time()
+        self._next_check_count = min(self._next_check_count, self.call_count + _CHECK_INTERVAL)
+        self._reset_cpu_time()
         scheduler.follow_wall_clock()
         while (thread := scheduler.pick_thread(horizon_ns)) is not None:
             wait, result = thread.wait, None
@@ -186,6 +194,15 @@ class Process:
             scheduler.charge_cpu_time()
         if self._memory.mappings.writable:
             self._memory.mappings.collect_stores()
+
+    def close_descriptors(self) -> None:
+        """Close the files and connections, as the end of a process does."""
+        for number in list(self._descriptors.entries):
+            self._descriptors.remove(number)
+
+    def close(self) -> None:
+        """Kill the process."""
+        self._sandbox.close()
 
     def _run_thread(self, thread: Thread) -> None:
         """Run the current thread until it blocks, exits or is preempted."""
@@ -206,8 +223,8 @@ class Process:
             unused_count = words[TIME_SLICE]
             call_count = 1 + (time_slice - unused_count if unused_count < time_slice else 0)
             charge_work(_SUPERVISED_CALL_WORK + _CALL_WORK * call_count)
-            self._call_count += call_count
-            if self._call_count >= self._next_check_count:
+            self.call_count += call_count
+            if self.call_count >= self._next_check_count:
                 self._check_progress()
 
             if frame[SIGNAL_INFO_OFFSET] == _SIGSYS:
@@ -238,11 +255,18 @@ class Process:
 
     def _check_progress(self) -> None:
         """Keep a thread that never blocks from stopping the other threads or the run."""
-        if self._call_count > STEP_CALL_LIMIT:
+        if self.call_count > STEP_CALL_LIMIT:
             raise ClientError(BUSY_LOOP_MESSAGE)
-        self._next_check_count = self._call_count + _CHECK_INTERVAL
+        self.scheduler.advance_time(max(0, self.call_count - _POLLING_CALL_COUNT) * _POLLING_NS)
+        self._next_check_count = self.call_count + _CHECK_INTERVAL
         self._sandbox.check_cpu_time()
+        if self.call_count >= self._metered_end_count:
+            self._reset_cpu_time()
         self.scheduler.expire_deadlines()
+
+    def _reset_cpu_time(self) -> None:
+        self._metered_end_count = self.call_count + _METERED_CALL_COUNT
+        self._sandbox.reset_cpu_time()
 
     def _read_code(self, size: int) -> bytes:
         """Return up to `size` bytes at the instruction pointer."""

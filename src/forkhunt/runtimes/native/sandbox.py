@@ -27,6 +27,7 @@ from forkhunt.runtimes.native.errors import ClientError, SandboxError, SystemCal
 from forkhunt.runtimes.native.listener import Listener
 from forkhunt.runtimes.native.pages import READABLE, PageFlags
 from forkhunt.runtimes.native.stub import CLIENT_TURN
+from forkhunt.runtimes.work_clock import WORK_PER_SECOND, charge_work
 
 STEP_CPU_SECONDS: Final = 5.0
 BUSY_LOOP_MESSAGE: Final = "busy loop: a step exceeded its limit of calls or CPU time"
@@ -129,6 +130,7 @@ class Sandbox:
             if time.monotonic() - self._interval_start > _UNMETERED_SECONDS:
                 self._cpu_deadline = self._read_cpu_time() + STEP_CPU_SECONDS
         elif self._read_cpu_time() > self._cpu_deadline:
+            charge_work(STEP_CPU_SECONDS * WORK_PER_SECOND)
             raise ClientError(BUSY_LOOP_MESSAGE)
 
     def _read_cpu_time(self) -> float:

@@ -135,6 +135,14 @@ class Scheduler:
         """Return the wall clock minus the monotonic clock."""
         return self._words[WALL_OFFSET_NS]
 
+    def set_clocks(self, monotonic_ns: int, wall_offset_ns: int) -> None:
+        """Set the monotonic clock, and the wall clock relative to it."""
+        self._words[CLOCK_NS], self._words[WALL_OFFSET_NS] = monotonic_ns, wall_offset_ns
+
+    def has_work(self, horizon_ns: int) -> bool:
+        """Test whether a thread is runnable, or a deadline expires up to `horizon_ns`."""
+        return bool(self.runnable) or min(self.deadlines.values(), default=horizon_ns + 1) <= horizon_ns
+
     def advance_time(self, duration_ns: int) -> None:
         """Move both clocks forward."""
         self._words[CLOCK_NS] += duration_ns

@@ -25,6 +25,9 @@ class Volume(ABC):
         self.outbox = outbox
         self.root = Directory()
         self.disk_count = 1
+        # Whether `recover` found no change of an earlier instance.
+        self.is_new = True
+        self._is_in_setup = False
         # The monotonic clock at the current step.
         self.time_ms = 0
         self._initial_inodes = count(_FIRST_INITIAL_INODE)
@@ -55,6 +58,15 @@ class Volume(ABC):
 
     @abstractmethod
     def _sync_directory(self, directory: Directory) -> None: ...
+
+    def begin_setup(self) -> None:
+        """Start the changes that install the node."""
+        self._is_in_setup = True
+
+    def finish_setup(self) -> None:
+        """Make the changes since `begin_setup` durable."""
+        self.sync_all()
+        self._is_in_setup = False
 
     def add_disk(self, path: str) -> None:
         """Mount another, empty disk at `path`."""

@@ -135,6 +135,7 @@ class WeakVolume(Volume):
         return _WeakFile(self, content, permissions)
 
     def recover(self, saved_files: Mapping[int, bytes | bytearray]) -> None:
+        self.is_new = not saved_files
         logs = {
             number: list(_decode_records(bytes(content)))
             for number, content in saved_files.items()

@@ -91,15 +91,15 @@ Operation = Create | Install | Remove | Rename | Chmod | Write | Truncate | Flus
 ContentOperation = Write | Truncate | Flush
 
 _ENCODER: Final = msgspec.msgpack.Encoder()
-_DECODER: Final[msgspec.msgpack.Decoder[Operation]] = msgspec.msgpack.Decoder(Operation)
+_DECODER: Final = msgspec.msgpack.Decoder(list[Operation])
 
 
-def encode_operation(operation: Operation) -> tuple[int, int, bytes]:
-    """Return the kind, argument and payload of the record of `operation`."""
-    kind = abi.SYNC if isinstance(operation, Fsync | Fdatasync | Syncfs) else abi.WRITE
-    return kind, VOLUME_FILE, _OFFSET + _ENCODER.encode(operation)
+def encode_operations(operations: list[Operation]) -> tuple[int, int, bytes]:
+    """Return the kind, argument and payload of one record for `operations`."""
+    kind = abi.SYNC if isinstance(operations[-1], Fsync | Fdatasync | Syncfs) else abi.WRITE
+    return kind, VOLUME_FILE, _OFFSET + _ENCODER.encode(operations)
 
 
-def decode_operation(payload: bytes | memoryview) -> Operation:
-    """Return the operation in a payload from `encode_operation`."""
+def decode_operations(payload: bytes | memoryview) -> list[Operation]:
+    """Return the operations in a payload from `encode_operations`."""
     return _DECODER.decode(payload[len(_OFFSET) :])

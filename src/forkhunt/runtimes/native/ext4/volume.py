@@ -49,6 +49,8 @@ class Ext4Volume(Volume):
 
     def recover(self, saved_files: Mapping[int, bytes | bytearray]) -> None:
         tree = decode_tree(saved_files[operations.VOLUME_FILE])
+        self.is_new = tree.last_number == ROOT_NUMBER
+        self._setup_operations: list[operations.Operation] = []
         self._numbers = count(tree.last_number + 1)
         # An initial directory keeps the initial files that the tree does not know.
         directories = {ROOT_NUMBER: self.root}
@@ -85,7 +87,15 @@ class Ext4Volume(Volume):
     def log_operation(self, kind: type[operations.Operation], file: File, *fields: Any) -> None:
         """Add the record of an operation on `file`. `fields` are those that `kind` adds to the base class."""
         operation = kind(self.time_ms, self.install_file(file), encode_path(file.get_path()), *fields)
-        self.outbox.add_record(*operations.encode_operation(operation))
+        if self._is_in_setup:
+            self._setup_operations.append(operation)
+        else:
+            self.outbox.add_record(*operations.encode_operations([operation]))
+
+    def finish_setup(self) -> None:
+        """The whole setup is one record, so that no crash leaves a part of it."""
+        super().finish_setup()
+        self.outbox.add_record(*operations.encode_operations(self._setup_operations))
 
     def _log_link(self, kind: type[operations.Create], directory: Directory, name: str, file: File) -> None:
         directory_number, content = self.install_file(directory), b""

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from msgspec import Struct
 
 from forkhunt.runtimes.native.errors import SystemCallError
-from forkhunt.runtimes.native.linux.descriptions import Description
+from forkhunt.runtimes.native.linux.descriptions import Description, DescriptorTable
 from forkhunt.runtimes.native.scheduler import WaitQueue
 
 
@@ -23,9 +23,9 @@ def decode_path(path: bytes) -> str:
 
 
 class Lock(Struct, frozen=True):
-    """A lock on the bytes from `start` to before `end`. The `owner` of a POSIX lock is None."""
+    """Locks the bytes from `start` to before `end`. The `owner` of a POSIX lock is a descriptor table."""
 
-    owner: Description | None
+    owner: Description | DescriptorTable
     start: int
     end: int
     is_exclusive: bool
@@ -161,9 +161,9 @@ class Link(Struct, eq=False):
 class OpenFile(Description):
     """A file with a position. For a directory the position is an index in `listing`."""
 
-    def __init__(self, file: File, flags: int) -> None:
+    def __init__(self, file: File, flags: int, descriptors: DescriptorTable) -> None:
         super().__init__(flags)
-        self.file = file
+        self.file, self._descriptors = file, descriptors
         self.position = 0
         self.listing: list[tuple[str, File]] = []
 
@@ -188,4 +188,4 @@ class OpenFile(Description):
     def close(self) -> None:
         self.file.note_close()
         # Closing any description of a file also releases the process's POSIX locks on it.
-        self.file.set_locks([lock for lock in self.file.locks if lock.owner not in (self, None)])
+        self.file.set_locks([lock for lock in self.file.locks if lock.owner not in (self, self._descriptors)])

@@ -1,4 +1,4 @@
-"""Advisory file locks. With one process, they conflict only between its open file descriptions."""
+"""Advisory file locks."""
 
 import errno
 import fcntl
@@ -92,14 +92,19 @@ class Locks:
         first, end = sorted((origin, origin + length if length else _END))
         if not 0 <= first < end <= _END:
             return -errno.EINVAL
-        lock = Lock(None if command in _PROCESS_COMMANDS else description, first, end, kind == fcntl.F_WRLCK)
+        lock = Lock(
+            self._descriptors if command in _PROCESS_COMMANDS else description,
+            first,
+            end,
+            kind == fcntl.F_WRLCK,
+        )
         if command in (fcntl.F_GETLK, fcntl.F_OFD_GETLK):
             if (conflict := _find_conflict(file, lock)) is None:
                 kind = fcntl.F_UNLCK
             else:
                 kind, whence = fcntl.F_WRLCK if conflict.is_exclusive else fcntl.F_RDLCK, os.SEEK_SET
                 start, length = conflict.start, 0 if conflict.end == _END else conflict.end - conflict.start
-                process_id = PROCESS_ID if conflict.owner is None else -1
+                process_id = PROCESS_ID if isinstance(conflict.owner, DescriptorTable) else -1
             self._sandbox.write(address, _FLOCK.pack(kind, whence, start, length, process_id))
             return 0
         if kind == fcntl.F_UNLCK:

@@ -79,7 +79,9 @@ class Paths:
         return self._descriptors.get_typed(number, OpenFile, errno.ENOTDIR).file
 
     def _resolve(self, number: int, address: int, follows_symlink: bool = False) -> _Location:
-        path = self._sandbox.read_string(address)
+        return self._resolve_path(number, self._sandbox.read_string(address), follows_symlink)
+
+    def _resolve_path(self, number: int, path: str, follows_symlink: bool) -> _Location:
         if not path:
             raise SystemCallError(errno.ENOENT)
         root = self._volume.root
@@ -126,6 +128,19 @@ class Paths:
         self._volume.create(location.directory, location.name, file)
         return 0
 
+    def find_file(self, path: str) -> File:
+        """Return the file at `path`."""
+        return self._resolve_path(_AT_FDCWD, path, follows_symlink=True).get_file()
+
+    def create_socket_file(self, path: str) -> File:
+        """Create the file at `path` to which a socket binds."""
+        if (location := self._resolve_path(_AT_FDCWD, path, follows_symlink=False)).file is not None:
+            raise SystemCallError(errno.EADDRINUSE)
+        file = self._volume.create_disk_file()
+        file.mode = stat.S_IFSOCK | 0o777 & ~self._umask
+        self._create(location, file)
+        return file
+
     def sys_openat(self, number: int, address: int, flags: int, mode: int, *_: int) -> int:
         if flags & os.O_TMPFILE == os.O_TMPFILE:
             return -errno.EOPNOTSUPP
@@ -145,7 +160,9 @@ class Paths:
                 return -errno.EISDIR if isinstance(file, Directory) else -errno.EROFS
             if flags & os.O_TRUNC and file.get_size():
                 file.truncate(0)
-        return self._descriptors.add(OpenFile(file, flags & (_STATUS_FLAGS | os.O_CLOEXEC)))
+        return self._descriptors.add(
+            OpenFile(file, flags & (_STATUS_FLAGS | os.O_CLOEXEC), self._descriptors)
+        )
 
     def sys_open(self, address: int, flags: int, mode: int, *_: int) -> int:
         return self.sys_openat(_AT_FDCWD, address, flags, mode)

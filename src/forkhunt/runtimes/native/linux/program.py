@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 from itertools import accumulate, chain
 from typing import Final
 
-from forkhunt.runtimes.native.archive import EXECUTABLE_PATH, LIBRARY_DIRECTORY
+from forkhunt.runtimes.native.archive import LIBRARY_DIRECTORY
 from forkhunt.runtimes.native.elf import Elf
 from forkhunt.runtimes.native.image import Image
 from forkhunt.runtimes.native.linux.memory import READ_WRITE, Memory, round_up
@@ -46,14 +46,14 @@ def load_program(
     sandbox: Sandbox,
     memory: Memory,
     image: Image,
-    arguments: Sequence[str],
+    command: Sequence[str],
     environment: Mapping[str, str],
     entropy: bytes,
 ) -> None:
-    """Prepare the main thread. `entropy` is the 16 bytes of AT_RANDOM."""
+    """Prepare the main thread of the executable `command[0]`. `entropy` is the 16 bytes of AT_RANDOM."""
     memory.map_range(CLIENT_END - STACK_SIZE, CLIENT_END, READ_WRITE)
     memory.map_range(CLIENT_END - STACK_SIZE - _STACK_GUARD_SIZE, CLIENT_END - STACK_SIZE, 0)
-    image_offset, elf = image.get_program(EXECUTABLE_PATH)
+    image_offset, elf = image.get_program(command[0])
     base = _map_segments(sandbox, memory, image_offset, elf)
     entry = base + elf.entry
     interpreter_base = 0
@@ -63,7 +63,7 @@ def load_program(
         entry = interpreter_base + interpreter.entry
 
     variables = [f"{name}={value}" for name, value in {**_ENVIRONMENT, **environment}.items()]
-    strings = [text.encode() + b"\0" for text in (EXECUTABLE_PATH, *arguments, *variables)]
+    strings = [text.encode() + b"\0" for text in (*command, *variables)]
     data = entropy + b"".join(strings)
     data_address = CLIENT_END - len(data) & -16
     addresses = list(accumulate(map(len, strings[:-1]), initial=data_address + len(entropy)))
@@ -84,7 +84,7 @@ def load_program(
         33: STUB_ADDRESS,  # AT_SYSINFO_EHDR
         0: 0,
     }
-    count = 1 + len(arguments)
+    count = len(command)
     words = [count, *addresses[:count], 0, *addresses[count:], 0, *chain.from_iterable(auxiliary.items())]
     words += [0] * (len(words) % 2)
     stack_address = data_address - 8 * len(words)

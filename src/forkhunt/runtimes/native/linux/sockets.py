@@ -17,12 +17,12 @@ from forkhunt.runtimes.native.linux.descriptions import DescriptorTable, get_cre
 from forkhunt.runtimes.native.linux.streams import Sink, Stream
 from forkhunt.runtimes.native.linux.transfers import Transfers
 from forkhunt.runtimes.native.sandbox import Sandbox
-from forkhunt.runtimes.native.scheduler import SECOND_NS, Scheduler
+from forkhunt.runtimes.native.scheduler import SECOND_NS
 from forkhunt.runtimes.native.stub import LOG_CAPACITY, LOGS_SOCKET_OPTIONS
 
 _UNSPECIFIED: Final = Address("0.0.0.0", 0)
 _FIRST_EPHEMERAL_PORT: Final = 32768
-_TYPE_MASK: Final = 0xF
+TYPE_MASK: Final = 0xF
 _MAX_DATAGRAM_SIZE: Final = 65507
 # How many bytes a connection takes before its reader has read any.
 BUFFER_SIZE: Final = 1 << 20
@@ -42,18 +42,17 @@ _DEFAULT_OPTIONS: Final[Options] = {
 }
 
 
-def _encode_address(address: Address) -> bytes:
+def _encode_address(address: Address | None) -> bytes | None:
+    if address is None:
+        return None
     return b"\2\0" + address.port.to_bytes(2, "big") + socket.inet_aton(address.host) + bytes(8)
 
 
 class Network(typing.Protocol):
     """Everything outside the process."""
 
-    # Whether port conflicts, SO_LINGER and keepalive are ignored, as in the "weak" crash model.
-    ignores_options: bool
-
-    def set_scheduler(self, scheduler: Scheduler) -> None:
-        """Take the process's clock and deadlines, before any other call."""
+    # The "weak" crash model has no port conflicts, SO_LINGER, keepalive or AF_UNIX.
+    has_weak_model: bool
 
     def connect(self, socket: "Socket", address: Address) -> None:
         """Give `socket` a sink or a peer, or raise SystemCallError. It can stay `is_connecting`."""
@@ -188,6 +187,14 @@ class Socket(Stream):
         is_on, timeout_seconds = self.options[LINGER]
         return bool(is_on) and not timeout_seconds
 
+    def encode_local_address(self) -> bytes | None:
+        """Return the struct sockaddr of this end."""
+        return _encode_address(self.local_address)
+
+    def encode_remote_address(self) -> bytes | None:
+        """Return the struct sockaddr of the other end, or None without a connection."""
+        return None if self.is_connecting else _encode_address(self.remote_address)
+
     def get_source(self) -> Address | None:
         """Return the address that recvfrom reports for the next read."""
         return None
@@ -242,8 +249,7 @@ class Sockets:
         self._transfers = transfers
         self._network = network
         self._port_count = 0
-        sandbox.words[LOGS_SOCKET_OPTIONS] = not network.ignores_options
-        network.set_scheduler(transfers.scheduler)
+        sandbox.words[LOGS_SOCKET_OPTIONS] = not network.has_weak_model
 
     def _get(self, number: int) -> Socket:
         return self._descriptors.get_typed(number, Socket, errno.ENOTSOCK)
@@ -254,9 +260,9 @@ class Sockets:
             raise SystemCallError(errno.EAFNOSUPPORT)
         return Address(socket.inet_ntoa(host), int.from_bytes(port, "big"))
 
-    def _store_address(self, value: Address | None, address: int, length_address: int) -> int:
+    def _store_address(self, value: bytes | None, address: int, length_address: int) -> int:
         if address:
-            self._store_sized(b"" if value is None else _encode_address(value), address, length_address)
+            self._store_sized(value or b"", address, length_address)
         return 0
 
     def _store_sized(self, data: bytes, address: int, length_address: int) -> None:
@@ -271,19 +277,19 @@ class Sockets:
     def sys_socket(self, family: int, socket_type: int, protocol: int, *_: int) -> int:
         if family != socket.AF_INET:
             return -errno.EAFNOSUPPORT
-        if socket_type & _TYPE_MASK == socket.SOCK_STREAM and protocol in (0, socket.IPPROTO_TCP):
+        if socket_type & TYPE_MASK == socket.SOCK_STREAM and protocol in (0, socket.IPPROTO_TCP):
             return self._descriptors.add(Socket(socket_type))
-        if socket_type & _TYPE_MASK == socket.SOCK_DGRAM and protocol in (0, socket.IPPROTO_UDP):
+        if socket_type & TYPE_MASK == socket.SOCK_DGRAM and protocol in (0, socket.IPPROTO_UDP):
             return self._descriptors.add(DatagramSocket(socket_type, self._network))
         return -errno.EPROTONOSUPPORT
 
     def sys_socketpair(self, family: int, socket_type: int, _protocol: int, address: int, *_: int) -> int:
-        if family != socket.AF_UNIX or socket_type & _TYPE_MASK != socket.SOCK_STREAM:
+        if family != socket.AF_UNIX or socket_type & TYPE_MASK != socket.SOCK_STREAM:
             return -errno.EOPNOTSUPP
         return self._transfers.add_pair(address, Socket(socket_type), Socket(socket_type))
 
     def _check_address_is_free(self, address: Address) -> None:
-        if not self._network.ignores_options and self._network.is_listening(address):
+        if not self._network.has_weak_model and self._network.is_listening(address):
             raise SystemCallError(errno.EADDRINUSE)
 
     def sys_bind(self, number: int, address: int, *_: int) -> int:
@@ -317,7 +323,7 @@ class Sockets:
         def attempt() -> int | None:
             if not backlog:
                 return None
-            self._store_address(backlog[0].remote_address, address, length_address)
+            self._store_address(backlog[0].encode_remote_address(), address, length_address)
             backlog[0].flags = get_creation_flags(flags)
             accepted_number = self._descriptors.add(backlog[0])
             backlog.popleft()
@@ -353,20 +359,19 @@ class Sockets:
         return 0
 
     def sys_getsockname(self, number: int, address: int, length_address: int, *_: int) -> int:
-        return self._store_address(self._get(number).local_address, address, length_address)
+        return self._store_address(self._get(number).encode_local_address(), address, length_address)
 
     def sys_getpeername(self, number: int, address: int, length_address: int, *_: int) -> int:
-        target = self._get(number)
-        if target.remote_address is None or target.is_connecting:
+        if (remote := self._get(number).encode_remote_address()) is None:
             return -errno.ENOTCONN
-        return self._store_address(target.remote_address, address, length_address)
+        return self._store_address(remote, address, length_address)
 
     def sys_setsockopt(self, number: int, level: int, option: int, address: int, size: int, _: int) -> int:
         target = self._get(number)
         if (level, option) == (socket.SOL_SOCKET, socket.SO_RCVTIMEO):
             seconds, microseconds = self._sandbox.read_words(address, 2)
             target.receive_timeout_ns = seconds * SECOND_NS + microseconds * 1000
-        elif not self._network.ignores_options and (level, option) in _DEFAULT_OPTIONS:
+        elif not self._network.has_weak_model and (level, option) in _DEFAULT_OPTIONS:
             target.set_option(level, option, self._sandbox.read(address, min(size & 0xFFFFFFFF, 8)))
         return 0
 
@@ -418,7 +423,7 @@ class Sockets:
             if data is None:
                 return None
             scatter(self._sandbox, vectors, data)
-            self._store_address(source, name_address, length_address)
+            self._store_address(_encode_address(source), name_address, length_address)
             return len(data)
 
         return self._transfers.complete(target, attempt, not flags & socket.MSG_DONTWAIT)

@@ -5,7 +5,7 @@ import errno
 from collections import defaultdict
 from typing import Final
 
-from forkhunt.runtimes.native.errors import ClientError, DeniedCallError, SystemCallError
+from forkhunt.runtimes.native.errors import ClientError, DeniedCallError, ExitError, SystemCallError
 from forkhunt.runtimes.native.linux.arguments import read_timespec, to_int32
 from forkhunt.runtimes.native.sandbox import Sandbox
 from forkhunt.runtimes.native.scheduler import PROCESS_ID, Scheduler, Thread, WaitQueue
@@ -104,7 +104,7 @@ class Threads:
         return 0
 
     def sys_exit_group(self, status: int, *_: int) -> None:
-        raise ClientError(f"exited with status {status & 0xFF}")
+        raise ExitError(status & 0xFF)
 
     def sys_set_tid_address(self, address: int, *_: int) -> int:
         self._scheduler.current.clear_id_address = address

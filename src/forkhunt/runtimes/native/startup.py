@@ -1,0 +1,66 @@
+"""Starts a node's programs in order: the setup commands, then the daemon and the processes beside it."""
+
+from collections.abc import Callable, Sequence
+from typing import Final
+
+from forkhunt.model.daemon import Launch
+from forkhunt.runtimes.native.console import Console
+from forkhunt.runtimes.native.errors import ClientError
+from forkhunt.runtimes.native.process_group import ProcessGroup
+from forkhunt.runtimes.native.scheduler import SECOND_NS
+from forkhunt.runtimes.native.volume import Volume
+
+# The delay doubles after each failure, so a command that can never succeed costs little.
+_FIRST_RESTART_DELAY_NS: Final = SECOND_NS // 2
+_MAX_RESTART_DELAY_NS: Final = 8 * SECOND_NS
+
+
+class Startup:
+    """The output of every command is part of the node's log, to which the log patterns apply."""
+
+    def __init__(self, launch: Launch, processes: ProcessGroup, volume: Volume, console: Console) -> None:
+        self._launch, self._processes, self._volume, self._console = launch, processes, volume, console
+
+    def start_programs(self) -> None:
+        """Start the first program. The setup runs only on a new disk."""
+        self._processes.start_daemon(self._launch.arguments, *self._console.create_sinks())
+        if self._launch.setup and self._volume.is_new:
+            self._processes.is_daemon_paused = True
+            self._volume.begin_setup()
+            self._start_setup_command(0)
+        else:
+            self._start_companions()
+
+    def _start_command(self, command: Sequence[str], on_exit: Callable[[int], None]) -> None:
+        self._processes.start_command(command, *self._console.create_sinks(), on_exit)
+
+    def _start_setup_command(self, index: int) -> None:
+        def handle_exit(status: int) -> None:
+            if status:
+                raise ClientError(f"daemon.setup[{index}] exited with status {status}")
+            if index + 1 < len(self._launch.setup):
+                self._start_setup_command(index + 1)
+                return
+            self._volume.finish_setup()
+            self._processes.is_daemon_paused = False
+            self._start_companions()
+
+        self._start_command(self._launch.setup[index], handle_exit)
+
+    def _start_companions(self) -> None:
+        for command in self._launch.processes:
+            self._start_companion(command, _FIRST_RESTART_DELAY_NS)
+
+    def _start_companion(self, command: Sequence[str], delay_ns: int) -> None:
+        """Start `command`, and again `delay_ns` after it has failed."""
+        scheduler = self._processes.daemon.scheduler
+
+        def restart_command() -> None:
+            del scheduler.deadlines[restart_command]
+            self._start_companion(command, min(2 * delay_ns, _MAX_RESTART_DELAY_NS))
+
+        def handle_exit(status: int) -> None:
+            if status:
+                scheduler.deadlines[restart_command] = scheduler.get_time() + delay_ns
+
+        self._start_command(command, handle_exit)
