@@ -88,7 +88,7 @@ class OrdinaryStage(ClusterStage):
         is_mutant = unit.feedback.protocol_states and self._random.random() < tuning.MUTATION_PROBABILITY
         if is_mutant and (parent := unit.corpus.choose_parent(self._random, self._pool, node_count)):
             self._parent_seeds.add(parent.seed)
-            keeps_timing = self._random.random() < tuning.KEPT_TIMING_PROBABILITY
+            keeps_timing = self._random.random() < tuning.USUAL_PROBABILITY
             return Mutator(generator).mutate(parent, keeps_timing=keeps_timing)
         return generator.generate_scenario(node_count)
 
@@ -96,7 +96,8 @@ class OrdinaryStage(ClusterStage):
         options, names = self._generator.options, self._generator.names
         max_node_count = max(len(names), min(options.node_counts), *tuning.SMALL_NODE_COUNT_WEIGHTS)
         is_cheap = scenario.heights <= options.heights and len(scenario.clients) <= max_node_count
-        return tuning.SHADOW_PROBABILITY * is_cheap
+        # Shadows double the cost of a run.
+        return tuning.USUAL_PROBABILITY * is_cheap
 
     def _run_scenario(self, scenario: Scenario, *, has_shadows: bool) -> RunResult:
         # A mutant of a larger scenario could only lose rules.
@@ -120,7 +121,7 @@ class DeepStage(ClusterStage):
         return generate_deep_scenario(self._generator, node_count, max_heights)
 
     def _get_shadow_probability(self, scenario: Scenario) -> float:
-        return tuning.DEEP_SHADOW_PROBABILITY
+        return tuning.OCCASIONAL_PROBABILITY if self._is_small else tuning.RARE_PROBABILITY
 
 
 class SanitizerStage:

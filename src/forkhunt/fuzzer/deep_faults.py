@@ -1,6 +1,7 @@
 """Faults that take many steps: series of restarts, long lags, late rounds and the like."""
 
 from collections.abc import Callable
+from datetime import timedelta
 from random import Random
 from typing import Final
 
@@ -34,7 +35,7 @@ class DeepFaultGenerator:
         self._nodes = sort_nodes({scenario.clients[node]: node for node in order}.values())
         # Other nodes lose transactions or delay a height when they restart, so they do it more rarely.
         self._restarted = (
-            sort_nodes(order) if random.random() < tuning.RESTART_ALL_PROBABILITY else self._nodes
+            sort_nodes(order) if random.random() < tuning.OCCASIONAL_PROBABILITY else self._nodes
         )
         self.kinds: tuple[Callable[[], list[Rule]], ...] = (
             *(self.generate_restarts,) * 5,
@@ -46,10 +47,10 @@ class DeepFaultGenerator:
 
     def _choose_height(self) -> int:
         """Prefer the last heights, where the state is deepest, and those that change the state."""
-        random, draw = self._random, self._random.random()
-        if draw < 0.35:
+        random, draw = self._random, self._random.randrange(3)
+        if draw == 0:
             return random.choice(self._heights[-8:])
-        if draw < 0.7 and self._busy_heights:
+        if draw == 1 and self._busy_heights:
             return min((random.choice(self._busy_heights) or 0) + random.randint(1, 6), self._heights[-1])
         return random.choice(self._heights)
 
@@ -65,7 +66,7 @@ class DeepFaultGenerator:
         output_type = random.choice((*OUTPUT_TYPES, *OUTPUT_TYPES, *self._protocol.round_steps[1:]))
         skip = skip + random.randrange(random.choice((1, 3, 8))) if output_type in OUTPUT_TYPES[1:] else 0
         crash = model.Crash(at=Match(height, type=output_type, skip=skip), nodes=nodes, down_ms=1)
-        if random.random() < 0.15:
+        if random.random() < tuning.OCCASIONAL_PROBABILITY:
             crash = structs.replace(crash, down_ms=random.choice(tuning.DURATIONS_MS))
         return generate_disk_fault(random, crash)
 
@@ -112,7 +113,8 @@ class DeepFaultGenerator:
             model.Skew(
                 at=Match(self._choose_height(), type="finalize"),
                 nodes=nodes,
-                offset_ms=random.choice((-1, 1, 1)) * int(1000 * tuning.MAX_CLOCK_JUMP_S ** random.random()),
+                offset_ms=random.choice((-1, 1, 1))
+                * int(1000 * timedelta(days=365).total_seconds() ** random.random()),
             )
             for _ in range(random.choice((1, 2, 8)))
         ]

@@ -47,16 +47,17 @@ def generate_deep_scenario(generator: Generator, node_count: int, max_heights: i
     scenario = create_cluster(random, protocol, node_count, heights + _TAIL_HEIGHTS)
     # Transactions meet their predicted state only while every height takes one round.
     scenario = structs.replace(scenario, network=Network())
-    has_byzantine = random.random() < tuning.DEEP_BYZANTINE_PROBABILITY
+    # Byzantine nodes with power often leave too little of it for the others to lag.
+    has_byzantine = random.random() < tuning.OCCASIONAL_PROBABILITY
     if not has_byzantine:
         scenario = assign_clients(random, scenario, names, None)
-        if node_count > len(names) and random.random() < tuning.LIGHT_CLIENT_PROBABILITY:
+        if node_count > len(names) and random.random() < tuning.USUAL_PROBABILITY:
             scenario = _lighten_one_node_per_client(generator, scenario)
     scenario = structs.replace(scenario, genesis=protocol.generate_history_genesis(random, scenario))
     if has_byzantine:
         scenario = choose_byzantine(random, protocol, scenario, len(names))
         scenario = assign_clients(random, scenario, names, random.choice([None, *names]))
-    if random.random() < tuning.HISTORY_PROBABILITY:
+    if random.random() >= tuning.RARE_PROBABILITY:
         # A late start fills the last heights, and keeps a frequent bug from ending the comparison early.
         first_height = random.choice(
             (1, 1, 1, max(1, heights - draw_size(random, tuning.MIN_DEEP_HEIGHTS, heights)))
@@ -65,6 +66,6 @@ def generate_deep_scenario(generator: Generator, node_count: int, max_heights: i
     scenario = _add_episodes(generator, scenario)
     for _ in range(random.choice((0, 2, 8)) if scenario.byzantine else 0):
         scenario = protocol.generate_forgery(random, scenario)
-    if scenario.byzantine and random.random() < tuning.SCHEDULE_PROBABILITY:
+    if scenario.byzantine and random.random() < tuning.EVEN_PROBABILITY:
         scenario = generator.add_schedule(scenario)
     return generator.add_faults(scenario, random.choice((0, 0, 0, 2, 8)))

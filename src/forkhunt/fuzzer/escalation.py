@@ -47,7 +47,8 @@ def generate_burst(generator: Generator, target: BurstTarget) -> Iterator[Scenar
     parent, mutator = decode_scenario(target.scenario, protocol), Mutator(generator)
     for index in range(tuning.BURST_SIZE):
         scenario, height = parent, target.height
-        keeps_rules = index % tuning.FULL_RULES_INTERVAL == 0
+        # The wrong vote can need a rule that no new schedule has.
+        keeps_rules = not index or random.random() < tuning.OCCASIONAL_PROBABILITY
         if not keeps_rules:
             # Half keep the transactions. The others are cheaper, and enough if the ledger plays no part.
             rules = tuple(rule for rule in scenario.rules if index % 2 and isinstance(rule, Submit))

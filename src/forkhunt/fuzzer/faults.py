@@ -20,7 +20,8 @@ def generate_disk_fault(random: Random, crash: model.Crash) -> model.Crash:
     """Choose what `crash` leaves of the unsynced writes."""
     disk = random.choice(_DISK_FAULTS)
     torn_writes: tuple[model.TornWrite, ...] = ()
-    if disk == "tear" and random.random() < tuning.TORN_LENGTH_PROBABILITY:
+    # A length matters near the start or the end of a record, which a random share rarely meets.
+    if disk == "tear" and random.random() < tuning.EVEN_PROBABILITY:
         length = random.choice((random.randint(1, 24), random.randint(1, 80), draw_size(random, 16, 1 << 14)))
         torn_writes = tuple(model.TornWrite(file, length) for file in range(tuning.TORN_FILE_COUNT))
     return structs.replace(crash, disk=disk, torn_writes=torn_writes)
@@ -75,18 +76,17 @@ class FaultGenerator:
     def generate_match(self, types: Sequence[str] = ()) -> Match:
         """Return a protocol position, or sometimes a time."""
         random, heights = self._random, self._scenario.heights
-        if random.random() < tuning.TIMED_MATCH_PROBABILITY:
-            return Match(time_ms=random.randrange(heights * tuning.TYPICAL_HEIGHT_MS))
-        round_number = None if random.random() < tuning.ANY_ROUND_PROBABILITY else random.choice((0, 0, 0, 1))
+        if random.random() < tuning.OCCASIONAL_PROBABILITY:
+            return Match(time_ms=random.randrange(heights * tuning.FAULTLESS_HEIGHT_MS))
+        # Most heights have one round, so a rule for a later one rarely fires.
+        round_number = None if random.random() < tuning.EVEN_PROBABILITY else random.choice((0, 0, 0, 1))
         return Match(random.randint(1, heights), round_number, random.choice(types or self._message_types))
 
     def _generate_selection(self) -> tuple[Match, Nodes | None]:
         random = self._random
-        senders = self.generate_group() if random.random() < 0.5 else None
+        senders = self.generate_group() if random.random() < tuning.EVEN_PROBABILITY else None
         receivers = (
-            self.generate_group()
-            if senders is None or random.random() < tuning.RECEIVER_GROUP_PROBABILITY
-            else None
+            self.generate_group() if senders is None or random.random() < tuning.EVEN_PROBABILITY else None
         )
         return structs.replace(self.generate_match(), senders=senders), receivers
 
@@ -112,19 +112,19 @@ class FaultGenerator:
     def generate_crash(self) -> Rule:
         """Crash a group at a send, a finalization or a file operation."""
         random, clients = self._random, self._scenario.clients
-        at = self.generate_match(OUTPUT_TYPES if random.random() < tuning.FILE_CRASH_PROBABILITY else ())
+        at = self.generate_match(OUTPUT_TYPES if random.random() < tuning.EVEN_PROBABILITY else ())
         if at.type in OUTPUT_TYPES[1:]:
             at = structs.replace(at, round=None, skip=random.randrange(random.choice((2, 6))))
         rule = model.Crash(
             at=at, nodes=self.generate_group(), down_ms=random.choice((1, *tuning.DURATIONS_MS))
         )
         rule = generate_disk_fault(random, rule)
-        if self._upgrades and random.random() < 0.5:
+        if self._upgrades and random.random() < tuning.EVEN_PROBABILITY:
             old, new = random.choice(self._upgrades)
             nodes = [node for node in shuffle_nodes(random, self._nodes) if clients[node] == old]
             # One node keeps the old build, so that every build stays represented.
             return structs.replace(rule, nodes=sort_nodes(nodes[1:] or nodes or rule.nodes), client=new)
-        if self._scenario.byzantine and random.random() < tuning.WIPE_PROBABILITY:
+        if self._scenario.byzantine and random.random() < tuning.RARE_PROBABILITY:
             return structs.replace(rule, nodes=self._scenario.byzantine, disk="wipe", torn_writes=())
         return rule
 
@@ -134,7 +134,7 @@ class FaultGenerator:
         return model.Crash(at=at, nodes=power_loss.nodes, down_ms=1, disk="cache")
 
     def _add_process_crash(self, crash: model.Crash) -> list[Rule]:
-        if crash.disk in ("lose", "tear") and self._random.random() < tuning.PROCESS_CRASH_PROBABILITY:
+        if crash.disk in ("lose", "tear") and self._random.random() < tuning.OCCASIONAL_PROBABILITY:
             return [self.generate_process_crash(crash), crash]
         return [crash]
 
@@ -202,7 +202,7 @@ def add_twins(random: Random, protocol: Protocol, scenario: Scenario) -> Scenari
     weights = protocol.get_initial_weights(scenario)
     needed = protocol.get_quorum(sum(weights)) - sum(weights[node] for node in scenario.byzantine)
     side = take_until(shuffle_nodes(random, get_honest_nodes(scenario)), weights, needed)
-    if random.random() < 0.5:
+    if random.random() < tuning.EVEN_PROBABILITY:
         side.pop()
     partition = model.Partition(
         at=Match(height=random.randint(1, scenario.heights)),

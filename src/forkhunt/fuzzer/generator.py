@@ -41,8 +41,9 @@ class Generator:
     def generate_header(self, node_count: int, *, has_byzantine: bool, suspect: str | None) -> Scenario:
         """Return a scenario without rules."""
         random, protocol, heights = self.random, self.protocol, self.options.heights
-        if node_count <= min(self.options.node_counts) and random.random() < tuning.LONG_RUN_PROBABILITY:
-            heights = min(heights * random.choice(tuning.LONG_RUN_FACTORS), MAX_HEIGHTS)
+        # Unlike a deep scenario, such a long run has all the faults and forgeries of a short one.
+        if node_count <= min(self.options.node_counts) and random.random() < tuning.RARE_PROBABILITY:
+            heights = min(heights << random.randint(1, 5), MAX_HEIGHTS)
         scenario = create_cluster(random, protocol, node_count, heights)
         scenario = structs.replace(scenario, genesis=protocol.generate_genesis(random, scenario))
         if has_byzantine:
@@ -50,7 +51,7 @@ class Generator:
         return self._mix_releases(assign_clients(random, scenario, self.names, suspect))
 
     def _mix_releases(self, scenario: Scenario) -> Scenario:
-        if not any(self._releases.values()) or self.random.random() >= tuning.MIXED_RELEASE_PROBABILITY:
+        if not any(self._releases.values()) or self.random.random() >= tuning.OCCASIONAL_PROBABILITY:
             return scenario
         clients = tuple(
             self.random.choice((name, *self._releases.get(name, ()))) for name in scenario.clients
@@ -67,7 +68,8 @@ class Generator:
     def add_schedule(self, scenario: Scenario) -> Scenario:
         """Add the plug-in's coordinated faults, or general ones where it has none."""
         scheduled = self.protocol.generate_schedule(self.random, scenario)
-        if scheduled is not scenario and self.random.random() >= tuning.GENERAL_SCHEDULE_PROBABILITY:
+        # A plug-in's schedules reflect what its author expected, so a few are replaced by general ones.
+        if scheduled is not scenario and self.random.random() >= tuning.RARE_PROBABILITY:
             return scheduled
         rules = self.create_fault_generator(scenario).generate_interruption()
         return structs.replace(scenario, rules=(*scenario.rules, *rules))
@@ -75,24 +77,26 @@ class Generator:
     def generate_scenario(self, node_count: int) -> Scenario:
         """Return a new scenario."""
         random, protocol = self.random, self.protocol
-        suspect = random.choice(self.names) if random.random() < tuning.SUSPECT_PROBABILITY else None
+        # A voting bug forks only if its client has most of the stake, and other bugs need an even mix.
+        suspect = random.choice(self.names) if random.random() < tuning.EVEN_PROBABILITY else None
         scenario = self.generate_header(
-            node_count, has_byzantine=random.random() < tuning.BYZANTINE_PROBABILITY, suspect=suspect
+            node_count, has_byzantine=random.random() < tuning.USUAL_PROBABILITY, suspect=suspect
         )
         # A long history matters only if it has content.
-        if random.random() < tuning.TRANSACTION_PROBABILITY or scenario.heights > self.options.heights:
+        if random.random() < tuning.USUAL_PROBABILITY or scenario.heights > self.options.heights:
             scenario = protocol.generate_transactions(random, scenario)
-        has_schedules = random.random() < tuning.SCHEDULE_PROBABILITY
+        has_schedules = random.random() < tuning.EVEN_PROBABILITY
+        # Unrelated forgeries often derail a schedule.
         if scenario.byzantine and random.random() < (
-            tuning.SCHEDULED_FORGERY_PROBABILITY if has_schedules else tuning.FORGERY_PROBABILITY
+            tuning.OCCASIONAL_PROBABILITY if has_schedules else tuning.USUAL_PROBABILITY
         ):
             for _ in range(random.randint(1, 4)):
                 scenario = protocol.generate_forgery(random, scenario)
         for _ in range(random.randint(1, 2) if has_schedules else 0):
             scenario = self.add_schedule(scenario)
-        if scenario.byzantine and not has_schedules and random.random() < tuning.TWIN_PROBABILITY:
+        if scenario.byzantine and not has_schedules and random.random() < tuning.OCCASIONAL_PROBABILITY:
             scenario = add_twins(random, protocol, scenario)
-        if not has_schedules and random.random() < tuning.RESTART_PROBABILITY:
+        if not has_schedules and random.random() < tuning.EVEN_PROBABILITY:
             restarts = self.create_fault_generator(scenario).generate_restarts()
             scenario = structs.replace(scenario, rules=(*scenario.rules, *restarts))
         return self.add_faults(scenario, random.randint(0, 2) if has_schedules else random.randint(1, 8))

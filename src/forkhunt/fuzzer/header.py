@@ -19,20 +19,20 @@ def generate_seed(random: Random) -> int:
 
 def generate_stakes(random: Random, node_count: int) -> tuple[int, ...]:
     """Return Zipf, equal or small stakes, sometimes with zeros or scaled up to an integer limit."""
-    style = random.random()
-    if style < tuning.ZIPF_STAKE_THRESHOLD:
+    # Real stakes are Zipf. Equal and small ones put quorums at exact boundaries.
+    if random.random() < tuning.EVEN_PROBABILITY:
         scale, exponent = random.choice((100, 10_000, 1_000_000)), random.uniform(0.5, 1.1)
         stakes = [
             max(1, int(scale / (rank + 1) ** exponent)) for rank in shuffle_nodes(random, range(node_count))
         ]
-    elif style < tuning.EQUAL_STAKE_THRESHOLD:
+    elif random.random() < tuning.EVEN_PROBABILITY:
         stakes = [random.choice((1, 1, 10, 1000))] * node_count
     else:
         stakes = [random.randint(1, 4) for _ in range(node_count)]
-    if random.random() < tuning.ZERO_STAKE_PROBABILITY:
+    if random.random() < tuning.OCCASIONAL_PROBABILITY:
         for node in random.sample(range(node_count), random.randint(0, node_count // 4)):
             stakes[node] = 0
-    if random.random() < tuning.HUGE_STAKE_PROBABILITY:
+    if random.random() < tuning.OCCASIONAL_PROBABILITY:
         total = MAX_UINT64 >> random.choice((0, 0, 0, 1, 1, 2, 10, 24, 31, 32))
         factor = max(1, int(total * random.choice((1, 1, 0.9, 0.7, 0.55))) // (sum(stakes) + 1))
         stakes = [stake * factor for stake in stakes]
@@ -65,7 +65,7 @@ def choose_byzantine(random: Random, protocol: Protocol, scenario: Scenario, hon
     candidates, limit = order[honest_count:], protocol.get_fault_limit(sum(weights))
     # Light nodes first make many Byzantine nodes, and those without weight cost no budget. Both matter
     # to a client that counts the wrong thing.
-    if limit and random.random() < tuning.LIGHT_BYZANTINE_PROBABILITY:
+    if limit and random.random() < tuning.OCCASIONAL_PROBABILITY:
         candidates.sort(key=weights.__getitem__)
     else:
         candidates = [node for node in candidates if weights[node]]
@@ -76,10 +76,10 @@ def choose_byzantine(random: Random, protocol: Protocol, scenario: Scenario, hon
 
 def generate_network(random: Random) -> Network:
     """Return latencies that are mostly well below the protocols' usual timeouts."""
-    style = random.random()
-    if style < tuning.DEFAULT_NETWORK_THRESHOLD:
+    # The default network batches the most deliveries into a step, so it is the cheapest.
+    if random.random() >= tuning.OCCASIONAL_PROBABILITY:
         return Network()
-    if style < tuning.FAST_NETWORK_THRESHOLD:
+    if random.random() < tuning.EVEN_PROBABILITY:
         return Network(random.randint(1, 20), random.randint(0, 20), random.choice((1, 5, 10)))
     return Network(random.randint(1, 80), random.randint(40, 250), random.choice((20, 50)))
 

@@ -60,7 +60,7 @@ class Mutator:
         return scenario
 
     def _add_attack(self, scenario: Scenario) -> Scenario:
-        if scenario.byzantine and self._random.random() < tuning.MUTANT_FORGERY_PROBABILITY:
+        if scenario.byzantine and self._random.random() < tuning.EVEN_PROBABILITY:
             return self._protocol.generate_forgery(self._random, scenario)
         return self._generator.add_schedule(scenario)
 
@@ -110,6 +110,6 @@ class Mutator:
         """Add or remove one node, or take another rule's group, which is likely at a boundary."""
         other = self._random.choice(scenario.rules)
         group: Nodes | None = getattr(other, "receivers", None) or getattr(other, "nodes", None)
-        if group and self._random.random() < 0.5:
+        if group and self._random.random() < tuning.EVEN_PROBABILITY:
             return group
         return sort_nodes(set(nodes) ^ {self._random.randrange(len(scenario.clients))}) or nodes

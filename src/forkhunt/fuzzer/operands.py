@@ -102,7 +102,7 @@ class OperandStage:
     def _choose_scenario(self) -> tuple[Scenario, list[Variable], int]:
         random, protocol, names = self._random, self._protocol, self._counter.simulator.client_names
         # A parent has passed some conditions, and its next one may depend on any variable.
-        is_mutant = random.random() < tuning.OPERAND_PARENT_PROBABILITY
+        is_mutant = random.random() < tuning.EVEN_PROBABILITY
         scenario = self._corpus.choose_parent(random, Pool.OPERANDS) if is_mutant else None
         level = _SOLVED if scenario else _GENERATED
         if not scenario:
@@ -153,10 +153,12 @@ class OperandStage:
             for change, level in solver.list_roots(build_samples, step):
                 value = (variable.value + change) % (1 << 64)
                 levels[value] = min(level, levels.get(value, level))
+        # By level. Equal operands can matter again when other conditions hold.
+        probabilities = 1, tuning.OCCASIONAL_PROBABILITY, tuning.RARE_PROBABILITY
         values = [
             value
             for value, level in levels.items()
-            if value <= variable.limit and random.random() < tuning.OPERAND_SOLUTION_PROBABILITIES[level]
+            if value <= variable.limit and random.random() < probabilities[level]
         ]
         random.shuffle(values)
         for value in sorted(values, key=levels.__getitem__)[: tuning.OPERAND_SOLUTION_COUNT]:

@@ -1,0 +1,50 @@
+"""A deviation or a violation starts bursts, which later work units continue until one forks."""
+
+from pathlib import Path
+
+import pytest
+from msgspec import structs
+from search_units import SHORT_RUNS, create_unit
+
+from forkhunt.fuzzer import tuning
+from forkhunt.fuzzer.cluster_stages import OrdinaryStage
+from forkhunt.fuzzer.escalation import EscalationStage
+from forkhunt.model.work import FeedbackSources
+
+TENDERMINT_PATCH = Path(__file__).parents[2] / "benchmarks/bug_sets/tendermint/cometbft-total-tally/bug.patch"
+
+
+def collect_targets(simulator, feedback):
+    """Return the corpus of a unit that ends at its first suspicion, or else None."""
+    unit = create_unit(simulator, structs.replace(SHORT_RUNS, feedback=feedback))
+    escalation = EscalationStage(unit)
+    stage = OrdinaryStage(unit, unit.create_generator("large", unit.request.options), escalation.add_run)
+    for _ in range(150):
+        stage.run_iteration()
+        if escalation.has_scenarios():
+            return unit.corpus.new_entries
+    return None
+
+
+@pytest.mark.parametrize(
+    ("build_options", "feedback"),
+    [
+        ({"bugs": ["lock-round-zero"]}, FeedbackSources(violations=False)),
+        ({"protocol": "tendermint", "patches": [TENDERMINT_PATCH]}, FeedbackSources(shadows=False)),
+    ],
+    ids=["deviation", "violation"],
+)
+def test_later_units_escalate_a_suspicion_until_it_forks(build_clients, load_engine, build_options, feedback):
+    simulator = load_engine(build_clients(**build_options)).simulator
+    assert collect_targets(simulator, FeedbackSources(shadows=False, violations=False)) is None
+    corpus = collect_targets(simulator, feedback)
+    for seed in range(tuning.CERTAIN_BURST_COUNT):
+        stage = EscalationStage(unit := create_unit(simulator, corpus=corpus, seed=seed))
+        while stage.has_scenarios():
+            stage.run_iteration()
+        corpus += unit.corpus.new_entries
+        if unit.counter.new_hits:
+            break
+    assert unit.counter.new_hits
+    stages = [EscalationStage(create_unit(simulator, corpus=corpus, seed=seed)) for seed in range(200)]
+    assert 0 < sum(stage.has_scenarios() for stage in stages) < 50
