@@ -26,6 +26,7 @@ def create_rule_cause(*rule):
 
 INSIDE = create_inside_cause({"go": (1, 2), "c": (7,)})
 LOCK = create_rule_cause("lock", "after_restart", (("lock", "first"),))
+PANIC = Cause("signature", "", ("go",), failure="cannot find validator N")
 CASES = {
     "shared repair": (INSIDE, create_inside_cause({"go": (2, 3)}, "g", behavior=OTHER_SYMPTOM), "same"),
     "shared imitation": (INSIDE, create_inside_cause({"c": (7,)}), "same"),
@@ -44,6 +45,13 @@ CASES = {
     "rule in another context": (LOCK, create_rule_cause("lock", "after_restart"), "same"),
     "other variant of the rule": (LOCK, create_rule_cause("lock", "no_justification"), "different"),
     "other rule": (LOCK, create_rule_cause("equivocation", "after_restart"), "different"),
+    "equal failure": (PANIC, structs.replace(PANIC, signature="other"), "same"),
+    "other failure": (PANIC, structs.replace(PANIC, failure="duplicate entry N"), "different"),
+    "two bugs with one failure": (
+        create_inside_cause({"go": (1,)}, failure="trap"),
+        create_inside_cause({"go": (2,)}, failure="trap"),
+        "different",
+    ),
     "only the symptom": (INSIDE, OUTSIDE, "unknown"),
     "other symptom": (OUTSIDE, structs.replace(OUTSIDE, behavior=OTHER_SYMPTOM), "different"),
     "fork and execution": (LOCK, OUTSIDE, "different"),

@@ -221,7 +221,9 @@ def test_work_budget_ends_a_minimization(
     scenario = Scenario(
         version=1, protocol="nerova", seed=0, heights=1, clients=("c",) * 4, stakes=(1,) * 4, rules=pauses
     )
-    minimizer = Minimizer(PredicateGoal(clean_simulator, scenario, is_met))
+    goal = PredicateGoal(clean_simulator, scenario, is_met)
+    goal.max_work = tuning.MAX_MINIMIZATION_WORK
+    minimizer = Minimizer(goal)
     minimizer.minimize()
     assert minimizer.run_count == expected_work // run_work
 

@@ -6,7 +6,7 @@ from contextlib import ExitStack
 from forkhunt.model.finding import Cause
 from forkhunt.runtimes.interface import Runtime
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.triage.causes.inspector import get_inspector
+from forkhunt.triage.causes.inspector import get_inspectors
 from forkhunt.triage.causes.matching import Matcher
 from forkhunt.triage.causes.replays import BuildReplayer
 
@@ -25,12 +25,10 @@ class Repairer:
         The next call changes them.
         """
         self._switches.close()
-        if (inspector := get_inspector(self._simulator)) is None:
-            return None
-        repaired = {}
-        for repair in Matcher(inspector, known_causes).list_exact_repairs():
-            client = repair.client
+        causes, repaired = list(known_causes), {}
+        for client, inspector in get_inspectors(self._simulator).items():
             replayer = self._replayers.setdefault(client, BuildReplayer(client, inspector.runtimes[client]))
-            self._switches.enter_context(replayer.set_switches(repair.switches))
-            repaired[client] = replayer.probed
+            for repair in Matcher(inspector, causes).list_exact_repairs(client):
+                self._switches.enter_context(replayer.set_switches(repair.switches))
+                repaired[client] = replayer.probed
         return self._simulator.runtimes | repaired if repaired else None

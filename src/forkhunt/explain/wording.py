@@ -59,6 +59,8 @@ def format_summary(cause: Cause) -> str:
     predicate = (
         format_behavior(cause.behavior) if cause.is_fork else f"computes {format_labels(cause.behavior)}"
     )
+    if cause.broken_rule and cause.behavior.kind == "fork":
+        predicate = format_broken_rule(cause.broken_rule.rule, cause.broken_rule.variant)
     if cause.evidence and cause.evidence.kind == "storage":
         predicate = "writes its files differently, and diverges after a restart"
     detail = cause.locations[0].function if cause.locations else "; ".join(format_trigger(cause.trigger))

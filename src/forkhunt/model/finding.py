@@ -44,7 +44,8 @@ class Cause(Record):
     `locations` has the best first. `summary` is only for display, and is empty until the engine adds it.
 
     A finding shows its form with the highest `isolation` from other bugs. The analyzed hit, which `hit_key`
-    identifies, remained in `hit_classes` although this cause was known.
+    identifies, remained in `hit_classes` although this cause was known. The cause of a report can have
+    the message of a client's `failure`, without its numbers.
     """
 
     signature: str
@@ -57,6 +58,7 @@ class Cause(Record):
     locations: tuple[CauseLocation, ...] = ()
     stake_share: float | None = None
     broken_rule: BrokenRule | None = None
+    failure: str = ""
     isolation: tuple[int, ...] = ()
     hit_classes: tuple[str, ...] = ()
     hit_key: str = ""

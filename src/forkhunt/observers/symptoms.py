@@ -44,6 +44,16 @@ def is_fork(protocol: Protocol, divergence: Divergence) -> bool:
     return list_symptoms(protocol, divergence)[0].is_fork
 
 
+def find_similar_divergence(protocol: Protocol, result: RunResult, expected: Divergence) -> Divergence | None:
+    """Return a divergence at the height of `expected` that, like it, is or is not a fork."""
+    for divergence in result.divergences:
+        if divergence.height == expected.height and is_fork(protocol, divergence) == is_fork(
+            protocol, expected
+        ):
+            return divergence
+    return None
+
+
 def are_related(left: Behavior, right: Behavior) -> bool:
     """Test whether two differences share their actual or their expected label."""
     return left.label == right.label or left.expected_label == right.expected_label != ""

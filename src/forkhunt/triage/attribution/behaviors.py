@@ -195,7 +195,7 @@ def derive_outside_cause(simulator: Simulator, minimal: Hit, suspect: str | None
             (first.client,),
             is_fork=True,
             broken_rule=BrokenRule(first.rule, first.variant, first.context),
-            isolation=(-len(set(scenario.clients)), -len(keys), -len(scenario.rules)),
+            isolation=(-len(set(scenario.clients)), -len(keys), -len(scenario.rules).bit_length()),
         )
     is_fork = list_symptoms(simulator.protocol, divergence)[0].is_fork
     if not is_fork:

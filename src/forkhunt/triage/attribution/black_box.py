@@ -10,15 +10,19 @@ from forkhunt.triage.attribution.interface import Classification
 from forkhunt.triage.minimize.goals import DivergenceGoal
 
 
+def list_outside_classes(simulator: Simulator, hit: Hit) -> dict[str, str | None]:
+    """Return the suspect by class: one for each client's first violation, or else one for the symptom."""
+    if violations := {item.client: item for item in reversed(list_fork_violations(simulator, hit))}:
+        return {hash_keys(client, item.rule, item.variant): client for client, item in violations.items()}
+    symptom = list_symptoms(simulator.protocol, hit.divergence)[0]
+    return {hash_keys(() if symptom.is_fork else symptom.side.clients, symptom.difference.label): None}
+
+
 class BlackBoxAttribution:
     """Implements `Attribution`. Its evidence explains no hit before minimization."""
 
     def classify_hit(self, simulator: Simulator, hit: Hit) -> Classification:
-        violations = list_fork_violations(simulator, hit)
-        classes = {hash_keys(item.client, item.rule, item.variant): item.client for item in violations}
-        symptom = list_symptoms(simulator.protocol, hit.divergence)[0]
-        symptom_class = hash_keys(() if symptom.is_fork else symptom.side.clients, symptom.difference.label)
-        return Classification(None, classes or {symptom_class: None})
+        return Classification(None, list_outside_classes(simulator, hit))
 
     def create_goal(self, simulator: Simulator, hit: Hit, suspect: str | None) -> DivergenceGoal:
         return DivergenceGoal(simulator, hit, suspect)

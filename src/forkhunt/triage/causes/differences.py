@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from itertools import chain
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -220,11 +221,18 @@ def _list_execution_differences(
 def find_first_difference(
     replayers: Mapping[str, BuildReplayer], tapes: Sequence[Tape], height: int | None
 ) -> Difference | None:
-    """Return the earliest difference of a tape's own build in consensus at `height`, or else of any kind."""
-    if height is not None and (
-        found := _select_sample(_TapeComparison(replayers, tape, height).find_consensus() for tape in tapes)
-    ):
-        return found[0]
+    """Return what best explains a wrong vote or decision at `height`, or else the earliest difference."""
+    lists = (
+        _iterate_node_differences(replayers, tapes, height, compares_votes=True)
+        if height
+        else [_list_earliest_differences(replayers, tapes)]
+    )
+    return next(chain.from_iterable(lists), None)
+
+
+def _list_earliest_differences(
+    replayers: Mapping[str, BuildReplayer], tapes: Sequence[Tape]
+) -> list[Difference]:
     differences = []
     for tape in tapes:
         digests = {name: replayer.replay_tape(tape) for name, replayer in replayers.items()}
@@ -235,7 +243,7 @@ def find_first_difference(
         ):
             prefixes = {name: each[: whole.step + 1] for name, each in digests.items()}
             differences.append(whole._replace(tape=tape.truncate(whole.step + 1), digests=prefixes))
-    return next(iter(_select_sample(differences)), None)
+    return _select_sample(differences)
 
 
 def _select_sample(differences: Iterable[Difference | None]) -> list[Difference]:
@@ -265,15 +273,24 @@ def iterate_differences(
 
     `fork_suspects` are the nodes that can be at fault in a fork, or None for a difference in execution.
     """
-    is_fork = fork_suspects is not None
-    if not is_fork:
+    if fork_suspects is None:
         yield _select_sample(_list_execution_differences(replayers, tapes, divergence))
     tapes = [tape for tape in tapes if fork_suspects is None or tape.node in fork_suspects]
+    yield from _iterate_node_differences(
+        replayers, tapes, divergence.height, compares_votes=fork_suspects is not None
+    )
+
+
+def _iterate_node_differences(
+    replayers: Mapping[str, BuildReplayer], tapes: Sequence[Tape], height: int, *, compares_votes: bool
+) -> Iterator[list[Difference]]:
     # A restarted node's tape holds its files, so a wrong write shows only on the tape before the crash.
     last_tapes = {tape.node: tape for tape in tapes if tape.is_restart}
-    tapes = [tape for tape in tapes if is_fork or tape.node in last_tapes] or tapes
-    comparisons = [_TapeComparison(replayers, tape, divergence.height) for tape in tapes]
-    outputs = _select_sample(comparison.find_consensus() for comparison in comparisons) if is_fork else []
+    tapes = [tape for tape in tapes if compares_votes or tape.node in last_tapes] or tapes
+    comparisons = [_TapeComparison(replayers, tape, height) for tape in tapes]
+    outputs = (
+        _select_sample(comparison.find_consensus() for comparison in comparisons) if compares_votes else []
+    )
     is_decisive = bool(outputs) and outputs[0].is_decisive
     if is_decisive:
         yield outputs
@@ -290,7 +307,7 @@ def iterate_differences(
     if not is_decisive:
         yield outputs
     yield [item for item in writes if item.margin < len(replayers) - 1]
-    if is_fork:
+    if compares_votes:
         # Two bugs can make two builds wrong in the same way.
         yield _select_sample(item.find_consensus(name) for item in comparisons for name in replayers)
-    yield _select_sample([find_first_difference(replayers, tapes, None)])
+    yield _list_earliest_differences(replayers, tapes)

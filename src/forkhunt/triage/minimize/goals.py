@@ -5,10 +5,9 @@ from collections.abc import Callable
 
 from forkhunt.model.behavior import Deviation
 from forkhunt.model.scenario import Scenario
-from forkhunt.model.violation import Violation
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.observers.leaders import observe_leaders
-from forkhunt.observers.symptoms import find_symptom, list_symptoms
+from forkhunt.observers.symptoms import find_similar_divergence, find_symptom, list_symptoms
 from forkhunt.simulator.result import Hit, RunResult
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
@@ -25,8 +24,9 @@ def find_same_deviation(result: RunResult, expected: Deviation) -> Deviation | N
     return None
 
 
-def _get_violation_key(violation: Violation) -> tuple[str, str, str]:
-    return violation.client, violation.rule, violation.variant
+def _find_violation_key(simulator: Simulator, hit: Hit, client: str | None) -> tuple[str, str] | None:
+    violations = list_fork_violations(simulator, hit)
+    return next(((item.rule, item.variant) for item in violations if item.client == client), None)
 
 
 class Goal(ABC):
@@ -36,6 +36,8 @@ class Goal(ABC):
     suspect: str | None = None
     # How many seeds a simplification that changes the timing deserves.
     seed_count = 1
+    # The limit of the budget, however slow the runs are.
+    max_work = tuning.MIN_MINIMIZATION_WORK
 
     def __init__(self, simulator: Simulator, scenario: Scenario, result: RunResult, height: int) -> None:
         self.simulator, self.scenario, self.result, self.height = simulator, scenario, result, height
@@ -53,28 +55,29 @@ class Goal(ABC):
 class DivergenceGoal(Goal):
     """The same symptom at the same height, and the same fault.
 
-    `has_fault` tests that from inside the builds. In a fork, `suspect` must go on breaking the same rule.
-    Without a `suspect`, a fork must keep its deviation.
+    `isolate_hit` gives a hit as it is without the known bugs, and that must have the symptom. In a fork,
+    `suspect` must first break the same rule. Without a `suspect`, a fork must keep its deviation.
     """
+
+    max_work = tuning.MAX_MINIMIZATION_WORK
 
     def __init__(
         self,
         simulator: Simulator,
         hit: Hit,
         suspect: str | None = None,
-        has_fault: Callable[[Hit], bool] | None = None,
+        isolate_hit: Callable[[Hit], Hit | None] = lambda hit: hit,
     ) -> None:
         super().__init__(simulator, hit.scenario, hit.result, hit.divergence.height)
-        self.divergence, self._has_fault = hit.divergence, has_fault
-        symptoms = list_symptoms(simulator.protocol, hit.divergence)
+        self.divergence, self._isolate_hit = hit.divergence, isolate_hit
+        isolated = isolate_hit(hit) or hit
+        symptoms = list_symptoms(simulator.protocol, isolated.divergence)
         # With three sides, the suspect has a symptom against each of the others.
-        own = [
-            each for each in symptoms if suspect in each.side.clients and each.is_fork == symptoms[0].is_fork
-        ]
-        self._symptoms = own or symptoms[:1]
+        self._symptoms = [
+            item for item in symptoms if suspect in item.side.clients and item.is_fork == symptoms[0].is_fork
+        ] or symptoms[:1]
         self._symptom = self._symptoms[0]
-        violations = (item for item in list_fork_violations(simulator, hit) if item.client == suspect)
-        self._violation_key = next(map(_get_violation_key, violations), None)
+        self._violation_key = _find_violation_key(simulator, isolated, suspect)
         self._deviation: Deviation | None = None
         self._needs_deviation = self._symptom.is_fork and suspect is None
         if self._symptom.is_fork:
@@ -91,13 +94,13 @@ class DivergenceGoal(Goal):
                 kind = symptom.is_fork, () if symptom.is_fork else symptom.side.clients
                 self.other_hits[kind] = Hit(scenario, result, divergence)
 
-    def _has_same_fault(self, hit: Hit) -> bool:
-        violations = list_fork_violations(self.simulator, hit)
-        if self._violation_key and self._violation_key not in map(_get_violation_key, violations):
+    def _has_same_fault(self, isolated: Hit) -> bool:
+        simulator, expected_key = self.simulator, self._violation_key
+        if expected_key and expected_key != _find_violation_key(simulator, isolated, self.suspect):
             return False
-        # The test runs the scenario again, which would discard the checkpoints of a large one.
-        is_tested = hit.result.event_count < tuning.LARGE_EVENT_COUNT
-        return not is_tested or self._has_fault is None or self._has_fault(hit)
+        return any(
+            find_symptom(simulator.protocol, isolated.result, self.height, item) for item in self._symptoms
+        )
 
     def adopt_scenario(self, scenario: Scenario) -> bool:
         simulator = self.simulator
@@ -111,12 +114,11 @@ class DivergenceGoal(Goal):
             result = simulator.resume(scenario, heights, observers=[observe_leaders])
         else:
             result = simulator.run(scenario, observers=[observe_leaders])
-        found = (find_symptom(simulator.protocol, result, self.height, each) for each in self._symptoms)
-        divergence = next(filter(None, found), None)
-        if divergence is None:
+        expected = self.divergence._replace(height=self.height)
+        divergence = find_similar_divergence(simulator.protocol, result, expected)
+        isolated = self._isolate_hit(Hit(scenario, result, divergence)) if divergence else None
+        if divergence is None or isolated is None or not self._has_same_fault(isolated):
             self._keep_other_hits(scenario, result)
-            return False
-        if not self._has_same_fault(Hit(scenario, result, divergence)):
             return False
         if self._deviation and not find_same_deviation(
             run_with_shadows(simulator, scenario), self._deviation

@@ -1,0 +1,51 @@
+"""Cluster runs with interventions: they isolate a hit from known bugs, and verify new evidence."""
+
+from collections.abc import Sequence
+from enum import IntEnum
+
+from forkhunt.model.evidence import Evidence, Intervention, Mask
+from forkhunt.observers.symptoms import find_similar_divergence, is_fork
+from forkhunt.simulator.result import Hit
+from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage.causes.inspector import Inspector
+from forkhunt.triage.substitution import substitute_client
+
+
+class Verification(IntEnum):
+    """NECESSARY: a mask removes the divergence. SUFFICIENT: an imitation alone makes another build fork."""
+
+    NONE, NECESSARY, SUFFICIENT = range(3)
+
+
+class MaskedRunner:
+    """Repeats the runs of `simulator` on the probed builds of `inspector`."""
+
+    def __init__(self, inspector: Inspector, simulator: Simulator) -> None:
+        self._inspector, self._simulator = inspector, simulator
+
+    def repeat_hit(self, hit: Hit, interventions: Sequence[Intervention]) -> Hit | None:
+        """Return the hit that the scenario of `hit` has at the same height with `interventions`."""
+        result = self._inspector.run_with_interventions(self._simulator, hit.scenario, interventions)
+        divergence = find_similar_divergence(self._simulator.protocol, result, hit.divergence)
+        return Hit(hit.scenario, result, divergence) if divergence else None
+
+    def select_masks(self, hit: Hit, masks: Sequence[Mask], selected: Sequence[Mask] = ()) -> Sequence[Mask]:
+        """Return `selected` and, by bisection, a maximal subset of `masks` under which `hit` diverges."""
+        if not masks or self.repeat_hit(hit, sum((*selected, *masks), ())):
+            return (*selected, *masks)
+        middle = len(masks) // 2
+        for half in (masks[:middle], masks[middle:]) if middle else ():
+            selected = self.select_masks(hit, half, selected)
+        return selected
+
+    def verify_evidence(self, hit: Hit, evidence: Evidence) -> Verification:
+        """Return how well cluster runs tie `hit` to `evidence`, whose difference can be harmless."""
+        mask = evidence.get_mask()
+        if is_fork(self._simulator.protocol, hit.divergence):
+            for name in self._inspector.runtimes:
+                if name != evidence.client and (imitation := evidence.get_intervention(name)):
+                    moved = hit._replace(scenario=substitute_client(hit.scenario, evidence.client, name))
+                    if self.repeat_hit(moved, [imitation]) and not self.repeat_hit(moved, []):
+                        return Verification.SUFFICIENT
+            mask = mask if evidence.get_repair() else ()
+        return Verification.NECESSARY if mask and not self.repeat_hit(hit, mask) else Verification.NONE
