@@ -107,8 +107,8 @@ def test_branch_on_a_value_is_one_comparison_with_zero(load_client, condition):
 
 
 @pytest.mark.parametrize("bit_count", [32, 64])
-def test_operands_and_least_distance_are_recorded(load_client, bit_count):
-    runtime = load_comparison(load_client, bit_count, "lt_u", Probes.OPERANDS | Probes.DISTANCES)
+def test_operands_are_recorded(load_client, bit_count):
+    runtime = load_comparison(load_client, bit_count, "lt_u", Probes.OPERANDS)
     pairs = [(100, 100), (-3, 4), *((index, 1000) for index in range(OPERAND_HISTORY - 2)), (900, 20)]
     instance = runtime.start(1)
     for pair in pairs:
@@ -116,7 +116,6 @@ def test_operands_and_least_distance_are_recorded(load_client, bit_count):
     expected = [[value % (1 << bit_count) for value in pair] for pair in [pairs[-1], *pairs[1:-1]]]
     assert runtime.tables.operands[0].tolist() == expected
     assert runtime.tables.operand_counts.tolist() == [len(pairs)]
-    assert (-runtime.tables.negated_distances).tolist() == [7]
 
 
 def test_constants_include_the_bounds_of_a_range_check(load_client):

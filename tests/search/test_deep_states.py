@@ -67,7 +67,7 @@ def test_a_failed_transaction_is_sometimes_valid_later():
             generator.random, structs.replace(PLAIN, heights=10)
         )
         failures = {}
-        for outcome in (each for block in prediction.predict_run(scenario).blocks for each in block.outcomes):
+        for outcome in (item for block in prediction.predict_run(scenario).blocks for item in block.outcomes):
             if outcome.is_included and outcome.result:
                 failures[outcome.data] = outcome.result
             elif outcome.has_taken_effect() and outcome.data in failures:

@@ -111,7 +111,8 @@ class DeepStage(ClusterStage):
     """Runs long histories, with faults that take many steps."""
 
     def draw_scenario(self) -> Scenario:
-        node_count = min(self._generator.choose_node_count(), self._generator.choose_node_count())
+        # The cost of a height grows with the square of the size, so the smallest of three is taken.
+        node_count = min(self._generator.choose_node_count() for _ in range(3))
         height_event_count, limits = 2 * node_count**2, tuning.DEEP_EVENT_LIMIT_WEIGHTS
         [event_limit] = self._random.choices(list(limits), list(limits.values()))
         event_limit = max(event_limit, tuning.MIN_DEEP_HEIGHT_LIMIT * height_event_count)

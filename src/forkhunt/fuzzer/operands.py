@@ -15,7 +15,6 @@ from numpy.typing import NDArray
 from forkhunt.fuzzer import tuning
 from forkhunt.fuzzer.corpus import Corpus, Pool
 from forkhunt.fuzzer.header import create_cluster
-from forkhunt.fuzzer.high_water import HighWaterMarks
 from forkhunt.fuzzer.unit import SearchUnit
 from forkhunt.model.protocol import Variable
 from forkhunt.model.scenario import Network, Scenario
@@ -29,6 +28,7 @@ _HEIGHTS: Final = 3
 _RUN_WORK: Final = 300
 # The level of a comparison's outcome: only a solver has reached it, or the generator too.
 _SOLVED, _GENERATED = 1, 2
+_LEVEL_BIT_COUNT: Final = 6
 
 
 class _Operands(NamedTuple):
@@ -49,12 +49,18 @@ def find_root(difference: int, slope: int, step: int, bit_count: int) -> int:
 class _BuildSolver:
     def __init__(self, corpus: Corpus, runtime: ProbedRuntime) -> None:
         self._tables, self._sites = runtime.tables, runtime.sites.comparisons
-        self._marks = HighWaterMarks(
-            corpus, Pool.OPERANDS, runtime.build, self._tables.comparison_counts.size
-        )
+        # A feature holds 24 bits of the build's digest, then an outcome's index, then its level.
+        [self._base] = Pool.OPERANDS.tag_features([int(runtime.build.digest[:6], 16) << 32])
+        self._levels = np.zeros(self._tables.comparison_counts.size, np.int64)
+        offsets = np.fromiter(corpus.features[Pool.OPERANDS], np.int64) - self._base
+        offsets = offsets[(offsets >= 0) & (offsets >> _LEVEL_BIT_COUNT < len(self._levels))]
+        np.maximum.at(self._levels, *np.divmod(offsets, 1 << _LEVEL_BIT_COUNT))
 
     def collect_features(self, level: int) -> list[int]:
-        return self._marks.raise_levels((self._tables.comparison_counts.ravel() != 0) * np.uint8(level))
+        """Return a feature for each outcome of the last run that had only been reached below `level`."""
+        indexes = np.flatnonzero((self._tables.comparison_counts.ravel() != 0) & (self._levels < level))
+        self._levels[indexes] = level
+        return [self._base + (index << _LEVEL_BIT_COUNT) + level for index in indexes.tolist()]
 
     def read_operands(self) -> _Operands:
         operands = self._tables.operands.view(np.int64)
@@ -80,7 +86,7 @@ class _BuildSolver:
             )
             if slope:
                 root = find_root(difference, slope, step, site.bit_count)
-                level = int(self._marks.levels[index * len(Relation) + Relation.EQUAL])
+                level = int(self._levels[index * len(Relation) + Relation.EQUAL])
                 for offset in (0,) if site.operator <= Operator.NE else (-1, 0, 1):
                     yield root + offset, level
 

@@ -27,14 +27,14 @@ class StageWeights(Record):
     """The stages that apply to a campaign divide its work in these proportions (journal/scheduler.md)."""
 
     # Its runs are the ones that a gate counts, so it cannot be switched off.
-    large: Annotated[int, Meta(ge=1, le=1_000_000)] = 34
-    large_deep: Weight = 20
-    small: Weight = 14
-    small_deep: Weight = 8
+    large: Annotated[int, Meta(ge=1, le=1_000_000)] = 25
+    large_deep: Weight = 32
+    small: Weight = 11
+    small_deep: Weight = 13
     operands: Weight = 4
-    sanitizer: Weight = 3
+    sanitizer: Weight = 2
     escalation: Weight = 30
-    single_node: Weight = 11
+    single_node: Weight = 9
     lift: Weight = 10
 
 

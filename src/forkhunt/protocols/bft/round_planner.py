@@ -92,7 +92,7 @@ class RoundPlanner:
             self.quorum = self._take_tight_quorum(setting.order)
         self.minority = self._get_others(self.quorum)
         self._order = setting.order
-        self._cohorts = self._deal_cohorts(scenario, self.quorum[:-1])
+        self._cohorts = self._partition_nodes(scenario, self.quorum[:-1])
         self._crash_probability = random.choice(tuning.CRASH_PROBABILITIES)
         self._has_minority_locks = random.random() < tuning.MINORITY_LOCKS_PROBABILITY
         # The state of correct nodes, if every round goes as planned.
@@ -162,7 +162,7 @@ class RoundPlanner:
             groups.append([node for node in group if node not in removed])
         return min(groups, key=self._sum_weights, default=[])
 
-    def _deal_cohorts(self, scenario: Scenario, nodes: Sequence[int]) -> list[Nodes]:
+    def _partition_nodes(self, scenario: Scenario, nodes: Sequence[int]) -> list[Nodes]:
         """Spread each client's nodes over the cohorts."""
         count = min(self._random.choice(tuning.COHORT_COUNTS), len(nodes))
         by_client = sorted(nodes, key=scenario.clients.__getitem__)

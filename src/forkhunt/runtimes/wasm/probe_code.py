@@ -15,8 +15,8 @@ from forkhunt.runtimes.wasm.rewriter import Instrumentation, Module
 
 OPERAND_HISTORY: Final = 8
 
-_I32_LOAD8_U, _I64_LOAD, _I64_STORE = 0x2D, 0x29, 0x37
-_I32_AND, _I32_OR, _I32_XOR, _I32_SHL, _I64_SUB = 0x71, 0x72, 0x73, 0x74, 0x7D
+_I32_LOAD8_U, _I64_STORE = 0x2D, 0x37
+_I32_AND, _I32_OR, _I32_XOR, _I32_SHL = 0x71, 0x72, 0x73, 0x74
 # The type of the value of each store instruction, from i32.store on.
 _STORED_TYPES: Final = (binary.I32, binary.I64, binary.F32, binary.F64, *[binary.I32] * 2, *[binary.I64] * 3)
 # A Go function pops its return address from the stack that global 0 points to, and returns 0.
@@ -31,7 +31,6 @@ class Probes(Flag):
     BLOCKS = auto()
     COMPARISONS = auto()
     OPERANDS = auto()
-    DISTANCES = auto()
     STORES = auto()
     CALLS = auto()
 
@@ -71,7 +70,6 @@ def arrange_tables(sites: ProbeSites, probes: Probes) -> dict[str, Table]:
         ("block_counts", Probes.BLOCKS, (len(sites.blocks),), np.uint32),
         ("comparison_counts", Probes.COMPARISONS, (comparison_count, len(Relation)), np.uint32),
         ("operand_counts", Probes.OPERANDS, (comparison_count,), np.uint32),
-        ("negated_distances", Probes.DISTANCES, (comparison_count,), np.uint64),
         ("store_counts", Probes.STORES, (len(sites.stores),), np.uint32),
         ("call_counts", Probes.CALLS, (len(sites.calls),), np.uint32),
         ("comparison_switches", Probes.COMPARISONS, (comparison_count, len(Relation)), np.uint8),
@@ -121,7 +119,7 @@ class _ComparisonEncoder:
 
     def __init__(self, site: ComparisonSite, first_local: int) -> None:
         self._site, self._is_wide = site, site.bit_count == 64
-        self._index, self._wide = _define_local(first_local), _define_local(first_local + 5)
+        self._index = _define_local(first_local)
         first_operand = first_local + (3 if self._is_wide else 1)
         self.left, self.right = _define_local(first_operand), _define_local(first_operand + 1)
 
@@ -137,18 +135,6 @@ class _ComparisonEncoder:
             *(self.left.get, widen, _encode_access(_I64_STORE, address)),
             *(index.get, self.right.get, widen, _encode_access(_I64_STORE, address + 8)),
             _encode_increment(count_address),
-        )
-
-    def encode_distance(self, address: int) -> bytes:
-        """Store the unsigned maximum of the entry, left - right and right - left."""
-        value, load = self._wide, _encode(_ZERO, _encode_access(_I64_LOAD, address))
-        subtract = _encode(_I64_SUB) if self._is_wide else _encode(code.I32_SUB, code.I64_EXTEND_S)
-        negated = _encode(code.I64_CONST, 0, value.get, _I64_SUB)
-        return _encode(
-            *(_ZERO, self.left.get, self.right.get, subtract, value.tee, negated),
-            *(value.get, code.I64_CONST, 0, code.I64_EQ + Operator.LT_S, code.SELECT, value.tee),
-            *(load, value.get, load, code.I64_EQ + Operator.GT_U, code.SELECT),
-            _encode_access(_I64_STORE, address),
         )
 
     def encode_switch(self, count_address: int, switch_address: int) -> bytes:
@@ -191,8 +177,6 @@ class _Planner:
             before += encoder.encode_operands(
                 self._get_address("operand_counts", row), self._get_address("operands", row)
             )
-        if Probes.DISTANCES in self._probes:
-            before += encoder.encode_distance(self._get_address("negated_distances", row))
         if Probes.COMPARISONS in self._probes:
             after = encoder.encode_switch(
                 self._get_address("comparison_counts", row), self._get_address("comparison_switches", row)
@@ -217,7 +201,7 @@ class _Planner:
         if Probes.BLOCKS in probes:
             for row, block in enumerate(sites.blocks):
                 yield block, (_encode_increment(self._get_address("block_counts", row)), b"")
-        if probes & (Probes.COMPARISONS | Probes.OPERANDS | Probes.DISTANCES):
+        if probes & (Probes.COMPARISONS | Probes.OPERANDS):
             for row, comparison in enumerate(sites.comparisons):
                 yield comparison, self._plan_comparison(row, comparison)
         if Probes.STORES in probes:

@@ -63,7 +63,6 @@ _EXTRA_FUEL: Final = {
     Probes.BLOCKS: 2,
     Probes.COMPARISONS: 10,
     Probes.OPERANDS: 8,
-    Probes.DISTANCES: 8,
     Probes.STORES: 4,
     Probes.CALLS: 4,
 }
@@ -81,9 +80,6 @@ class ProbeTables(NamedTuple):
     comparison_counts: NDArray[np.uint32]
     # OPERANDS: how often each comparison was executed.
     operand_counts: NDArray[np.uint32]
-    # DISTANCES: 2**64 minus the least nonzero |left - right| of each comparison, or 0 if there was none.
-    # So a greater value is closer, and `-value` is the distance. The difference wraps at the operands' width.
-    negated_distances: NDArray[np.uint64]
     # STORES and CALLS: how often each of `sites.stores` and `sites.calls` was reached.
     store_counts: NDArray[np.uint32]
     call_counts: NDArray[np.uint32]
@@ -118,7 +114,7 @@ class ProbedRuntime(WasmRuntime):
         super().__init__(build)
 
     def clear_counters(self) -> None:
-        """Zero `counter_bytes`: all counts and distances, which also invalidates the operands."""
+        """Zero `counter_bytes`: all counts, which also invalidates the operands."""
         self.counter_bytes.fill(0)
 
     def clear_switches(self) -> None:

@@ -219,8 +219,8 @@ class _History:
         swarm.earlier_addresses = [
             *(
                 address
-                for each in earlier
-                for address in (each.sender, *(step.target for step in each.steps[:1]))
+                for transaction in earlier
+                for address in (transaction.sender, *(step.target for step in transaction.steps[:1]))
             ),
             *self.accounts[:2],
             *self.accounts[-2:],

@@ -76,9 +76,9 @@ def generate_short_workload(random: Random, scenario: Scenario) -> Scenario:
             genesis, accounts=(Account(transactions[0].sender, _RICH_BALANCE), *genesis.accounts)
         )
     heights = sorted(random.choices((1, 2), k=len(transactions)))
-    rules = tuple(create_submit(height, 0, each) for height, each in zip(heights, transactions, strict=True))
+    rules = tuple(create_submit(height, 0, item) for height, item in zip(heights, transactions, strict=True))
     is_valid = all(
-        _is_valid_address(scenario, genesis.address_style, each.address) for each in genesis.accounts[:1]
+        _is_valid_address(scenario, genesis.address_style, entry.address) for entry in genesis.accounts[:1]
     )
     return replace(scenario, genesis=genesis if is_valid else DEFAULT_GENESIS, rules=rules)
 
@@ -143,7 +143,7 @@ def _list_account_variables(scenario: Scenario, accounts: Accounts, address: str
     genesis = get_genesis(scenario)
     if account := accounts.get(resolve_address(address, genesis.address_style, len(scenario.stakes))):
         balance, nonce = account
-        others = tuple(each for each in genesis.accounts if each.address != address)
+        others = tuple(entry for entry in genesis.accounts if entry.address != address)
 
         def replace_account(balance: int, nonce: int) -> Scenario:
             changed = Account(address, format_constant(balance), format_constant(nonce))
