@@ -20,6 +20,7 @@ from forkhunt.files.bundle import Bundle, read_bundle, write_bundle
 from forkhunt.model import abi
 from forkhunt.model.build import Build, compute_file_digest
 from forkhunt.model.finding import Report
+from forkhunt.protocols.bft.monitor.monitor import MonitorOptions
 from forkhunt.protocols.nerova.plugin import Nerova
 from forkhunt.triage import opened_bundle
 
@@ -70,6 +71,8 @@ def create_stub(
 @pytest.fixture(autouse=True)
 def input_files(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.chdir(tmp_path)
+    # The stubs finalize without votes.
+    monkeypatch.setattr(Nerova, "monitor_options", MonitorOptions())
     Path("left.wasm").write_bytes(create_stub(0xAA))
     Path("right.wasm").write_bytes(create_stub(0xBB))
     Path("campaign.toml").write_text(CAMPAIGN)

@@ -32,8 +32,9 @@ def test_search_finds_the_missing_sync_that_0_6_0_fixes(load_release):
     candidate = engine.explore(request).candidates[0]
     analysis = engine.analyze(candidate, ())
 
-    assert "go" not in analysis.cause.clients
-    assert ("crash",) in analysis.cause.trigger.rules
+    assert analysis.cause.clients == ("rust",)
+    broken_rule = analysis.cause.broken_rule
+    assert (broken_rule.rule, broken_rule.variant) == ("durability", "after a restart")
     # The fork disappears when the adapter ignores the library's must_sync flag.
     synced = load_release("raft-0.4.2", "always-sync").simulator
     assert synced.run(decode_scenario(analysis.minimized.scenario, synced.protocol)).divergences == ()
@@ -102,4 +103,4 @@ def test_node_that_follows_both_branches_of_a_fork_is_not_reported(load_release)
 
     result = engine.run_scenarios([encode_scenario(scenario)], ())
     assert len(result.candidates) == 1
-    assert result.reports == ()
+    assert [(report.kind, report.client) for report in result.reports] == [("violation", "rust")]

@@ -4,9 +4,11 @@ import ctypes
 import struct
 from typing import NamedTuple
 
+from msgspec import structs
+
 from forkhunt.files.plugins import load_protocol
 from forkhunt.model import abi
-from forkhunt.model.scenario import Network, Scenario
+from forkhunt.model.scenario import Match, Network, Scenario
 from forkhunt.model.settings import ExecutionOptions
 from forkhunt.simulator.simulator import Simulator
 
@@ -74,6 +76,26 @@ def run_script(script, *rules, node_count=3, **fields):
         version=1, protocol="nerova", clients=("a",) * node_count, rules=rules, **defaults | fields
     )
     return Simulator(load_protocol("nerova"), {"a": runtime}).run(scenario), runtime.inputs
+
+
+def run_steps(steps, *, protocol, node_count, **fields):
+    """Run `steps` 20 ms apart. A step is a rule, or a node and its outputs. Only node 0 runs client a."""
+
+    def run_step(item):
+        is_due = item.kind == abi.TIMER
+        times = [time for time, (node, _) in outputs.items() if node == item.node and time > item.time_ms]
+        timers = [encode_timer(0, time - item.time_ms) for time in times[:1] if item.kind != abi.MESSAGE]
+        return [outputs[item.time_ms][1], *timers] if is_due else timers
+
+    timed = {20 * number: step for number, step in enumerate(steps, 1)}
+    outputs = {time: step for time, step in timed.items() if isinstance(step, tuple)}
+    rules = tuple(
+        structs.replace(timed[time], at=Match(time_ms=time)) for time in timed if time not in outputs
+    )
+    defaults = {"heights": 9, "network": Network(10, 0, 1), "stakes": (1,) * node_count}
+    clients = ("a", *"b" * (node_count - 1))
+    scenario = Scenario(version=1, protocol=protocol, clients=clients, rules=rules, **defaults | fields)
+    return Simulator(load_protocol(protocol), dict.fromkeys("ab", ScriptedRuntime(run_step))).run(scenario)
 
 
 def encode_send(height=1, message_type=2, destination=abi.BROADCAST):

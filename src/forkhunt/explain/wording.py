@@ -11,7 +11,7 @@ from forkhunt.model.behavior import Behavior, BehaviorKind, Deviation
 from forkhunt.model.evidence import CauseLocation
 from forkhunt.model.finding import Cause, Report
 from forkhunt.model.triggers import Trigger
-from forkhunt.model.violation import EQUIVOCATION, Violation
+from forkhunt.model.violation import EQUIVOCATION, NO_HEIGHT, Violation
 from forkhunt.simulator.oracle import Finalization
 from forkhunt.simulator.publication import ValueDifference
 from forkhunt.simulator.result import ClientFailure
@@ -117,12 +117,12 @@ def format_broken_rule(rule: str, variant: str) -> str:
 
 def format_violation(violation: Violation) -> str:
     """Say which node broke which rule, and how."""
-    position = f"at height {violation.height}, round {violation.round} on node {violation.node}"
-    upgrade = f" (the node ran {violation.previous_client} before)" if violation.previous_client else ""
+    height = f"at height {violation.height}," if violation.height != NO_HEIGHT else "in"
+    others = " or ".join(violation.other_suspects)
     return (
-        f"{violation.client} {format_broken_rule(violation.rule, violation.variant)} {position}, "
-        f"at {violation.time_ms} ms: {violation.detail}{upgrade}"
-    )
+        f"{violation.client} {format_broken_rule(violation.rule, violation.variant)} {height} round "
+        f"{violation.round} on node {violation.node}, at {violation.time_ms} ms: {violation.detail}"
+    ) + f" (the fault can also be in {others})" * bool(others)
 
 
 def convert_violation(violation: Violation) -> dict[str, Any]:

@@ -7,6 +7,8 @@ from typing import Final, NamedTuple
 from msgspec import Struct
 
 EQUIVOCATION: Final = "equivocation"
+# The height of a violation that can affect any height, such as one in an election.
+NO_HEIGHT: Final = 0
 
 
 class Violation(Struct, frozen=True):
@@ -14,8 +16,8 @@ class Violation(Struct, frozen=True):
 
     `variant` is a coarse label of the circumstances, and `context` has all of them as (name, value) pairs.
     Neither names a node, height, round or value, so they can be equal in different scenarios. `detail` is
-    for people. `previous_client` is set if the node ran that other build before a restart at `height`:
-    then the fault can be in either build.
+    for people. The fault can also be in one of the `other_suspects`, such as a build that the node ran
+    before a restart.
     """
 
     node: int
@@ -29,7 +31,7 @@ class Violation(Struct, frozen=True):
     variant: str = ""
     context: tuple[tuple[str, str], ...] = ()
     detail: str = ""
-    previous_client: str | None = None
+    other_suspects: tuple[str, ...] = ()
 
 
 class LoggedStep(NamedTuple):
@@ -55,6 +57,12 @@ class StepLog(typing.Protocol):
 
     def read_steps(self, node: int, first_step: int = 0, end_step: int | None = None) -> list[LoggedStep]:
         """Return the steps of `node` whose indexes are from `first_step` to below `end_step`."""
+
+    def list_sends(self, message_type: int) -> list[tuple[LoggedStep, bytes]]:
+        """Return each message of that type that a node sent, with its step, in time order."""
+
+    def list_earlier_clients(self, step_index: int) -> tuple[str, ...]:
+        """Return the other builds that the node of that step ran before it."""
 
     def list_recoveries(self) -> list[tuple[LoggedStep, Mapping[int, bytes]]]:
         """Return one late restart of each client's honest nodes: its first step, and its files by id."""

@@ -7,7 +7,7 @@ from typing import Literal, NamedTuple
 from forkhunt.model.behavior import Deviation
 from forkhunt.model.events import DaemonEvent
 from forkhunt.model.scenario import Scenario
-from forkhunt.model.violation import Violation
+from forkhunt.model.violation import NO_HEIGHT, Violation
 from forkhunt.simulator.oracle import Divergence, Finalization
 
 # "lag": some honest nodes finalized every height, and others had not when the run timed out.
@@ -62,9 +62,13 @@ class RunResult(NamedTuple):
         """Return the first divergence at `height`, if there is one."""
         return next((divergence for divergence in self.divergences if divergence.height == height), None)
 
+    def list_violations(self, height: int) -> list[Violation]:
+        """Return the violations that can have caused a fork at `height`."""
+        return [violation for violation in self.violations if violation.height in (height, NO_HEIGHT)]
+
     def get_violation(self, height: int) -> Violation | None:
-        """Return the first violation at `height`, which names the faulty node of a fork there."""
-        return next((violation for violation in self.violations if violation.height == height), None)
+        """Return the first of those, which names the faulty node of the fork."""
+        return next(iter(self.list_violations(height)), None)
 
 
 class Hit(NamedTuple):

@@ -11,15 +11,15 @@ from forkhunt.model.violation import LoggedStep
 from forkhunt.runtimes.compilation import compile_entry
 from forkhunt.simulator.entries import select_record
 from forkhunt.simulator.history import decode_finalization
-from forkhunt.simulator.memory import STATES_TYPE, Table
+from forkhunt.simulator.memory import STATES_TYPE, Table, read_payload
 from forkhunt.simulator.run import Run
 from forkhunt.simulator.state import NONE, KernelStates
 
 
 @compile_entry(STATES_TYPE)
-def _select_injected_messages(states: KernelStates, first_record: int) -> int:
+def _select_injected_messages(states: KernelStates) -> int:
     state, count = states[0], 0
-    for index in range(first_record, state.record_count):
+    for index in range(state.record_count):
         record = state.records[index]
         if record.kind == abi.SEND and record.input_type == NONE:
             count = select_record(state, count, record, index)
@@ -42,6 +42,25 @@ class KernelStepLog:
             self._read_step(first_step + index) for index in np.flatnonzero(steps["node"] == node).tolist()
         ]
 
+    def list_earlier_clients(self, step_index: int) -> tuple[str, ...]:
+        """Return the other builds that the node of that step ran before it."""
+        earlier_steps, step = self.memory.steps[:step_index], self.memory.steps[step_index]
+        clients = np.unique(earlier_steps["client"][earlier_steps["node"] == step["node"]])
+        return tuple(self.client_names[client] for client in clients if client != step["client"])
+
+    def list_sends(self, message_type: int) -> list[tuple[LoggedStep, bytes]]:
+        """Return each message of that type that a node sent, with its step, in time order."""
+        records, steps = self.memory.get_records(), self.memory.steps[: self.memory["logged_step_count"]]
+        is_sent = (records["kind"] == abi.SEND) & (records["input_type"] != NONE)
+        is_selected = (records["type"] == message_type) & (records["node"] < self.memory["instance_count"])
+        indexes = np.flatnonzero(is_sent & is_selected)
+        step_indexes = np.searchsorted(steps["record_end"], indexes, side="right").tolist()
+        return [
+            (self._read_step(step_index), read_payload(records[index]))
+            for step_index, index in zip(step_indexes, indexes, strict=True)
+            if step_index < len(steps)
+        ]
+
     def list_recoveries(self) -> list[tuple[LoggedStep, Mapping[int, bytes]]]:
         """Return one late restart of each client's honest nodes: its first step, and its files by id."""
         # A run keeps only the disk of each node's last crash.
@@ -58,9 +77,9 @@ class KernelStepLog:
                 recoveries.append((step, crash.disk.files))
         return recoveries
 
-    def list_injected_messages(self, first_record: int) -> list[bytes]:
-        """Return the messages that rules injected from record `first_record` on, in time order."""
-        count = _select_injected_messages(self.memory.states, first_record)
+    def list_injected_messages(self) -> list[bytes]:
+        """Return the messages that rules injected, in time order."""
+        count = _select_injected_messages(self.memory.states)
         return [payload.tobytes() for _, _, payload in self.memory.read_selection(count)]
 
     def select_violations(self, rows: Table) -> Iterator[np.void]:

@@ -66,7 +66,7 @@ def identify_difference(difference: ValueDifference) -> KnownReport:
 
 def identify_violation(violation: Violation) -> KnownReport:
     """Return the identity of the report on `violation`. An equivocation has a kind of its own."""
-    suspects = sorted(filter(None, (violation.client, violation.previous_client)))
+    suspects = sorted({violation.client, *violation.other_suspects})
     names = " or ".join(suspects)
     if violation.rule == EQUIVOCATION:
         return create_identity("equivocation", names, suspects)

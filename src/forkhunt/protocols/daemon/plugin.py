@@ -15,6 +15,7 @@ from forkhunt.model.scenario import Match, Scenario, Submit
 from forkhunt.model.violation import StepLog, Violation
 from forkhunt.protocols.bft.monitor.monitor import ALL_RULES, MonitorOptions, check_logged_votes
 from forkhunt.protocols.daemon.formatter import DaemonFormatter, format_text
+from forkhunt.protocols.daemon.leaders import find_second_leader
 
 # Few keys, so that transactions overwrite each other and their order matters.
 _KEY_COUNT: Final = 4
@@ -92,7 +93,9 @@ class DescribedProtocol(Protocol):
         return structs.replace(scenario, rules=(*scenario.rules, *rules))
 
     def find_violations(self, scenario: Scenario, log: StepLog) -> Sequence[Violation]:
-        return check_logged_votes(self, scenario, log, self.monitor_options, _TYPE_CODES, _format_vote_value)
+        votes = check_logged_votes(self, scenario, log, self.monitor_options, _TYPE_CODES, _format_vote_value)
+        # A second vote names the faulty node, and a second leader is only its effect.
+        return votes or find_second_leader(scenario, log)
 
     def describe_message(self, data: bytes) -> str:
         return _TYPE_NAMES.get(data[segment.TYPE_OFFSET] if segment.has_valid_checksum(data) else 0, "reset")

@@ -33,7 +33,6 @@ def find_ignored_snapshots(scenario: Scenario, log: StepLog) -> Iterator[Violati
             frame = files.get(file, b"")
             height = int.from_bytes(frame[_FRAME_HEADER.size : _FRAME_HEADER.size + 8], "little")
             if height in heights and _is_intact(frame):
-                first_client = scenario.clients[step.node]
                 yield Violation(
                     node=step.node,
                     client=step.client,
@@ -43,6 +42,6 @@ def find_ignored_snapshots(scenario: Scenario, log: StepLog) -> Iterator[Violati
                     step_index=step.step_index,
                     time_ms=step.time_ms,
                     detail=f"it executed the block again, although file {file} has an intact snapshot of it",
-                    previous_client=None if first_client == step.client else first_client,
+                    other_suspects=log.list_earlier_clients(step.step_index),
                 )
                 break

@@ -8,7 +8,8 @@ from msgspec import structs
 
 from forkhunt.model.protocol import HeaderLayout, History, PayloadFeatures, Protocol
 from forkhunt.model.scenario import Scenario, Submit, replace_rule
-from forkhunt.protocols.raft import commands, genesis
+from forkhunt.model.violation import StepLog, Violation
+from forkhunt.protocols.raft import commands, genesis, monitor, wire
 from forkhunt.protocols.raft.episodes import Episode
 from forkhunt.protocols.raft.formatter import RaftFormatter
 
@@ -19,11 +20,11 @@ class Raft(Protocol):
     name = "raft"
     message_types = {
         "propose": 2,
-        "append": 3,
-        "append_response": 4,
-        "vote": 5,
-        "vote_response": 6,
-        "snapshot": 7,
+        "append": wire.APPEND,
+        "append_response": wire.APPEND_RESPONSE,
+        "vote": wire.VOTE,
+        "vote_response": wire.VOTE_RESPONSE,
+        "snapshot": wire.SNAPSHOT,
         "heartbeat": 8,
         "heartbeat_response": 9,
         "transfer_leader": 13,
@@ -55,6 +56,9 @@ class Raft(Protocol):
     def has_forged_signature(self, scenario: Scenario, history: History, data: bytes) -> bool:
         # Raft trusts its peers, so only a message that fails the checksum is within its fault model.
         return data[:4] == zlib.crc32(data[4:]).to_bytes(4, "little")
+
+    def find_violations(self, scenario: Scenario, log: StepLog) -> Sequence[Violation]:
+        return monitor.find_violations(scenario, log)
 
     def create_formatter(self, scenario: Scenario) -> RaftFormatter:
         return RaftFormatter(self, scenario)

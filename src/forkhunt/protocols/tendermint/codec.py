@@ -82,9 +82,10 @@ class TendermintCodec(VoteCodec):
         for code, height, round_number, block, entries in self._list_certificates(message):
             for offset in range(0, len(entries) - _VOTE.size + 1, _VOTE.size):
                 entry = entries[offset : offset + _VOTE.size]
-                header = HEADER.pack(code, height & MAX_UINT64, round_number, entry[HEADER.size - 1])
-                if (vote := header + block + entry[-self.signature_size :]) != entry:
-                    parts.append(vote)
+                signer, signature = entry[HEADER.size - 1], entry[-self.signature_size :]
+                vote = HEADER.pack(code, height & MAX_UINT64, round_number, signer) + block
+                if not entry.startswith(vote) and self.compute_signature(vote, signer) == signature:
+                    parts.append(vote + signature)
         return parts
 
     def _list_certificates(self, message: bytes) -> Iterator[tuple[int, int, int, bytes, bytes]]:

@@ -170,7 +170,7 @@ def derive_plain_fork_cause(simulator: Simulator, scenario: Scenario) -> Cause:
 
 def list_fork_violations(simulator: Simulator, hit: Hit) -> list[Violation]:
     """Return the violations at the height of `hit`, in time order, if it is a fork."""
-    violations = [item for item in hit.result.violations if item.height == hit.divergence.height]
+    violations = hit.result.list_violations(hit.divergence.height)
     return violations if violations and list_symptoms(simulator.protocol, hit.divergence)[0].is_fork else []
 
 

@@ -66,7 +66,7 @@ def describe_violation(
         context["type"] = vote.type
     elif check.other_vote is None and reader is not None:
         context |= _describe_quorum(protocol, check, reader)
-    earlier_clients = (logged.client for logged in check.steps if logged.step_index >= check.height_step)
+    clients = {logged.client for logged in check.steps if logged.step_index >= check.height_step}
     return Violation(
         node=step.node,
         client=step.client,
@@ -79,7 +79,7 @@ def describe_violation(
         variant=_select_variant(context),
         context=tuple(context.items()),
         detail=_format_detail(protocol, check, format_value),
-        previous_client=next((client for client in earlier_clients if client != step.client), None),
+        other_suspects=tuple(sorted(clients - {step.client})),
     )
 
 
@@ -153,20 +153,25 @@ def _describe_justification(protocol: Protocol, check: FailedCheck, reader: Vote
 
 
 def _describe_quorum(protocol: Protocol, check: FailedCheck, reader: VoteReader) -> dict[str, str]:
-    vote, is_finalization = check.vote, check.rule == "finalize_quorum"
-    batches = _filter_messages(protocol, check.steps[-1].received, "blocks")
-    if is_finalization and batches:
-        entries = max(
-            map(reader.list_votes, batches),
-            key=lambda batch: sum(entry.vote.block_id == vote.block_id for entry in batch),
-        )
-        return {"source": "catch_up"} | _describe_tally(protocol, check, vote, entries)
-    messages = [message for step in check.steps for message in step.received]
+    vote, messages = check.vote, [message for step in check.steps for message in step.received]
+    batches = _filter_messages(protocol, messages, "blocks")
     messages += (cast_vote.message for cast_vote in check.cast_votes)
-    entries = [entry for message in messages for entry in reader.list_votes(message)]
-    if is_finalization:
-        return {"source": "votes"} | _describe_tally(protocol, check, vote, entries)
-    return _describe_tally(protocol, check, vote._replace(type="prevote"), entries)
+    entries = [
+        entry for message in messages if message not in batches for entry in reader.list_votes(message)
+    ]
+    if check.rule != "finalize_quorum":
+        return _describe_tally(protocol, check, vote._replace(type="prevote"), entries)
+
+    def count_signers(candidates: list[ReceivedVote]) -> int:
+        precommits = (entry.vote for entry in candidates if entry.vote.type == "precommit")
+        return len({precommit.signer for precommit in precommits if precommit.block_id == vote.block_id})
+
+    # A node can also handle a batch in a later step than the one that delivers it.
+    last_batches = _filter_messages(protocol, check.steps[-1].received, "blocks")
+    batch = max(map(reader.list_votes, last_batches or batches), key=count_signers, default=[])
+    if last_batches or count_signers(batch) > count_signers(entries):
+        return {"source": "catch_up"} | _describe_tally(protocol, check, vote, batch)
+    return {"source": "votes"} | _describe_tally(protocol, check, vote, entries)
 
 
 def _describe_tally(

@@ -63,7 +63,7 @@ def check_signed_votes(
     layout = _VoteLayout(
         codec.vote_size, signer_offset, first[value_offset:][:value_size], protocol.message_types
     )
-    vote_lists = map(reader.join_signed_votes, kernel_log.list_injected_messages(0))
+    vote_lists = map(reader.join_signed_votes, kernel_log.list_injected_messages())
     injected = b"".join(len(votes).to_bytes(8, "little") + votes for votes in vote_lists)
     _memory.state["injected_address"] = get_address(injected)
     checks = _run_checks(protocol, scenario, kernel_log, options, layout)
@@ -82,6 +82,7 @@ def check_logged_votes(
 
     A vote is a sent message of the header layout's `vote_types`, which `type_codes` names. `format_value`
     gets such a message. A node that logs no vote of a type counts as a signer of all of them.
+    A prevote or precommit can be logged before it is durable, so a crash voids those of the last two steps.
     """
 
     def format_vote(vote: CastVote) -> str:

@@ -80,6 +80,7 @@ def _store_check(monitor: MonitorState, node: int, rule: int, tally_index: int, 
     check.step_index, check.node, check.rule, check.tally = monitor.step_index, node, rule, tally_index
     check.height, check.round_number = tally.height, tally.round_number
     check.evidence, check.has_failed = evidence, 0
+    monitor.nodes[node].check_step = monitor.step_index
     monitor.check_count += 1
     return monitor.check_count - 1
 

@@ -74,6 +74,11 @@ class View:
 
 
 class NodeState:
+    """`check_step` is the step of the node's last stored check."""
+
+    last_step: int
+    second_last_step: int
+    check_step: int
     restart_step: int
     reports_weights: int
 

@@ -1,7 +1,5 @@
 """Feeds the steps of a run to the rules, in time order."""
 
-from typing import Final
-
 import numba
 import numpy as np
 
@@ -14,9 +12,6 @@ from forkhunt.runtimes.pointers import load_uint32
 from forkhunt.simulator.hashing import hash_memory
 from forkhunt.simulator.memory import STATES_TYPE
 from forkhunt.simulator.state import HEIGHT_CAPACITY, NONE, KernelState, KernelStates, Step, StoredRecord
-
-# The `restart_step` of a node before its first start.
-_NOT_STARTED: Final = -2
 
 
 @compile_function
@@ -62,6 +57,20 @@ def _check_outputs(state: KernelState, monitor: MonitorState, step: Step) -> Non
 
 
 @compile_function
+def _retract_logged_votes(state: KernelState, monitor: MonitorState, node: int) -> None:
+    """Release `node` from the votes that it logged just before its crash, unless a check refers to them."""
+    first_step, last_step = monitor.nodes[node].second_last_step, monitor.nodes[node].last_step
+    if monitor.vote_size or monitor.nodes[node].check_step >= first_step:
+        return
+    first_group = monitor.first_groups[state.steps[first_step].first_record]
+    for group in range(first_group, monitor.first_groups[state.steps[last_step].record_end]):
+        vote_type = monitor.tallies[monitor.group_tallies[group]].type
+        vote = get_vote(monitor, monitor.group_tallies[group], node)
+        if vote.step_index >= first_step and vote_type in (monitor.prevote_type, monitor.precommit_type):
+            vote.is_cast = 0
+
+
+@compile_function
 def _find_silent_nodes(state: KernelState, monitor: MonitorState, vote_type: int) -> int:
     if monitor.vote_size:
         return 0
@@ -81,7 +90,9 @@ def _reset_monitor(state: KernelState, monitor: MonitorState) -> None:
         height_index = monitor.heights[height]
         height_index.first_tally = height_index.tally_count = height_index.first_view = 0
     for node in range(monitor.node_count):
-        monitor.nodes[node].restart_step, monitor.nodes[node].reports_weights = _NOT_STARTED, 0
+        node_state = monitor.nodes[node]
+        node_state.last_step = node_state.restart_step = node_state.check_step = NONE
+        node_state.reports_weights = 0
     monitor.silent_prevoters = _find_silent_nodes(state, monitor, monitor.prevote_type)
     monitor.silent_precommitters = _find_silent_nodes(state, monitor, monitor.precommit_type)
     monitor.tally_count = monitor.view_count = monitor.check_count = 1
@@ -111,8 +122,10 @@ def check_steps(states: KernelStates, monitors: MonitorStates, nil_address: int)
                 # The first record is the genesis, which a node gets at each start.
                 if state.inputs[position]:
                     _receive_votes(monitor, node, state.inputs[position])
-                else:
-                    node_state.restart_step = NONE if node_state.restart_step == _NOT_STARTED else step_index
+                elif node_state.last_step != NONE:
+                    node_state.restart_step = step_index
+                    _retract_logged_votes(state, monitor, node)
             _check_outputs(state, monitor, step)
+            node_state.second_last_step, node_state.last_step = max(node_state.last_step, 0), step_index
         first_input = step.input_end
     return monitor.check_count
