@@ -149,6 +149,15 @@ def test_a_relayed_vote_counts_if_it_is_intact(last_byte, expected):
     assert list_violations(LOCK_ON_A[0], send_message(2, vote, 1), relay, LOCK_ON_A[3]) == expected
 
 
+def test_bytes_that_look_like_a_vote_hide_no_overlapping_one():
+    # The count and the first entry read as a precommit of node 0 at height 258.
+    votes = bytes([3]) + b"".join(sign_votes("prevote", 0, A, [1, 2, 3]))
+    sends = [send_message(node, *sign_votes("prevote", 0, A, [node]), 0) for node in (1, 2, 3)]
+    relays = send_message(0, votes, 2), send_message(2, votes, 3)
+    steps = *send_prevotes(0, A, 1, height=300), *sends, *relays, *send_precommits(0, A, 3)
+    assert run_steps(steps, protocol="tendermint", node_count=4).violations == ()
+
+
 @pytest.mark.parametrize(("surplus", "expected"), [(1, []), (0, ["finalize_quorum"])])
 def test_a_quorum_is_exact_in_the_powers_that_the_node_reported(surplus, expected):
     header = Scenario(version=1, protocol="nerova", clients=("a",) * 64, stakes=(1,) * 63 + (1000,))

@@ -96,15 +96,15 @@ def is_single_vote(state: KernelState, monitor: MonitorState, record: StoredReco
 
 
 @compile_function
-def _add_vote(state: KernelState, monitor: MonitorState, address: int, sender: int, origin: int) -> bool:
-    """Add the vote at `address` to the groups of the current record. Return whether it is correctly signed.
+def _add_vote(state: KernelState, monitor: MonitorState, address: int, sender: int, origin: int) -> None:
+    """Add the vote at `address` to the groups of the current record, if it is correctly signed.
 
     A client signs its own votes correctly, and Python has verified the injected ones. Any other vote is
     relayed, so it is correct only if it equals one of those.
     """
     signer = load_uint8(address + monitor.signer_offset) if monitor.vote_size else sender
     if signer >= monitor.node_count:
-        return False
+        return
     vote_type, height = load_uint8(address + state.type_offset), load_int64(address + state.height_offset)
     round_number, value_address = load_uint32(address + state.round_offset), address + state.value_offset
     signature = load_int64(address + max(monitor.vote_size - _WORD_SIZE, 0))
@@ -119,7 +119,7 @@ def _add_vote(state: KernelState, monitor: MonitorState, address: int, sender: i
         vote = get_vote(monitor, tally_index, signer)
     # A node can also list a corrupt vote in its own name, so that signature is not a reference.
     if not tally_index or vote.origin == UNSEEN or (vote.origin != LISTED and vote.signature != signature):
-        return False
+        return
     last = monitor.group_count - 1
     if (
         last >= monitor.first_groups[monitor.indexed_record_count]
@@ -131,7 +131,6 @@ def _add_vote(state: KernelState, monitor: MonitorState, address: int, sender: i
         monitor.group_count += 1
     else:
         monitor.is_full = 1
-    return True
 
 
 @compile_function
@@ -147,17 +146,11 @@ def _index_message(state: KernelState, monitor: MonitorState, record: StoredReco
     elif is_single_vote(state, monitor, record):
         _add_vote(state, monitor, record.address, sender, SENT)
     elif vote_size and monitor.prevote_type != NONE:
-        address, last_address = record.address, record.address + (record.header >> 32) - vote_size
-        while address <= last_address:
+        # A match can overlap a real vote, so no offset is skipped.
+        for address in range(record.address, record.address + (record.header >> 32) - vote_size + 1):
             # Any small number before zeros looks like a vote of height 0.
-            is_vote = (
-                _has_vote_header(state, monitor, address)
-                and load_int64(address + state.height_offset) > 0
-                and _add_vote(state, monitor, address, sender, LISTED)
-            )
-            # A match in the sender's name is not verified, so a vote can start inside it.
-            is_verified = is_vote and load_uint8(address + monitor.signer_offset) != sender
-            address += vote_size if is_verified else 1
+            if _has_vote_header(state, monitor, address) and load_int64(address + state.height_offset):
+                _add_vote(state, monitor, address, sender, LISTED)
 
 
 @compile_function
