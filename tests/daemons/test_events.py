@@ -17,6 +17,7 @@ EVENTS = LOG_PATTERN + "\n" + r"log.events.final = 'finalized (?P<height>\d+) as
     [
         (Match(type="write", path="/tmp/l*"), "lose", 0),
         (Match(type="write", path="/tmp/l*"), "cache", 100),
+        (Match(type="before_sync", path="/tmp/log"), "lose", 0),
         (Match(type="sync", path="/tmp/log"), "lose", 100),
         (Match(type="write", path="/tmp/log", skip=1), "cache", 5000),
         (Match(path="*/log", skip=1), "cache", 100),
@@ -36,7 +37,11 @@ def test_a_series_of_crashes_reaches_each_recovery(cluster):
         for restarts, operation in enumerate(["sync", "write"])
     ]
     events = cluster.run(*crashes, heights=1).events
-    assert [(event.restart_count, event.name) for event in events if event.node == 0] == [
+    assert [
+        (event.restart_count, event.name)
+        for event in events
+        if event.node == 0 and event.name != "before_sync"
+    ] == [
         *[(0, "create"), (0, "write"), (0, "sync")],
         *[(1, "write")],
         *[(2, "write"), (2, "sync"), (2, "write")],

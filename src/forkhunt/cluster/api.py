@@ -174,6 +174,8 @@ class Verdict(Struct):
     # By client name. Neither affects the verdict. A slow build takes that many times the work of the others.
     coverage: dict[str, CoverageSummary] = {}
     slow_builds: dict[str, int] = {}
+    # By state of a described daemon: the scenarios of this campaign that reached it.
+    state_counts: dict[str, int] = {}
 
 
 class CampaignStatus(Struct):

@@ -2,6 +2,7 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
+from functools import cached_property
 from typing import Final
 
 from msgspec import structs
@@ -9,6 +10,7 @@ from msgspec import structs
 from forkhunt.fuzzer import tuning
 from forkhunt.fuzzer.baselines import BASELINES
 from forkhunt.fuzzer.corpus import Pool
+from forkhunt.fuzzer.daemon_generator import DaemonGenerator
 from forkhunt.fuzzer.deep_generator import generate_deep_scenario
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.header import assign_clients
@@ -18,6 +20,7 @@ from forkhunt.fuzzer.unit import SearchUnit
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.work import AuditSample
+from forkhunt.observers.daemon_states import list_event_names
 from forkhunt.runtimes.wasm.sanitized import select_sanitized_runtime
 from forkhunt.runtimes.work_clock import charge_work
 from forkhunt.simulator.result import RunResult
@@ -149,3 +152,22 @@ class SanitizerStage:
             unit.counter.add_run(scenario, unit.run_scenario(scenario), is_unique=False, is_small=True)
         else:
             unit.counter.add_run(sanitized, result, is_unique=False, is_small=True)
+
+
+class DaemonStage(ClusterStage):
+    """Runs described daemons, with planned rounds and with faults at the events of earlier runs."""
+
+    @cached_property
+    def _series(self) -> DaemonGenerator:
+        return DaemonGenerator(self._generator, list_event_names(self._unit.simulator))
+
+    def draw_scenario(self) -> Scenario:
+        return self._series.generate_scenario()
+
+    def _get_shadow_probability(self, scenario: Scenario) -> float:
+        return 0
+
+    def _run_scenario(self, scenario: Scenario, *, has_shadows: bool) -> RunResult:
+        result = super()._run_scenario(scenario, has_shadows=has_shadows)
+        self._series.add_run(scenario, result)
+        return result

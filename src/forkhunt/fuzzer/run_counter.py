@@ -8,6 +8,7 @@ from forkhunt.fuzzer.cpu_meter import CpuMeter
 from forkhunt.model.finding import Cause
 from forkhunt.model.scenario import Scenario, get_action
 from forkhunt.model.work import Statistics
+from forkhunt.observers.daemon_states import count_states, list_event_names
 from forkhunt.runtimes.work_clock import read_work
 from forkhunt.simulator.result import Hit, RunResult
 from forkhunt.simulator.simulator import Simulator
@@ -26,6 +27,7 @@ class RunCounter:
         self._node_counts: Counter[int] = Counter()
         self._fired_counts: Counter[str] = Counter()
         self._compared_counts: Counter[str] = Counter()
+        self._state_counts: Counter[str] = Counter()
 
     def compute_cost(self) -> int:
         """Return all work since construction, experiments included."""
@@ -56,6 +58,8 @@ class RunCounter:
         counts["height_count"] += max(result.finalized_heights.values(), default=0)
         self._node_counts[len(scenario.clients)] += 1
         self._fired_counts.update([get_action(scenario.rules[index]) for index in sorted(result.fired_rules)])
+        if self.simulator.protocol.has_connections:
+            self._state_counts.update(count_states(result.events, list_event_names(self.simulator)))
         self._compared_counts.update(result.compared_counts)
         counts["over_budget_fork_count"] += bool(result.over_budget_forks)
         # After a fork, nodes are expected to stop.
@@ -68,6 +72,7 @@ class RunCounter:
             node_count_histogram=dict(sorted(self._node_counts.items())),
             fired_counts=dict(sorted(self._fired_counts.items())),
             compared_counts=dict(self._compared_counts),
+            state_counts=dict(self._state_counts),
             build_work=self.build_work,
         )
         return structs.replace(statistics, **self.counts)

@@ -11,7 +11,7 @@ from forkhunt.model.work import ExploreRequest
 from forkhunt.runtimes.work_clock import WorkBudget
 
 # The stages that run clusters of the campaign's sizes. All others only assist.
-_LARGE_STAGES: Final = ("large", "large_deep")
+_LARGE_STAGES: Final = ("large", "large_deep", "daemon")
 
 
 class Stage(NamedTuple):

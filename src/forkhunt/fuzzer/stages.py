@@ -4,7 +4,7 @@ from msgspec import structs
 
 from forkhunt.fuzzer import tuning
 from forkhunt.fuzzer.baselines import BASELINES
-from forkhunt.fuzzer.cluster_stages import ClusterStage, DeepStage, OrdinaryStage, SanitizerStage
+from forkhunt.fuzzer.cluster_stages import ClusterStage, DaemonStage, DeepStage, OrdinaryStage, SanitizerStage
 from forkhunt.fuzzer.escalation import EscalationStage
 from forkhunt.fuzzer.operands import OperandStage
 from forkhunt.fuzzer.scheduler import Stage
@@ -59,7 +59,9 @@ def create_stages(unit: SearchUnit, repair_builds: RepairFunction) -> dict[str, 
         sanitizer = SanitizerStage(unit, [*[ordinary] * 8, deep, large])
         if sanitizer.client_names:
             stages["sanitizer"] = Stage(sanitizer.run_iteration)
-    if not protocol.has_connections:
+    if protocol.has_connections:
+        add_cluster_stage("daemon", DaemonStage, options)
+    else:
         add_cluster_stage("large_deep", DeepStage, options)
         if small_options:
             add_cluster_stage("small_deep", DeepStage, small_options)

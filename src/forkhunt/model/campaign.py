@@ -18,6 +18,8 @@ CAMPAIGN_VERSION: Final = 1
 MAX_BUILDS: Final = 16
 MAX_BUILD_SIZE: Final = 1 << 30
 MIN_NODES: Final = 4
+# The smallest cluster that tolerates a crash.
+MIN_DAEMON_NODES: Final = 3
 MAX_SEED: Final = (1 << 63) - 1
 MAX_DURATION_S: Final = 365 * 86_400
 
@@ -185,7 +187,8 @@ def _normalize_duration(campaign: Campaign) -> str | None:
 def _validate_search(campaign: Campaign) -> None:
     search = campaign.search
     # Every generated scenario has a node of every build.
-    lowest = max(MIN_NODES, len(campaign.builds))
+    is_described = all(build.daemon for build in campaign.builds.values())
+    lowest = max(MIN_DAEMON_NODES if is_described else MIN_NODES, len(campaign.builds))
     if not search.node_counts or not all(lowest <= count <= MAX_NODES for count in search.node_counts):
         raise FieldError(("search", "node_counts"), f"expected counts from {lowest} to {MAX_NODES}")
     weights = search.node_count_weights

@@ -19,6 +19,7 @@ Variables = Mapping[str, str]
 Command = Annotated[tuple[str, ...], Meta(min_length=1)]
 
 TRANSACTION_VARIABLES: Final = ("transaction", "transaction_hex", "transaction_base64")
+MAX_VARIANTS: Final = 12
 _MAX_ROUND: Final = (1 << 32) - 1
 _POSITION_GROUPS: Final = {"height", "round"}
 
@@ -114,6 +115,8 @@ class Description(Record):
     setup: tuple[Command, ...] = ()
     processes: Annotated[tuple[Companion, ...], Meta(max_length=16)] = ()
     lists: dict[str, NodeList] = {}
+    # Alternative sets of further variables. A scenario selects one for all nodes.
+    variants: Annotated[tuple[dict[str, str], ...], Meta(max_length=MAX_VARIANTS)] = ()
     log: LogPatterns = LogPatterns()
     query: Query | None = None
     submit: Submission | None = None
@@ -157,7 +160,7 @@ def _list_requests(description: Description) -> dict[str, Request]:
 
 def _list_templates(description: Description) -> Iterator[tuple[KeyPath, str, set[str]]]:
     """Yield each template with its key, and the variables that it can use besides the node's own."""
-    lists = set(description.lists)
+    lists = set(description.lists).union(*description.variants)
     for name, node_list in description.lists.items():
         yield ("lists", name, "item"), node_list.item, set()
     for key in "arguments", "directories", "disks":
@@ -215,6 +218,9 @@ def validate_description(description: Description, path: KeyPath) -> None:
             raise FieldError((*path, *name.split(".")), "set either port and path, or only command")
         if isinstance(request, Query | ResultsQuery):
             validate_pattern(request.pattern, {"value"}, set(), (*path, *name.split("."), "pattern"))
+    for index, variant in enumerate(description.variants):
+        if missing := set().union(*description.variants) - set(variant):
+            raise FieldError((*path, "variants", index), f"missing key {min(missing)!r}")
     log, query = description.log, description.query
     if (log.finalized is None) == (query is None):
         raise FieldError(path, "set exactly one of log.finalized and query")

@@ -12,7 +12,7 @@ import msgspec
 
 from forkhunt.model.scenario import Match, Record
 
-FILE_OPERATIONS: Final = ("create", "write", "truncate", "sync", "rename", "remove")
+FILE_OPERATIONS: Final = ("create", "write", "truncate", "before_sync", "sync", "rename", "remove")
 
 # The argument of an EVENT record. The text of a TRIGGER_EVENT is empty.
 LOG_EVENT, FILE_EVENT, TRIGGER_EVENT = range(3)

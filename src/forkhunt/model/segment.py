@@ -40,6 +40,7 @@ class Genesis(Struct, omit_defaults=True):
     heights: int
     nodes: list[dict[str, str]]
     triggers: tuple[Trigger, ...] = ()
+    variant: int = 0
 
 
 def encode_message(message_type: int, height: int, round_number: int, body: bytes) -> bytes:

@@ -29,6 +29,7 @@ class StageWeights(Record):
     # Its runs are the ones that a gate counts, so it cannot be switched off.
     large: Annotated[int, Meta(ge=1, le=1_000_000)] = 25
     large_deep: Weight = 32
+    daemon: Weight = 125
     small: Weight = 11
     small_deep: Weight = 13
     operands: Weight = 4
@@ -103,6 +104,8 @@ class Statistics(Record):
     node_count_histogram: dict[int, int] = {}
     fired_counts: dict[str, int] = {}
     compared_counts: dict[str, int] = {}
+    # By state of a described daemon: the scenarios that reached it.
+    state_counts: dict[str, int] = {}
     build_work: dict[str, int] = {}
 
     def find_slow_builds(self) -> dict[str, int]:

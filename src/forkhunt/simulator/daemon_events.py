@@ -3,6 +3,7 @@
 from forkhunt.model import abi
 from forkhunt.model.events import EVENT_HEADER, FILE_EVENT, DaemonEvent
 from forkhunt.simulator.memory import KernelMemory
+from forkhunt.simulator.state import NONE, START_RULE
 
 _FIELDS = ["header", "address", "time", "node", "state_code", "height", "round_number"]
 
@@ -20,3 +21,11 @@ def read_daemon_events(memory: KernelMemory) -> tuple[DaemonEvent, ...]:
         is_file_operation = header >> 16 & 0xFFFF == FILE_EVENT
         events.append(DaemonEvent(time_ms, node, restart_count, is_file_operation, name, detail, *position))
     return tuple(events)
+
+
+def read_start_times(memory: KernelMemory) -> dict[int, int]:
+    """Return when each rule that fired first did so, by rule index."""
+    rows = memory.rows[: memory["row_count"]]
+    rows = rows[(rows["end_time"] != NONE) & (rows["action"] != START_RULE)]
+    starts = zip(rows["rule_index"].tolist(), (rows["end_time"] - rows["duration_ms"]).tolist(), strict=True)
+    return dict(sorted(starts, reverse=True))

@@ -54,6 +54,8 @@ class RunResult(NamedTuple):
     output_size: int = 0
     # The named log lines and the file operations of described daemons.
     events: tuple[DaemonEvent, ...] = ()
+    # Only for described daemons: when each of `fired_rules` started.
+    rule_start_times: Mapping[int, int] = MappingProxyType({})
     # Only observers (forkhunt.observers) set the fields below. `leaders` is by height, then by round.
     deviations: tuple[Deviation, ...] = ()
     leaders: Mapping[int, Mapping[int, int]] | None = None

@@ -8,7 +8,7 @@ from forkhunt.model import abi
 from forkhunt.model.protocol import OTHER_DECISION
 from forkhunt.model.scenario import MAX_UINT64
 from forkhunt.simulator import state
-from forkhunt.simulator.daemon_events import read_daemon_events
+from forkhunt.simulator.daemon_events import read_daemon_events, read_start_times
 from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.memory import read_payload
 from forkhunt.simulator.oracle import FaultModel, Finalization, Judgement, Wipe, judge_finalizations
@@ -122,6 +122,7 @@ def summarize_run(run: Run, reason: int) -> RunResult:
         output_size=int(nodes["output_size"].sum()),
         over_budget_forks=judgement.over_budget_forks,
         events=read_daemon_events(memory) if run.protocol.has_connections else (),
+        rule_start_times=read_start_times(memory) if run.protocol.has_connections else {},
         faulty_finalized_heights={
             node: int(nodes["finalized_height"][node])
             for node in sorted(run.faulty_nodes - heights.keys())

@@ -98,6 +98,7 @@ def format_markdown(report: GateReport) -> str:
         ["Build", "Executed"],
         ([name, format_coverage(summary)] for name, summary in verdict.coverage.items()),
     )
+    blocks += _format_table("States reached", ["State", "Scenarios"], sorted(verdict.state_counts.items()))
     blocks += _format_table("Not covered by the verdict", ["Runs", "Count"], list_notices(verdict))
     blocks += _format_table(
         "Waivers",

@@ -65,6 +65,8 @@ def format_verdict(verdict: Verdict, *, lists_items: bool = True) -> str:
         f"  slow build: {name} takes {factor:,} times as long for an event as the other builds"
         for name, factor in verdict.slow_builds.items()
     ]
+    if states := ", ".join(f"{state} {count:,}" for state, count in sorted(verdict.state_counts.items())):
+        lines.append(f"  scenarios by state reached: {states}")
     lines += [f"  coverage of {name}: {format_coverage(item)}" for name, item in verdict.coverage.items()]
     lines += [f"  waived by {waiver.actor}: {waiver.subject}: {waiver.reason}" for waiver in verdict.waivers]
     return "\n".join(lines)

@@ -47,6 +47,7 @@ def evaluate_gate(state: CoordinatorState, campaign: CampaignState) -> Verdict:
         dropped_hit_count=sum(
             builds.dropped_hit_count for builds in (all_builds[0], *reruns.find_origins(state, all_builds[0]))
         ),
+        state_counts=campaign.statistics.state_counts,
         slow_builds=campaign.statistics.find_slow_builds(),
         coverage={
             client: history.summarize(campaign.statistics.scenario_count)

@@ -1,6 +1,6 @@
 """The entry points: `daemon` for crash-tolerant protocols, and `bft-daemon` for Byzantine ones."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from random import Random
 from typing import Final
 
@@ -8,10 +8,11 @@ import msgspec
 from msgspec import structs
 
 from forkhunt.model import segment
+from forkhunt.model.description import MAX_VARIANTS
 from forkhunt.model.events import get_trigger
 from forkhunt.model.formatter import Formatter
 from forkhunt.model.protocol import OTHER_DECISION, HeaderLayout, History, Protocol, SectorLayout
-from forkhunt.model.scenario import Match, Scenario, Submit
+from forkhunt.model.scenario import Count, Match, Record, Scenario, Submit
 from forkhunt.model.violation import StepLog, Violation
 from forkhunt.protocols.bft.monitor.monitor import ALL_RULES, MonitorOptions, check_logged_votes
 from forkhunt.protocols.daemon.formatter import DaemonFormatter, format_text
@@ -38,6 +39,12 @@ def _format_vote_value(vote: bytes) -> str:
     return format_text(vote[segment.BODY_OFFSET + segment.VOTE_HASH_SIZE :])
 
 
+class DaemonGenesis(Record):
+    """`variant` is an index into the description's `variants`, modulo their number."""
+
+    variant: Count = 0
+
+
 class DescribedProtocol(Protocol):
     """Its messages are the segments of opaque streams. Every node has one vote, and none is Byzantine."""
 
@@ -55,6 +62,7 @@ class DescribedProtocol(Protocol):
     has_connections = True
     monitor_options = MonitorOptions()
     has_file_system = True
+    genesis_type = DaemonGenesis
     transaction_type = str
 
     def get_fault_limit(self, total_weight: int) -> int:
@@ -73,7 +81,16 @@ class DescribedProtocol(Protocol):
             self.create_variables(index) | {"stake": str(weight)} for index, weight in enumerate(weights)
         ]
         triggers = dict.fromkeys(filter(None, (get_trigger(rule.at) for rule in scenario.rules)))
-        return msgspec.json.encode(segment.Genesis(scenario.heights, nodes, tuple(triggers)))
+        variant = scenario.genesis.variant if scenario.genesis else 0
+        return msgspec.json.encode(segment.Genesis(scenario.heights, nodes, tuple(triggers), variant))
+
+    def generate_genesis(self, random: Random, scenario: Scenario) -> DaemonGenesis:
+        return DaemonGenesis(random.randrange(MAX_VARIANTS))
+
+    def simplify_payloads(self, scenario: Scenario) -> Iterator[Scenario]:
+        # Each attempt costs a run, and few descriptions have more variants than these.
+        for variant in range(min(scenario.genesis.variant if scenario.genesis else 0, 4)):
+            yield structs.replace(scenario, genesis=DaemonGenesis(variant))
 
     def encode_transactions(self, scenario: Scenario) -> list[bytes]:
         return [rule.transaction.encode() for rule in scenario.rules if isinstance(rule, Submit)]

@@ -61,6 +61,8 @@ class DescribedDaemon(Daemon):
         description = self.description
         validate_variables(description, decoded.nodes[index], ("daemon",))
         variables = create_variables(description, decoded.nodes, index)
+        if description.variants:
+            variables |= description.variants[decoded.variant % len(description.variants)]
 
         def expand(text: str) -> str:
             return Template(text).substitute(variables)

@@ -91,5 +91,7 @@ class DiskFile(File, ABC):
 
     def sync(self, is_data_only: bool = False) -> None:
         if self.number is not None:
+            self._outbox.flush_sends()
+            self._outbox.add_file_event("before_sync", self.get_path())
             self._store_sync(is_data_only)
             self._outbox.add_file_event("sync", self.get_path())

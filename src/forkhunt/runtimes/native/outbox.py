@@ -45,9 +45,9 @@ class Outbox:
             receivers.append(peer)
         self._queued_size += abi.RECORD_HEADER.size
         if self._queued_size > abi.OUTBOX_CAPACITY:
-            self._flush_sends()
+            self._append_sends()
 
-    def _flush_sends(self) -> None:
+    def _append_sends(self) -> None:
         for message, receivers in self._receivers.items():
             broadcast_count, remainder = divmod(len(receivers), len(self.peers) or 1)
             if not remainder and sorted(receivers) == sorted([*self.peers] * broadcast_count):
@@ -57,12 +57,16 @@ class Outbox:
         self._receivers.clear()
         self._queued_size = 0
 
+    def flush_sends(self) -> None:
+        """Append the records of all that the instance has sent so far."""
+        self.flush_streams()
+        if self._receivers:
+            self._append_sends()
+
     def add_record(self, kind: int, argument: int = 0, payload: bytes = b"") -> None:
         """Append a record after the queued sends."""
         if kind != abi.STATE:
-            self.flush_streams()
-            if self._receivers:
-                self._flush_sends()
+            self.flush_sends()
         if kind == abi.FINALIZE:
             self.finalized_height = max(self.finalized_height, int.from_bytes(payload[:8], "little"))
         self._append(kind, argument, payload)
@@ -85,8 +89,7 @@ class Outbox:
 
     def take(self) -> bytes:
         """Return and clear the records."""
-        self.flush_streams()
-        self._flush_sends()
+        self.flush_sends()
         records = bytes(self._records)
         self._records.clear()
         return records

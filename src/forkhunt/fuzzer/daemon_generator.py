@@ -1,0 +1,67 @@
+"""Generates series of scenarios for described daemons, each of which extends the previous one."""
+
+from collections.abc import Collection
+
+from msgspec import structs
+
+from forkhunt.fuzzer.event_faults import EventFaultGenerator
+from forkhunt.fuzzer.generator import Generator
+from forkhunt.fuzzer.header import assign_clients, choose_byzantine, create_cluster
+from forkhunt.model.groups import shuffle_nodes, sort_nodes, take_within
+from forkhunt.model.scenario import Crash, Match, Partition, Scenario, add_rules
+from forkhunt.protocols.daemon.rounds import plan_rounds
+from forkhunt.simulator.result import RunResult
+
+
+class DaemonGenerator:
+    """`event_names` are the events that the descriptions of all builds have."""
+
+    def __init__(self, generator: Generator, event_names: Collection[str]) -> None:
+        self._generator, self._random, self._protocol = generator, generator.random, generator.protocol
+        self._has_rounds = {"round", "prevote", "precommit"} <= set(event_names)
+        self._faults: EventFaultGenerator | None = None
+        self._remaining_count = 0
+
+    def add_run(self, scenario: Scenario, result: RunResult) -> None:
+        """Make `scenario` the next one to extend. After a run with a report, its parent stays that."""
+        if result.events and result.ending == "finished" and not (result.divergences or result.failures):
+            self._faults = EventFaultGenerator(self._random, self._protocol, scenario, result)
+
+    def generate_scenario(self) -> Scenario:
+        """Return the next scenario of the current series, or the first of a new one."""
+        random = self._random
+        if self._faults is None or not self._remaining_count:
+            self._faults = None
+            return self._start_series()
+        self._remaining_count -= 1
+        if random.random() < (0.85 if self._has_rounds else 0.35):
+            return self._faults.add_crash()
+        return self._faults.add_quorum_change()
+
+    def _start_series(self) -> Scenario:
+        random, generator, protocol = self._random, self._generator, self._protocol
+        has_plan = self._has_rounds and random.random() < 0.9
+        self._remaining_count = random.choice((0, 0, 0, 1, 2)) if has_plan else random.randint(3, 7)
+        node_count = min(generator.choose_node_count() for _ in range(2))
+        # At height 1, nodes are still connecting.
+        height = random.choices((1, 2, 3), (1, 6, 3))[0]
+        scenario = create_cluster(random, protocol, node_count, height if has_plan else height + 3)
+        scenario = structs.replace(scenario, genesis=protocol.generate_genesis(random, scenario))
+        if random.random() < 0.7:
+            scenario = structs.replace(scenario, stakes=(1,) * node_count)
+        if has_plan and random.random() < 0.85:
+            scenario = choose_byzantine(random, protocol, scenario, len(generator.names))
+        scenario = assign_clients(random, scenario, generator.names, random.choice(generator.names), 1.0)
+        scenario = protocol.generate_transactions(random, scenario)
+        if has_plan:
+            return plan_rounds(random, protocol, scenario)
+        return add_rules(scenario, [self._generate_outage(scenario, height + 1)])
+
+    def _generate_outage(self, scenario: Scenario, height: int) -> Crash | Partition:
+        """Leave only a quorum, for long enough that the others need a snapshot or block sync."""
+        random, weights = self._random, self._protocol.get_initial_weights(scenario)
+        order, total = shuffle_nodes(random, range(len(weights))), sum(weights)
+        nodes = sort_nodes(take_within(order, weights, total - self._protocol.get_quorum(total)) or order[:1])
+        if random.random() < 0.5:
+            return Crash(at=Match(height), nodes=nodes, down_ms=random.randint(1000, 2500))
+        return Partition(at=Match(height), nodes=nodes, duration_ms=random.randint(1000, 2500))

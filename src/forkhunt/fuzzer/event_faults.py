@@ -1,0 +1,151 @@
+"""Adds a fault to a daemon's scenario, at an event that its run had (journal/daemon-search.md).
+
+A run is deterministic, so the next one reaches that event in the same state. Repeating this builds a series
+of faults, each within the election or recovery that the previous one caused.
+"""
+
+import posixpath
+import re
+from collections import defaultdict
+from collections.abc import Callable, Hashable, Sequence
+from fnmatch import fnmatchcase
+from random import Random
+from typing import Final
+
+from msgspec import structs
+
+from forkhunt.fuzzer.faults import generate_disk_fault
+from forkhunt.model.events import DaemonEvent
+from forkhunt.model.groups import shuffle_nodes, sort_nodes, take_within
+from forkhunt.model.protocol import Protocol
+from forkhunt.model.scenario import Crash, Match, Nodes, Partition, Rule, Scenario, Submit
+from forkhunt.simulator.result import RunResult
+
+# Counters and random names, and the characters that a glob interprets.
+_VARIABLE_PART: Final = re.compile(r"[0-9a-f]{8,}|\d+|[*?[]")
+# `time_scale` makes an election or a round about this long.
+_ROUND_MS: Final = 500
+
+
+def _get_kind(event: DaemonEvent) -> tuple[str, str]:
+    return event.name, _VARIABLE_PART.sub("*", event.detail) if event.is_file_operation else ""
+
+
+def _choose_group(
+    random: Random, events: Sequence[DaemonEvent], get_key: Callable[[DaemonEvent], Hashable]
+) -> list[DaemonEvent]:
+    groups = defaultdict(list)
+    for event in events:
+        groups[get_key(event)].append(event)
+    return random.choice(list(groups.values()))
+
+
+def create_match(events: Sequence[DaemonEvent], event: DaemonEvent) -> Match:
+    """Return the match that selects `event`, one of a run's `events`, as its first output."""
+    name, glob = _get_kind(event)
+    key = event.node, event.restart_count, event.name, event.height, event.round
+    skip = 0
+    for earlier in events:
+        if earlier is event:
+            break
+        if (earlier.node, earlier.restart_count, earlier.name, earlier.height, earlier.round) == key:
+            skip += not event.is_file_operation or fnmatchcase(earlier.detail, glob)
+    at = Match(event.height, senders=(event.node,), skip=skip, restarts=event.restart_count)
+    if event.is_file_operation:
+        return structs.replace(at, type=name, path=glob)
+    return structs.replace(at, event=name, round=event.round)
+
+
+class EventFaultGenerator:
+    """Extends `scenario`, whose run gave `result`. That must have events."""
+
+    def __init__(self, random: Random, protocol: Protocol, scenario: Scenario, result: RunResult) -> None:
+        self._random, self._protocol, self._scenario = random, protocol, scenario
+        self._events, self._start_times = result.events, result.rule_start_times
+        self._fault_times = sorted(
+            time_ms
+            for index, time_ms in self._start_times.items()
+            if time_ms and not isinstance(scenario.rules[index], Submit)
+        ) or [1]
+
+    def _choose_event(self, start_ms: int, end_ms: float) -> DaemonEvent:
+        """Draw a directory and a kind before an occurrence, so that a rare kind is as likely as any."""
+        random = self._random
+        events = [event for event in self._events if start_ms <= event.time_ms <= end_ms] or self._events
+        events = _choose_group(random, events, lambda event: event.is_file_operation)
+        if events[0].is_file_operation:
+            events = _choose_group(random, events, lambda event: posixpath.dirname(event.detail))
+        events = _choose_group(random, events, _get_kind)
+        # A burst of occurrences counts as one.
+        return random.choice(_choose_group(random, events, lambda event: 4 * event.time_ms // _ROUND_MS))
+
+    def _create_crash(self, at: Match, nodes: Nodes, down_ms: int) -> Crash:
+        return generate_disk_fault(self._random, Crash(at=at, nodes=nodes, down_ms=down_ms))
+
+    def _finish(self, event: DaemonEvent, rules: Sequence[Rule]) -> Scenario:
+        # A run that ended with the event's height would show no effect of the fault.
+        heights = max(self._scenario.heights, event.height + 1)
+        return structs.replace(self._scenario, rules=tuple(rules), heights=heights)
+
+    def add_crash(self) -> Scenario:
+        """Crash a node at one of its events, and often again within its recovery."""
+        random = self._random
+        start_ms = random.choices((0, self._fault_times[0], self._fault_times[-1]), (1, 7, 12))[0]
+        event = self._choose_event(start_ms, float("inf"))
+        nodes, down_ms = (event.node,), random.choice((1, 1, 30, _ROUND_MS, 3 * _ROUND_MS))
+        crashes = [self._create_crash(create_match(self._events, event), nodes, down_ms)]
+        while random.random() < 1 / 3:
+            skip = random.randrange(random.choice((8, 40, 150)))
+            at = Match(path="*", restarts=event.restart_count + len(crashes), skip=skip)
+            crashes.append(self._create_crash(at, nodes, 1))
+        return self._finish(event, (*self._scenario.rules, *crashes))
+
+    def _end_faults(self, time_ms: int) -> tuple[list[Rule], set[int]]:
+        """Return the rules up to `time_ms`, with outages that end then, and the nodes of those outages."""
+        rules, absent_nodes = list[Rule](), set[int]()
+        for index, rule in enumerate(self._scenario.rules):
+            elapsed_ms = time_ms - self._start_times.get(index, time_ms + 1)
+            field = "down_ms" if isinstance(rule, Crash) else "duration_ms"
+            if isinstance(rule, Crash | Partition) and 0 <= elapsed_ms < getattr(rule, field):
+                absent_nodes.update(rule.nodes)
+                rules.append(structs.replace(rule, **{field: elapsed_ms + 1}))
+            elif elapsed_ms >= 0 or isinstance(rule, Submit):
+                rules.append(rule)
+        return rules, absent_nodes
+
+    def _choose_minority(self, event: DaemonEvent, absent_nodes: set[int]) -> Nodes:
+        """Return as many nodes as a quorum can spare: the leader or the node of `event`, then others."""
+        leaders = [
+            item.node for item in self._events if item.name == "leader" and item.time_ms <= event.time_ms
+        ]
+        first = leaders[-1] if leaders and self._random.random() < 2 / 3 else event.node
+        weights = self._protocol.get_initial_weights(self._scenario)
+        order = shuffle_nodes(self._random, range(len(weights)))
+        order.sort(key=lambda node: (node in absent_nodes, node != first, node == event.node))
+        total = sum(weights)
+        return sort_nodes(take_within(order, weights, total - self._protocol.get_quorum(total)) or order[:1])
+
+    def add_quorum_change(self) -> Scenario:
+        """At an event, replace the quorum by one that shares few nodes with it, and often crash those.
+
+        Safety then rests on what the shared nodes remember.
+        """
+        random, last_ms = self._random, self._fault_times[-1]
+        event = self._choose_event(last_ms + 1, last_ms + 5 * _ROUND_MS)
+        # A later time lets the messages that follow the event leave or arrive.
+        time_ms = event.time_ms + random.choice((0, 0, 1, random.randint(2, _ROUND_MS // 8)))
+        timed = Match(time_ms=max(time_ms, event.time_ms + 1))
+        at = create_match(self._events, event) if time_ms == event.time_ms else timed
+        rules, absent_nodes = self._end_faults(time_ms)
+        minority = self._choose_minority(event, absent_nodes)
+        partition = Partition(at=at, nodes=minority, duration_ms=random.randint(3 * _ROUND_MS, 6 * _ROUND_MS))
+        rules.append(structs.replace(partition, direction=random.choice(("both", "outbound"))))
+        # An isolated leader appends these, and cannot commit them.
+        rules += [
+            Submit(at=timed, node=random.choice(minority), transaction=f"t{time_ms}={index}")
+            for index in range(random.choice((0, 1, 1, 4)))
+        ]
+        shared_nodes = sort_nodes(set(range(len(self._scenario.clients))) - absent_nodes - set(minority))
+        if shared_nodes and random.random() < 2 / 3:
+            rules.append(self._create_crash(at if shared_nodes == (event.node,) else timed, shared_nodes, 1))
+        return self._finish(event._replace(height=event.height + 1), rules)

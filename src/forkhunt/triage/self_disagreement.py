@@ -1,0 +1,35 @@
+"""Tells a divergence from a description whose values differ between equal, undisturbed nodes."""
+
+from typing import NamedTuple
+
+from msgspec import structs
+
+from forkhunt.model.scenario import Scenario, Submit
+from forkhunt.simulator.oracle import Divergence
+from forkhunt.simulator.result import Hit
+from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage.substitution import create_uniform_scenario
+
+
+class SelfDisagreement(NamedTuple):
+    """`scenario` has only nodes of `client` and no fault, and still has `divergences`."""
+
+    client: str
+    scenario: Scenario
+    divergences: tuple[Divergence, ...]
+
+
+def find_self_disagreement(simulator: Simulator, hit: Hit) -> SelfDisagreement | None:
+    """Repeat the workload of `hit` without faults, on each build of its smallest side alone.
+
+    Only a description can choose a value that is no function of the height. A plug-in's values are fixed.
+    """
+    if not simulator.protocol.has_connections:
+        return None
+    workload = tuple(rule for rule in hit.scenario.rules if isinstance(rule, Submit))
+    faultless = structs.replace(hit.scenario, rules=workload, byzantine=(), twins=())
+    for client in min(hit.divergence.sides, key=lambda side: len(side.nodes)).clients:
+        scenario = create_uniform_scenario(faultless, client)
+        if divergences := simulator.run(scenario).divergences:
+            return SelfDisagreement(client, scenario, divergences)
+    return None
