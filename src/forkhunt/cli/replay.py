@@ -9,7 +9,7 @@ import typer
 from forkhunt.cli import cluster_options as options
 from forkhunt.cli.bundles import EXIT_NOT_REPRODUCED, BundleArgument
 from forkhunt.cli.output import JsonOption
-from forkhunt.cli.tracing import LogOption, TraceOption, Tracer
+from forkhunt.cli.tracing import ExportOption, LogOption, TraceOption, Tracer
 from forkhunt.cluster.admin.export import open_exporter
 from forkhunt.cluster.admin.gate import is_campaign_id
 from forkhunt.files.loading import load_campaign
@@ -32,6 +32,7 @@ def run_replay(
         int | None, typer.Option("--stop-at", metavar="EVENT", min=1, help="Stop at this event count.")
     ] = None,
     trace_path: TraceOption = None,
+    export: ExportOption = None,
     directory: options.ClusterOption = options.DEFAULT_DIRECTORY,
     identity: options.IdentityOption = None,
     coordinators: options.CoordinatorsOption = None,
@@ -44,7 +45,7 @@ def run_replay(
     from forkhunt.explain.replay import describe_replay
     from forkhunt.triage.replay import bind_bundle, replay_bundle
 
-    tracer = Tracer(trace_path, log_node, as_json)
+    tracer = Tracer(trace_path, log_node, export, as_json)
     protocol, other_builds = None, None
 
     def validate_options(opened: OpenBundle) -> None:

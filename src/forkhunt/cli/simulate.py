@@ -7,7 +7,7 @@ from typing import Annotated
 import typer
 
 from forkhunt.cli.output import JsonOption
-from forkhunt.cli.tracing import LogOption, TraceOption, Tracer
+from forkhunt.cli.tracing import ExportOption, LogOption, TraceOption, Tracer
 from forkhunt.explain.outcome import convert_result, format_result
 from forkhunt.files.bundle import write_bundle
 from forkhunt.files.loading import load_campaign, load_scenario
@@ -23,12 +23,13 @@ def run_simulate(
     ] = None,
     log_node: LogOption = None,
     trace_path: TraceOption = None,
+    export: ExportOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Run one scenario. Exits with 0 whether or not it diverges."""
     from forkhunt.simulator.simulator import create_simulator
 
-    tracer = Tracer(trace_path, log_node, as_json)
+    tracer = Tracer(trace_path, log_node, export, as_json)
     campaign, builds = load_campaign(campaign_path)
     scenario = load_scenario(scenario_path, builds)
     if scenario.protocol != campaign.protocol:

@@ -27,33 +27,46 @@ TraceOption = Annotated[
     Path | None,
     typer.Option("--trace", metavar="FILE", help="Write each step as a line of JSON; - is stdout."),
 ]
+ExportOption = Annotated[
+    tuple[int, Path] | None,
+    typer.Option(
+        "--export-disk", metavar="NODE DIR", help="Write this node's files at each restart and at the end."
+    ),
+]
 
 
 class Tracer:
-    """Writes the trace, and collects the log of `log_node`."""
+    """Writes the trace and the disk that `export` names, and collects the log of `log_node`."""
 
-    def __init__(self, trace_path: Path | None, log_node: int | None, as_json: bool):
+    def __init__(
+        self, trace_path: Path | None, log_node: int | None, export: tuple[int, Path] | None, as_json: bool
+    ):
         if as_json and trace_path == STANDARD_OUTPUT:
             raise InputError("--json and --trace - both need stdout; give --trace a file")
         self._trace_path, self._log_node, self._as_json = trace_path, log_node, as_json
+        self._export = export
         self._log: list[str] = []
         self._format_last_step: Callable[[], list[str]] = list
 
     def validate_node(self, scenario: Scenario) -> None:
-        """Raise InputError unless `scenario` has the node whose log was requested."""
+        """Raise InputError unless `scenario` has the nodes that the options name."""
         instance_count = len(scenario.clients) + len(scenario.twins)
-        if self._log_node is not None and self._log_node >= instance_count:
-            raise InputError(f"--log {self._log_node}: the scenario's nodes are 0 to {instance_count - 1}")
+        for option, node in ("--log", self._log_node), ("--export-disk", self._export and self._export[0]):
+            if node is not None and not 0 <= node < instance_count:
+                raise InputError(f"{option} {node}: the scenario's nodes are 0 to {instance_count - 1}")
 
     def create_callback(
         self, stack: ExitStack, protocol: Protocol, scenario: Scenario
     ) -> Callable[["TraceStep"], None] | None:
-        """Return the `on_step` of a run, or None if no option needs its steps. `stack` closes the file."""
+        """Return the `on_step` of a run, or None if no option needs its steps. `stack` finishes the files."""
         from forkhunt.explain.steps import RecordDecoder, format_log_lines
+        from forkhunt.observers.disks import DiskExporter
 
-        if self._trace_path is None and self._log_node is None:
+        if self._trace_path is None and self._log_node is None and self._export is None:
             return None
         decoder = RecordDecoder(protocol, scenario)
+        if exporter := self._export and DiskExporter(*self._export, scenario.crash_model == "ext4"):
+            stack.callback(exporter.export_end)
         trace_file = sys.stdout if self._trace_path == STANDARD_OUTPUT else None
         if self._trace_path and not trace_file:
             trace_file = stack.enter_context(self._trace_path.open("w", encoding="ascii"))
@@ -62,6 +75,8 @@ class Tracer:
             self._format_last_step = partial(decoder.format_step, step)
             if trace_file:
                 print(json.dumps(decoder.convert_step(step)), file=trace_file)
+            if exporter:
+                exporter.record_step(step)
             if step.node == self._log_node:
                 self._log.extend(format_log_lines(step))
 

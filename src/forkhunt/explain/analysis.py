@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, Final, NamedTuple
 
+from forkhunt.explain.crashes import explain_crashes
 from forkhunt.explain.difference import Comparison, Difference, compare_builds, find_difference
 from forkhunt.explain.liveness import explain_liveness
 from forkhunt.explain.node_view import format_node_view
@@ -109,6 +110,7 @@ def explain_bundle(opened: OpenBundle, path: Path) -> Explanation:
             format_cluster(scenario) + format_rules(decoder.formatter, result.fired_rules),
             14,
         ),
+        Section("Crashes:", explain_crashes(simulator, scenario, result, node), 16),
         _format_difference(difference) if difference else _format_no_difference(opened, divergence),
         Section("The block that they executed differently:", execution),
         # The votes say nothing about a difference in execution.

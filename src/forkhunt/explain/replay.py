@@ -65,6 +65,8 @@ def describe_replay(opened: OpenBundle, replay: Replay) -> tuple[dict[str, Any],
     elif is_own_builds and opened.reproduction and not output["diverged"]:
         height = opened.reproduction.height
         lines.append(f"The divergence at height {height} comes later; the run reaches it without --stop-at.")
+    if opened.scenario.crash_model == "weak":
+        lines.append('The scenario has crash_model = "weak"; `forkhunt explain` says whether that is needed.')
     if check is None:
         return output, lines
     evidence = None

@@ -3,6 +3,7 @@
 from functools import lru_cache
 from typing import Any, Final
 
+from forkhunt.explain.crashes import format_discards, format_operations
 from forkhunt.model import abi
 from forkhunt.model.behavior import Deviation
 from forkhunt.model.events import EVENT_HEADER
@@ -69,6 +70,8 @@ class RecordDecoder:
                 return self.formatter.format_value(decode_finalization(node, "", payload).value)
             case abi.EVENT:
                 return payload[EVENT_HEADER.size :].decode(errors="replace")
+            case abi.WRITE | abi.SYNC if self.formatter.scenario.crash_model == "ext4":
+                return format_operations(payload)
             case abi.STATE:
                 height, round_number, code = abi.STATE_PAYLOAD.unpack(payload)
                 return f"{_format_position(height, round_number)}, {self.formatter.format_state(code)}"
@@ -110,7 +113,9 @@ class RecordDecoder:
             "outputs": [self._convert_record(step.node, record) for record in step.outputs],
             "log": step.log.decode(errors="replace"),
         }
-        del fields["shadow_outputs"], fields["forged_inputs"]
+        del fields["shadow_outputs"], fields["forged_inputs"], fields["start"]
+        if step.start is not None and step.start.crash is not None:
+            fields["discarded"] = format_discards(step.start)
         return fields
 
     def _convert_record(self, node: int, record: AbiRecord) -> dict[str, Any]:

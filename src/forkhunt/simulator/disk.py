@@ -13,6 +13,8 @@ from forkhunt.runtimes.native.ext4.operations import VOLUME_FILE, decode_operati
 from forkhunt.runtimes.native.ext4.power_loss import PowerLoss
 from forkhunt.runtimes.native.ext4.tree import Tree, encode_tree
 
+# The arena bounds the bytes that clients write, but one short record can extend a file by 256 MiB.
+DISK_CAPACITY: Final = 1 << 30
 _POSITION_SIZE: Final = 8
 _BYTES: Final = SectorLayout()
 # (kind, file, payload), as in the ABI.

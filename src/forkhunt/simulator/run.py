@@ -2,20 +2,28 @@
 
 import math
 from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
 from typing import Any, Final, NamedTuple
 
 import numpy as np
 
 from forkhunt.model.errors import InputError
 from forkhunt.model.protocol import Adversary, Message, Protocol
-from forkhunt.model.scenario import MAX_UINT64, Corrupt, Crash, Forge, Inject, Reset, Scenario
+from forkhunt.model.scenario import MAX_UINT64, Corrupt, Crash, DiskFault, Forge, Inject, Reset, Scenario
 from forkhunt.model.scenario_encoding import encode_genesis
 from forkhunt.model.segment import encode_exit
 from forkhunt.runtimes.interface import Instance, Runtime
 from forkhunt.runtimes.wasm.sanitized import select_sanitized_runtime
-from forkhunt.runtimes.work_clock import charge_work
+from forkhunt.runtimes.work_clock import charge_work, exclude_work
 from forkhunt.simulator import entries, state
-from forkhunt.simulator.disk import EMPTY_DISK, EMPTY_EXT4_DISK, Disk, crash_disk, crash_ext4_disk
+from forkhunt.simulator.disk import (
+    DISK_CAPACITY,
+    EMPTY_DISK,
+    EMPTY_EXT4_DISK,
+    Disk,
+    crash_disk,
+    crash_ext4_disk,
+)
 from forkhunt.simulator.history import MessageHistory, read_message
 from forkhunt.simulator.memory import KernelMemory, get_address, read_payload
 from forkhunt.simulator.result import ClientFailure
@@ -23,8 +31,6 @@ from forkhunt.simulator.rule_table import compile_rules
 
 NEVER: Final = 1 << 62
 _SEED_MULTIPLIER: Final = 0x9E3779B97F4A7C15
-# The arena bounds the bytes that clients write, but one short record can extend a file by 256 MiB.
-_DISK_CAPACITY: Final = 1 << 30
 # The work that Python does for a run.
 _RUN_WORK: Final = 700
 _RULE_WORK: Final = 25
@@ -46,6 +52,14 @@ class CrashState(NamedTuple):
     disk: Disk
     first_record: int
     crash_count: int
+
+
+class TracedCrash(NamedTuple):
+    """`cached_files` are the ABI files as the node saw them before the crash."""
+
+    time_ms: int
+    disk: DiskFault
+    cached_files: Mapping[int, bytes]
 
 
 class AdversaryCall(NamedTuple):
@@ -107,6 +121,8 @@ class Run:
         # Only in a traced run. By (sender, message): a bit for each node to which a rule has injected it.
         self.injection_targets: dict[tuple[int, bytes], int] = {}
         self._shadowed_nodes: dict[int, int] = {}
+        # Only in a traced run.
+        self.last_crashes: dict[int, TracedCrash] = {}
         self._adversary: Adversary | None = None
         # It searches each record once, however many raw messages are checked against it.
         self._raw_history = MessageHistory(memory)
@@ -233,7 +249,7 @@ class Run:
         entries.start_node(
             self.memory.states, node, instance.context, instance.inbox_address, instance.step_address
         )
-        for file, content in self._get_crash_state(node).disk.files.items():
+        for file, content in self.get_crash_state(node).disk.files.items():
             if not entries.load_file(self.memory.states, node, file, get_address(content), len(content)):
                 return
 
@@ -248,25 +264,33 @@ class Run:
         if rule.disk == "cache":
             self._announce_exit(node, rule.down_ms)
         try:
-            disk = self.read_disk(node, rule)
+            disk = self._read_disk(node, rule)
         except OverflowError:
             entries.fail_node(memory.states, node, state.OVERSIZED_FILES)
             return
+        if memory["is_single_stepping"]:
+            self._trace_crash(node, rule, disk)
         self.disks[node] = CrashState(
-            disk, memory["record_count"], self._get_crash_state(node).crash_count + 1
+            disk, memory["record_count"], self.get_crash_state(node).crash_count + 1
         )
 
-    def _get_crash_state(self, node: int) -> CrashState:
+    def _trace_crash(self, node: int, rule: Crash, disk: Disk) -> None:
+        # Tracing must not change the run, even if the discarded writes exceed the capacity.
+        with exclude_work(), suppress(OverflowError):
+            disk = self._read_disk(node, Crash(nodes=(), disk="keep"))
+        self.last_crashes[node] = TracedCrash(self.memory["now"], rule.disk, disk.files)
+
+    def get_crash_state(self, node: int) -> CrashState:
         return self.disks.get(node) or CrashState(EMPTY_EXT4_DISK if self._has_ext4 else EMPTY_DISK, 0, 0)
 
     def _get_instance_seed(self, node: int) -> int:
         # A shadow draws the random numbers of its node.
         seed_node = self._shadowed_nodes.get(node, node)
-        return derive_seed(self.scenario.seed, seed_node, self._get_crash_state(node).crash_count)
+        return derive_seed(self.scenario.seed, seed_node, self.get_crash_state(node).crash_count)
 
-    def read_disk(self, node: int, rule: Crash) -> Disk:
+    def _read_disk(self, node: int, rule: Crash) -> Disk:
         """Return what `rule` would leave now of the disk of `node`, whose operations the run must keep."""
-        memory, previous = self.memory, self._get_crash_state(node)
+        memory, previous = self.memory, self.get_crash_state(node)
         operations = memory.read_selection(
             entries.select_disk_operations(memory.states, previous.first_record, node)
         )
@@ -292,7 +316,7 @@ class Run:
             entries.broadcast_message(memory.states, node, get_address(data), len(data))
 
     def _get_free_disk_space(self) -> int:
-        return _DISK_CAPACITY - sum(crash.disk.size for crash in self.disks.values())
+        return DISK_CAPACITY - sum(crash.disk.size for crash in self.disks.values())
 
     def _restart(self, node: int, new_client: str | None) -> None:
         row = self.memory.nodes[node]

@@ -1,16 +1,28 @@
 """The steps of a run, regenerated on demand."""
 
 import ctypes
+from collections.abc import Mapping
 from typing import NamedTuple
 
 import numpy as np
 
 from forkhunt.model import abi
+from forkhunt.model.daemon import Daemon
 from forkhunt.simulator import state
-from forkhunt.simulator.run import Run
+from forkhunt.simulator.run import Run, TracedCrash
 
 # (kind, argument, payload), as in spec/abi.md.
 AbiRecord = tuple[int, int, bytes]
+
+
+class NodeStart(NamedTuple):
+    """A node starts on the ABI files `files`. `daemon` is None for a WebAssembly build."""
+
+    files: Mapping[int, bytes]
+    crash: TracedCrash | None
+    daemon: Daemon | None
+    identity: int
+    genesis: bytes
 
 
 class TraceStep(NamedTuple):
@@ -32,6 +44,8 @@ class TraceStep(NamedTuple):
     log: bytes
     shadow_outputs: dict[str, list[AbiRecord]]
     forged_inputs: list[AbiRecord]
+    # Only in the first step of an instance.
+    start: NodeStart | None = None
 
 
 def read_step(run: Run) -> TraceStep | None:
@@ -62,7 +76,15 @@ def read_step(run: Run) -> TraceStep | None:
             for record in inputs
             if record[0] == abi.MESSAGE and run.injection_targets.get(record[1:], 0) >> node & 1
         ],
+        start=_read_start(run, node) if inputs[0][0] == abi.START else None,
     )
+
+
+def _read_start(run: Run, node: int) -> NodeStart:
+    row = run.memory.nodes[node]
+    daemon = getattr(run.runtimes[run.client_names[row["client"]]], "daemon", None)
+    files = run.get_crash_state(node).disk.files
+    return NodeStart(files, run.last_crashes.get(node), daemon, int(row["identity"]), run.genesis)
 
 
 def _read_outbox(row: np.void) -> list[AbiRecord]:
