@@ -45,3 +45,61 @@ stores are found by comparison before each call that has an output. That suits b
 HotSpot generates its `cpuid` code, so it saw the host's AVX-512. Scanning pages when they first run was rejected: code
 heaps mix code with data, and the page is already executable when the `cpuid` stub is entered. The kernel's CPUID
 faulting is exact but slows context switches, so it starts only when a process makes unscanned memory executable.
+
+## The ext4 crash model
+
+The choice above, one log for each directory, was wrong as a default. It kept an `rmdir` and lost the earlier `rename`
+out of that directory, so a synced file vanished, and a correct program was `blocked`. It also undid CometBFT's signing
+state across later `fsync` calls. In the other direction, a file kept only a prefix of its writes, so a commit page never
+survived without its data page.
+
+| Option | Outcome |
+|---|---|
+| Keep the ABI files, and let a sync flush all directory logs | Removes the false alarms, but `tear` still cuts each log by itself. A lost truncation cannot keep the old blocks, and sizes are not ordered with renames. Not built. |
+| Change the ABI's disk for every client | WebAssembly adapters written against the prefix contract would be accused, and seeded bugs need byte-level tears. Not built. |
+| Log operations, and derive the tree at the crash (chosen) | The running node keeps no durability state. One record for each operation gives traces their paths. |
+
+The outcomes are independent choices: a journal prefix for each disk, then a size and a version of each page for each file.
+So a test can decide exactly whether a real state is among them.
+
+| Loss or guarantee | Source |
+|---|---|
+| Metadata survives as a prefix, at most 5 seconds old | `commit=` in `Documentation/admin-guide/ext4.rst`. The model adds a second. |
+| A file's sync waits only for the transaction of its own last change | `i_sync_tid` and `i_datasync_tid` in `ext4_fsync_journal`, `fs/ext4/fsync.c` |
+| A directory's sync commits everything | `ext4_force_commit` in the same function, since Linux 6.4. Earlier kernels can lose more. |
+| Overwritten pages survive in any combination | `data=ordered` in ext4.rst orders data only before metadata. |
+| An append into an allocated block commits its size without its data | `ext4_da_should_update_i_disksize` in `fs/ext4/inode.c` |
+| New blocks read as zeros below the committed size, which can end at any page | `mpage_map_and_submit_extent` updates the size once I/O is submitted, and `dioread_nolock` (ext4.rst) initializes the extent only after it completes. |
+| Replacing a file by rename or truncation starts its writeback | `auto_da_alloc` in ext4.rst |
+| A page tears between 512-byte sectors | An assumption about devices, which the earlier model also made. A loop image cannot show it. |
+
+Measured on Linux 7.3, by stopping a loop image with `EXT4_IOC_SHUTDOWN` at a random moment:
+
+| Loop | Power losses | Full size, all zeros | Partial size |
+|---|---|---|---|
+| Create, write 16 KiB, `fdatasync`, as bbolt creates its database | 760 | 0 | 0 |
+| The same, while another process calls `fsync` at random times | 500 | 12 | 0 |
+| Write 16 KiB, rename over a file, sync the directory | 260 | 102 | 0 |
+
+Two guesses were wrong. `auto_da_alloc` does not keep the data of a renamed file, as ext4.rst promises: only its size. And a
+second process that synced in a tight loop showed nothing in 260 trials, because both joined the same commits. So `tear`
+leaves holes in an append in only an eighth of its draws, and bbolt's failure to reopen a new database is real but rare.
+
+`tests/native/ext4_image.py` compares generated sequences. The first model could not give 6 of 4,000 real states. A truncation
+back to the size on disk is no reason for `fdatasync` to commit, and a rename does not flush pages in preallocated blocks.
+
+A scenario's encoding without `crash_model` means `weak`, and a TOML file without it means `ext4`. So stored bytes and hashes are
+unchanged, and a file that a person writes gets the realistic model.
+
+## Connections of a dead process
+
+An instance's state is ahead of the record at which a crash cuts its step, so it cannot send its own FINs. The kernel
+instead broadcasts one segment, subject to the network rules, and each peer ends its side. Keepalive needs `setsockopt`, which the
+stub answers. Passing it to the supervisor changed every thread schedule, so the same scenario under the two models was no longer
+comparable. The stub now logs the options instead.
+
+## Several processes
+
+Each command is another sandbox with its own scheduler, and a step runs them in turn until all block. A run of the `nats` command costs
+about 45 ms, nearly all in its own start-up, and a four-node scenario has 60 to 80 of them: 2.7 to 3.9 seconds, against 1.0 to 1.4 for the
+servers. A crash within the setup would leave a half-installed node and blame the client, so its operations are one record.

@@ -18,7 +18,7 @@ import msgspec
 from forkhunt.files.atomic_file import commit_file, create_temporary_file
 from forkhunt.files.cache import get_cache_directory
 from forkhunt.files.migrations import decode_stored
-from forkhunt.model.build import Build, RuntimeName
+from forkhunt.model.build import RUNTIMES_BY_MAGIC_NUMBER, Build, RuntimeName
 from forkhunt.model.campaign import MAX_BUILD_SIZE, MAX_BUILDS
 from forkhunt.model.errors import InputError
 from forkhunt.model.finding import Cause, Report, Reproduction
@@ -31,7 +31,6 @@ MAX_MANIFEST_SIZE: Final = 1 << 26
 
 _CHUNK_SIZE: Final = 1 << 20
 _MANIFEST_NAME: Final = "manifest.json"
-_MAGIC_NUMBERS: Final = {"wasm": b"\0asm", "native": b"\x7fELF"}
 # What `zipfile` and `msgspec` raise for damaged input. RuntimeError includes RecursionError.
 _CORRUPTION_ERRORS: Final = (
     zipfile.BadZipFile, zlib.error, msgspec.DecodeError, EOFError, ValueError, RuntimeError, OverflowError
@@ -147,8 +146,8 @@ def read_manifest(path: Path, build_directory: Path) -> Bundle:
         bundle = Bundle(builds=builds, **{name: getattr(manifest, name) for name in _SHARED_FIELDS})
         for name, build in builds.items():
             with _open_member(archive, f"builds/{build.digest}", MAX_BUILD_SIZE) as member:
-                magic_number = member.read(len(_MAGIC_NUMBERS[build.runtime]))
-            if magic_number != _MAGIC_NUMBERS[build.runtime]:
+                magic_number = member.read(4)
+            if RUNTIMES_BY_MAGIC_NUMBER.get(magic_number) != build.runtime:
                 raise InputError(
                     f"build {name!r} is not a {build.runtime} build: it starts with {magic_number!r}"
                 )

@@ -9,7 +9,7 @@ import msgspec
 from forkhunt.files.build_settings import apply_settings
 from forkhunt.files.documents import open_document
 from forkhunt.files.plugins import load_protocol
-from forkhunt.model.build import Build, RuntimeName, compute_file_digest
+from forkhunt.model.build import RUNTIMES_BY_MAGIC_NUMBER, Build, RuntimeName, compute_file_digest
 from forkhunt.model.campaign import MAX_BUILD_SIZE, Campaign, convert_campaign
 from forkhunt.model.description import validate_variables
 from forkhunt.model.documents import FieldError
@@ -24,12 +24,6 @@ from forkhunt.model.settings import BuildSettings
 
 MAX_CAMPAIGN_SIZE: Final = 1 << 20
 MAX_SCENARIO_SIZE: Final = 1 << 24
-
-_RUNTIMES_BY_MAGIC_NUMBER: Final[dict[bytes, RuntimeName]] = {
-    b"\0asm": "wasm",
-    b"\x7fELF": "native",
-    b"PK\3\4": "native",
-}
 
 
 def load_campaign(
@@ -84,7 +78,7 @@ def load_build(path: Path, runtime: RuntimeName | None = None) -> Build:
     validate_build_size(path)
     with path.open("rb") as file:
         magic_number = file.read(4)
-    actual = _RUNTIMES_BY_MAGIC_NUMBER.get(magic_number)
+    actual = RUNTIMES_BY_MAGIC_NUMBER.get(magic_number)
     if actual is None or runtime not in (None, actual):
         expected = runtime or "wasm or native"
         raise InputError(f"build {path} is not a {expected} build: it starts with {magic_number!r}")

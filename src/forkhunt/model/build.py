@@ -2,9 +2,14 @@
 
 import hashlib
 from pathlib import Path
-from typing import Literal, NamedTuple
+from typing import Final, Literal, NamedTuple
 
 RuntimeName = Literal["wasm", "native"]
+RUNTIMES_BY_MAGIC_NUMBER: Final[dict[bytes, RuntimeName]] = {
+    b"\0asm": "wasm",
+    b"\x7fELF": "native",
+    b"PK\3\4": "native",
+}
 
 
 class Build(NamedTuple):

@@ -8,8 +8,11 @@ from forkhunt.runtimes.native.errors import ClientError, ExitError
 from forkhunt.runtimes.native.linux.streams import Sink
 from forkhunt.runtimes.native.process import Machine, Process
 from forkhunt.runtimes.native.scheduler import MILLISECOND_NS
+from forkhunt.runtimes.work_clock import charge_work
 
 _MAX_COMMAND_COUNT: Final = 32
+# A command spends most of its time on initialization, which makes few calls.
+_COMMAND_WORK: Final = 25_000
 
 
 class ProcessGroup:
@@ -34,6 +37,7 @@ class ProcessGroup:
         self, command: Sequence[str], write_output: Sink, write_error: Sink, on_exit: Callable[[int], None]
     ) -> Process:
         """Start the executable at the path `command[0]` of the build. `on_exit` gets its exit status."""
+        charge_work(_COMMAND_WORK)
         process = Process(self._machine, self._machine.random.getrandbits(62))
         self._commands[process] = command[0], on_exit
         process.start(command, self._environment, write_output, write_error)
