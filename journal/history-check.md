@@ -58,8 +58,8 @@ storage of 30283d6, the first such fault found a `ready` node without 7 builds a
 Runs 9 to 12 have the corruption faults and the checks of known scenarios, stops and reports. Other programs kept the
 machine's load average between 16 and 73, on 32 cores. The audit of run 11 ran beside its last faults.
 
-Two earlier runs, one local and one on VMs, were interrupted and left no result. The figures in
-`docs/promises.md` are runs 7 and 8, each run once, by another model that did not write the cluster.
+Two earlier runs, one local and one on VMs, were interrupted and left no result. The figures at
+the end are runs 7 and 8, each run once, by another model that did not write the cluster.
 
 Run 8 used the seeds and schedules of run 3, with 50 kills and pauses of workers instead of 40. It did not replace the
 destroyed worker. It does not repeat the overlap behind run 3's 9.2 s: a power loss of all nodes took only 7 s, so the
@@ -131,3 +131,20 @@ comparison of commit 76119f5, all three such forms are conclusive.
 
 A further local run at 19f7948, after the last changes to triage, had 110 faults (seed 2) and no violation. The worst failover took
 0.33 s, the worst repair 7.2 s, and 2,600 replays matched.
+
+## The figures of runs 7 and 8
+
+| Measure | One machine | 14 VMs |
+|---|---|---|
+| Hardware (AMD EPYC) | 10 of 32 cores, with other load; 3 executors | 2 cores for each server and each of 5 workers; 3 VMs for load and replays |
+| Faults | 200 | 212 |
+| Of those, power losses of all nodes at once | 6, simulated | 4 |
+| Of those, destroyed machines | | 3: a storage node and a coordinator, both replaced, and a worker |
+| Requests, and `clean` replies | 109,966 and 3,600 | 243,202 and 8,068 |
+| Lost findings or writes, stale `clean`, shrinking lists, unmerged signatures | 0 | 0 |
+| Writes acknowledged while at most one storage node was reachable | 0 of 48 | 0 of 68 |
+| Slowest verdict of each single fault: p50, p99, worst | 0.02, 0.34, 0.34 s (128 faults) | 0.04, 0.20, 0.35 s (117 faults) |
+| Refusals during a single fault | 0 | 0 |
+| From a start on a lost disk to three copies, worst | 4.5 s (19 disks) | 3.8 s (23 disks) |
+| Replays of both forms of every finding | 3,800 of 3,800 | 16,800 of 16,800, on three VMs that ran no worker |
+| Replays of both forms of the bundles in `tests/formats/bundles/simulator-1/` | 400 of 400 | 800 of 800, on two VMs, with the same digests |

@@ -102,7 +102,7 @@ def test_rerun_of_a_report_gets_shadows_a_budget_and_what_its_builds_already_kno
     worker.submit_outcome(worker.take_task(tasks.MinimizeTask), tasks.Minimized(FAILURE))
     cluster.start_campaign(seed=1)
     unit = worker.take_task(tasks.ExploreTask)
-    assert sum(unit.known.lengths.values()) == 1
+    assert sum(unit.known.lengths.values()) == 2  # The report, and its minimized form.
     cluster.start_campaign(Behavior(salt=1))
     rerun = worker.take_task(tasks.RerunTask)
 
@@ -122,6 +122,15 @@ def test_rerun_of_a_report_gets_shadows_a_budget_and_what_its_builds_already_kno
     request = requests[1]
     assert (request.scenarios, request.digests, request.has_shadows) == ((b"scenario",), {"a": "1"}, True)
     assert request.event_budget > 0
+
+
+def test_search_does_not_wait_for_the_reruns(cluster, worker):
+    reports = [msgspec.structs.replace(FAILURE, key=str(index)) for index in range(8)]
+    submit_reports(cluster, worker, *reports)
+    for _ in reports:
+        worker.submit_outcome(worker.take_task(tasks.MinimizeTask), tasks.Minimized(FAILURE))
+    cluster.start_campaign(Behavior(salt=1))
+    assert sorted(map(tasks.get_kind, worker.poll_tasks(8))) == ["explore"] * 4 + ["rerun"] * 4
 
 
 def test_client_failure_of_the_first_release_blocks():

@@ -7,6 +7,7 @@ from cluster_harness import TIMEOUT_S, ThreadCluster
 from urllib3.util import connection
 
 from forkhunt.cluster.transport.pool import MAX_IDLE_CONNECTIONS
+from forkhunt.model.errors import InputError
 
 
 def test_client_reuses_its_connection_until_the_coordinator_restarts(
@@ -55,3 +56,10 @@ def test_request_on_a_connection_that_died_unnoticed_is_repeated(cluster, monkey
     # After a power loss, no FIN tells the client that its idle connection is closed.
     monkeypatch.setattr("urllib3.connectionpool.is_connection_dropped", lambda _: False)
     assert client.get_health().worker_count == 0
+
+
+def test_reply_of_a_later_release_asks_for_an_upgrade(stopped_cluster, monkeypatch):
+    reply = b'{"reports": [{"id": "1", "kind": "a later kind", "key": "", "client": null, "message": ""}]}'
+    monkeypatch.setattr(stopped_cluster.admin, "_send_hedged", lambda *_: reply)
+    with pytest.raises(InputError, match="another release of forkhunt"):
+        stopped_cluster.admin.list_reports("campaign")

@@ -89,3 +89,11 @@ def test_stall_under_faults_names_one_build_only_against_a_majority(stalling, fi
     scripts = {name: create_store(syncs=True, needs_file=name in stalling) for name in stalling + finishing}
     _, (report,) = report_stalls(scripts, ("a", "a", "b"), Crash(at=CRASH.at, nodes=CRASH.nodes, disk="wipe"))
     assert (report.named_clients, report.is_blocking) == (expected, True)
+
+
+@pytest.mark.parametrize(("value", "expected_count"), [(b"v", 1), (b"", 0)])
+def test_empty_values_do_not_count_as_compared(value, expected_count):
+    runtimes = {name: ScriptedRuntime(lambda _: [encode_finalization(1, value)]) for name in "ab"}
+    scenario = Scenario(version=1, protocol="nerova", heights=1, clients=("a", "b"), stakes=(1, 1))
+    result = Simulator(load_protocol("nerova"), runtimes).run(scenario)
+    assert result.compared_counts == {"a": expected_count, "b": expected_count}

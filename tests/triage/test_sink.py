@@ -9,7 +9,9 @@ from msgspec import structs
 import forkhunt
 from forkhunt.files.loading import load_scenario
 from forkhunt.model import work
-from forkhunt.model.scenario import Scenario
+from forkhunt.model.finding import ReportForm
+from forkhunt.model.grouping import compare_causes
+from forkhunt.model.scenario import Inject, Match, Scenario
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.runtimes.wasm.probes import ProbedRuntime, Probes
@@ -192,3 +194,27 @@ def test_only_the_simulator_creates_and_summarizes_runs():
         and ast.unparse(node.func) in ("Run", "summarize_run", "entries.run_kernel")
     }
     assert callers == {"simulator/simulator.py"}
+
+
+@pytest.mark.parametrize(("name", "expected_count"), [("defect-late", 0), ("defect-parent", 1)])
+def test_search_stores_a_known_deviation_again_only_for_another_cause(load_patched, name, expected_count):
+    engine = load_patched("two-deviations")
+    reports = submit_scenario(engine, read_scenario(engine, "defect-late")).reports
+    first = engine.minimize_report(*reports)
+    known = structs.replace(first.identity, id="first", form=ReportForm(first.trigger, first.cause))
+    with observe_task(engine.simulator, (), [known], variant_policy="sampled") as builder:
+        run_with_shadows(engine.simulator, read_scenario(engine, name, seed=5))
+    variants = [engine.minimize_report(report) for report, _ in builder.sink.reports]
+    assert [
+        (report.identity, report.is_variant, compare_causes(report.cause, first.cause)) for report in variants
+    ] == [(first.identity, True, "different")] * expected_count
+
+
+def test_step_over_its_fuel_does_not_block_if_it_has_many_inputs(load_patched):
+    flood = (
+        Inject(at=Match(time_ms=5), sender=0, receivers=(1,), data=f"{index:04x}") for index in range(400)
+    )
+    (report,) = submit_scenario(
+        load_patched("slow-messages"), structs.replace(PLAIN, rules=tuple(flood))
+    ).reports
+    assert (report.kind, report.client, report.is_blocking) == ("slow_step", "c", False)

@@ -12,6 +12,7 @@ from forkhunt.model.coverage import Coverage
 from forkhunt.model.errors import UnavailableError
 from forkhunt.model.finding import Cause, ReportKind
 from forkhunt.model.scenario import Record
+from forkhunt.model.triggers import Trigger
 from forkhunt.model.work import CorpusEntry, Statistics
 
 RECORD_VERSION: Final = 1
@@ -214,6 +215,7 @@ class ReportAdded(BaseRecord):
     is_blocking: bool | None = None
     is_kept: bool = True
     suspects: tuple[str, ...] = ()
+    is_variant: bool = False
 
     @property
     def blocks_by_default(self) -> bool:
@@ -229,6 +231,7 @@ class ReportMinimized(BaseRecord):
     report: Position
     is_kept: bool
     cause: Cause | None = None
+    trigger: Trigger | None = None
 
 
 class DecisionMade(BaseRecord):

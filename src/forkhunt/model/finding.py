@@ -69,13 +69,21 @@ class Cause(Record):
         return self.evidence is not None and self.evidence.is_exact
 
 
+class ReportForm(Record):
+    """What the minimization of a report found. It tells apart bugs that have one symptom."""
+
+    trigger: Trigger
+    cause: Cause | None = None
+
+
 class Report(Record):
     """Anything notable that is not a divergence. Reports with equal `kind` and `key` are duplicates.
 
     `is_attributed` marks a stall or lag that experiments tied to `client`. `simulator_version` is that of
     the run which gave the report. `inputs` and `minimized_inputs` are as in `Reproduction`. Minimization adds
     a `cause` if it finds evidence inside the build. If the evidence cannot tell builds apart, `client` is
-    None and `suspects` has them all.
+    None and `suspects` has them all. One that `is_variant` is stored beside its duplicates, since it can have
+    another cause. `trigger` is that of `minimized_scenario`.
     """
 
     kind: ReportKind
@@ -90,6 +98,13 @@ class Report(Record):
     minimized_inputs: bytes = b""
     cause: Cause | None = None
     suspects: tuple[str, ...] = ()
+    is_variant: bool = False
+    trigger: Trigger = Trigger()
+
+    @property
+    def identity(self) -> "KnownReport":
+        """What this report shares with its duplicates."""
+        return KnownReport(self.kind, self.key, self.client, self.suspects)
 
     @property
     def named_clients(self) -> tuple[str, ...]:
@@ -108,9 +123,19 @@ class Report(Record):
 
 
 class KnownReport(Record):
-    """A blocking report that is already stored for these builds, so that a unit need not confirm it."""
+    """A blocking report that is already stored for these builds, so that a unit need not confirm it.
+
+    Without `id` and `form`, it is the identity of a report.
+    """
 
     kind: ReportKind
     key: str
     client: str | None
     suspects: tuple[str, ...] = ()
+    id: str = ""
+    form: ReportForm | None = None
+
+    @property
+    def identity(self) -> "KnownReport":
+        """What this report shares with its duplicates."""
+        return KnownReport(self.kind, self.key, self.client, self.suspects)

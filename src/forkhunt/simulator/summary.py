@@ -1,5 +1,7 @@
 """Turns the kernel state at the end of a run into a `RunResult`."""
 
+import ctypes
+from itertools import compress
 from operator import itemgetter
 
 import numpy as np
@@ -80,6 +82,16 @@ def has_honest_fork(run: Run) -> bool:
     )
 
 
+def _list_compared_clients(run: Run) -> list[int]:
+    """Return a mask of the clients for each height at which several had a value. An empty value is none."""
+    heights = run.memory.heights[1 : run.memory["highest_height"] + 1]
+    heights = heights[heights["clients"] & heights["clients"] - 1 != 0]
+    addresses = run.memory.records["address"][heights["record"]].tolist()
+    headers = (ctypes.string_at(address, abi.FINALIZE_HEADER.size) for address in addresses)
+    value_sizes = (abi.FINALIZE_HEADER.unpack(header)[1] for header in headers)
+    return list(compress(heights["clients"].tolist(), value_sizes))
+
+
 def summarize_run(run: Run, reason: int) -> RunResult:
     """Return the result of `run`, which the kernel ended for `reason`."""
     memory = run.memory
@@ -94,11 +106,7 @@ def summarize_run(run: Run, reason: int) -> RunResult:
     if reason != state.STOPPED and min(heights.values(), default=0) < run.scenario.heights:
         ending = "lag" if max(heights.values(), default=0) >= run.scenario.heights else "stall"
     rows = memory.rows[: memory["row_count"]]
-    masks = [
-        mask
-        for mask in memory.heights["clients"][1 : memory["highest_height"] + 1].tolist()
-        if mask & mask - 1
-    ]
+    masks = _list_compared_clients(run)
     judgement = judge_run(run)
     fork_heights = [fork.height for fork in (*judgement.divergences, *judgement.over_budget_forks)]
     log = KernelStepLog(run, fork_heights + [report.height for report in judgement.contradictions])

@@ -73,6 +73,7 @@ class _BoundCase(NamedTuple):
     height: int
     nodes: frozenset[int]
     fired_rules: frozenset[int]
+    is_smallest: bool
 
     def list_missed_nodes(self, result: RunResult) -> list[int]:
         heights = {**result.faulty_finalized_heights, **result.finalized_heights}
@@ -226,8 +227,8 @@ class FixVerifier:
             # The recorded values identify the finding better than any experiment.
             builder.add_duplicate(case.cause, Hit(scenario, result, divergence))
             return result, [case.cause]
-        if case is None and self._has_only_unrelated_divergences(result):
-            # The sink makes a candidate of it. It can neither be the finding nor mask it in its own forms.
+        if not (case and case.is_smallest) and self._has_only_unrelated_divergences(result):
+            # The sink makes a candidate of it. It is not the finding, nor does it mask its smallest form.
             self._unrelated_scenarios.add(scenario)
             return result, []
         with builder.use_simulator(simulator):
@@ -256,7 +257,15 @@ class FixVerifier:
             for binding in self._bindings:
                 bound = cause and _bind_cause(cause, binding), bind_scenario(scenario, binding)
                 cases.setdefault(
-                    bound[1], _BoundCase(reproduction, *bound, height, counted_nodes, result.fired_rules)
+                    bound[1],
+                    _BoundCase(
+                        reproduction,
+                        *bound,
+                        height,
+                        counted_nodes,
+                        result.fired_rules,
+                        reproduction is reproductions[0],
+                    ),
                 )
         if not self._simulator.protocol.has_comparable_outputs:
             for case in list(cases.values()):

@@ -81,6 +81,9 @@ def _count_reproduced(
     assert report is not None  # `Bundle` guarantees it.
     if report.kind == "nondeterminism":
         return len(results) if len({result.trace_digest for result in results}) > 1 else 0
+    if report.kind == "self_contradiction":
+        # Unlike a new report, a stored one can have a contradiction that follows a fork.
+        return sum(report.client in {item.client for item in result.contradictions} for result in results)
     if report.needs_shadows:
         complete_results = (result for result in results if result.ending != "stopped")
         return sum(is_report_reproduced(simulator, opened.scenario, report) for _ in complete_results)

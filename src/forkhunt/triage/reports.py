@@ -7,13 +7,14 @@ from forkhunt.model.behavior import Deviation
 from forkhunt.model.finding import KnownReport, Report, ReportKind
 from forkhunt.model.identity import encode_behavior
 from forkhunt.model.scenario import Scenario
+from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.violation import EQUIVOCATION, Violation
 from forkhunt.observers.deviations import ALL_NODES, run_with_shadows
 from forkhunt.observers.leaders import observe_leaders
 from forkhunt.simulator.oracle import Finalization
 from forkhunt.simulator.publication import ValueDifference
 from forkhunt.simulator.result import ClientFailure, RunResult
-from forkhunt.simulator.simulator import Simulator
+from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator
 from forkhunt.triage.deviation_checks import get_minority_client, list_confirmed_deviations, list_suspects
 from forkhunt.triage.failure_checks import is_out_of_fuel, retry_with_fuel
 from forkhunt.triage.stalls import Stall, StallReason, keep_unsynced_writes
@@ -42,6 +43,20 @@ def create_identity(kind: ReportKind, key: str, suspects: Sequence[str]) -> Know
     if len(suspects) == 1:
         return KnownReport(kind, key, suspects[0])
     return KnownReport(kind, key, None, tuple(sorted(suspects)))
+
+
+def create_report(identity: KnownReport, scenario: Scenario) -> Report:
+    """Return the report of `identity` on `scenario`, without a message or recorded inputs."""
+    return Report(
+        identity.kind,
+        identity.key,
+        identity.client,
+        message="",
+        scenario=encode_scenario(scenario),
+        simulator_version=SIMULATOR_VERSION,
+        is_attributed=identity.kind in STALL_KINDS and bool(identity.client or identity.suspects),
+        suspects=identity.suspects,
+    )
 
 
 def _create_deviation_key(suspects: Sequence[str], deviation: Deviation) -> str:

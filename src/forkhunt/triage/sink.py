@@ -11,9 +11,8 @@ from functools import partial
 from msgspec import structs
 
 from forkhunt.model.behavior import Behavior, Deviation
-from forkhunt.model.finding import Cause, KnownReport, Report
+from forkhunt.model.finding import Cause, KnownReport
 from forkhunt.model.scenario import Scenario
-from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.observers.symptoms import list_symptoms
 from forkhunt.runtimes.interface import Runtime
@@ -21,7 +20,7 @@ from forkhunt.runtimes.wasm.probes import ProbedRuntime
 from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.publication import Observation, PublishedRun, ValueDifference, listen_to_runs
 from forkhunt.simulator.result import ClientFailure, Hit, RunResult
-from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator
+from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import reports, tuning
 from forkhunt.triage.deviation_checks import confirm_deviation
 from forkhunt.triage.failure_checks import is_failure_blocking
@@ -29,6 +28,7 @@ from forkhunt.triage.reports import Evidence, ObservedReport
 from forkhunt.triage.reproduction import attach_report_inputs
 from forkhunt.triage.stalls import Stall, attribute_stall, is_stalled
 from forkhunt.triage.substitution import has_exact_shadows, replace_client, substitute_client
+from forkhunt.triage.variants import ReportFilter, VariantPolicy
 
 # The plug-in's labels for how the values differ, and the clients of the smallest side.
 _Symptom = tuple[frozenset[str], tuple[str, ...]]
@@ -41,12 +41,17 @@ def _list_labels(behavior: Behavior) -> frozenset[str]:
 class ObservationSink:
     """Collects `reports`, one of each identity other than the `known_reports`, and unclaimed divergences."""
 
-    def __init__(self, simulator: Simulator, known_reports: Iterable[KnownReport] = ()) -> None:
+    def __init__(
+        self,
+        simulator: Simulator,
+        known_reports: Iterable[KnownReport] = (),
+        variant_policy: VariantPolicy = "none",
+    ) -> None:
         self._simulator = simulator.origin
         self.reports: list[ObservedReport] = []
         # The trace digests of runs that an earlier task has observed, and this one only repeats.
         self.repeated_digests: set[str] = set()
-        self._reported = set(known_reports)
+        self.filter = ReportFilter(known_reports, variant_policy)
         self._checks: dict[KnownReport, Callable[[], None]] = {}
         self._attempt_counts: Counter[KnownReport] = Counter()
         self._differences: dict[KnownReport, ValueDifference] = {}
@@ -68,7 +73,7 @@ class ObservationSink:
         ):
             return
         for identity, _ in evident_reports:
-            self._schedule_check(identity, partial(self._check_evident_report, observation, identity))
+            self._schedule_check(identity, observation, self._check_evident_report)
         for divergence in result.divergences:
             self._note_divergence(observation, divergence)
         if not result.divergences:
@@ -85,30 +90,36 @@ class ObservationSink:
         checked = set()
         while self._checks:
             check = self._checks.pop(identity := next(iter(self._checks)))
-            if identity not in checked and identity not in self._reported:
+            if identity not in checked:
                 checked.add(identity)
                 check()
+
+    def start_submitted_scenario(self) -> None:
+        """Report what the next runs show even if earlier ones had the same symptom."""
+        self.run_checks()
+        self.filter.allow_repetitions()
+        self._attempt_counts.clear()
 
     def check_stall(self, simulator: Simulator, scenario: Scenario, result: RunResult) -> None:
         """Attribute a stall in `result`. Only the caller knows that the nodes had a chance to finish."""
         if not is_stalled(result):
             return
-        stalling = {
-            name
-            for known in self._reported
-            if known.kind in reports.STALL_KINDS
-            for name in ((known.client,) if known.client else known.suspects[1:])
-        }
-        others = [name for name in simulator.client_names if name not in stalling]
-        if not others:
-            return
-        if stalling:
-            # A build that is known to stall must not hide the stall of another, and is no reference.
+        known_stalls = [known for known in self.filter.list_identities() if known.kind in reports.STALL_KINDS]
+        stalling = {name for known in known_stalls for name in (known.client, *known.suspects[1:]) if name}
+        # A build that is known to stall must not hide the stall of another, and is no reference.
+        if others := [name for name in simulator.client_names if name not in stalling]:
+            variant = scenario
             for name in sorted(stalling):
-                scenario = substitute_client(scenario, name, others[0])
-            if not is_stalled(result := simulator.run(scenario)):
+                variant = substitute_client(variant, name, others[0])
+            if is_stalled(variant_result := result if variant == scenario else simulator.run(variant)):
+                self.add_stall(simulator, attribute_stall(simulator, variant, variant_result, others))
                 return
-        self.add_stall(simulator, attribute_stall(simulator, scenario, result, others))
+        similar = (known for known in known_stalls if known.kind == result.ending)
+        identity = min(filter(self.filter.is_stored, similar), key=lambda known: known.key, default=None)
+        if identity and self.filter.needs_check(identity, scenario):
+            with self.filter.charge_check(identity):
+                if not self.filter.is_explained(simulator, reports.create_report(identity, scenario)):
+                    self.add_stall(simulator, attribute_stall(simulator, scenario, result))
 
     def add_stall(self, simulator: Simulator, stall: Stall) -> None:
         """Report `stall`."""
@@ -173,12 +184,16 @@ class ObservationSink:
         symptom = list_symptoms(self._simulator.protocol, divergence)[0]
         return _list_labels(symptom.difference), symptom.side.clients
 
-    def _schedule_check(self, identity: KnownReport, check: Callable[[], None]) -> None:
-        if (
-            identity not in self._reported
-            and self._attempt_counts[identity] < tuning.MAX_CONFIRMATION_ATTEMPTS
-        ):
-            self._checks[identity] = check
+    def _schedule_check(
+        self, identity: KnownReport, run: PublishedRun, check: Callable[[PublishedRun, KnownReport], None]
+    ) -> None:
+        def run_check() -> None:
+            if self.filter.needs_check(identity, run.scenario):
+                with self.filter.charge_check(identity):
+                    check(run, identity)
+
+        if self._attempt_counts[identity] < tuning.MAX_CONFIRMATION_ATTEMPTS:
+            self._checks[identity] = run_check
 
     def _note_divergence(self, run: PublishedRun, divergence: Divergence) -> None:
         symptom = self._classify_divergence(divergence)
@@ -201,11 +216,13 @@ class ObservationSink:
         consensus = (deviation for deviation in reversed(run.result.deviations) if deviation.is_consensus)
         for deviation in {deviation.node: deviation for deviation in consensus}.values():
             identity = reports.identify_deviation(deviation)
-            self._schedule_check(identity, partial(self._check_deviation, run, identity, deviation))
+            self._schedule_check(identity, run, partial(self._check_deviation, deviation))
 
     def _note_difference(self, difference: ValueDifference) -> None:
         identity = reports.identify_difference(difference)
-        self._schedule_check(identity, partial(self._lift_difference, identity, difference))
+        # A stored report does not end the attempts: it can be waived, and a finding cannot.
+        if self._attempt_counts[identity] < tuning.MAX_CONFIRMATION_ATTEMPTS:
+            self._checks[identity] = partial(self._lift_difference, identity, difference)
 
     def _check_evident_report(self, run: PublishedRun, identity: KnownReport) -> None:
         simulator, result = self._repeat_plainly(run)
@@ -218,7 +235,7 @@ class ObservationSink:
             identity = structs.replace(identity, kind="slow_step")
         self._add_report(simulator, identity, run.scenario, evidence)
 
-    def _check_deviation(self, run: PublishedRun, identity: KnownReport, deviation: Deviation) -> None:
+    def _check_deviation(self, deviation: Deviation, run: PublishedRun, identity: KnownReport) -> None:
         self._attempt_counts[identity] += 1
         simulator = self._get_simulator(run)
         if confirmed := confirm_deviation(simulator, run.scenario, deviation):
@@ -249,20 +266,13 @@ class ObservationSink:
     def _add_report(
         self, simulator: Simulator, identity: KnownReport, scenario: Scenario, evidence: Evidence
     ) -> None:
-        if identity in self._reported:
+        if not self.filter.needs_check(identity, scenario):
             return
-        self._reported.add(identity)
-        report = Report(
-            identity.kind,
-            identity.key,
-            identity.client,
-            message="",
-            scenario=encode_scenario(scenario),
-            simulator_version=SIMULATOR_VERSION,
-            is_attributed=identity.kind in reports.STALL_KINDS and bool(identity.client or identity.suspects),
-            suspects=identity.suspects,
-        )
-        self.reports.append(ObservedReport(attach_report_inputs(simulator, report), evidence))
+        report = reports.create_report(identity, scenario)
+        if not self.filter.is_explained(simulator, report):
+            self.filter.add_identity(identity)
+            report = structs.replace(report, is_variant=self.filter.is_stored(identity))
+            self.reports.append(ObservedReport(attach_report_inputs(simulator, report), evidence))
 
 
 def collect_reports(simulator: Simulator, scenario: Scenario, result: RunResult) -> list[ObservedReport]:

@@ -15,7 +15,7 @@ from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.pool import ConnectionPool
 from forkhunt.model.build import Build
-from forkhunt.model.errors import UnavailableError
+from forkhunt.model.errors import InputError, UnavailableError
 
 T = TypeVar("T")
 
@@ -109,13 +109,13 @@ class ClusterClient:
         return self._post("/v1/decisions", request, api.Decision)
 
     def _get(self, path: str, reply_type: type[T]) -> T:
-        return msgspec.json.decode(self._send_hedged("GET", path, None, READ_TIMING), type=reply_type)
+        return _decode_reply(self._send_hedged("GET", path, None, READ_TIMING), reply_type)
 
     def _post(self, path: str, body: object, reply_type: type[T]) -> T:
         data = msgspec.json.encode(body)
         if len(data) > api.MAX_BODY_SIZE:
             raise RequestError(413, f"the request has {len(data)} bytes; the limit is {api.MAX_BODY_SIZE}")
-        return msgspec.json.decode(self._send_hedged("POST", path, data, WRITE_TIMING), type=reply_type)
+        return _decode_reply(self._send_hedged("POST", path, data, WRITE_TIMING), reply_type)
 
     def _send_hedged(self, method: str, path: str, body: bytes | None, timing: tuple[float, float]) -> bytes:
         timeout_s, hedge_delay_s = timing
@@ -124,6 +124,15 @@ class ClusterClient:
         return _call_hedged(
             pools, lambda pool: pool.send_request(method, path, body, timeout_s), hedge_delay_s
         )
+
+
+def _decode_reply(data: bytes, reply_type: type[T]) -> T:
+    try:
+        return msgspec.json.decode(data, type=reply_type)
+    except msgspec.ValidationError as error:
+        raise InputError(
+            f"the cluster runs another release of forkhunt; install that release here: {error}"
+        ) from None
 
 
 def _call_hedged(servers: Sequence[T], call: Callable[[T], bytes], delay_s: float) -> bytes:

@@ -80,13 +80,10 @@ def find_blocking_reasons(state: CoordinatorState, campaign: CampaignState) -> I
         yield from _find_unfinished_work(state, builds)
         yield from _find_unresolved_divergences(builds)
         yield from _find_inconclusive_rechecks(builds)
-    waivers = state.waivers.get(state.builds[campaign.build_set].digest_key, {})
-    for report, client, is_blocking, ids in find_reports(state, campaign):
+    for report, client, is_blocking in find_reports(state, campaign):
         if is_blocking:
-            # A waiver still holds when the report then recurs on these builds, under another id.
-            subject = next((report_id for report_id in ids if report_id in waivers), report.id)
             summary = report.message.partition("\n")[0]  # A backtrace can follow.
-            yield Reason("report", f"{format_report_title(report.kind, client)}: {summary}", subject)
+            yield Reason("report", f"{format_report_title(report.kind, client)}: {summary}", report.id)
 
 
 def _find_early_close(campaign: CampaignState) -> Iterator[Reason]:

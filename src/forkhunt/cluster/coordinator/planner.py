@@ -36,7 +36,9 @@ def find_urgent_tasks(state: CoordinatorState, fleet: Fleet) -> Iterator[Task]:
             # Another recheck cannot change the verdict of blocked builds.
             if task_type is not RecheckTask or builds.id in active or not builds.saved:
                 yield from _find_unleased(builds, task_type, fleet)
-    yield from _find_reruns(state, fleet, max(1, fleet.executor_count // tuning.EXECUTORS_PER_OLD_RERUN))
+    old_limit = max(1, fleet.executor_count // tuning.EXECUTORS_PER_OLD_RERUN)
+    limit = max(tuning.MIN_URGENT_RERUN_COUNT, fleet.executor_count // 2)
+    yield from _find_reruns(state, fleet, limit, old_limit)
 
 
 def find_spare_tasks(state: CoordinatorState, fleet: Fleet) -> Iterator[Task]:
@@ -45,7 +47,7 @@ def find_spare_tasks(state: CoordinatorState, fleet: Fleet) -> Iterator[Task]:
         yield from _find_analyses(builds, fleet, fleet.executor_count // 8)
     for builds in state.builds.values():
         yield from _find_unleased(builds, RecheckTask, fleet)
-    yield from _find_reruns(state, fleet, fleet.executor_count)
+    yield from _find_reruns(state, fleet, None, fleet.executor_count)
 
 
 def can_run_task(state: CoordinatorState, fleet: Fleet, poll: PollRequest, task: Task) -> bool:
@@ -140,8 +142,8 @@ def _has_backlog(builds: BuildState, fleet: Fleet) -> bool:
     return len(builds.get_tasks(AnalyzeTask)) >= max(tuning.MIN_CANDIDATE_BACKLOG, 2 * fleet.executor_count)
 
 
-def _find_reruns(state: CoordinatorState, fleet: Fleet, old_limit: int) -> Iterator[Task]:
-    """Yield unleased reruns. At most `old_limit` run at once on builds that are no longer current."""
+def _find_reruns(state: CoordinatorState, fleet: Fleet, limit: int | None, old_limit: int) -> Iterator[Task]:
+    """Yield unleased reruns. At most `limit` run at once, and `old_limit` on builds that are not current."""
     campaign_filters = {poll.campaign for poll in fleet.workers.values()}
     current_keys = reruns.find_current_keys(state)
     current: list[Iterator[Task]] = []
@@ -159,7 +161,7 @@ def _find_reruns(state: CoordinatorState, fleet: Fleet, old_limit: int) -> Itera
                 tasks
             )
     ordered = chain(*current, islice(chain(*old), old_limit), *blocked)
-    return (task for task in ordered if task.id not in fleet.leases)
+    return (task for task in islice(ordered, limit) if task.id not in fleet.leases)
 
 
 def _find_unleased(builds: BuildState, task_type: type[Task], fleet: Fleet) -> Iterator[Task]:

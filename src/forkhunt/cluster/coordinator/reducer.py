@@ -27,7 +27,8 @@ from forkhunt.cluster.tasks import (
     add_statistics,
     get_kind,
 )
-from forkhunt.model.finding import KnownReport
+from forkhunt.model.finding import KnownReport, ReportForm
+from forkhunt.model.triggers import Trigger
 
 
 def apply_record(state: CoordinatorState, position: Position, record: records.LogRecord) -> None:
@@ -88,13 +89,7 @@ def apply_record(state: CoordinatorState, position: Position, record: records.Lo
         case records.ReportAdded():
             _add_report(state, stream, record)
         case records.ReportMinimized():
-            builds = state.builds[record.build_set]
-            first = builds.minimized_reports.get(record.id, record.report)
-            builds.minimized_reports[record.id] = min(first, record.report)
-            if record.cause and record.report <= first:
-                builds.report_causes[record.id] = record.cause
-            if record.is_kept:
-                reruns.keep_batch(builds, "minimized_report", stream, record.report)
+            _add_minimized_report(state, stream, record)
         case records.DecisionMade(decision=decision) if decision.id not in state.decisions:
             _make_decision(state, decision)
         case records.DecisionMade(decision=decision):
@@ -161,8 +156,7 @@ def _add_report(state: CoordinatorState, stream: int, record: records.ReportAdde
         reruns.keep_batch(builds, "report", stream, record.report)
     # A report of the first release stays out of the feed, whose indexes its unfinished units have pinned.
     if record.is_blocking:
-        identity = KnownReport(record.kind, record.key, record.client, record.suspects)
-        _extend_feed(state, builds.id, stream, KnownCause(record.id, report=identity))
+        _announce_report(state, stream, record, None)
     if record.id not in builds.reports:
         builds.reports[record.id] = record
         if record.blocks_by_default:
@@ -170,6 +164,27 @@ def _add_report(state: CoordinatorState, stream: int, record: records.ReportAdde
             builds.add_task(
                 MinimizeTask(id=task_id, build_set=builds.id, report_id=record.id, report=record.report)
             )
+
+
+def _add_minimized_report(state: CoordinatorState, stream: int, record: records.ReportMinimized) -> None:
+    builds = state.builds[record.build_set]
+    added, form = builds.reports[record.id], ReportForm(record.trigger or Trigger(), record.cause)
+    if record.report <= builds.minimized_reports.get(record.id, record.report):
+        builds.minimized_reports[record.id], builds.report_forms[record.id] = record.report, form
+        if record.cause and not added.is_variant:
+            builds.report_causes[record.id] = record.cause
+    if record.is_kept:
+        reruns.keep_batch(builds, "minimized_report", stream, record.report)
+    # As in `_add_report`, a record of an earlier release stays out of the feed.
+    if record.trigger is not None:
+        _announce_report(state, stream, added, form)
+
+
+def _announce_report(
+    state: CoordinatorState, stream: int, added: records.ReportAdded, form: ReportForm | None
+) -> None:
+    known = KnownReport(added.kind, added.key, added.client, added.suspects, added.id, form)
+    _extend_feed(state, added.build_set, stream, KnownCause(added.id, report=known))
 
 
 def _issue_unit(state: CoordinatorState, record: records.UnitIssued) -> None:

@@ -1,19 +1,22 @@
 """Which reports apply to a set of builds. Evidence against a build follows its digest."""
 
+from collections.abc import Container, Sequence
+from itertools import islice
 from typing import NamedTuple
 
 from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState
 from forkhunt.cluster.records import ReportAdded
+from forkhunt.model.finding import Cause
+from forkhunt.model.grouping import compare_causes
 from forkhunt.model.inheritance import is_report_inherited
 
 
 class ApplicableReport(NamedTuple):
-    """`client` is the build's name in the campaign. `ids` are those of `report` and of its repetitions."""
+    """`client` is the build's name in the campaign."""
 
     report: ReportAdded
     client: str | None
     is_blocking: bool
-    ids: list[str]
 
 
 def _get_digests(builds: BuildState) -> dict[str, str]:
@@ -25,12 +28,59 @@ def _is_inherited(report: ReportAdded, old_digests: dict[str, str], digests: dic
     return report.blocks_by_default and is_report_inherited(report.kind, clients, old_digests, digests)
 
 
+def _get_backtrace(report: ReportAdded) -> list[str]:
+    """Return the frames of a client failure up to the function that its key names."""
+    frames = [line for line in report.message.splitlines() if line.startswith("  at ")]
+    function = report.key.rpartition(" in ")[2]
+    return frames[: next((index + 1 for index, frame in enumerate(frames) if function in frame), 0)]
+
+
+def _list_exact_switches(cause: Cause) -> set[int]:
+    interventions = cause.evidence.interventions if cause.evidence else ()
+    repairs = (item for item in interventions if item.is_exact and item.client in cause.clients)
+    return {switch for repair in repairs for switch in repair.switches}
+
+
+def _have_same_cause(state: CoordinatorState, left: ReportAdded, right: ReportAdded) -> bool:
+    """Compare two reports of one identity. Until both are minimized, nothing shows that they are one bug."""
+    first, second = (state.builds[report.build_set].report_forms.get(report.id) for report in (left, right))
+    if first is None or second is None:
+        return False
+    if _get_backtrace(left) != _get_backtrace(right):
+        return False
+    if first.cause and second.cause and (relation := compare_causes(first.cause, second.cause)) != "unknown":
+        # Two bugs can share a repair on their way to the symptom, but each also has one that the other lacks.
+        repairs, other_repairs = _list_exact_switches(first.cause), _list_exact_switches(second.cause)
+        is_comparable = left.build_set == right.build_set
+        return relation == "same" and (
+            not is_comparable or repairs <= other_repairs or repairs >= other_repairs
+        )
+    return left.kind in ("client_failure", "nondeterminism") or first.trigger == second.trigger
+
+
+def _split_by_cause(
+    state: CoordinatorState, reports: Sequence[ApplicableReport], waived_ids: Container[str]
+) -> list[ApplicableReport]:
+    """Return the waived ones of `reports`, which have one identity, and the first that has another cause."""
+    waived = [item for item in reports if item.report.id in waived_ids]
+    uncovered = (
+        item
+        for item in reports
+        if item not in waived
+        and not any(_have_same_cause(state, item.report, other.report) for other in waived)
+    )
+    return [*waived, *islice(uncovered, 1)]
+
+
 def find_reports(state: CoordinatorState, campaign: CampaignState) -> list[ApplicableReport]:
-    """Return the reports on the builds of `campaign`, and the blocking ones of other sets that share one."""
+    """Return the reports on the builds of `campaign`, and the blocking ones of other sets that share one.
+
+    One report stands for all of its identity until it is waived.
+    """
     current = state.builds[campaign.build_set]
     current_digests = _get_digests(current)
     names = {digest: name for name, digest in current_digests.items()}
-    applicable: dict[object, ApplicableReport] = {}
+    by_identity: dict[object, list[ApplicableReport]] = {}
     for builds in sorted(
         state.builds.values(),
         key=lambda item: (item is not current, item.digest_key != current.digest_key, item.id),
@@ -38,11 +88,12 @@ def find_reports(state: CoordinatorState, campaign: CampaignState) -> list[Appli
         if builds.build_set.protocol != current.build_set.protocol:
             continue
         digests = _get_digests(builds)
-        for report_id, report in sorted(builds.reports.items()):
+        for report in sorted(builds.reports.values(), key=lambda item: (item.is_variant, item.id)):
             digest = digests.get(report.client or "")
             if builds.digest_key == current.digest_key or _is_inherited(report, digests, current_digests):
                 is_blocking = report.blocks_by_default or report.kind in campaign.spec.gate.blocking_reports
-                item = ApplicableReport(report, names[digest] if digest else report.client, is_blocking, [])
+                item = ApplicableReport(report, names[digest] if digest else report.client, is_blocking)
                 key = report.kind, report.key, digest, report.blocks_by_default
-                applicable.setdefault(key, item).ids.append(report_id)
-    return list(applicable.values())
+                by_identity.setdefault(key, []).append(item)
+    waivers = state.waivers.get(current.digest_key, {})
+    return [item for reports in by_identity.values() for item in _split_by_cause(state, reports, waivers)]

@@ -18,6 +18,10 @@ _WEIGHTS: Final[dict[BatchKind, int]] = {
     "submitted": 4,
     **dict.fromkeys(REPORT_KINDS, tuning.MAX_BATCH_LENGTH),
 }
+_SEARCH_BUDGETS: Final[dict[BatchKind, int]] = {
+    "report": tuning.ORIGINAL_REPORT_EVENT_BUDGET,
+    "minimized_report": tuning.REPORT_EVENT_BUDGET,
+}
 
 
 def keep_batch(origin: BuildState, kind: BatchKind, stream: int, payload: Position, length: int = 1) -> None:
@@ -139,5 +143,5 @@ def _create_task(builds: BuildState, origin: BuildState, series_id: str, index: 
         chunk=index,
         start=start,
         batches=tuple((series.payload_stream, item) for item in series.chunks[index][start:]),
-        event_budget=tuning.REPORT_EVENT_BUDGET if series.kind in REPORT_KINDS else 0,
+        event_budget=_SEARCH_BUDGETS.get(series.kind, 0),
     )

@@ -39,6 +39,7 @@ from forkhunt.cluster.tasks import (
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.serving import TokenBucket
 from forkhunt.model.finding import Cause, Report, Reproduction
+from forkhunt.model.grouping import compare_causes
 from forkhunt.model.work import (
     Analysis,
     AuditSample,
@@ -329,7 +330,12 @@ class _SubmissionWriter:
         return not self._is_repeated and self._rerun_of is None and kept_count < tuning.MAX_KEPT_REPRODUCTIONS
 
     def _add_reports(self, reports: Iterable[Report]) -> None:
-        by_id = {_compute_report_id(self._builds.id, item): item for item in reports}
+        by_id: dict[str, Report] = {}
+        for report in reports:
+            report_id = _compute_report_id(self._builds.id, report)
+            is_variant = report.is_variant and (report_id in by_id or report_id in self._builds.reports)
+            report_id = compute_id("report", report_id, report.scenario) if is_variant else report_id
+            by_id[report_id] = structs.replace(report, is_variant=is_variant)
         for report_id, report in by_id.items():
             if report_id not in self._builds.reports:
                 self._log.append_record(
@@ -344,11 +350,14 @@ class _SubmissionWriter:
                         report.is_blocking,
                         self._should_keep_report(report),
                         report.suspects,
+                        report.is_variant,
                     )
                 )
 
     def _should_keep_report(self, report: Report) -> bool:
         task = self._submission.task
+        if isinstance(task, RerunTask) and report.is_variant:
+            return False
         if isinstance(task, RerunTask) and task.event_budget:
             origin = self._state.builds.get(task.origin)
             if origin and _compute_report_id(origin.id, report) in origin.reports:
@@ -360,10 +369,15 @@ class _SubmissionWriter:
 
     def _add_minimized_report(self, task: MinimizeTask, report: Report) -> None:
         if (added := self._builds.reports.get(task.report_id)) and not self._is_repeated:
-            is_kept = added.is_kept and report.minimized_scenario not in (None, report.scenario)
+            # Later builds search around each kept form, and one for each cause is enough.
+            causes = *self._builds.causes.values(), *self._builds.report_causes.values()
+            relations = (compare_causes(report.cause, cause) for cause in causes if report.cause)
+            is_kept = added.is_kept and not added.is_variant and "same" not in relations
             position = self._log.append_payload(report)
             self._log.append_record(
-                records.ReportMinimized(added.id, self._builds.id, position, is_kept, report.cause)
+                records.ReportMinimized(
+                    added.id, self._builds.id, position, is_kept, report.cause, report.trigger
+                )
             )
 
     def _add_audits(self, samples: Iterable[AuditSample]) -> None:

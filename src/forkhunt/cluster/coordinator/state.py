@@ -17,7 +17,7 @@ from forkhunt.cluster.streams import Lengths, Position
 from forkhunt.cluster.tasks import BatchKind, FeedSnapshot, Task, get_kind
 from forkhunt.cluster.timeline import Timeline
 from forkhunt.cluster.transport.errors import RequestError
-from forkhunt.model.finding import Cause
+from forkhunt.model.finding import Cause, ReportForm
 from forkhunt.model.work import Statistics
 
 
@@ -118,6 +118,8 @@ class BuildState(Struct):
     cpu_seconds: dict[str, float] = {}
     # By report id: the payload that replaces the first.
     minimized_reports: dict[str, Position] = {}
+    report_forms: dict[str, ReportForm] = {}
+    # Without those of variants.
     report_causes: dict[str, Cause] = {}
     # By series id: the scenarios that this set keeps, and how far it has rerun those of other sets.
     series: dict[str, Series] = {}

@@ -93,10 +93,14 @@ MAX_KEPT_REPRODUCTIONS: Final = 8
 RECHECK_EVENT_BUDGET: Final = 6_000_000
 # For each reproduction that is kept after a finding's first recheck.
 LATE_REPRODUCTION_EVENT_BUDGET: Final = 750_000
-# Half a base budget, for the search around a blocking report.
+# Half a base budget, for the search around the minimized form of one blocking report of each cause.
 REPORT_EVENT_BUDGET: Final = 1_500_000
+# For other seeds of the original scenario of each report.
+ORIGINAL_REPORT_EVENT_BUDGET: Final = 100_000
 # The scenarios in a batch of hits, and in a chunk. A chunk takes about as long as a unit.
 MAX_BATCH_LENGTH: Final = 32
+# Reruns leave half of a fleet to the search, but get at least this many executors.
+MIN_URGENT_RERUN_COUNT: Final = 2
 # Each hit of a search is a rerun on every earlier release, so those get a share of a busy fleet only.
 EXECUTORS_PER_OLD_RERUN: Final = 4
 # Beyond this many hits in a campaign, those that an experiment tied to a known cause are only counted.

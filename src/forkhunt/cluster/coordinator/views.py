@@ -141,9 +141,10 @@ def list_reports(state: CoordinatorState, campaign: CampaignState, client: str |
     """Return the reports on the builds of `campaign`."""
     builds = state.builds[campaign.build_set]
     links, summaries = link_reports(state, builds), []
-    for report, name, is_blocking, _ in find_reports(state, campaign):
+    for report, name, is_blocking in find_reports(state, campaign):
         if _is_report_visible(report, client):
-            cause = builds.report_causes.get(report.id)
+            form = builds.report_forms.get(report.id)
+            cause = form and form.cause
             fields = report.id, report.kind, report.key, name, report.message, is_blocking
             summaries.append(ReportSummary(*fields, links.get(report.id), cause.locations if cause else ()))
     return summaries

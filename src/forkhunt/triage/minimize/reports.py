@@ -5,6 +5,7 @@ from msgspec import structs
 from forkhunt.model.finding import Report
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
+from forkhunt.model.triggers import create_trigger, describe_scenario
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
@@ -70,4 +71,5 @@ def minimize_report(simulator: Simulator, report: Report) -> Report:
                 break
         Minimizer(goal).minimize()
         scenario = (_select_attributed(goal, report) or scenario) if report.is_attributed else goal.scenario
-    return structs.replace(report, minimized_scenario=encode_scenario(scenario))
+    trigger = create_trigger(describe_scenario(simulator.protocol, scenario))
+    return structs.replace(report, minimized_scenario=encode_scenario(scenario), trigger=trigger)
