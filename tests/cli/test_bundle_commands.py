@@ -22,6 +22,7 @@ from forkhunt.model.build import Build, compute_file_digest
 from forkhunt.model.finding import Report
 from forkhunt.protocols.bft.monitor.monitor import MonitorOptions
 from forkhunt.protocols.nerova.plugin import Nerova
+from forkhunt.protocols.raft.plugin import Raft
 from forkhunt.triage import opened_bundle
 
 SCENARIO = """\
@@ -310,7 +311,7 @@ def test_text_of_a_bundle_stays_text(run_text, manifest):
 
 
 def test_edited_manifest_never_causes_an_internal_error(manifest, capsys):
-    values = [None, -1, 0, 2, 2**63, 2**64, "", "\0", "left", "raft", "e30=", [], [[]], {}, True]
+    values = [None, -1, 0, 2, 2**63, 2**64, "", "\0", "left", Raft.name, "e30=", [], [[]], {}, True]
     tables = [
         manifest,
         manifest["builds"],

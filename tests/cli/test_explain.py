@@ -18,6 +18,8 @@ from forkhunt.explain.steps import RecordDecoder
 from forkhunt.explain.timeline import TimelineRecorder
 from forkhunt.files.loading import load_scenario
 from forkhunt.model.work import RECHECK_EVENT_BUDGET
+from forkhunt.protocols.bft.monitor.monitor import MonitorOptions
+from forkhunt.protocols.nerova.plugin import Nerova
 from forkhunt.simulator.simulator import create_simulator
 from forkhunt.triage.fix_verification import FixVerifier
 from forkhunt.triage.opened_bundle import open_bundle
@@ -152,6 +154,7 @@ def read_witness(bug: str) -> str:
                 r"After its own first h1 r0 precommit, crash node 1",
                 r"it restarts\. Then:\n +rust +is at .* lock: none.*\n +c, go +is at .* lock: this round",
                 r"rust +sends h1 r1 prevote for block \w{8}.*\n +c, go +sends h1 r1 prevote for nil",
+                r"Node 1 \(rust\) broke this rule: After a precommit for a block",
                 r"receives forged h1 r1 prevote for block \w{8} from node 3 \(power so far \d/4\)",
             ],
         ),
@@ -262,7 +265,7 @@ def test_diagram_of_64_nodes_stays_small(run_text, simulate, tmp_path):
     lanes = create_lanes(explanation)
     assert sorted(node for lane in lanes for node in lane.nodes) == list(range(64))
     assert len(lanes) <= MAX_LANE_COUNT
-    assert (explanation.focus_node,) in [lane.nodes for lane in lanes]
+    assert (explanation.focus.node,) in [lane.nodes for lane in lanes]
     assert len(create_rows(explanation, lanes)) < 80
     run_text("explain", path, "--html", tmp_path / "page.html")
     assert (tmp_path / "page.html").read_text().count('<tr class="marked') == 1
@@ -309,11 +312,14 @@ def test_lag_after_a_fork_beyond_the_fault_budget_is_named(run_text, simulate, c
     assert re.search(r"different values at height 1, .* fault budget \(power 8/10 ", output), output
 
 
-def test_deviation_report_is_minimized_and_replayed_with_shadows(run_text, simulate):
+@pytest.mark.parametrize("heading", ["(deviation): rust sends", "(violation): rust breaks the lock rule"])
+def test_report_of_a_wrong_vote_is_minimized_and_replayed(run_text, simulate, monkeypatch, heading):
     """Without its last forgery, the witness still provokes the wrong vote, but no fork."""
+    if "deviation" in heading:
+        monkeypatch.setattr(Nerova, "monitor_options", MonitorOptions())
     path = simulate(read_witness("lock-lost-on-restart").rpartition("[[rules]]")[0])
     run_text("minimize", path, "--output", path)
-    assert "Report (deviation): rust sends" in run_text("explain", path)
+    assert f"Report {heading}" in run_text("explain", path)
     for options in ([], ["--minimized"]):
         result = json.loads(run_text("replay", path, "--repeat", 2, "--json", *options))
         assert (result["diverged"], result["reproduced_count"]) == (False, 2)

@@ -1,15 +1,20 @@
 import json
+import re
 import subprocess
 import sys
+from itertools import groupby
 
 import pytest
 from described_cluster import LOG_PATTERN
 
+from forkhunt.engine.bundles import create_bundle
+from forkhunt.explain.analysis import explain_bundle, format_explanation
 from forkhunt.explain.outcome import format_result
 from forkhunt.files.loading import load_campaign
 from forkhunt.model.description import Description, NodeList, create_variables
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Crash, Match, Submit
+from forkhunt.triage.opened_bundle import OpenBundle
 from forkhunt.triage.sink import collect_reports
 
 QUERY = 'query = { port = 80, path = "/value?height=$height", field = "result.0.value" }'
@@ -140,6 +145,14 @@ def test_a_second_vote_is_a_blocking_report_and_no_divergence(cluster):
     assert result.divergences == ()
     ((report, _),) = collect_reports(cluster.simulator, cluster.scenario, result)
     assert (report.kind, report.client, report.is_blocking) == ("equivocation", "b", True)
+
+    bundle = create_bundle(cluster.simulator, cluster.scenario, result)
+    opened = OpenBundle(bundle, cluster.simulator.protocol, None, cluster.scenario)
+    text = format_explanation(explain_bundle(opened, cluster.campaign_path))
+    assert "Node 1 (b) broke this rule: A node votes for one value" in text
+    timeline = text.partition("What node 1 saw and did:")[2].partition("\n\n")[0]
+    actions = re.findall(r"ms  (logs|restarts|sends|receives)", timeline)
+    assert [action for action, _ in groupby(actions)] == ["logs", "restarts", "logs"]
 
 
 def test_a_bundle_replays_without_the_campaign_file(cluster, tmp_path):

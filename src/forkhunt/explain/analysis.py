@@ -7,26 +7,33 @@ from typing import Any, Final, NamedTuple
 
 from forkhunt.explain.crashes import explain_crashes
 from forkhunt.explain.difference import Comparison, Difference, compare_builds, find_difference
+from forkhunt.explain.focus import Focus, choose_focus
 from forkhunt.explain.liveness import explain_liveness
-from forkhunt.explain.node_view import format_node_view
+from forkhunt.explain.node_view import format_logged_votes, format_node_view
 from forkhunt.explain.outcome import convert_result, format_divergence, format_result
 from forkhunt.explain.rules import format_cluster, format_rules
 from forkhunt.explain.steps import RecordDecoder
 from forkhunt.explain.timeline import Event, TimelineRecorder
-from forkhunt.explain.wording import convert_cause, convert_deviation, format_behavior, format_evidence
-from forkhunt.model import abi
+from forkhunt.explain.wording import (
+    convert_cause,
+    convert_deviation,
+    format_behavior,
+    format_evidence,
+    format_violation,
+)
 from forkhunt.model.formatter import format_nodes
 from forkhunt.model.scenario_codec import format_scenario
 from forkhunt.model.text import escape_line
+from forkhunt.model.violation import Violation
 from forkhunt.observers.symptoms import list_symptoms
 from forkhunt.simulator.history import MessageHistory
-from forkhunt.simulator.oracle import Divergence
+from forkhunt.simulator.oracle import Divergence, Finalization
+from forkhunt.simulator.releases import are_all_comparable
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.run import Run
 from forkhunt.simulator.simulator import Simulator, create_simulator
-from forkhunt.simulator.trace import TraceStep
 from forkhunt.triage.opened_bundle import OpenBundle
-from forkhunt.triage.reports import find_reported_deviation, identify_violation, run_report_scenario
+from forkhunt.triage.reports import find_reported_deviation, run_report_scenario
 
 _MAX_LINE_LENGTH: Final = 320
 
@@ -48,17 +55,15 @@ class Section(NamedTuple):
 
 
 class Explanation(NamedTuple):
-    """`events` are those at `heights`. The evidence is about `focus_node`, up to `focus_time_ms`."""
+    """`events` are those at the heights of `focus`."""
 
     decoder: RecordDecoder
     result: RunResult
     divergence: Divergence | None
     difference: Difference | None
     sections: list[Section]
-    heights: range
     events: Sequence[Event]
-    focus_node: int
-    focus_time_ms: int | None
+    focus: Focus
 
 
 def explain_bundle(opened: OpenBundle, path: Path) -> Explanation:
@@ -85,16 +90,14 @@ def explain_bundle(opened: OpenBundle, path: Path) -> Explanation:
         )
         difference = deviation and compare_builds(simulator, decoder, scenario, deviation)
 
-    node, time_ms, heights = _choose_focus(simulator, opened, result, divergence, difference)
-    recorder = TimelineRecorder(decoder, heights, node)
+    focus = choose_focus(simulator, opened, result, divergence, difference and difference.deviation)
+    node, time_ms, heights, _ = focus
+    recorder = TimelineRecorder(decoder, heights, node, time_ms)
     simulator.run(scenario, on_step=recorder.record_step)
-    own_events = [
-        event
-        for event in recorder.events
-        if event.node == node and (time_ms is None or event.time_ms <= time_ms)
-    ]
+    events = [event for event in recorder.events if time_ms is None or event.time_ms <= time_ms]
+    node_events = [event for event in events if event.node == node]
     replay = f"forkhunt replay {shlex.quote(str(path))}{' --minimized' * opened.is_minimized}"
-    stop_option = f" --stop-at {own_events[-1].event_count}" if own_events and divergence else ""
+    stop_option = f" --stop-at {node_events[-1].event_count}" if node_events and divergence else ""
     outcome = (
         format_divergence(divergence, protocol) if divergence else format_result(result, scenario, protocol)
     )
@@ -104,6 +107,7 @@ def explain_bundle(opened: OpenBundle, path: Path) -> Explanation:
         Section(outcome[0], [line.removeprefix("  ") for line in outcome[1:]], 40)
         if divergence
         else Section("Outcome:", "\n".join(outcome).split("\n"), 40),
+        _format_fault(focus, decoder),
         Section("Why it did not finish:", explain_liveness(simulator, scenario, result), 8),
         Section(
             f"{adjective} scenario (h is height, r is round):",
@@ -111,15 +115,16 @@ def explain_bundle(opened: OpenBundle, path: Path) -> Explanation:
             14,
         ),
         Section("Crashes:", explain_crashes(simulator, scenario, result, node), 16),
-        _format_difference(difference) if difference else _format_no_difference(opened, divergence),
+        _format_difference(difference) if difference else _format_no_difference(simulator, divergence),
         Section("The block that they executed differently:", execution),
         # The votes say nothing about a difference in execution.
         Section(
             f"What node {node} saw and did:",
-            [] if execution else format_node_view(own_events, decoder, recorder.weights),
+            [] if execution else format_node_view(node_events, decoder, recorder.weights, heights),
             12,
             keeps_end=True,
         ),
+        Section("Votes that the nodes logged until then:", format_logged_votes(events), 12, keeps_end=True),
         Section(f"Log of node {node}:", list(recorder.log), 4, keeps_end=True),
         Section(
             "Next:",
@@ -130,9 +135,7 @@ def explain_bundle(opened: OpenBundle, path: Path) -> Explanation:
         ),
     ]
     sections = [section for index, section in enumerate(sections) if section.lines or index == 0]
-    return Explanation(
-        decoder, result, divergence, difference, sections, heights, recorder.events, node, time_ms
-    )
+    return Explanation(decoder, result, divergence, difference, sections, recorder.events, focus)
 
 
 def convert_explanation(opened: OpenBundle, explanation: Explanation) -> dict[str, Any]:
@@ -156,7 +159,9 @@ def format_explanation(explanation: Explanation) -> str:
     def format_line(line: str) -> str:
         return escape_line(line[:_MAX_LINE_LENGTH]) + ("... (see --json)" if line[_MAX_LINE_LENGTH:] else "")
 
-    paragraphs = ([each.title, *each.select_lines(each.line_limit)] for each in explanation.sections)
+    paragraphs = (
+        [section.title, *section.select_lines(section.line_limit)] for section in explanation.sections
+    )
     return "\n\n".join("\n  ".join(map(format_line, lines)) for lines in paragraphs)
 
 
@@ -171,56 +176,21 @@ def _explain_execution(run: Run, decoder: RecordDecoder, divergence: Divergence)
     return decoder.formatter.explain_execution(MessageHistory(run.memory), divergence.height, values)
 
 
-def _choose_focus(
-    simulator: Simulator,
-    opened: OpenBundle,
-    result: RunResult,
-    divergence: Divergence | None,
-    difference: Difference | None,
-) -> tuple[int, int | None, range]:
-    """Return the node whose view is the evidence, the time at which that ends, and the heights to show."""
-    if difference is not None:
-        deviation = difference.deviation
-        return (
-            deviation.node,
-            deviation.time_ms,
-            range(deviation.height, (divergence or deviation).height + 1),
-        )
-    if divergence is not None:
-        node = min(divergence.sides, key=lambda side: len(side.nodes)).nodes[0]
-        return node, None, range(max(1, divergence.height - 1), divergence.height + 1)
-    report = opened.bundle.report
-    kind = report.kind if report else None
-    time_ms = None
-    if kind == "self_contradiction" and result.contradictions:
-        node, height = result.contradictions[0].node, result.contradictions[0].height
-        # The second value comes after a restart, which can be at any later height.
-        return node, None, range(height, max(height, result.finalized_heights.get(node, 0)) + 2)
-    for violation in result.violations if kind in ("equivocation", "violation") else ():
-        if report and identify_violation(violation).key == report.key:
-            return violation.node, violation.time_ms, range(violation.height, violation.height + 1)
-    if result.failures and (kind == "client_failure" or not result.finalized_heights):
-        named = (failure for failure in result.failures if report and failure.client == report.client)
-        node, _, time_ms, _ = next(named, result.failures[0])
-        height = _find_finalized_height(simulator, opened, node)
-    else:
-        height, node = min(
-            ((height, node) for node, height in result.finalized_heights.items()), default=(0, 0)
-        )
-    return node, time_ms, range(height + 1, height + 2)
-
-
-def _find_finalized_height(simulator: Simulator, opened: OpenBundle, node: int) -> int:
-    """A result has no height for a node that failed."""
-    heights = [0]
-
-    def collect_heights(step: TraceStep) -> None:
-        for kind, _, payload in step.outputs if step.node == node else ():
-            if kind == abi.FINALIZE:
-                heights.append(abi.FINALIZE_HEADER.unpack_from(payload)[0])
-
-    simulator.run(opened.scenario, on_step=collect_heights)
-    return max(heights)
+def _format_fault(focus: Focus, decoder: RecordDecoder) -> Section:
+    match fault := focus.fault:
+        case Violation():
+            lines = [f"{format_violation(fault)}."]
+            rule = decoder.protocol.rule_descriptions.get(fault.rule, fault.rule)
+            if fault.context:
+                features = (f"{name}: {value}".replace("_", " ") for name, value in fault.context)
+                lines.append(f"Circumstances: {'; '.join(features)}.")
+        case Finalization():
+            rule = "A node finalizes one value at each height."
+            value = decoder.formatter.format_value(fault.value)
+            lines = [f"It finalized {value} at height {fault.height}, where it had finalized another value."]
+        case None:
+            return Section("", [])
+    return Section(f"Node {fault.node} ({fault.client}) broke this rule: {rule}", lines)
 
 
 def _format_heading(opened: OpenBundle) -> Section:
@@ -262,7 +232,7 @@ def _format_comparison(comparison: Comparison) -> list[str]:
     ]
 
 
-def _format_no_difference(opened: OpenBundle, divergence: Divergence | None) -> Section:
-    is_compared = divergence is not None and opened.protocol.has_comparable_outputs
+def _format_no_difference(simulator: Simulator, divergence: Divergence | None) -> Section:
+    is_compared = divergence is not None and are_all_comparable(simulator)
     line = "None found: no build voted or finalized alone while the builds could be compared."
     return Section("First difference:", [line] * is_compared)

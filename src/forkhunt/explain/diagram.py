@@ -53,7 +53,7 @@ def create_lanes(explanation: Explanation) -> list[Lane]:
             actions.setdefault(event.node, set()).add(event.text)
 
     def get_role(node: int) -> Hashable:
-        return node == explanation.focus_node, identities[node] in scenario.byzantine
+        return node == explanation.focus.node, identities[node] in scenario.byzantine
 
     refinements: list[Callable[[int], Hashable]] = [
         side_indexes.get,
@@ -115,7 +115,7 @@ def create_rows(explanation: Explanation, lanes: Sequence[Lane]) -> list[Row]:
             else:
                 row = join_row(event, event.peer, is_late=is_sent)
             row.received[lane_indexes[event.node]] += 1
-        elif event.kind in ("submit", "finalize", "crash", "restart"):
+        elif event.kind in ("submit", "log", "finalize", "crash", "restart"):
             join_row(event, event.node)
             if event.kind == "restart":
                 delivered[event.node].clear()

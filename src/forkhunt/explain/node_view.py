@@ -1,6 +1,7 @@
 """What one node saw and did, with equal messages from different senders on one line."""
 
-from collections.abc import Iterable, Sequence
+from collections import defaultdict
+from collections.abc import Hashable, Iterable, Sequence
 from dataclasses import dataclass, field
 
 from forkhunt.explain.steps import RecordDecoder
@@ -11,21 +12,70 @@ from forkhunt.model.formatter import format_nodes
 
 @dataclass
 class _Line:
-    """`peers` has one entry for each message. `power` is that of all who have sent this vote so far."""
+    """`peers` has one entry for each message. `power` is the node's tally for this vote.
+
+    For a message with a vote list, `list_power` is that of the list's best-supported value.
+    """
 
     event: Event
     peers: list[int] = field(default_factory=list)
     power: int | None = None
+    list_power: int | None = None
 
 
-def format_node_view(events: Iterable[Event], decoder: RecordDecoder, weights: Sequence[int]) -> list[str]:
+class _Tallies:
+    """The correctly signed votes at `heights` that one node has."""
+
+    def __init__(self, decoder: RecordDecoder, weights: Sequence[int], heights: range) -> None:
+        self._decoder, self._weights, self._heights = decoder, weights, heights
+        # By position, then by value.
+        self._signers: defaultdict[Hashable, defaultdict[Hashable, set[int]]] = defaultdict(
+            lambda: defaultdict(set)
+        )
+
+    def add_message(self, event: Event, line: _Line) -> None:
+        """Count the votes in the message of `event`, and set the powers of its `line`."""
+        sender = event.peer if event.kind == "receive" else event.node
+        votes = [
+            vote
+            for vote in self._decoder.formatter.list_votes(sender, event.payload)
+            if vote.height in self._heights
+        ]
+        is_single_vote = self._decoder.is_vote(event.payload)
+        listed: defaultdict[Hashable, set[int]] = defaultdict(set)
+        for vote in votes:
+            position = vote.type, vote.height, vote.round
+            by_value = self._signers[position]
+            # Of a signer's conflicting votes the first counts, but a certificate stands by itself.
+            if not is_single_vote or not any(vote.signer in signers for signers in by_value.values()):
+                by_value[vote.value].add(vote.signer)
+            listed[position, vote.value].add(vote.signer)
+            if is_single_vote:
+                line.power = self._sum_power(by_value[vote.value])
+        if listed and not is_single_vote:
+            line.list_power = max(map(self._sum_power, listed.values()))
+
+    def restart_node(self, node: int) -> None:
+        """Keep only what the node has on its disk."""
+        if not self._decoder.formatter.recovers_received_votes:
+            for by_value in self._signers.values():
+                for signers in by_value.values():
+                    signers.intersection_update({node})
+
+    def _sum_power(self, signers: set[int]) -> int:
+        return sum(weight for node, weight in enumerate(self._weights) if node in signers)
+
+
+def format_node_view(
+    events: Iterable[Event], decoder: RecordDecoder, weights: Sequence[int], heights: range
+) -> list[str]:
     """Return a line for each action in one node's `events`, and for each message received between two."""
     lines: list[_Line] = []
     # The lines that a message with equal text joins: those since the node's last other action.
     open_lines: dict[tuple[str, str, bool], _Line] = {}
     # By exact message, since the last start. A repeated one is only counted on its first line.
     first_lines: dict[tuple[str, int, bytes], _Line] = {}
-    voters: dict[str, set[int]] = {}
+    tallies = _Tallies(decoder, weights, heights)
     pending_timer = None
     for event in events:
         identity = event.kind, event.peer, event.payload
@@ -48,15 +98,20 @@ def format_node_view(events: Iterable[Event], decoder: RecordDecoder, weights: S
             if event.kind in ("receive", "send"):
                 open_lines[key] = line
                 line.peers.append(event.peer)
+                tallies.add_message(event, line)
             elif event.kind == "restart":
                 first_lines.clear()
-                # The node's own votes are on its disk, and the others are gone.
-                voters = {text: nodes & {event.node} for text, nodes in voters.items()}
-            if event.kind in ("receive", "send") and decoder.is_vote(event.payload):
-                nodes = voters.setdefault(event.text, set())
-                nodes.add(event.peer if event.kind == "receive" else event.node)
-                line.power = sum(weight for node, weight in enumerate(weights) if node in nodes)
+                tallies.restart_node(event.node)
     return [f"{line.event.time_ms:>6} ms  {_format_line(line, sum(weights))}" for line in lines]
+
+
+def format_logged_votes(events: Iterable[Event]) -> list[str]:
+    """Return a line for each distinct vote that daemons logged in `events`."""
+    voters: dict[str, list[int]] = {}
+    for event in events:
+        if event.kind == "log" and event.payload:
+            voters.setdefault(event.text, []).append(event.node)
+    return [f"{text}: {format_nodes(nodes)}" for text, nodes in voters.items()]
 
 
 def _format_line(line: _Line, total_weight: int) -> str:
@@ -64,7 +119,8 @@ def _format_line(line: _Line, total_weight: int) -> str:
     if event.kind == "send":
         return f"sends {event.text}" + f" to {format_nodes(line.peers)}" * (abi.BROADCAST not in line.peers)
     if event.kind != "receive":
-        return event.text
+        return "logs " * (event.kind == "log") + event.text
     text = f"receives {'forged ' * event.is_injected}{event.text} from {format_nodes(line.peers)}"
     text += f", {len(line.peers)} messages" * (len(line.peers) > len(set(line.peers)))
+    text += f" (with votes of power {line.list_power}/{total_weight})" * (line.list_power is not None)
     return text + f" (power so far {line.power}/{total_weight})" * (line.power is not None)

@@ -26,7 +26,7 @@ _LEGEND: Final = (
     ("loss", "not received in time"),
     ("key late", "held or resent"),
     ("key forged", "forged"),
-    ("key marked", "first difference"),
+    ("key marked", "the faulty output"),
 )
 
 
@@ -69,7 +69,7 @@ def _add_lines(parent: Element, lines: Sequence[str]) -> None:
 def _add_diagram(parent: Element, explanation: Explanation) -> None:
     lanes = create_lanes(explanation)
     rows = create_rows(explanation, lanes)
-    first, last = explanation.heights[0], explanation.heights[-1]
+    first, last = explanation.focus.heights[0], explanation.focus.heights[-1]
     _add(
         parent,
         "h2",
@@ -125,17 +125,20 @@ def _list_lane_colors(explanation: Explanation, lanes: Sequence[Lane]) -> list[t
 
 
 def _find_marked_row(explanation: Explanation, rows: Sequence[Row]) -> int | None:
-    """Return the index of the row with the output that the other builds would not produce."""
-    difference = explanation.difference
-    if difference is None or difference.output is None:
+    """Return the index of the row with the output that other builds would not produce, or a rule forbids."""
+    focus, difference = explanation.focus, explanation.difference
+    if difference is not None and difference.output is not None:
+        deviation = difference.deviation
+        position, value = (deviation.node, deviation.time_ms), deviation.payload
+    elif focus.fault is not None:
+        position, value = (focus.node, focus.time_ms or 0), focus.fault.value
+    else:
         return None
-    marked = (
-        index
-        for index, row in enumerate(rows)
-        if (row.event.node, row.event.time_ms, row.event.payload)
-        == (explanation.focus_node, explanation.focus_time_ms, difference.deviation.payload)
-    )
-    return next(marked, None)
+    for index, event in enumerate(row.event for row in rows):
+        is_output = event.kind in ("send", "log", "finalize")
+        if is_output and (event.node, event.time_ms) == position and value in event.payload:
+            return index
+    return None
 
 
 def _add_row(parent: Element, row: Row, lanes: Sequence[Lane], highlights: dict[str, bool]) -> None:

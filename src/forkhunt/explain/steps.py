@@ -9,6 +9,7 @@ from forkhunt.model.behavior import Deviation
 from forkhunt.model.events import EVENT_HEADER
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario
+from forkhunt.model.segment import NO_RECEIVER
 from forkhunt.observers.headers import decode_header
 from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.trace import AbiRecord, TraceStep
@@ -54,6 +55,10 @@ class RecordDecoder:
         layout = self.protocol.header_layout
         return decode_header(layout, message).type in layout.vote_types
 
+    def is_logged_vote(self, record: AbiRecord) -> bool:
+        """Test whether `record` stands for a line of a daemon's log, and not for a message."""
+        return record[:2] == (abi.SEND, NO_RECEIVER) and self.protocol.has_connections
+
     def format_content(self, node: int, record: AbiRecord) -> str:
         """Describe the payload of a record of `node`, or return "" if only its bytes can be shown."""
         kind, argument, payload = record
@@ -85,7 +90,7 @@ class RecordDecoder:
             case abi.MESSAGE:
                 return f"receives {'forged ' * is_forged}{content} from node {argument}"
             case abi.SEND:
-                return f"sends {content}"
+                return f"{'logs' if self.is_logged_vote(record) else 'sends'} {content}"
             case abi.FINALIZE:
                 return f"finalizes {content} at height {self.get_position(kind, payload)[0]}"
             case abi.SUBMIT:

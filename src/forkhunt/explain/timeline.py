@@ -1,25 +1,29 @@
 """The events of a run at the heights that matter, in order."""
 
 from collections import deque
+from math import inf
 from typing import Final, Literal, NamedTuple
 
 from forkhunt.explain.steps import RecordDecoder, format_log_lines
 from forkhunt.model import abi
+from forkhunt.model.events import LOG_EVENT
 from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.trace import TraceStep
 
 # A stalled cluster resends for as long as the run lasts, so only the latest events are kept.
 _MAX_EVENT_COUNT: Final = 400_000
 _MAX_LOG_LINES: Final = 200
+# These lines also give a logged vote, which has their position.
+_VOTE_EVENTS: Final = ("prevote", "precommit", "leader")
 
-EventKind = Literal["receive", "send", "timer", "submit", "finalize", "crash", "restart"]
+EventKind = Literal["receive", "send", "timer", "submit", "log", "finalize", "crash", "restart"]
 
 
 class Event(NamedTuple):
     """What `node` saw or did. `text` decodes `payload`.
 
     `peer` is the sender of a received message, and the receiver of a sent one or `abi.BROADCAST`. A
-    message `is_injected` if a rule forged or corrupted it.
+    message `is_injected` if a rule forged or corrupted it. A `log` event with a `payload` is a daemon's vote.
     """
 
     time_ms: int
@@ -36,10 +40,13 @@ class TimelineRecorder:
     """Collects the events of each node that is working on one of `heights`, and messages for those.
 
     `weights` are the voting powers at the last of the heights, and `log` is the end of the log, both as
-    `focus_node` has them.
+    `focus_node` has them at `end_time_ms`. The segments of daemons are opaque, so they are no events.
     """
 
-    def __init__(self, decoder: RecordDecoder, heights: range, focus_node: int) -> None:
+    def __init__(
+        self, decoder: RecordDecoder, heights: range, focus_node: int, end_time_ms: int | None = None
+    ) -> None:
+        self._end_time_ms = inf if end_time_ms is None else end_time_ms
         self.decoder, self.heights, self.focus_node = decoder, heights, focus_node
         self.events: deque[Event] = deque(maxlen=_MAX_EVENT_COUNT)
         self.weights = tuple(decoder.protocol.get_initial_weights(decoder.formatter.scenario))
@@ -51,7 +58,7 @@ class TimelineRecorder:
         node, decoder = step.node, self.decoder
         is_restart = node in self._finalized_heights
         is_working = self._finalized_heights.setdefault(node, 0) + 1 in self.heights
-        if node == self.focus_node and is_working:
+        if node == self.focus_node and is_working and step.time_ms <= self._end_time_ms:
             self.log += format_log_lines(step)
 
         def add_event(
@@ -63,7 +70,14 @@ class TimelineRecorder:
 
         for record in (*step.inputs, *step.outputs):
             kind, argument, payload = record
-            if kind in (abi.MESSAGE, abi.SEND):
+            if decoder.is_logged_vote(record):
+                if is_working or decoder.get_position(kind, payload)[0] in self.heights:
+                    add_event("log", decoder.format_content(node, record), -1, payload)
+            elif kind == abi.EVENT:
+                text = decoder.format_content(node, record).strip()
+                if is_working and argument == LOG_EVENT and not text.startswith(_VOTE_EVENTS):
+                    add_event("log", text)
+            elif kind in (abi.MESSAGE, abi.SEND) and not decoder.protocol.has_connections:
                 height, _ = decoder.get_position(kind, payload)
                 is_injected = record in step.forged_inputs
                 is_catching_up = not decoder.is_vote(payload) and height < self.heights.stop

@@ -2,9 +2,9 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Hashable, Iterable, Mapping, Sequence
 from itertools import groupby
-from typing import TYPE_CHECKING, Any, Final
+from typing import TYPE_CHECKING, Any, Final, NamedTuple
 
 import msgspec
 
@@ -17,8 +17,21 @@ if TYPE_CHECKING:
 _SHOWN_BYTE_COUNT: Final = 20
 
 
+class CountedVote(NamedTuple):
+    """A vote that counts toward a quorum for `value`."""
+
+    type: Hashable
+    height: int
+    round: int
+    signer: int
+    value: Hashable
+
+
 class Formatter:
     """Decodes the bytes of one scenario's runs. They come from clients, so no method can raise on them."""
+
+    # Whether clients log the votes that they receive, and so still count them after a restart.
+    recovers_received_votes = False
 
     def __init__(self, protocol: Protocol, scenario: Scenario) -> None:
         self.protocol, self.scenario = protocol, scenario
@@ -26,6 +39,19 @@ class Formatter:
     def format_message(self, sender: int, data: bytes) -> str:
         """Describe a message without its sender, height or round, so that equal votes read alike."""
         return self.protocol.describe_message(data)
+
+    def list_votes(self, sender: int, data: bytes) -> list[CountedVote]:
+        """Return the valid votes in a message. By default, one of the `vote_types` is its sender's vote."""
+        layout = self.protocol.header_layout
+        if len(data) < layout.size or data[layout.type_offset] not in layout.vote_types:
+            return []
+        height = int.from_bytes(data[layout.height_offset :][:8], "little")
+        round_number = int.from_bytes(data[layout.round_offset :][:4], "little")
+        return [
+            CountedVote(
+                data[layout.type_offset], height, round_number, sender, data[layout.value_offset :][:8]
+            )
+        ]
 
     def format_transaction(self, data: bytes) -> str:
         """Describe the payload of a SUBMIT record."""

@@ -211,6 +211,9 @@ class Forgeries(Generic[ForgeryT]):
 class SafetyRules:
     """The rule monitor: judges each honest node by what it received, sent and finalized."""
 
+    # By rule name: one sentence on what it requires, for `explain`.
+    rule_descriptions: Mapping[str, str] = {}
+
     def find_violations(self, scenario: Scenario, log: StepLog) -> Sequence[Violation]:
         """Return the first violation of each client and rule, and also at each fork height, in time order.
 

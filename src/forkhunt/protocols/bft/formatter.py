@@ -1,8 +1,11 @@
 """Describes forgeries: in words for people, and as the features of a trigger."""
 
-from typing import Any, Final
+from functools import cached_property
+from typing import Any, Final, cast
 
-from forkhunt.model.formatter import Formatter
+from msgspec import structs
+
+from forkhunt.model.formatter import CountedVote, Formatter
 from forkhunt.protocols.bft.editing import is_selector
 from forkhunt.protocols.bft.forgery import (
     BlockChoice,
@@ -15,6 +18,8 @@ from forkhunt.protocols.bft.forgery import (
     Forgery,
     VoteList,
 )
+from forkhunt.protocols.bft.interface import BftInterface
+from forkhunt.protocols.bft.monitor.vote_reader import VoteReader
 
 _EDIT_PHRASES: Final = {
     "keep": "repeat {path}",
@@ -31,6 +36,15 @@ _EDIT_PHRASES: Final = {
 
 class BftFormatter(Formatter):
     """A formatter that knows the forgeries. A plug-in derives its own from it."""
+
+    @cached_property
+    def _vote_reader(self) -> VoteReader:
+        codec = cast("BftInterface", self.protocol).create_codec(self.scenario)
+        return VoteReader(codec, len(self.scenario.clients))
+
+    def list_votes(self, sender: int, data: bytes) -> list[CountedVote]:
+        entries = self._vote_reader.list_votes(data)
+        return [CountedVote(*structs.astuple(entry.vote)) for entry in entries if entry.is_signed]
 
     def format_forgery(self, forgery: Any) -> str:
         if isinstance(forgery, ForgedCopy):

@@ -16,6 +16,7 @@ from forkhunt.protocols.bft.forgery_simplification import simplify_forgeries
 from forkhunt.protocols.bft.formatter import BftFormatter, describe_forgery
 from forkhunt.protocols.bft.interface import BftInterface
 from forkhunt.protocols.bft.monitor.monitor import MonitorOptions, check_signed_votes
+from forkhunt.protocols.bft.monitor.state import RULE_DESCRIPTIONS
 
 
 class BftProtocol(BftInterface):
@@ -24,6 +25,7 @@ class BftProtocol(BftInterface):
     round_steps = ("proposal", "prevote", "precommit")
     forgery_type = Forgery
     has_signatures = True
+    rule_descriptions = RULE_DESCRIPTIONS
     monitor_options = MonitorOptions()
 
     def get_fault_limit(self, total_weight: int) -> int:

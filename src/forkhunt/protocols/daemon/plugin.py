@@ -15,6 +15,7 @@ from forkhunt.model.protocol import OTHER_DECISION, HeaderLayout, History, Proto
 from forkhunt.model.scenario import Count, Match, Record, Scenario, Submit
 from forkhunt.model.violation import StepLog, Violation
 from forkhunt.protocols.bft.monitor.monitor import ALL_RULES, MonitorOptions, check_logged_votes
+from forkhunt.protocols.bft.monitor.state import RULE_DESCRIPTIONS
 from forkhunt.protocols.daemon.formatter import DaemonFormatter, format_text
 from forkhunt.protocols.daemon.leaders import find_second_leader
 
@@ -60,6 +61,7 @@ class DescribedProtocol(Protocol):
     # Production software relies on atomic sectors, and calls a partly written one corruption.
     sector_layout = SectorLayout(512, _FILE_HEADER_SIZE)
     has_connections = True
+    rule_descriptions = RULE_DESCRIPTIONS | {"single_leader": "A term has at most one leader."}
     monitor_options = MonitorOptions()
     has_file_system = True
     genesis_type = DaemonGenesis

@@ -9,7 +9,7 @@ from msgspec import structs
 from forkhunt.model.protocol import HeaderLayout, History, PayloadFeatures, Protocol
 from forkhunt.model.scenario import Scenario, Submit, replace_rule
 from forkhunt.model.violation import StepLog, Violation
-from forkhunt.protocols.raft import commands, genesis, monitor, wire
+from forkhunt.protocols.raft import commands, genesis, monitor, safety_rules, wire
 from forkhunt.protocols.raft.episodes import Episode
 from forkhunt.protocols.raft.formatter import RaftFormatter
 
@@ -34,6 +34,7 @@ class Raft(Protocol):
     }
     header_layout = HeaderLayout(type_offset=4, height_offset=5, round_offset=13)
     round_steps = ("vote", "vote_response", "append", "append_response")
+    rule_descriptions = safety_rules.RULE_DESCRIPTIONS
     genesis_type = genesis.Genesis
     transaction_type = commands.Command
 

@@ -17,14 +17,15 @@ from forkhunt.runtimes.record_types import create_record_type
 from forkhunt.simulator.memory import STATES_TYPE
 from forkhunt.simulator.state import NONE, KernelStates, StoredRecord
 
-RULE_NAMES: Final = (
-    EQUIVOCATION,
-    "term_order",
-    "vote_restriction",
-    "durability",
-    "election_quorum",
-    "commit_quorum",
-)
+RULE_DESCRIPTIONS: Final = {
+    EQUIVOCATION: "A node grants one vote in each term.",
+    "term_order": "A node neither votes nor acknowledges in a term below one in which it has done either.",
+    "vote_restriction": "A node votes only for a candidate whose log is at least as recent as its own.",
+    "durability": "A restarted node has every entry that it acknowledged or applied.",
+    "election_quorum": "A leader needs the votes of a majority.",
+    "commit_quorum": "An entry is committed once a majority has it, or a later one, of the leader's term.",
+}
+RULE_NAMES: Final = tuple(RULE_DESCRIPTIONS)
 _EQUIVOCATION, _TERM_ORDER, _VOTE_RESTRICTION, _DURABILITY, _ELECTION_QUORUM, _COMMIT_QUORUM = range(6)
 # Whether a node is a voter in none, some or all of the configurations that a scenario allows.
 NEVER, SOMETIMES, ALWAYS = range(3)

@@ -20,6 +20,8 @@ def format_block(block: bytes | None) -> str:
 class TendermintFormatter(BftFormatter):
     """Shows the block of each vote and proposal."""
 
+    recovers_received_votes = True
+
     def format_message(self, sender: int, data: bytes) -> str:
         codec = TendermintCodec()
         if vote := codec.decode_vote(data):

@@ -69,6 +69,9 @@ class Tendermint(BftProtocol):
         return _replace_genesis(scenario, rotation_offset=random.randrange(genesis.OFFSET_COUNT))
 
     def simplify_payloads(self, scenario: Scenario) -> Iterator[Scenario]:
+        proposers = get_genesis(scenario).proposers
+        for index in reversed(range(len(proposers))):
+            yield _replace_genesis(scenario, proposers=(*proposers[:index], *proposers[index + 1 :]))
         if get_genesis(scenario).rotation_offset:
             yield _replace_genesis(scenario, rotation_offset=0)
         yield from super().simplify_payloads(scenario)

@@ -10,7 +10,14 @@ from forkhunt.model.violation import EQUIVOCATION
 from forkhunt.runtimes.record_types import create_record_type
 from forkhunt.simulator.state import HEIGHT_CAPACITY, RECORD_CAPACITY
 
-RULE_NAMES: Final = (EQUIVOCATION, "precommit_quorum", "lock", "round_order", "finalize_quorum")
+RULE_DESCRIPTIONS: Final = {
+    EQUIVOCATION: "A node votes for one value in each type, height and round.",
+    "precommit_quorum": "A precommit for a block needs a quorum of prevotes for it in that round.",
+    "lock": "After a precommit for a block, a prevote for another needs a quorum for it since that round.",
+    "round_order": "A node does not precommit a block once it has prevoted in a later round.",
+    "finalize_quorum": "A node finalizes a block only with a quorum of precommits for it in one round.",
+}
+RULE_NAMES: Final = tuple(RULE_DESCRIPTIONS)
 EQUIVOCATION_RULE, PRECOMMIT_QUORUM_RULE, LOCK_RULE, ROUND_ORDER_RULE, FINALIZE_QUORUM_RULE = range(5)
 # Where a vote first appeared: in a vote list of its signer, alone from its signer, or in an injected message.
 UNSEEN, LISTED, SENT, FORGED = range(4)

@@ -64,9 +64,8 @@ def _retract_logged_votes(state: KernelState, monitor: MonitorState, node: int) 
         return
     first_group = monitor.first_groups[state.steps[first_step].first_record]
     for group in range(first_group, monitor.first_groups[state.steps[last_step].record_end]):
-        vote_type = monitor.tallies[monitor.group_tallies[group]].type
         vote = get_vote(monitor, monitor.group_tallies[group], node)
-        if vote.step_index >= first_step and vote_type in (monitor.prevote_type, monitor.precommit_type):
+        if vote.step_index >= first_step:
             vote.is_cast = 0
 
 

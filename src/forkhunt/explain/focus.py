@@ -1,0 +1,114 @@
+"""Chooses the node whose view of a run is the evidence."""
+
+from typing import NamedTuple
+
+from forkhunt.model import abi
+from forkhunt.model.behavior import Deviation
+from forkhunt.model.violation import NO_HEIGHT, Violation
+from forkhunt.observers.symptoms import is_fork
+from forkhunt.simulator.history import decode_finalization
+from forkhunt.simulator.oracle import Divergence, Finalization
+from forkhunt.simulator.result import RunResult
+from forkhunt.simulator.run import get_crashing_nodes
+from forkhunt.simulator.simulator import Simulator
+from forkhunt.simulator.trace import TraceStep
+from forkhunt.triage.opened_bundle import OpenBundle
+from forkhunt.triage.reports import identify_violation
+
+
+class Focus(NamedTuple):
+    """The evidence is what `node` saw and did at `heights`, up to `time_ms`. `fault` is what it did wrong."""
+
+    node: int
+    time_ms: int | None
+    heights: range
+    fault: Violation | Finalization | None = None
+
+
+def choose_focus(
+    simulator: Simulator,
+    opened: OpenBundle,
+    result: RunResult,
+    divergence: Divergence | None,
+    deviation: Deviation | None,
+) -> Focus:
+    """Prefer a node that broke a rule, then one that deviated, then one that contradicted itself."""
+    report = opened.bundle.report
+    kind, last_height = report and report.kind, divergence.height if divergence else 0
+    if violation := _find_violation(opened, result, divergence):
+        first_height = height = violation.height
+        if height == NO_HEIGHT:
+            height = _find_working_height(simulator, opened, violation.node, violation.time_ms)
+            first_height = max(1, min(height, last_height or height) - 1)
+        heights = range(first_height, max(height, last_height) + 1)
+        return Focus(violation.node, violation.time_ms, heights, violation)
+    if deviation is not None:
+        heights = range(deviation.height, max(deviation.height, last_height) + 1)
+        return Focus(deviation.node, deviation.time_ms, heights)
+    for second in result.contradictions:
+        if kind == "self_contradiction" or second.height <= last_height:
+            reports = _list_finalizations(simulator, opened, second.node)
+            time_ms = next((time_ms for time_ms, finalization in reports if finalization == second), None)
+            # The second value comes after a restart, which can be at any later height.
+            height = _find_working_height(simulator, opened, second.node, time_ms)
+            return Focus(second.node, time_ms, range(second.height, max(height, second.height) + 1), second)
+    if divergence is not None:
+        crashing_nodes = get_crashing_nodes(opened.scenario)
+        *_, node = min(
+            (len(side.nodes), node not in crashing_nodes, node)
+            for side in divergence.sides
+            for node in side.nodes
+        )
+        return Focus(node, None, range(max(1, last_height - 1), last_height + 1))
+    if result.failures and (kind == "client_failure" or not result.finalized_heights):
+        named = (failure for failure in result.failures if report and failure.client == report.client)
+        failure = next(named, result.failures[0])
+        height = _find_working_height(simulator, opened, failure.node, None)
+        return Focus(failure.node, failure.time_ms, range(height, height + 1))
+    return _choose_slowest_node(opened, result)
+
+
+def _find_violation(opened: OpenBundle, result: RunResult, divergence: Divergence | None) -> Violation | None:
+    cause, report = opened.bundle.cause, opened.bundle.report
+    if divergence is not None and is_fork(opened.protocol, divergence):
+        violations, suspects = result.list_violations(divergence.height), cause.clients if cause else ()
+        return min(violations, key=lambda violation: violation.client not in suspects, default=None)
+    for violation in result.violations:
+        identity = identify_violation(violation)
+        if report and (identity.kind, identity.key) == (report.kind, report.key):
+            return violation
+    return None
+
+
+def _choose_slowest_node(opened: OpenBundle, result: RunResult) -> Focus:
+    """Prefer a node of the client that the report names, even if others are further behind."""
+    report, clients = opened.bundle.report, opened.scenario.clients
+    suspects = report.named_clients if report else ()
+    ranks = (
+        (clients[node] not in suspects, height, node) for node, height in result.finalized_heights.items()
+    )
+    _, height, node = min(ranks, default=(False, 0, 0))
+    first_height = min(result.finalized_heights.values(), default=0) + 1
+    return Focus(node, None, range(first_height, height + 2))
+
+
+def _list_finalizations(
+    simulator: Simulator, opened: OpenBundle, node: int
+) -> list[tuple[int, Finalization]]:
+    finalizations = []
+
+    def collect_finalizations(step: TraceStep) -> None:
+        for kind, _, payload in step.outputs if step.node == node else ():
+            if kind == abi.FINALIZE:
+                finalizations.append((step.time_ms, decode_finalization(node, step.client, payload)))
+
+    simulator.run(opened.scenario, on_step=collect_finalizations)
+    return finalizations
+
+
+def _find_working_height(simulator: Simulator, opened: OpenBundle, node: int, time_ms: int | None) -> int:
+    """Return the height after the highest that `node` had finalized at `time_ms`, or at the end."""
+    reports = _list_finalizations(simulator, opened, node)
+    return 1 + max(
+        (report.height for time, report in reports if time_ms is None or time <= time_ms), default=0
+    )
