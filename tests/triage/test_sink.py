@@ -184,7 +184,10 @@ def test_every_task_of_the_engine_publishes_each_of_its_runs(diverging, load_pat
 
 
 def test_only_the_simulator_creates_and_summarizes_runs():
-    """`simulator.py` publishes each result. A second caller of these could run builds unobserved."""
+    """`simulator.py` publishes each result, and the scripts rerun there what a session showed.
+
+    Another caller of these could run builds unobserved.
+    """
     package = Path(forkhunt.__file__).parent
     callers = {
         path.relative_to(package).as_posix()
@@ -193,7 +196,7 @@ def test_only_the_simulator_creates_and_summarizes_runs():
         if isinstance(node, ast.Call)
         and ast.unparse(node.func) in ("Run", "summarize_run", "entries.run_kernel")
     }
-    assert callers == {"simulator/simulator.py"}
+    assert callers == {"simulator/simulator.py", "simulator/session.py"}
 
 
 @pytest.mark.parametrize(("name", "expected_count"), [("defect-late", 0), ("defect-parent", 1)])

@@ -107,6 +107,10 @@ def _format_rule(formatter: Formatter, rule: Rule, transaction: bytes) -> str:
             effect += f" and restart as {rule.client}" * (rule.client is not None)
         case model.Pause():
             effect = f"pause {format_nodes(rule.nodes)} for {rule.duration_ms} ms"
+        case model.Isolate():
+            effect = f"isolate {format_nodes(rule.nodes)} and hold the timers for {rule.duration_ms} ms"
+        case model.Expire():
+            effect = f"let timer {rule.timer} of {format_nodes(rule.nodes)} expire"
         case model.Skew():
             effect = f"move the clock of {format_nodes(rule.nodes)} by {rule.offset_ms:+} ms"
         case model.Submit():

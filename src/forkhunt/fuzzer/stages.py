@@ -8,7 +8,7 @@ from forkhunt.fuzzer.cluster_stages import ClusterStage, DaemonStage, DeepStage,
 from forkhunt.fuzzer.escalation import EscalationStage
 from forkhunt.fuzzer.operands import OperandStage
 from forkhunt.fuzzer.scheduler import Stage
-from forkhunt.fuzzer.script_stages import RepairFunction, create_script_stages
+from forkhunt.fuzzer.scripts.stages import RepairFunction, create_script_stages
 from forkhunt.fuzzer.unit import SearchUnit
 from forkhunt.model.work import SearchOptions
 from forkhunt.observers.constants import list_wasm_builds

@@ -5,6 +5,8 @@ from typing import Annotated, Any, Final, Literal, dataclass_transform
 
 from msgspec import Meta, Struct, field, structs
 
+from forkhunt.model.abi import TIMER_COUNT
+
 SCENARIO_VERSION: Final = 1
 MAX_NODES: Final = 64
 # A twin is a second instance of a Byzantine node, so there are more instances than nodes.
@@ -129,6 +131,20 @@ class Pause(BaseRule, kw_only=True):
     duration_ms: Milliseconds = 3000
 
 
+class Isolate(BaseRule, kw_only=True):
+    """The nodes send nothing, receive only injected messages, and their timers of over 1 ms wait."""
+
+    nodes: Nodes
+    duration_ms: Milliseconds = 3000
+
+
+class Expire(BaseRule, kw_only=True):
+    """The nodes' `timer` expires now, if it is running."""
+
+    nodes: Nodes
+    timer: Annotated[int, Meta(ge=0, lt=TIMER_COUNT)]
+
+
 class Skew(BaseRule, kw_only=True):
     """Moves the nodes' wall clocks by `offset_ms`."""
 
@@ -177,7 +193,7 @@ class Forge(InjectionRule, kw_only=True):
 
 Rule = (
     Drop | Hold | Delay | Reorder | Duplicate | Partition | Crash | Pause | Skew | Submit | Corrupt | Forge
-    | Reset | Inject
+    | Reset | Inject | Isolate | Expire
 )  # fmt: skip
 
 

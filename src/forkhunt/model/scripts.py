@@ -1,18 +1,19 @@
-"""Scripts: operations on one node, relative to the state that it reports (docs/stages.md).
+"""Scripts: operations on isolated nodes, relative to the state that they report (docs/stages.md).
 
-A plug-in with the `Scripting` role defines the operations as a grammar, and interprets them on a `Harness`.
-The fuzzer generates, mutates and minimizes scripts from the grammar alone.
+A plug-in with the `Scripting` role defines the operations as a grammar, and interprets them on a `Cluster`.
+The fuzzer generates and mutates scripts from the grammar alone.
 """
 
 import typing
 from abc import ABC, abstractmethod
 from collections.abc import Mapping, Sequence
 from random import Random
-from typing import Any, Final, Literal, NamedTuple, Self
+from typing import Final, Literal, NamedTuple, Self
 
 from msgspec import Struct
 
-from forkhunt.model.scenario import Crash, Nodes, Scenario
+from forkhunt.model.scenario import Crash, Nodes, Scenario, Skew, Submit
+from forkhunt.model.violation import Violation
 
 # The one kind that every grammar has: it runs its children `count` times.
 LOOP: Final = "loop"
@@ -30,13 +31,18 @@ class Item(Struct, frozen=True, array_like=True):
     fields: dict[str, int] = {}
     children: tuple["Item", ...] = ()
 
+    def replace_fields(self, **fields: int) -> "Item":
+        """Return a copy with the values of `fields`. A zero removes the field."""
+        values = {name: int(value) for name, value in (self.fields | fields).items() if value}
+        return Item(self.kind, values, self.children)
+
 
 class Script(Struct, frozen=True, array_like=True):
-    """`hints` come from an earlier execution, and help the next one to stay within the fault budget."""
+    """Unless `is_within_budget`, all validators but the target node are Byzantine."""
 
     setup: Item
     operations: tuple[Item, ...]
-    hints: tuple[Item, ...] = ()
+    is_within_budget: bool = False
 
 
 class Field(NamedTuple):
@@ -82,57 +88,50 @@ class Sampler(typing.Protocol):
     def create_item(self, kind: str, *children: Item, **fields: int) -> Item:
         """Return an item with at least `children` and the nonzero `fields`."""
 
+    def draw_value(self, field: Field) -> int:
+        """Return a value from the domain of `field`."""
+
     def mutate_item(self, item: Item) -> Item:
         """Return `item` with one field redrawn or removed, or one more child, enabled or not."""
 
 
-class NodeState(typing.Protocol):
-    """A node's last STATE report."""
+class Cluster(typing.Protocol):
+    """Isolated nodes: each takes a step only for the messages and timers that an interpreter hands to it."""
 
-    height: int
-    round: int
-    state_code: int
+    def get_position(self, node: int) -> tuple[int, int]:
+        """Return the height and round that `node` last reported."""
 
+    def list_timers(self, node: int) -> list[int]:
+        """Return the ids of the running timers of `node`, by ascending deadline."""
 
-class Harness(typing.Protocol):
-    """Honest nodes that receive only what an interpreter delivers. Their timers run on one clock."""
+    def expire_timer(self, node: int, timer: int) -> None:
+        """Advance the clock to at least the deadline of `timer`, and deliver its expiry."""
 
-    def get_state(self, node: int) -> NodeState:
-        """Return the state of `node`, which later calls update in place."""
+    def deliver_messages(self, node: int, messages: Sequence[bytes]) -> None:
+        """Hand `messages` to `node`."""
 
-    def deliver_messages(self, nodes: Sequence[int], messages: Sequence[bytes]) -> None:
-        """Hand `messages` to each of `nodes`."""
-
-    def submit_transactions(self, node: int, transactions: Sequence[tuple[Any, bytes]]) -> None:
-        """Submit each (transaction of a `Submit` rule, its encoding)."""
-
-    def wait_for_timer(self, nodes: Sequence[int], timers: range) -> bool:
-        """Advance the clock until one of `timers` has expired at each node. Return False if none runs."""
+    def apply_rule(self, rule: Crash | Skew | Submit, transaction: bytes = b"") -> None:
+        """Start `rule` now. `transaction` is the encoding of a submitted one."""
 
     def advance_clock(self, duration_ms: int) -> None:
         """Let time pass."""
 
-    def crash_node(self, rule: Crash) -> None:
-        """Apply `rule` to its one node: at once, or with `at.senders` at the output that it selects."""
 
-    def skew_clock(self, node: int, offset_ms: int) -> None:
-        """Move the wall clock of `node`."""
+class NodeRoles(NamedTuple):
+    """The nodes of one execution. Scripts sign for `scenario.byzantine`.
 
-    def add_cost(self, event_count: int) -> None:
-        """Charge the interpreter's own work. It raises when the execution is over its budget."""
-
-
-class Cast(NamedTuple):
-    """The roles in one execution. The harness signs for `scenario.byzantine`.
-
-    Operations act on `subject`. The `observers` are honest nodes that only receive decisions. `order` lists
-    all nodes as operations refer to them, so that a script keeps its meaning under other stakes.
+    `validators` has the order in which operations refer to nodes, so that a script keeps its meaning under
+    other stakes. It starts with the target node, whose build is tested. The `observer` has no stake, and
+    only receives decisions.
     """
 
     scenario: Scenario
-    subject: int
-    observers: Nodes
-    order: Nodes
+    validators: Nodes
+    observer: int
+
+    @property
+    def target_node(self) -> int:
+        return self.validators[0]
 
 
 class Interpreter(ABC):
@@ -144,27 +143,27 @@ class Interpreter(ABC):
 
     @abstractmethod
     def observe_message(self, node: int, data: bytes) -> None:
-        """Take note of a message that an honest node sent for the first time."""
+        """Record a message that an honest node sent for the first time."""
 
     @abstractmethod
     def observe_finalization(self, height: int, value: bytes, weights: Nodes, detail: bytes) -> None:
-        """Take note of the first finalization of `height`."""
+        """Record a finalization by an honest node."""
 
     @abstractmethod
-    def copy_state(self, harness: Harness) -> Self:
-        """Return an independent interpreter that continues on `harness`."""
+    def copy_state(self, cluster: Cluster) -> Self:
+        """Return an independent interpreter that continues on `cluster`."""
 
     @abstractmethod
-    def complete_fork(self) -> int:
-        """Try to get two values finalized for one height. Return a score that rises toward that."""
+    def complete_fork(self) -> None:
+        """Try to get two values finalized for one height."""
 
     @abstractmethod
-    def list_hints(self) -> tuple[Item, ...]:
-        """Return the `Script.hints` that would have helped this execution."""
+    def score_fork(self, height: int, violation: Violation | None) -> float:
+        """Return a score that rises toward a fork at `height`, where `violation` is the first."""
 
-    def create_transplant(self) -> Scenario | None:
-        """Return a scenario without forgeries that executes the transactions decided so far."""
-        return None
+    @abstractmethod
+    def create_workload_scenario(self) -> Scenario:
+        """Return a scenario without Byzantine nodes that executes the transactions decided so far."""
 
 
 class Scripting(ABC):
@@ -173,32 +172,29 @@ class Scripting(ABC):
     script_grammar: Grammar
 
     @abstractmethod
-    def generate_setup(self, sampler: Sampler) -> Item:
-        """Return the item from which `create_cast` derives stakes and a genesis."""
+    def generate_setup(self, sampler: Sampler, *, is_within_budget: bool) -> Item:
+        """Return the item from which `create_roles` derives stakes and a genesis."""
 
     @abstractmethod
-    def generate_operations(self, sampler: Sampler) -> list[Item]:
-        """Return a few operations that make sense in any state."""
-
-    @abstractmethod
-    def generate_continuation(self, sampler: Sampler) -> list[Item]:
-        """Return operations that test a node's state before the next height resets it."""
+    def generate_operations(self, sampler: Sampler, script: Script) -> list[Item]:
+        """Return a few operations that can follow those of `script`."""
 
     @abstractmethod
     def generate_loop_body(self, sampler: Sampler) -> list[Item]:
         """Return operations whose repetition makes a node's history or one of its tables grow."""
 
     @abstractmethod
-    def adapt_script(self, sampler: Sampler, script: Script, *, is_minimal_stake: bool) -> Script:
-        """Return a variant of `script` that may fork within the fault budget.
-
-        With `is_minimal_stake`, its subject has little stake.
-        """
+    def mutate_script(self, sampler: Sampler, script: Script, height: int) -> Script:
+        """Return a variant of `script` that is within the fault budget, and may fork at `height`."""
 
     @abstractmethod
-    def create_cast(self, script: Script, *, is_within_budget: bool) -> Cast:
-        """Return the roles. Unless `is_within_budget`, every node but the subject is Byzantine."""
+    def list_low_stake_variants(self, sampler: Sampler, script: Script) -> list[Script]:
+        """Return variants of `script` whose target node has little stake, or none if it has little."""
 
     @abstractmethod
-    def create_interpreter(self, script: Script, cast: Cast, harness: Harness) -> Interpreter:
+    def create_roles(self, script: Script) -> NodeRoles:
+        """Return the nodes of `script`. The scenario has no rules, and its client names are empty."""
+
+    @abstractmethod
+    def create_interpreter(self, script: Script, roles: NodeRoles, cluster: Cluster) -> Interpreter:
         """Return the interpreter of a new execution."""

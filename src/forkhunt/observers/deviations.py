@@ -74,6 +74,42 @@ def observe_deviations(run: Run, result: RunResult) -> RunResult:
     return result._replace(deviations=tuple(sorted(deviations, key=lambda deviation: deviation.time_ms)))
 
 
+def list_symmetric_deviations(run: Run, node: int) -> list[Deviation]:
+    """Return the deviating proposals, votes and finalizations of `node` and of its running shadows."""
+    if not (shadows := run.get_shadows(node)):
+        return []
+    memory, protocol, records = run.memory, run.protocol, run.memory.get_records()
+    is_compared = records["kind"] == abi.FINALIZE
+    for name in protocol.round_steps:
+        is_compared |= records["type"] == protocol.message_types[name]
+    records = records[is_compared & (records["input_type"] != NONE)]
+    outputs = {
+        run.client_names[memory.nodes["client"][index]]: records[records["node"] == index]
+        for index in (node, *shadows)
+        if memory.statuses[index] != FAILED
+    }
+    if len({frozenset(table["digest"].tolist()) for table in outputs.values()}) < 2:
+        return []
+    return [
+        deviation._replace(node=node)
+        for client, table in outputs.items()
+        for deviation in _compare_node(
+            run, table, {name: outputs[name] for name in sorted(outputs) if name != client}
+        )
+    ]
+
+
+def find_state_difference(run: Run, node: int) -> tuple[str, int, int] | None:
+    """Return the first (client, time, height) at which one build of `node` reported a state of its own."""
+    rows = run.memory.nodes[["state_difference_ms", "state_difference_height", "client"]]
+    shadows = sorted(row for index in run.get_shadows(node) if (row := rows[index].item())[0])
+    if not shadows:
+        return None
+    time_ms, height, client = shadows[0]
+    is_node_alone = len(shadows) == len(run.get_shadows(node)) and shadows[-1][0] == time_ms
+    return run.client_names[rows["client"][node] if is_node_alone else client], time_ms, height
+
+
 def list_omitted_outputs(run: Run, successors: Mapping[str, str]) -> list[Deviation]:
     """Return each vote or decision of a client that its shadow in `successors` never makes, in time order.
 

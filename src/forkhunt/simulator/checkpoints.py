@@ -40,7 +40,7 @@ class Checkpoint:
         self._progress = memory.rows[["skip", "end_time"]][: _count_early_rows(run, self.height)].tolist()
         live_parts = (
             memory.header,
-            memory.nodes[: memory["instance_count"]],
+            memory.nodes[: run.get_shadows(memory["instance_count"] - 1).stop],
             memory.partitions[: memory["partition_count"]],
             memory.heights[: memory["highest_any_height"] + 1],
             memory.events[: memory["event_top"]],

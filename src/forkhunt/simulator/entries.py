@@ -10,7 +10,7 @@ from forkhunt.runtimes.pointers import copy_memory, store_int64
 from forkhunt.simulator import kernel, network, outputs
 from forkhunt.simulator.events import pack_header, schedule_event, store_record
 from forkhunt.simulator.memory import STATES_TYPE
-from forkhunt.simulator.state import TRIGGER, KernelState, KernelStates, StoredRecord
+from forkhunt.simulator.state import NONE, TRIGGER, KernelState, KernelStates, StoredRecord
 
 
 @compile_entry(STATES_TYPE)
@@ -102,4 +102,16 @@ def select_disk_operations(states: KernelStates, first_record: int, node_index: 
         record = state.records[index]
         if record.node == node_index and abi.WRITE <= record.kind <= abi.SYNC:
             count = select_record(state, count, record, record.kind)
+    return count
+
+
+@compile_entry(STATES_TYPE)
+def select_outputs(states: KernelStates, first_record: int) -> int:
+    """List the nodes' messages and finalizations, each with 256 * node + kind. Return their count."""
+    state, count = states[0], 0
+    for index in range(first_record, state.record_count):
+        record = state.records[index]
+        is_output = record.kind == abi.FINALIZE or (record.kind == abi.SEND and record.input_type != NONE)
+        if is_output and record.node < state.instance_count:
+            count = select_record(state, count, record, record.node << 8 | record.kind)
     return count

@@ -8,9 +8,11 @@ from forkhunt.simulator.state import (
     CRASH_REQUEST,
     DOWN,
     DUPLICATE,
+    EXPIRE,
     FINALIZE_TYPE,
     INJECT_REQUEST,
     INPUT,
+    ISOLATE,
     NONE,
     PARTITION,
     PAUSE,
@@ -23,6 +25,7 @@ from forkhunt.simulator.state import (
     KernelState,
     Row,
 )
+from forkhunt.simulator.timers import expire_timer
 
 
 @compile_function
@@ -61,6 +64,11 @@ def _apply_to_node(state: KernelState, row_index: int, node_index: int) -> None:
     if row.action == PAUSE:
         node.paused_until = max(node.paused_until, row.end_time)
         schedule_event(state, row.end_time, WAKE, node_index, 0)
+    elif row.action == ISOLATE:
+        node.isolated_until = max(node.isolated_until, row.end_time)
+        schedule_event(state, row.end_time, WAKE, node_index, 0)
+    elif row.action == EXPIRE:
+        expire_timer(state, node_index, row.amount)
     elif row.action == SKEW:
         node.skew_ms += row.amount
     elif row.action == SUBMIT:

@@ -23,6 +23,7 @@ from forkhunt.simulator.state import (
     EXHAUSTED,
     FINISHED,
     HEIGHT_CAPACITY,
+    IDLE,
     INPUT,
     INPUT_CAPACITY,
     INPUT_TYPE_BASE,
@@ -42,6 +43,7 @@ from forkhunt.simulator.state import (
     WHEEL_SIZE,
     KernelState,
 )
+from forkhunt.simulator.timers import cancel_timer, handle_deadline, release_timers
 
 # A run ends after this long, plus ten latencies, without a fault, a finalization or a new round.
 STALL_TIMEOUT_MS: Final = 8_000
@@ -62,7 +64,7 @@ def start_node(
     node.status = RUNNING
     node.round_number = node.state_code = 0
     for timer in range(abi.TIMER_COUNT):
-        node.timer_generations[timer] += 1
+        cancel_timer(node, timer)
     if node_index < state.instance_count:
         node.queue_head = 0
         append_to_node(state, INPUT, node_index, _GENESIS_RECORD)
@@ -181,8 +183,12 @@ def _advance_time(state: KernelState) -> None:
         if time > state.now:
             schedule_event(state, time, kind, node_index, subject)
         elif kind <= TIMER and state.nodes[node_index].status == RUNNING:
-            append_to_node(state, kind, node_index, subject)
+            if kind == TIMER:
+                handle_deadline(state, node_index, subject)
+            elif kind == INPUT or state.nodes[node_index].isolated_until <= state.now:
+                append_to_node(state, kind, node_index, subject)
         elif kind == WAKE:
+            release_timers(state, node_index)
             mark_ready(state, node_index)
         elif kind == TRIGGER:
             fire_row(state, subject, NONE)
@@ -220,6 +226,8 @@ def run_kernel(state: KernelState) -> int:
             else:
                 node.is_ready = 0
                 state.ready_head += 1
+        elif state.stops_when_idle and not state.wheel[state.now + 1 & (WHEEL_SIZE - 1)].queue_head:
+            return IDLE
         elif state.unfinished_count == 0:
             return FINISHED
         elif state.now >= _get_deadline(state):

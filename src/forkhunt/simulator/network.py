@@ -110,6 +110,8 @@ def send_message(state: KernelState, sender: int, destination: int, address: int
         state.round_change_count += 1
         state.quiet_time = max(state.quiet_time, state.now)
     match_rows(state, sender, record.type, record.height, record.round_number, record_index)
+    if state.now < state.nodes[sender].isolated_until:
+        return
     _match_partitions(state)
     position_hash = _hash_position(state, record)
     own_identity = state.nodes[sender].identity

@@ -4,7 +4,7 @@ from forkhunt.model import abi
 from forkhunt.model.events import CURRENT_HEIGHT, EVENT_HEADER, NO_TRIGGER, TRIGGER_EVENT
 from forkhunt.runtimes.compilation import compile_function
 from forkhunt.runtimes.pointers import load_int64, load_uint32
-from forkhunt.simulator.events import schedule_event, store_record
+from forkhunt.simulator.events import store_record
 from forkhunt.simulator.faults import add_request, match_rows
 from forkhunt.simulator.features import note_transition
 from forkhunt.simulator.hashing import hash_memory, mix
@@ -18,15 +18,12 @@ from forkhunt.simulator.state import (
     NONE,
     RUNNING,
     SYNC_TYPE,
-    TIMER,
     WRITE_TYPE,
     KernelState,
 )
+from forkhunt.simulator.timers import set_timer
 
 _EVENT_HEADER_SIZE = EVENT_HEADER.size
-_MAX_TIMER_DELAY_MS = 1 << 40
-# An event's subject holds the generation and the id of a timer in 31 bits.
-_GENERATION_MASK = (1 << 27) - 1
 
 
 @compile_function
@@ -178,12 +175,7 @@ def _apply_record(state: KernelState, node_index: int, header: int, address: int
         note_transition(state, node, height, round_number, code)
         node.height, node.round_number, node.state_code = height, round_number, code
     elif kind <= abi.CANCEL_TIMER:
-        generation = (node.timer_generations[argument] + 1) & _GENERATION_MASK
-        node.timer_generations[argument] = generation
-        if kind == abi.SET_TIMER and 0 <= load_int64(address) <= _MAX_TIMER_DELAY_MS:
-            subject = generation * abi.TIMER_COUNT + argument
-            time = state.now - -load_int64(address) // state.time_scale
-            schedule_event(state, time + -time % state.timer_slack_ms, TIMER, node_index, subject)
+        set_timer(state, node_index, argument, load_int64(address) if kind == abi.SET_TIMER else NONE)
     else:
         store_disk_record(state, node_index, header, address)
         output_type = SYNC_TYPE if kind == abi.SYNC else WRITE_TYPE

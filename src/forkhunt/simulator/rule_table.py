@@ -18,6 +18,9 @@ from forkhunt.simulator.memory import get_address
 from forkhunt.simulator.network import INBOUND, OUTBOUND
 
 _NEVER_MS: Final = 1 << 62
+_OUTPUT_CODES: Final[dict[str | None, int]] = {None: state.NONE} | {
+    name: state.FINALIZE_TYPE + index for index, name in enumerate(OUTPUT_TYPES)
+}
 _DIRECTIONS: Final = {"both": INBOUND | OUTBOUND, "inbound": INBOUND, "outbound": OUTBOUND}
 _NETWORK_ACTIONS: Final = {
     model.Drop: state.DROP,
@@ -74,6 +77,10 @@ def _get_effect(rule: Rule, transaction: bytes) -> _Effect:
             return _Effect(state.CRASH, rule.nodes, rule.down_ms)
         case model.Pause():
             return _Effect(state.PAUSE, rule.nodes, rule.duration_ms)
+        case model.Isolate():
+            return _Effect(state.ISOLATE, rule.nodes, rule.duration_ms)
+        case model.Expire():
+            return _Effect(state.EXPIRE, rule.nodes, 0, rule.timer)
         case model.Skew():
             return _Effect(state.SKEW, rule.nodes, 0, rule.offset_ms)
 
@@ -103,10 +110,14 @@ def _create_rows(
         yield (*trigger, effect.action, *_create_masks(targets), *effect[2:], rule_index, state.NONE)
 
 
+def compile_rule(rule: Rule, rule_index: int, transaction: bytes = b"") -> tuple[int, ...]:
+    """Return the row of a `rule` that acts on one node and names no message type."""
+    return next(_create_rows(rule, rule_index, _get_effect(rule, transaction), _OUTPUT_CODES, 0))
+
+
 def compile_rules(scenario: Scenario, protocol: Protocol) -> RuleTable:
     """Return the rows for `scenario`."""
-    type_codes: dict[str | None, int] = {None: state.NONE, **protocol.message_types}  # type: ignore[dict-item]
-    type_codes.update({name: state.FINALIZE_TYPE + index for index, name in enumerate(OUTPUT_TYPES)})
+    type_codes = dict([*protocol.message_types.items(), *_OUTPUT_CODES.items()])
     transactions = encode_transactions(scenario, protocol)
     instance_count = len(scenario.clients) + len(scenario.twins)
     rows: list[tuple[int, ...]] = []

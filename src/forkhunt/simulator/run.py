@@ -117,6 +117,7 @@ class Run:
         # (index of the next record, node)
         self.wipes: list[tuple[int, int]] = []
         self.failures: list[ClientFailure] = []
+        self.shadow_failures: list[ClientFailure] = []
         self.adversary_calls: list[AdversaryCall] = []
         # Only in a traced run. By (sender, message): a bit for each node to which a rule has injected it.
         self.injection_targets: dict[tuple[int, bytes], int] = {}
@@ -129,6 +130,16 @@ class Run:
 
     def start(self, shadows: Mapping[int, Sequence[str]]) -> None:
         """Reset the kernel to time 0, and start every instance. `shadows` is as in `Simulator.run`."""
+        self.start_instances(range(self.prepare_kernel(shadows)))
+
+    def start_instances(self, nodes: Iterable[int]) -> None:
+        """Start the first instance of each of `nodes`, which can be shadows."""
+        clients = self.memory.nodes["client"]
+        for node in nodes:
+            self._start_instance(node, clients.item(node))
+
+    def prepare_kernel(self, shadows: Mapping[int, Sequence[str]]) -> int:
+        """Reset the kernel to time 0. Return the count of nodes, twins and shadows."""
         memory, scenario, layout = self.memory, self.scenario, self.protocol.header_layout
         identities = [*range(len(scenario.clients)), *scenario.twins]
         memory.reset_state()
@@ -160,8 +171,7 @@ class Run:
         node_count = self._create_nodes(identities, shadows)
         self.load_rows()
         entries.start_run(memory.states, get_address(self.genesis), len(self.genesis))
-        for node, client in enumerate(memory.nodes["client"][:node_count].tolist()):
-            self._start_instance(node, client)
+        return node_count
 
     def load_rows(self) -> None:
         """Write the rule table into the kernel."""
@@ -186,7 +196,7 @@ class Run:
                 self._inject(rule, detail, subject)
             elif isinstance(rule, Crash):
                 # Shadows go first, so that they have their files before their node's START.
-                for node in (*self._get_shadows(subject), subject):
+                for node in (*self.get_shadows(subject), subject):
                     if kind == state.CRASH_REQUEST:
                         self._crash(rule, node)
                     elif memory.statuses[node] == state.DOWN:
@@ -208,7 +218,8 @@ class Run:
     def add_failure(self, node: int, message: str) -> None:
         """Record a client failure."""
         client = self.client_names[self.memory.nodes["client"][node]]
-        self.failures.append(ClientFailure(node, client, self.memory["now"], message))
+        failures = self.failures if node < self.memory["instance_count"] else self.shadow_failures
+        failures.append(ClientFailure(node, client, self.memory["now"], message))
 
     def close(self) -> None:
         """Stop every instance."""
@@ -238,7 +249,8 @@ class Run:
         nodes["shadow_count"] = shadow_counts
         return len(clients)
 
-    def _get_shadows(self, node: int) -> range:
+    def get_shadows(self, node: int) -> range:
+        """Return the indexes of the shadows of `node` in the kernel's node table."""
         first_shadow = self.memory.nodes["first_shadow"][node]
         return range(first_shadow, first_shadow + self.memory.nodes["shadow_count"][node])
 
@@ -364,6 +376,6 @@ class Run:
         return messages
 
     def _report_failure(self, node: int, reason: int) -> None:
+        self.add_failure(node, _FAILURE_MESSAGES.get(reason) or self.instances[node].get_failure())
         if node < self.memory["instance_count"]:
-            self.add_failure(node, _FAILURE_MESSAGES.get(reason) or self.instances[node].get_failure())
             self._announce_exit(node, _FAILED_DOWN_MS)

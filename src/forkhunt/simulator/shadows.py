@@ -5,7 +5,7 @@ A shadow sends nothing and sets no timer, but it has its own disk and crashes wi
 
 from forkhunt.model import abi
 from forkhunt.runtimes.compilation import compile_function
-from forkhunt.runtimes.pointers import load_int64
+from forkhunt.runtimes.pointers import load_int64, load_uint32
 from forkhunt.simulator.network import store_message
 from forkhunt.simulator.outputs import get_record_size, store_disk_record, store_finalization
 from forkhunt.simulator.state import RUNNING, KernelState, Node
@@ -44,9 +44,19 @@ def store_shadow_outputs(state: KernelState, shadow_index: int, node: Node, fina
             store_message(state, shadow_index, address + 8, header >> 32)
         elif kind == abi.FINALIZE and is_applied:
             store_finalization(state, shadow_index, header, address + 8)
+        elif kind == abi.STATE:
+            shadow.height, shadow.round_number = load_int64(address + 8), load_uint32(address + 16)
+            shadow.state_code = load_uint32(address + 20)
         elif abi.WRITE <= kind <= abi.SYNC and is_applied:
             store_disk_record(state, shadow_index, header, address + 8)
         elif kind == abi.WRITE and progress - limit < (header >> 32) - 8:
             # One write of this client can be several of the node's.
             store_disk_record(state, shadow_index, header - (progress - limit << 32), address + 8)
         offset += get_record_size(header)
+    is_equal = (shadow.height, shadow.round_number, shadow.state_code) == (
+        node.height,
+        node.round_number,
+        node.state_code,
+    )
+    if node.status == RUNNING and not is_equal and not shadow.state_difference_ms:
+        shadow.state_difference_ms, shadow.state_difference_height = state.now, node.height

@@ -74,6 +74,11 @@ class Simulator:
         simulator.runtimes = {**self.runtimes, **runtimes}
         return simulator
 
+    def create_run(self, scenario: Scenario) -> Run:
+        """Return a run that has not started. It takes the memory of all earlier ones."""
+        self._workspace.checkpoints.clear()
+        return Run(self._workspace.memory, self.protocol, self.runtimes, scenario)
+
     def run(
         self,
         scenario: Scenario,
@@ -91,9 +96,8 @@ class Simulator:
         `on_step` streams the trace. The run stops early after the step that reaches `stop_event_count`,
         or with which its clients and faults have taken `work_limit` (runtimes/work_clock.py).
         """
-        self._workspace.checkpoints.clear()
-        memory, stop_ticks = self._workspace.memory, _compute_stop_ticks(work_limit)
-        with closing(Run(memory, self.protocol, self.runtimes, scenario)) as run:
+        memory, stop_ticks = self._workspace.memory, compute_stop_ticks(work_limit)
+        with closing(self.create_run(scenario)) as run:
             run.start(shadows)
             if collects_features:
                 memory.seen_features[:] = 0
@@ -116,7 +120,7 @@ class Simulator:
         """
         if not all(runtime.supports_snapshots for runtime in self.runtimes.values()):
             return self.run(scenario, observers=observers, work_limit=work_limit)
-        stop_ticks = _compute_stop_ticks(work_limit)
+        stop_ticks = compute_stop_ticks(work_limit)
         memory, checkpoints = self._workspace.memory, self._workspace.checkpoints
         with closing(Run(memory, self.protocol, self.runtimes, scenario)) as run:
             while checkpoints:
@@ -155,7 +159,8 @@ class Simulator:
         return reason
 
 
-def _compute_stop_ticks(work_limit: int | None) -> int:
+def compute_stop_ticks(work_limit: int | None) -> int:
+    """Return the `stop_ticks` of a run that may take `work_limit` from now."""
     return NEVER if work_limit is None else min(NEVER, (read_work() + work_limit) * TICKS_PER_WORK)
 
 

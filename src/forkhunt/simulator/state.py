@@ -30,7 +30,8 @@ DOWN, RUNNING, FAILED = range(3)
 # Event kinds. An INPUT is a record that does not count as a delivery.
 DELIVERY, INPUT, TIMER, WAKE, TRIGGER, RESTART = range(6)
 # Rule actions. Those up to DUPLICATE act on each selected message; the others fire once.
-DROP, HOLD, DELAY, REORDER, DUPLICATE, PARTITION, PAUSE, SKEW, SUBMIT, CRASH, INJECT = range(11)
+DROP, HOLD, DELAY, REORDER, DUPLICATE, PARTITION, PAUSE, SKEW, SUBMIT = range(9)
+ISOLATE, EXPIRE, CRASH, INJECT = range(9, 13)
 # The action of a row that starts a network rule at an event.
 START_RULE: Final = 32
 # Type codes of outputs that are not messages, in the order of OUTPUT_TYPES.
@@ -42,7 +43,7 @@ TIMED: Final = -2
 # Requests for Python: work that is too rare to compile.
 CRASH_REQUEST, RESTART_REQUEST, INJECT_REQUEST, FAILURE_REQUEST = range(4)
 # Why `run_kernel` returned.
-INTERRUPTED, FINISHED, TIMED_OUT, EXHAUSTED, STOPPED = range(5)
+INTERRUPTED, FINISHED, TIMED_OUT, EXHAUSTED, STOPPED, IDLE = range(6)
 # Why a node failed.
 STEP_FAILURE, MALFORMED_OUTPUT, OVERSIZED_FILES = range(3)
 
@@ -66,6 +67,7 @@ class Node:
     is_ready: int
     paused_until: int
     shadow_count: int
+    isolated_until: int
     context: int
     inbox_address: int
     step_address: int
@@ -82,7 +84,12 @@ class Node:
     height: int
     round_number: int
     state_code: int
+    # When a shadow first ended a step in another state than its node, or 0.
+    state_difference_ms: int
+    state_difference_height: int
     timer_generations: Annotated[list[int], abi.TIMER_COUNT]
+    # 0 for a timer that is not running, or that no isolation holds.
+    timer_deadlines: Annotated[list[int], abi.TIMER_COUNT]
 
 
 class Event:
@@ -222,6 +229,7 @@ class KernelState:
     stop_height: int
     stop_ticks: int
     ticks_address: int
+    stops_when_idle: int
     is_single_stepping: int
     scratch_address: int
     last_node: int

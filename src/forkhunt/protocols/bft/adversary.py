@@ -158,7 +158,7 @@ class Coalition:
         for signer in signers:
             named = proposer if forgery.impersonates else signer
             proposal = Proposal(height, round_number, named, forgery.valid_round, justification, block)
-            yield signer, self._sign_message(self._codec.encode_proposal(proposal), signer)
+            yield signer, self._codec.sign_message(self._codec.encode_proposal(proposal), signer)
 
     def _forge_blocks(self, forgery: ForgedBlocks, height: int, round_number: int) -> bytes:
         first_height = max(1, height - forgery.earlier_count)
@@ -173,14 +173,11 @@ class Coalition:
             commits.append(Commit(block, round_number, self._create_vote_list(target, forgery.certificate)))
         return self._codec.encode_commits(first_height, tuple(commits[-self._codec.max_commit_count :]))
 
-    def _sign_message(self, unsigned: bytes, member: int) -> bytes:
-        return unsigned + self._codec.compute_signature(unsigned, member)
-
     def _encode_vote(self, target: Vote, signer: int) -> bytes:
         return self._codec.encode_vote(structs.replace(target, signer=signer))
 
     def _sign_vote(self, target: Vote, signer: int, member: int) -> bytes:
-        return self._sign_message(self._encode_vote(target, signer), member)
+        return self._codec.sign_message(self._encode_vote(target, signer), member)
 
     def _sign_votes(self, target: Vote) -> list[bytes]:
         if target not in self._signed:

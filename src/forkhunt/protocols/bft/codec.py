@@ -108,6 +108,18 @@ class VoteCodec(ABC):
     def create_block(self, request: BlockRequest) -> bytes:
         """Return a block that differs for each round and variant, and is valid unless it has a defect."""
 
+    def sign_message(self, unsigned: bytes, node: int) -> bytes:
+        """Return `unsigned` with the signature of `node`."""
+        return unsigned + self.compute_signature(unsigned, node)
+
+    def get_decided_id(self, value: bytes) -> bytes:
+        """Return the block id in a finalized `value`. By default, the value starts with it."""
+        return value[: len(self.compute_block_id(value))]
+
+    def encode_status(self, height: int) -> bytes:
+        """Return the request for the commits from `height` on, or b"" if the protocol has none."""
+        return b""
+
     def encode_commits(self, first_height: int, commits: tuple[Commit, ...]) -> bytes:
         """Return the `blocks` message. Only a protocol with that message type needs this method."""
         raise NotImplementedError(f"{type(self).__name__} has no encode_commits for its blocks messages")

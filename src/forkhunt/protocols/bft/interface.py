@@ -1,9 +1,10 @@
 """What a round-based BFT protocol tells the planner and the adversary (docs/adding-a-protocol.md)."""
 
 from abc import abstractmethod
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from random import Random
 
+from forkhunt.model import abi
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Count, Nodes, Record, Scenario
 from forkhunt.protocols.bft.codec import VoteCodec
@@ -24,6 +25,9 @@ class BftInterface(Protocol):
     # An upper bound on a round without a decision: `round_ms`, plus `round_growth_ms` for each earlier one.
     round_ms: int = 1000
     round_growth_ms: int = 400
+    # The ids of the timers that end a step or a round, and of one that delays the first round of a height.
+    round_timers: Container[int] = range(abi.TIMER_COUNT)
+    start_timer: int | None = None
     # By message type. Edits apply only to what has a layout.
     message_layouts: Mapping[str, Layout] = {}
     block_layout: Layout | None = None

@@ -14,13 +14,13 @@ from forkhunt.protocols.bft.adversary import Coalition, has_forged_signature
 from forkhunt.protocols.bft.forgery import Forgery, list_forge_rules
 from forkhunt.protocols.bft.forgery_simplification import simplify_forgeries
 from forkhunt.protocols.bft.formatter import BftFormatter, describe_forgery
-from forkhunt.protocols.bft.interface import BftInterface
 from forkhunt.protocols.bft.monitor.monitor import MonitorOptions, check_signed_votes
 from forkhunt.protocols.bft.monitor.state import RULE_DESCRIPTIONS
+from forkhunt.protocols.bft.scripts.role import RoundScripting
 
 
-class BftProtocol(BftInterface):
-    """Implements the forgery, schedule and safety rule roles from the methods of `BftInterface`."""
+class BftProtocol(RoundScripting):
+    """Implements the forgery, schedule, script and safety rule roles from the methods of `BftInterface`."""
 
     round_steps = ("proposal", "prevote", "precommit")
     forgery_type = Forgery

@@ -9,7 +9,7 @@ from msgspec import structs
 from forkhunt.model.protocol import HeaderLayout, Variable
 from forkhunt.model.scenario import Nodes, Scenario
 from forkhunt.model.violation import StepLog, Violation
-from forkhunt.protocols.bft.forgery import BlockChoice, list_forge_rules
+from forkhunt.protocols.bft.forgery import BlockChoice
 from forkhunt.protocols.bft.forgery_generation import replace_proposal
 from forkhunt.protocols.bft.interface import ProposerChoice
 from forkhunt.protocols.bft.monitor.monitor import ALL_RULES, MonitorOptions
@@ -21,7 +21,7 @@ from forkhunt.protocols.nerova.generate import stake_shifts, variables
 from forkhunt.protocols.nerova.generate.genesis import generate_genesis, generate_history_genesis
 from forkhunt.protocols.nerova.generate.histories import generate_history
 from forkhunt.protocols.nerova.generate.mutation import mutate_payloads, renumber_payloads
-from forkhunt.protocols.nerova.generate.transactions import generate_transactions, limit_byzantine_power
+from forkhunt.protocols.nerova.generate.transactions import generate_transactions
 from forkhunt.protocols.nerova.inputs import genesis
 from forkhunt.protocols.nerova.ledger import transactions
 from forkhunt.protocols.nerova.ledger.prediction import predict_run
@@ -34,8 +34,6 @@ from forkhunt.protocols.nerova.wire.daemon import NerovaDaemon
 
 # One seed in 3 meets a choice of the Byzantine nodes, so more choices make the seed search slow.
 _MAX_STEERED_COUNT: Final = 9
-# Large enough that a light validator gets a share.
-_VISIBLE_REWARD: Final = 1_000_003
 
 
 class Nerova(BftProtocol, NerovaScripting):
@@ -53,6 +51,8 @@ class Nerova(BftProtocol, NerovaScripting):
     daemon = NerovaDaemon()
     has_comparable_outputs = True
     has_variables = True
+    round_timers = range(3)
+    start_timer = 3
 
     def get_initial_weights(self, scenario: Scenario) -> Sequence[int]:
         return genesis.get_initial_weights(scenario)
@@ -126,16 +126,6 @@ class Nerova(BftProtocol, NerovaScripting):
 
     def list_variables(self, random: Random, scenario: Scenario) -> list[Variable]:
         return variables.list_variables(random, scenario)
-
-    def generate_forgery(self, random: Random, scenario: Scenario) -> Scenario:
-        scenario = super().generate_forgery(random, scenario)
-        options = genesis.get_genesis(scenario)
-        blocks = (getattr(rule.forgery, "block", None) for rule in list_forge_rules(scenario).values())
-        if options.block_reward or not any(block and (block.parent_votes or block.edits) for block in blocks):
-            return scenario
-        # Only the rewards depend on a parent certificate.
-        options = structs.replace(options, block_reward=_VISIBLE_REWARD)
-        return limit_byzantine_power(structs.replace(scenario, genesis=options))
 
     def replace_schedules(self, random: Random, scenario: Scenario) -> Scenario:
         cleared = structs.replace(genesis.get_genesis(scenario), proposers=())

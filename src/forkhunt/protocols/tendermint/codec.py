@@ -70,6 +70,9 @@ class TendermintCodec(VoteCodec):
         nonce = (choice.variant * 1021 + request.height) * 2 & 0xFFFFFFFF
         return BLOCK.pack(request.proposer, DEFECTS.index(choice.defect), (choice.round or 0) & 0xFFFF, nonce)
 
+    def encode_status(self, height: int) -> bytes:
+        return HEADER.pack(MESSAGE_TYPES["status"], height, 0, 0)
+
     def encode_commits(self, first_height: int, commits: tuple[Commit, ...]) -> bytes:
         parts = [HEADER.pack(MESSAGE_TYPES["blocks"], first_height, 0, 0)]
         for commit in commits:

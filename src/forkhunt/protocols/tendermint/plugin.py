@@ -28,6 +28,7 @@ class Tendermint(BftProtocol):
     header_layout = HeaderLayout(0, 1, 9, HEADER.size, (MESSAGE_TYPES["prevote"], MESSAGE_TYPES["precommit"]))
     monitor_options = MonitorOptions(ALL_RULES)
     genesis_type = Genesis
+    round_timers = range(3)
 
     def get_initial_weights(self, scenario: Scenario) -> Sequence[int]:
         return genesis.compute_powers(scenario.stakes)

@@ -4,68 +4,89 @@ from collections.abc import Iterator, Sequence
 from typing import Final
 
 from forkhunt.model.scripts import Item
-from forkhunt.protocols.bft.scripts.chain import NIL, PREVOTE, Target
-from forkhunt.protocols.bft.scripts.grammar import Share
-from forkhunt.protocols.bft.scripts.voting import Votes, Voting
+from forkhunt.protocols.bft.scripts.grammar import PRECOMMIT, PREVOTE, Share
+from forkhunt.protocols.bft.scripts.voting import SEARCH_DISTANCE, Subject, Votes, Voting
+from forkhunt.runtimes.work_clock import charge_work
 
-# Values of the fields "signers" and "signature". Other signers are all nodes, or by default the absent.
-COALITION_SIGNERS: Final = 1
-_ZEROS, _COALITION_KEY, _REUSED, _ONES = 1, 2, 3, 4
+# Values of the fields "signers", "signature" and "value". The other signers are all nodes, or by default
+# those without a supporting vote.
+_COALITION_SIGNERS: Final = 1
+_COALITION_KEY, _REUSED, _ONES = 2, 3, 4
+_NIL_VALUE: Final = 4
 # Indexes that equal the true one after truncation to 5, 6 or 7 bits.
 _ALIAS_OFFSETS: Final = (0, 32, 64, 128, 192)
-# The longest vote list that any protocol accepts is assumed to be shorter.
-_MAX_ENTRY_COUNT: Final = 1100
 
 
-def _alter_target(voting: Voting, target: Target, fields: dict[str, int]) -> Target:
-    block_id = target.block_id
+def _alter_subject(voting: Voting, subject: Subject, fields: dict[str, int]) -> Subject:
+    block_id = subject.block_id
+    height, round_number = subject.height + fields.get("height", 0), subject.round + fields.get("round", 0)
     if value := fields.get("value"):
-        block_id = NIL if value == 4 else voting.get_block(target.height, value - 1).id
-    height, round_number = target.height + fields.get("height", 0), target.round + fields.get("round", 0)
-    if height == target.height - 1 and value:
-        block_id = voting.get_parent(target.height).id
-    return Target(target.step ^ fields.get("flips_step", 0), height, round_number, block_id)
+        block_id = None if value == _NIL_VALUE else voting.get_block_id(subject.height, value)
+        if height == subject.height - 1:
+            block_id = voting.get_parent(subject.height).block_id
+    return Subject(subject.step ^ fields.get("flips_step", 0), height, round_number, block_id)
 
 
-def _list_entries(voting: Voting, item: Item, target: Target, included: Votes) -> Iterator[bytes]:
-    fields, chain = item.fields, voting.chain
-    altered, signature = _alter_target(voting, target, fields), fields.get("signature")
-    signers = [
-        node
-        for node in (voting.coalition if fields.get("signers") == COALITION_SIGNERS else voting.order)
-        if "signers" in fields or node not in included
-    ]
+def _list_similar_votes(voting: Voting, subject: Subject, wildcards: int) -> list[bytes]:
+    """Return each signer's sent vote that is closest to `subject` without being equal.
+
+    The bits of `wildcards` allow another step, round and block.
+    """
+    candidates = []
+    for round_number in range(voting.last_rounds.get(subject.height, 0) + 1)[-SEARCH_DISTANCE:]:
+        for step in (PREVOTE, PRECOMMIT):
+            for (signer, block_id), data in voting.sent_votes.get(
+                (step, subject.height, round_number), {}
+            ).items():
+                mismatches = (
+                    (step != subject.step)
+                    | (round_number != subject.round) << 1
+                    | (block_id != subject.block_id) << 2
+                )
+                if mismatches and not mismatches & ~wildcards:
+                    candidates.append((-mismatches.bit_count(), signer, data))
+    return list({signer: data for _, signer, data in sorted(candidates)}.values())
+
+
+def _list_entries(
+    voting: Voting, fields: dict[str, int], subject: Subject, included: Votes
+) -> Iterator[bytes]:
+    if wildcards := fields.get("wildcards"):
+        yield from _list_similar_votes(voting, subject, wildcards)
+        return
+    altered, signature = _alter_subject(voting, subject, fields), fields.get("signature")
+    signers = voting.coalition if fields.get("signers") == _COALITION_SIGNERS else voting.signers[1:]
     alias, edit = _ALIAS_OFFSETS[fields.get("alias", 0)], fields.get("edit", 0)
-    genuine = {}
+    genuine, size = {}, voting.codec.signature_size
     if signature == _REUSED:
-        genuine = voting.find_votes(target._replace(step=PREVOTE, round=0), Share.ALL)
+        genuine = voting.find_votes(subject._replace(step=PREVOTE, round=0), Share.ALL)
     elif not signature and not alias and not edit:
-        is_reachable = altered.height > 0 and 0 <= altered.round <= target.round + 2
-        genuine = (voting.collect_votes if is_reachable else voting.find_votes)(altered, Share.ALL)
-    key_owner = next(iter(voting.coalition or voting.byzantine), None)
+        if altered.round <= subject.round + 2 and not voting.byzantine.issuperset(signers):
+            voting.collect_votes(altered)
+        genuine = voting.find_votes(altered, Share.ALL)
     for node in signers:
+        entry = None
+        if node in included and "signers" not in fields:
+            continue
         if not signature:
-            entry = (
-                chain.encode_vote(altered, node + alias, node, edit)
-                if node in voting.byzantine
-                else genuine.get(node)
-            )
-        elif key_owner is None:
-            entry = None
-        else:
-            entry = chain.encode_vote(altered, node + alias, key_owner, edit)
+            is_byzantine = node in voting.byzantine
+            entry = voting.sign_vote(altered, node + alias, node, edit) if is_byzantine else genuine.get(node)
+        elif voting.coalition:
+            entry = voting.sign_vote(altered, node + alias, voting.coalition[0], edit)
             if signature != _COALITION_KEY:
-                filler = bytes([255 * (signature == _ONES)]) * chain.signature_size
-                entry = entry[: -chain.signature_size] + genuine.get(node, filler)[-chain.signature_size :]
+                entry = entry[:-size] + genuine.get(node, bytes([255 * (signature == _ONES)]) * size)[-size:]
         yield from [entry] * fields.get("copies", 1) if entry else ()
 
 
-def add_entries(voting: Voting, children: Sequence[Item], target: Target, votes: Votes) -> list[bytes]:
+def add_entries(
+    voting: Voting, children: Sequence[Item], subject: Subject, votes: Votes
+) -> tuple[bytes, ...]:
     """Return `votes` with the entries that the "entries" items among `children` describe."""
-    result = list(votes.values())
+    result, limit = list(votes.values()), voting.codec.max_vote_count
     for item in children:
         if item.kind == "entries":
-            entries = list(_list_entries(voting, item, target, votes))[:_MAX_ENTRY_COUNT]
-            voting.harness.add_cost(10 + len(entries) // 2)
+            entries = list(_list_entries(voting, item.fields, subject, votes))
+            charge_work(len(entries))
             result = entries + result if "is_first" in item.fields else result + entries
-    return result
+    # One entry too many makes the list malformed, and more would test nothing else.
+    return tuple(result[: limit + (len(result) == limit + 1)])

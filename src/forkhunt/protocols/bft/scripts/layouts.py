@@ -1,56 +1,50 @@
-"""Stakes and roles. A layout gives the subject the position among the quorums that a fork may need."""
+"""Stakes and roles. A layout gives the target node the position among the quorums that a fork may need."""
 
-from collections.abc import Callable, Mapping, Sequence
-from enum import IntEnum
+from collections.abc import Mapping, Sequence
 from random import Random
 from typing import Final, NamedTuple
 
 from forkhunt.model.scenario import MAX_NODES, MAX_UINT64, Nodes
 from forkhunt.model.scripts import Field
 
-# Observers have no stake. They are there in every execution, so that lifting does not change the genesis.
-OBSERVER_COUNT: Final = 2
-
-
-class Layout(IntEnum):
-    """DRAWN keeps the stakes of the setup. Every other one gives the coalition the whole fault budget."""
-
-    DRAWN = 0
-    # Any two of the subject and two helpers complete a quorum.
-    SMALL_SUBJECT = 1
-    # The subject is in every quorum.
-    PIVOTAL_SUBJECT = 2
-    # One helper completes a quorum.
-    PIVOTAL_HELPER = 3
-    # The subject just misses a quorum with the coalition, and a helper does not need it.
-    NEAR_QUORUM = 4
-    # A small total, at which the thresholds round differently.
-    SMALL_TOTAL = 5
-
-
-# Percentages of the subject, the coalition and the helpers.
-_PERCENTAGES: Final = {
-    Layout.SMALL_SUBJECT: (1, 33, 33, 33),
-    Layout.PIVOTAL_SUBJECT: (34, 33, 33),
-    Layout.PIVOTAL_HELPER: (1, 33, 66),
-    Layout.NEAR_QUORUM: (33, 33, 34),
-}
-STAKE_FIELDS: Final = {
+# Percentages of the target node, the Byzantine node and three other honest nodes. Layout 0 keeps the drawn
+# stakes, and the one after these has a small total, at which the thresholds round differently.
+_PERCENTAGES: Final = (
+    (1, 33, 33, 33, 0),  # Any two honest nodes complete a quorum.
+    (1, 33, 22, 22, 22),  # Two of three do, and the target node's vote never matters.
+    (1, 33, 66, 0, 0),  # One other node does.
+    (34, 33, 33, 0, 0),  # The target node is in every quorum.
+    (33, 33, 34, 0, 0),  # The target node just misses a quorum.
+)
+SMALL_TOTAL_LAYOUT: Final = len(_PERCENTAGES) + 1
+LOW_STAKE_LAYOUTS: Final = (1, 2, 3)
+LAYOUTS: Final = (0, 1, 1, 1, 1, 1, 2, 2, 3, 4, 5, SMALL_TOTAL_LAYOUT)
+_VALIDATOR_COUNT: Final = len(_PERCENTAGES[0])
+SETUP_FIELDS: Final = {
+    "seed": Field("index", 1 << 30, 0),
+    "role_seed": Field("index", 1 << 30, 0),
     "node_count": Field("count", MAX_NODES, 3),
     "stake_style": Field("choice", 3, 10),
     "scale": Field("integer", weight=2),
-    "role_seed": Field("index", 1 << 30, 50),
-    "layout": Field("choice", max(Layout), 0),
+    "layout": Field("choice", SMALL_TOTAL_LAYOUT, 0),
+    # The genesis has other stakes, which a decision with the field "moves_stake" changes into the layout.
+    "genesis_seed": Field("index", 1 << 30, 0),
+    # Byzantine nodes propose in the first rounds of this height, if the protocol allows a choice.
+    "height": Field("index", 4, 0),
+    "has_honest_proposers": Field("choice", weight=0),
 }
 
 
-class Roles(NamedTuple):
-    """`order` lists the nodes other than `subject`: the candidates for the coalition first."""
+class Stakes(NamedTuple):
+    """`nodes` has the validators and then the observer. `genesis` and `final` are in that order."""
 
-    stakes: Nodes
-    subject: int
-    order: Nodes
-    observers: Nodes
+    nodes: Nodes
+    genesis: Nodes
+    final: Nodes
+
+    def sort_by_node(self, amounts: Sequence[int]) -> Nodes:
+        """Return `amounts` by node index."""
+        return tuple(amount for _, amount in sorted(zip(self.nodes, amounts, strict=True)))
 
 
 def _draw_stakes(random: Random, style: int, count: int) -> list[int]:
@@ -61,42 +55,45 @@ def _draw_stakes(random: Random, style: int, count: int) -> list[int]:
     return [random.randint(1, 100) if style else 10 for _ in range(count)]
 
 
-def _draw_small_total(random: Random) -> list[int]:
-    total = random.randint(4, 31)
-    coalition = (total - 1) // 3
-    cuts = sorted(random.randint(0, total - coalition - 1) for _ in range(2))
-    subject = total - coalition - cuts[1]
-    return [subject, coalition, cuts[1] - cuts[0], cuts[0]]
+def _draw_shares(random: Random, layout: int) -> Sequence[int]:
+    if layout != SMALL_TOTAL_LAYOUT:
+        return _PERCENTAGES[layout - 1]
+    target, first, second = (random.randint(1, 7) for _ in range(3))
+    return target, (target + first + second - 1) // 2, first, second, 0
 
 
-def assign_roles(fields: Mapping[str, int]) -> Roles:
-    """Return the stakes and roles that the fields of a setup describe."""
-    random, layout = Random(fields.get("role_seed", 0)), Layout(fields.get("layout", 0))
-    node_count = min(max(fields.get("node_count", 4), 4 if layout else 2) + OBSERVER_COUNT, MAX_NODES)
-    nodes = random.sample(range(node_count), node_count)
-    members = nodes[OBSERVER_COUNT:]
-    amounts = _draw_stakes(random, fields.get("stake_style", 0), len(members))
+def assign_stakes(fields: Mapping[str, int]) -> Stakes:
+    """Return the stakes that the fields of a setup describe."""
+    random, layout = Random(fields.get("role_seed", 0)), fields.get("layout", 0)
+    count = min(max(fields.get("node_count", 4), _VALIDATOR_COUNT if layout else 2), MAX_NODES - 1)
+    nodes = tuple(random.sample(range(count + 1), count + 1))
+    amounts = _draw_stakes(random, fields.get("stake_style", 0), count)
     scale = min(fields.get("scale", 1), MAX_UINT64 // sum(amounts))
-    amounts = [amount * scale for amount in amounts]
-    if layout == Layout.SMALL_TOTAL:
-        amounts = [amount * min(scale, MAX_UINT64 >> 5) for amount in _draw_small_total(random)]
-    elif layout:
-        # The other members stay validators, with too little stake to move a threshold.
-        rest = [1] * (len(members) - 4)
-        unit = max((sum(amounts) - len(members)) // 100, 4 * len(rest) + 1)
-        amounts = [percentage * unit for percentage in (*_PERCENTAGES[layout], 0)[:4]] + rest
-    stakes = dict(zip(members, amounts, strict=False))
-    order = (*members[1:], *nodes[:OBSERVER_COUNT])
-    return Roles(
-        tuple(stakes.get(node, 0) for node in range(node_count)), members[0], order, order[-OBSERVER_COUNT:]
-    )
+    if not layout:
+        drawn = (*(amount * scale for amount in amounts), 0)
+        return Stakes(nodes, drawn, drawn)
+    # The other nodes stay validators, with too little stake to move a threshold.
+    rest = [1] * (count - _VALIDATOR_COUNT)
+    unit = max((sum(amounts) * scale - count) // 100, 4 * len(rest) + 1)
+    genesis = final = _draw_shares(random, layout)
+    if seed := fields.get("genesis_seed"):
+        random = Random(seed)
+        # One honest node has most of the honest stake, so that the quorums differ.
+        honest = [random.randint(0, 8) for _ in range(_VALIDATOR_COUNT - 1)]
+        honest[random.randrange(3)] += 43
+        target, *others = honest
+        byzantine = (sum(honest) - 1) // random.choice((2, 2, 2, 20))
+        old_factor, new_factor = random.choice(((1, 1), (1, 3), (3, 1), (1, 40), (40, 1)))
+        genesis = [share * old_factor for share in (target, byzantine, *others)]
+        final, unit = [share * new_factor for share in final], 4 * len(rest) + 1
+    return Stakes(nodes, *((*(share * unit for share in shares), *rest, 0) for shares in (genesis, final)))
 
 
-def choose_coalition(roles: Roles, weights: Sequence[int], get_fault_limit: Callable[[int], int]) -> Nodes:
-    """Return the first nodes in `roles.order` that fit the fault budget."""
-    remaining, coalition = get_fault_limit(sum(weights)), []
-    for node in roles.order[:-OBSERVER_COUNT]:
-        if weights[node] <= remaining and roles.stakes[node]:
-            remaining -= weights[node]
+def choose_coalition(candidates: Nodes, weights: Sequence[int], fault_limit: int) -> Nodes:
+    """Return the first of `candidates` whose `weights` fit `fault_limit` together."""
+    coalition = []
+    for node in candidates:
+        if weights[node] <= fault_limit:
+            fault_limit -= weights[node]
             coalition.append(node)
     return tuple(coalition)

@@ -1,96 +1,93 @@
-"""The part of the `Scripting` role that does not depend on the protocol's encodings."""
+"""The `Scripting` role of every round-based protocol."""
 
-from abc import abstractmethod
-from collections.abc import Sequence
-from functools import lru_cache
 from typing import Any, Final
 
 from msgspec import structs
 
-from forkhunt.model.protocol import Wire
-from forkhunt.model.scenario import SCENARIO_VERSION, Nodes, Scenario
-from forkhunt.model.scripts import Cast, Harness, Interpreter, Item, Sampler, Script, Scripting
-from forkhunt.protocols.bft.scripts import grammar
-from forkhunt.protocols.bft.scripts.adaptation import adapt_script
-from forkhunt.protocols.bft.scripts.chain import Chain
-from forkhunt.protocols.bft.scripts.interpreter import LEADER_HINT, RoundInterpreter
-from forkhunt.protocols.bft.scripts.layouts import Roles, assign_roles, choose_coalition
+from forkhunt.model.scenario import MAX_HEIGHTS, SCENARIO_VERSION, Nodes, Scenario
+from forkhunt.model.scripts import Cluster, Grammar, Interpreter, Item, NodeRoles, Sampler, Script, Scripting
+from forkhunt.protocols.bft.interface import BftInterface, ProposerChoice
+from forkhunt.protocols.bft.scripts import generation
+from forkhunt.protocols.bft.scripts.blocks import BlockBuilder
+from forkhunt.protocols.bft.scripts.grammar import ROUND_GRAMMAR
+from forkhunt.protocols.bft.scripts.interpreter import RoundInterpreter
+from forkhunt.protocols.bft.scripts.layouts import LOW_STAKE_LAYOUTS, assign_stakes, choose_coalition
 from forkhunt.protocols.bft.scripts.voting import Voting
 
-# A search for a proposer seed meets about this many choices of one node in three.
-_MAX_LEADER_HINTS: Final = 8
-
-# The height, the round, and the nodes of which one should propose.
-LeaderChoice = tuple[int, int, Nodes]
+# One proposer seed in 3 meets each choice.
+_STEERED_ROUND_COUNT: Final = 6
+_VOTER_VARIANT_COUNT: Final = 8
 
 
-@lru_cache(maxsize=256)
-def _get_roles(fields: tuple[tuple[str, int], ...]) -> Roles:
-    return assign_roles(dict(fields))
+class RoundScripting(BftInterface, Scripting):
+    """Needs only the codec. A protocol with a ledger extends the grammar, the genesis and the blocks."""
 
+    script_grammar: Grammar = ROUND_GRAMMAR
+    # Whether the block builder has `plan_stake_change`.
+    can_move_stake = False
 
-class RoundScripting(Scripting, Wire):
-    """A plug-in adds its genesis and its `Chain`. The kind "setup" has the fields `STAKE_FIELDS`."""
+    def create_script_genesis(self, setup: Item, node_count: int) -> Any:
+        """Return the genesis that `setup` describes."""
+        return None
 
-    @abstractmethod
-    def create_script_genesis(self, setup: Item, node_count: int, leaders: Sequence[LeaderChoice]) -> Any:
-        """Return the genesis that `setup` describes, with as many of the first `leaders` as possible."""
+    def create_block_builder(self, roles: NodeRoles) -> BlockBuilder:
+        """Return the builder of a new execution."""
+        return BlockBuilder(self.create_codec(roles.scenario))
 
-    @abstractmethod
-    def create_chain(self, cast: Cast) -> Chain:
-        """Return the encodings and the ledger of a new execution."""
-
-    def generate_setup(self, sampler: Sampler) -> Item:
-        return sampler.create_item(
-            "setup", role_seed=sampler.random.getrandbits(30), seed=sampler.random.getrandbits(30)
+    def generate_setup(self, sampler: Sampler, *, is_within_budget: bool) -> Item:
+        return generation.generate_setup(
+            sampler, is_within_budget=is_within_budget, can_move_stake=self.can_move_stake
         )
 
-    def generate_operations(self, sampler: Sampler) -> list[Item]:
-        return grammar.generate_operations(sampler)
-
-    def generate_continuation(self, sampler: Sampler) -> list[Item]:
-        return grammar.generate_continuation(sampler)
+    def generate_operations(self, sampler: Sampler, script: Script) -> list[Item]:
+        return generation.generate_operations(sampler, script)
 
     def generate_loop_body(self, sampler: Sampler) -> list[Item]:
-        return grammar.generate_loop_body(sampler)
+        return generation.generate_loop_body(sampler)
 
-    def adapt_script(self, sampler: Sampler, script: Script, *, is_minimal_stake: bool) -> Script:
-        return adapt_script(sampler, script, is_minimal_stake=is_minimal_stake)
+    def mutate_script(self, sampler: Sampler, script: Script, height: int) -> Script:
+        return generation.mutate_script(sampler, script, height)
 
-    def create_cast(self, script: Script, *, is_within_budget: bool) -> Cast:
-        roles = _get_roles(tuple(script.setup.fields.items()))
-        node_count = len(roles.stakes)
+    def list_low_stake_variants(self, sampler: Sampler, script: Script) -> list[Script]:
+        if script.setup.fields.get("layout") in LOW_STAKE_LAYOUTS:
+            return []
+        scripts = [
+            structs.replace(script, setup=script.setup.replace_fields(layout=layout))
+            for layout in LOW_STAKE_LAYOUTS
+        ]
+        return scripts + [generation.redraw_voters(sampler, scripts[0]) for _ in range(_VOTER_VARIANT_COUNT)]
+
+    def create_roles(self, script: Script) -> NodeRoles:
+        fields, stakes = script.setup.fields, assign_stakes(script.setup.fields)
         scenario = Scenario(
             version=SCENARIO_VERSION,
             protocol=self.name,
-            seed=script.setup.fields.get("seed", 0),
-            clients=("",) * node_count,
-            stakes=roles.stakes,
-            byzantine=tuple(sorted(roles.order)),
-            genesis=self.create_script_genesis(script.setup, node_count, ()),
+            seed=fields.get("seed", 0),
+            heights=MAX_HEIGHTS,
+            clients=("",) * len(stakes.nodes),
+            stakes=stakes.sort_by_node(stakes.genesis),
+            genesis=self.create_script_genesis(script.setup, len(stakes.nodes)),
         )
-        if is_within_budget:
-            coalition = tuple(sorted(self._choose_coalition(roles, scenario)))
-            leaders = [
-                (
-                    hint.fields["height"],
-                    hint.fields["round"],
-                    (roles.subject,) if hint.fields["is_subject"] else coalition,
-                )
-                for hint in reversed(script.hints)
-                if hint.kind == LEADER_HINT
-            ]
-            # The last heights matter most, and within a height the first rounds.
-            leaders.sort(key=lambda leader: (-leader[0], leader[1]))
-            genesis = self.create_script_genesis(script.setup, node_count, leaders[:_MAX_LEADER_HINTS])
-            scenario = structs.replace(scenario, byzantine=coalition, genesis=genesis)
-        return Cast(scenario, roles.subject, roles.observers, (roles.subject, *roles.order))
+        validators, byzantine = stakes.nodes[:-1], stakes.nodes[1:-1]
+        if script.is_within_budget:
+            byzantine = self._choose_coalition(script, scenario, validators)
+            if byzantine and "has_honest_proposers" not in fields:
+                height = fields.get("height", 1)
+                choices = [
+                    ProposerChoice(height, number, byzantine) for number in range(_STEERED_ROUND_COUNT)
+                ]
+                scenario = self.steer_proposers(scenario, stakes.sort_by_node(stakes.final), choices)
+        return NodeRoles(
+            structs.replace(scenario, byzantine=tuple(sorted(byzantine))), validators, stakes.nodes[-1]
+        )
 
-    def create_interpreter(self, script: Script, cast: Cast, harness: Harness) -> Interpreter:
-        roles = _get_roles(tuple(script.setup.fields.items()))
-        coalition = self._choose_coalition(roles, cast.scenario)
-        voting = Voting(self, self.create_chain(cast), cast, coalition, roles.order, harness)
-        return RoundInterpreter(voting, cast, script.hints)
+    def create_interpreter(self, script: Script, roles: NodeRoles, cluster: Cluster) -> Interpreter:
+        coalition = self._choose_coalition(script, roles.scenario, roles.validators)
+        voting = Voting(self, self.create_block_builder(roles), roles, coalition, cluster)
+        return RoundInterpreter(voting, script, assign_stakes(script.setup.fields))
 
-    def _choose_coalition(self, roles: Roles, scenario: Scenario) -> Nodes:
-        return choose_coalition(roles, self.get_initial_weights(scenario), self.get_fault_limit)
+    def _choose_coalition(self, script: Script, scenario: Scenario, validators: Nodes) -> Nodes:
+        weights = self.get_initial_weights(scenario)
+        # A layout gives the whole fault budget to one node.
+        candidates = validators[1:2] if "layout" in script.setup.fields else validators[1:]
+        return choose_coalition(candidates, weights, self.get_fault_limit(sum(weights)))

@@ -1,76 +1,78 @@
 """Obtains votes: it signs for Byzantine nodes, and leads honest ones to sign by what it delivers to them."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from copy import copy
-from typing import Final, Self
+from typing import Final, NamedTuple, Self
 
-from forkhunt.model.protocol import Wire
-from forkhunt.model.scenario import Nodes
-from forkhunt.model.scripts import Cast, Harness, Item
-from forkhunt.protocols.bft.scripts.chain import (
-    NIL,
-    PRECOMMIT,
-    PREVOTE,
-    Block,
-    Chain,
-    Commit,
-    SentProposal,
-    Target,
-)
-from forkhunt.protocols.bft.scripts.grammar import Share
+from forkhunt.model.scenario import MAX_UINT64, Nodes
+from forkhunt.model.scripts import Cluster, Item, NodeRoles, apply_edit
+from forkhunt.protocols.bft.codec import BlockRequest, Commit, Proposal, Vote
+from forkhunt.protocols.bft.forgery import BlockChoice, VoteType
+from forkhunt.protocols.bft.interface import BftInterface
+from forkhunt.protocols.bft.scripts.blocks import BlockBuilder
+from forkhunt.protocols.bft.scripts.grammar import MAX_ROUND, PRECOMMIT, PREVOTE, Share
+from forkhunt.runtimes.work_clock import charge_work
 
+VOTE_TYPES: Final[tuple[VoteType, ...]] = ("prevote", "precommit")
+MAX_UINT32: Final = (1 << 32) - 1
+# How many rounds are searched for a Byzantine proposer or a quorum, and how many heights for ancestors.
+SEARCH_DISTANCE: Final = 12
+_REACHABLE_HEIGHT_COUNT: Final = 3
 _PLAIN_BLOCK: Final = Item("block")
-# A block this far above the last known one gets no ancestors.
-_MAX_ANCESTOR_COUNT: Final = 10
-# The rounds to try until a Byzantine node proposes.
-MAX_ROUND_ATTEMPTS: Final = 14
 _UNLIMITED: Final = 1 << 80
+_GATHER_WORK, _SIGNATURE_WORK, _BLOCK_WORK = 5, 3, 30
 
+# By signer.
 Votes = dict[int, bytes]
+
+
+class Subject(NamedTuple):
+    """What a vote says. `step` is PREVOTE or PRECOMMIT, and `block_id` is None in a nil vote."""
+
+    step: int
+    height: int
+    round: int
+    block_id: bytes | None = None
 
 
 class Voting:
     """The blocks and votes of one execution. Values in its dictionaries are replaced, never changed."""
 
     def __init__(
-        self, protocol: Wire, chain: Chain, cast: Cast, coalition: Nodes, order: Nodes, harness: Harness
+        self,
+        protocol: BftInterface,
+        builder: BlockBuilder,
+        roles: NodeRoles,
+        coalition: Nodes,
+        cluster: Cluster,
     ) -> None:
-        self.protocol, self.chain, self.harness = protocol, chain, harness
-        self.subject, self.coalition = cast.subject, coalition
-        self.byzantine = frozenset(cast.scenario.byzantine)
-        self.order = (*coalition, *(node for node in order if node not in coalition))
-        self._signer_orders: dict[int, Nodes] = {
-            Share.QUORUM: (self.subject, *self.order),
-            Share.COALITION: coalition,
-            Share.HONEST_QUORUM: (self.subject, *self.order[len(coalition) :], *coalition),
-        }
-        self.weights: dict[int, Nodes] = {1: tuple(protocol.get_initial_weights(cast.scenario))}
-        self.blocks: dict[bytes, Block] = {}
-        self.slots: dict[tuple[int, int], Block] = {}
-        # By height: the first finalized block, or else the last one used.
-        self.parents: dict[int, Block] = {0: chain.genesis_block}
+        self.protocol, self.builder, self.codec, self.cluster = protocol, builder, builder.codec, cluster
+        self.roles, self.target_node, self.coalition = roles, roles.target_node, coalition
+        self.byzantine = frozenset(roles.scenario.byzantine)
+        # The order in which votes are gathered.
+        self.signers = tuple(dict.fromkeys((roles.target_node, *coalition, *roles.validators)))
+        # The honest nodes, in the order in which they are asked for a missing vote.
+        self.voters: Nodes = ()
+        self.weights: dict[int, Nodes] = {1: tuple(protocol.get_initial_weights(roles.scenario))}
         self.finalized_height = 0
-        # Whether the subject is asked for votes first, which leaves other nodes for a second quorum.
-        self.prefers_subject = False
-        # By (step, height, round): each honest (signer, block id), with its vote.
-        self.sent_votes: dict[tuple[int, int, int], dict[tuple[int, bytes], bytes]] = {}
-        self.sent_proposals: dict[tuple[int, int], tuple[Block, bytes]] = {}
-        self.forged_proposals: dict[tuple[int, int, bytes], bytes] = {}
+        self.blocks: dict[bytes, bytes] = {}
+        # Block ids: by (height, slot), and by height the first finalized one, or else the last one used.
+        self.slots: dict[tuple[int, int], bytes] = {}
+        self.chain: dict[int, bytes] = {}
+        # By (step, height, round): the vote of each honest (signer, block id).
+        self.sent_votes: dict[tuple[int, int, int], dict[tuple[int, bytes | None], bytes]] = {}
+        # By (height, round): the block id and the message of an honest proposer.
+        self.sent_proposals: dict[tuple[int, int], tuple[bytes, bytes]] = {}
+        # By height: the highest round with an honest vote.
         self.last_rounds: dict[int, int] = {}
         # By block id: the round in which it last got precommits.
-        self.commit_rounds: dict[bytes, int] = {}
-        # By (height, round): whether the subject should propose, or else a Byzantine node.
-        self.leader_hints: dict[tuple[int, int], bool] = {}
-        # By (height, round): the slot and the share of the prevotes that a later operation needs.
-        self.prevote_hints: dict[tuple[int, int], tuple[int, int]] = {}
-        # By (height, round): the first value that got a quorum of prevotes.
-        self.prevote_quorums: dict[tuple[int, int], bytes] = {}
+        self.commit_rounds: dict[bytes | None, int] = {}
 
-    def copy_state(self, harness: Harness) -> Self:
+    def copy_state(self, cluster: Cluster) -> Self:
         """Return an independent copy."""
         other = copy(self)
         vars(other).update({name: dict(value) for name, value in vars(self).items() if type(value) is dict})
-        other.harness, other.chain = harness, self.chain.copy_state()
+        other.cluster, other.builder = cluster, self.builder.copy_state()
         return other
 
     def get_weights(self, height: int) -> Nodes:
@@ -79,309 +81,254 @@ class Voting:
 
     def get_proposer(self, height: int, round_number: int) -> int:
         """Return the node that proposes."""
-        return self.chain.choose_proposer(self.get_weights(height), height, round_number)
+        position = height & MAX_UINT64, round_number & MAX_UINT32
+        return self.protocol.get_proposer(self.roles.scenario, self.get_weights(height), *position)
+
+    def find_byzantine_round(self, height: int, first_round: int) -> int:
+        """Return the next round with a Byzantine proposer, or `first_round` if none is near."""
+        rounds = range(first_round, first_round + SEARCH_DISTANCE)
+        return next(
+            (number for number in rounds if self.get_proposer(height, number) in self.byzantine), first_round
+        )
 
     def has_quorum(self, height: int, signers: Iterable[int]) -> bool:
         """Test the weight of `signers`."""
         weights = self.get_weights(height)
         return sum(map(weights.__getitem__, signers)) >= self.protocol.get_quorum(sum(weights))
 
-    def get_block(self, height: int, slot: int, recipe: tuple[Item, Commit] | None = None) -> Block:
-        """Return the block in `slot`. If there is none yet, `recipe` has its item and its parent's commit."""
-        if (block := self.slots.get((height, slot))) is None:
-            weights = self.get_weights(height)
-            proposer = next((node for node in self.order if weights[node]), self.subject)
-            item, parent = recipe or (_PLAIN_BLOCK, self._find_parent_commit(height))
-            block = self.chain.create_block(item, height, slot, proposer, parent)
-            self.slots[height, slot] = self.blocks[block.id] = block
-            self.harness.add_cost(12 + len(block.data) // 3)
+    def sign_vote(self, subject: Subject, signer: int, key_owner: int, edit: int = 0) -> bytes:
+        """Return a vote that names `signer`, with `edit` applied before `key_owner` signs it."""
+        step, height, round_number, block_id = subject
+        vote = Vote(VOTE_TYPES[step], height & MAX_UINT64, round_number & MAX_UINT32, signer & 0xFF, block_id)
+        return self.codec.sign_message(apply_edit(self.codec.encode_vote(vote), edit), key_owner)
+
+    def get_block_id(
+        self, height: int, slot: int, item: Item = _PLAIN_BLOCK, parent: Commit | None = None
+    ) -> bytes:
+        """Return the id of the block in `slot`. If there is none yet, it is built from `item` on `parent`."""
+        if (block_id := self.slots.get((height, slot))) is None:
+            weights, parent = self.get_weights(height), parent or self.create_commit(self.get_parent(height))
+            proposer = next((node for node in self.signers[1:] if weights[node]), self.target_node)
+            request = BlockRequest(
+                height & MAX_UINT64, BlockChoice(variant=slot), proposer, None, lambda: parent, lambda *_: ()
+            )
+            block = self.builder.create_block(item, request)
+            block_id = self.slots[height, slot] = self.add_block(block)
+            charge_work(_BLOCK_WORK + len(block) // 16)
         if height > self.finalized_height:
-            self.parents[height] = block
-        return block
+            self.chain[height] = block_id
+        return block_id
 
-    def get_parent(self, height: int) -> Block:
-        """Return the block that one at `height` builds on."""
-        if height - 1 not in self.parents and 0 < height - 1 - self.finalized_height <= _MAX_ANCESTOR_COUNT:
-            self.get_block(height - 1, 0)
-        return self.parents.get(height - 1, self.chain.genesis_block)
+    def add_block(self, block: bytes) -> bytes:
+        """Record `block`, and return its id."""
+        self.blocks[block_id := self.codec.compute_block_id(block)] = block
+        return block_id
 
-    def _find_parent_commit(self, height: int) -> Commit:
-        parent = self.get_parent(height)
-        target = Target(PRECOMMIT, height - 1, self.commit_rounds.get(parent.id, 0), parent.id)
-        return Commit(parent, target.round, list(self.find_votes(target).values()) if height > 1 else [])
+    def get_parent(self, height: int) -> Subject:
+        """Return the precommit for the block on which one at `height` builds. It is nil for the genesis."""
+        if height - 1 not in self.chain and 0 < height - 1 - self.finalized_height <= SEARCH_DISTANCE:
+            self.get_block_id(height - 1, 0)
+        block_id = self.chain.get(height - 1)
+        return Subject(PRECOMMIT, height - 1, self.commit_rounds.get(block_id, 0), block_id)
 
-    def find_votes(self, target: Target, share: int = Share.QUORUM) -> Votes:
-        """Return votes for `target` that need no honest node to act."""
-        return self._gather_votes(target, share)[0]
+    def create_commit(self, subject: Subject, votes: Iterable[bytes] | None = None) -> Commit | None:
+        """Return the block of `subject`, if it is known, with `votes` or else with those that exist."""
+        if subject.block_id is None or subject.block_id not in self.blocks:
+            return None
+        votes = self.find_votes(subject).values() if votes is None else votes
+        return Commit(self.blocks[subject.block_id], subject.round & MAX_UINT32, tuple(votes))
 
-    def collect_votes(self, target: Target, share: int = Share.QUORUM) -> Votes:
-        """Return votes for `target`, after leading as few honest nodes as possible to cast them."""
-        asked: set[int] = set()
+    def find_votes(self, subject: Subject, share: int = Share.QUORUM) -> Votes:
+        """Return votes for `subject` that need no honest node to act."""
+        return self._gather_votes(subject, share)[0]
+
+    def collect_votes(self, subject: Subject, share: int = Share.QUORUM, first_voters: Nodes = ()) -> Votes:
+        """Return votes for `subject`, after leading as few honest nodes as possible to cast them."""
+        candidates = [*dict.fromkeys((*first_voters, *self.voters))]
         while True:
-            votes, missing_weight, spare_weight = self._gather_votes(target, share)
-            voters = missing_weight > 0 and self._choose_voters(
-                target, {*votes, *asked}, missing_weight, spare_weight
-            )
-            if not voters:
-                if target.step == PREVOTE and share == Share.QUORUM and missing_weight <= 0:
-                    self.prevote_quorums.setdefault(target[1:3], target.block_id)
-                if target.step == PRECOMMIT and (
-                    target.block_id not in self.commit_rounds or missing_weight <= 0
-                ):
-                    self.commit_rounds[target.block_id] = target.round
-                return votes
-            asked.update(voters)
-            self._request_votes(voters, target)
-
-    def fill_quorum(self, step: int, height: int, round_number: int, included: Iterable[int] = ()) -> Votes:
-        """Return votes, nil where possible, that have a quorum together with the nodes `included`."""
-        self._apply_prevote_hint(height, round_number)
-        target, weights = Target(step, height, round_number, NIL), self.get_weights(height)
-        asked: set[int] = set()
-        while True:
-            sent = {signer: data for (signer, _), data in self.sent_votes.get(target[:3], {}).items()}
-            signers = {*included} | sent.keys() & {self.subject}
-            votes = {self.subject: sent[self.subject]} if self.subject in sent else {}
-            missing_weight = self.protocol.get_quorum(sum(weights)) - sum(weights[node] for node in signers)
-            for node in self.order:
-                if (
-                    missing_weight > 0
-                    and weights[node]
-                    and node not in signers
-                    and (node in self.byzantine or node in sent)
-                ):
-                    votes[node] = sent.get(node) or self.chain.encode_vote(target, node, node)
-                    missing_weight -= weights[node]
-            self.harness.add_cost(8 + 2 * len(votes))
-            voters = missing_weight > 0 and self._choose_voters(
-                target, {*signers, *votes, *asked}, missing_weight, _UNLIMITED
-            )
-            if not voters:
-                return votes
-            asked.update(voters)
-            self._request_votes(voters, target)
-
-    def deliver_votes(self, nodes: Sequence[int], votes: Votes, earlier: Sequence[bytes] = ()) -> None:
-        """Deliver `earlier`, then `votes`. A single receiver does not get its own vote."""
-        own = nodes[0] if len(nodes) == 1 else None
-        self.harness.deliver_messages(
-            nodes, [*earlier, *(data for signer, data in votes.items() if signer != own)]
-        )
-
-    def find_commit(self, height: int, block: Block) -> Commit | None:
-        """Return a certificate for `block` from the votes that exist."""
-        last_round = self.last_rounds.get(height, 0)
-        for round_number in (
-            self.commit_rounds.get(block.id, 0),
-            *range(last_round, max(-1, last_round - MAX_ROUND_ATTEMPTS), -1),
-        ):
-            votes = self.find_votes(Target(PRECOMMIT, height, round_number, block.id))
-            if self.has_quorum(height, votes):
-                return Commit(block, round_number, list(votes.values()))
-        return None
-
-    def certify_block(self, height: int, block: Block, attempt_count: int = 1) -> Commit | None:
-        """Return a certificate for `block`, from the next `attempt_count` rounds that can propose it."""
-        if (commit := self.find_commit(height, block)) is not None:
-            return commit
-        first_round = self.last_rounds.get(height, 0)
-        for round_number in range(first_round, first_round + MAX_ROUND_ATTEMPTS):
-            is_sent = self.sent_proposals.get((height, round_number), (None,))[0] == block
-            if not is_sent and self.get_proposer(height, round_number) not in self.byzantine:
-                if round_number <= first_round + 1:
-                    self.leader_hints.setdefault((height, round_number), False)
-                continue
-            self.leader_hints.setdefault((height, round_number), is_sent)
-            has_votes = (PREVOTE, height, round_number) in self.sent_votes
-            votes = self.collect_votes(Target(PRECOMMIT, height, round_number, block.id))
-            if self.has_quorum(height, votes):
-                return Commit(block, round_number, list(votes.values()))
-            # A round that is under way is no fair attempt.
-            if (attempt_count := attempt_count - (not has_votes)) <= 0:
+            votes, missing_weight, spare_weight = self._gather_votes(subject, share)
+            if missing_weight <= 0:
                 break
-        return None
-
-    def advance_nodes(self, nodes: Sequence[int], height: int, round_number: int) -> list[int]:
-        """Lead `nodes` to that round, and return those that are in it."""
-        states = {node: self.harness.get_state(node) for node in nodes}
-        for node in nodes:
-            self.catch_up(node, height)
-        if waiting := [
-            node for node, state in states.items() if self.chain.is_between_heights(state.state_code)
-        ]:
-            self.harness.wait_for_timer(waiting, self.chain.round_timers)
-        states = {node: state for node, state in states.items() if state.height == height}
-        while (
-            lowest := min((state.round for state in states.values()), default=round_number)
-        ) < round_number:
-            lagging = [node for node, state in states.items() if state.round == lowest]
-            self._leave_round(lagging, height, lowest, round_number)
-            states = {
-                node: state
-                for node, state in states.items()
-                if state.height == height and state.round > lowest
-            }
-        return [node for node, state in states.items() if state.round == round_number]
-
-    def end_round(self, nodes: Sequence[int], height: int, round_number: int) -> None:
-        """Let the round time out at `nodes`."""
-        self.deliver_votes(nodes, self.fill_quorum(PRECOMMIT, height, round_number))
-        # The timeout of the proposal or the prevotes can come first.
-        for _ in range(3):
-            states = [(node, self.harness.get_state(node)) for node in nodes]
-            nodes = [node for node, state in states if (state.height, state.round) == (height, round_number)]
-            if not nodes or not self.harness.wait_for_timer(nodes, self.chain.round_timers):
-                return
-
-    def _gather_votes(self, target: Target, share: int) -> tuple[Votes, int, int]:
-        """Return the votes that exist, the weight that `share` still lacks, and the weight that it allows."""
-        weights, byzantine = self.get_weights(target.height), self.byzantine
-        missing, spare = self._get_bounds(sum(weights), share)
-        votes, sent, encode_vote = {}, self.sent_votes.get(target[:3], {}), self.chain.encode_vote
-        is_counted = share in (Share.ALL, Share.COALITION)
-        for node in self._signer_orders.get(share) or self._signer_orders[Share.QUORUM]:
-            if missing <= 0:
+            weights = self.get_weights(subject.height)
+            candidates = [
+                node
+                for node in candidates
+                if 0 < weights[node] <= spare_weight and node not in votes and self._can_vote(node, subject)
+            ]
+            # A share with an upper bound takes whatever fits below it.
+            needed_weight = missing_weight if spare_weight > missing_weight else 1
+            if sum(weights[node] for node in candidates) < needed_weight:
                 break
-            if (weight := weights[node]) <= spare and (weight or is_counted):
-                data = (
-                    encode_vote(target, node, node)
-                    if node in byzantine
-                    else sent.get((node, target.block_id))
-                )
-                if data:
-                    votes[node] = data
-                    missing, spare = missing - weight, spare - weight
-        self.harness.add_cost(8 + 4 * len(votes))
-        return votes, 0 if share == Share.COALITION else missing, spare
+            self.request_vote(candidates.pop(0), subject)
+        if subject.step == PRECOMMIT and (missing_weight <= 0 or subject.block_id not in self.commit_rounds):
+            self.commit_rounds[subject.block_id] = subject.round
+        return votes
 
-    def _get_bounds(self, total: int, share: int) -> tuple[int, int]:
-        """Return the weight that `share` aims for, and the weight that it must not exceed."""
-        if share in (Share.QUORUM, Share.HONEST_QUORUM):
-            return self.protocol.get_quorum(total), _UNLIMITED
-        if share == Share.THIRD:
-            return self.protocol.get_fault_limit(total) + 1, _UNLIMITED
-        if share in (Share.BELOW_QUORUM, Share.BELOW_THIRD):
-            is_quorum = share == Share.BELOW_QUORUM
-            limit = self.protocol.get_quorum(total) - 1 if is_quorum else self.protocol.get_fault_limit(total)
-            return limit, limit
-        return (
-            0 if share == Share.NONE or (share == Share.COALITION and not self.coalition) else _UNLIMITED
-        ), _UNLIMITED
+    def deliver_votes(self, node: int, votes: Votes) -> None:
+        """Hand `node` the `votes` of the other nodes."""
+        self.cluster.deliver_messages(node, [data for signer, data in votes.items() if signer != node])
 
-    def _choose_voters(
-        self, target: Target, excluded: set[int], missing_weight: int, spare_weight: int
-    ) -> list[int]:
-        """Return honest nodes that may add `missing_weight`."""
-        weights, is_required = (
-            self.get_weights(target.height),
-            missing_weight < _UNLIMITED // 2 < spare_weight,
-        )
-        voted = {signer for signer, _ in self.sent_votes.get(target[:3], ())}
-
-        def can_vote(node: int) -> bool:
-            state = self.harness.get_state(node)
-            return (state.height, state.round) <= target[1:3]
-
-        honest = [
-            node
-            for node in self.order
-            if weights[node] and node not in self.byzantine and node not in excluded and node not in voted
-        ]
-        # A faulty subject can vote twice, so an earlier vote does not rule it out.
-        fallback = [self.subject] * (
-            is_required and self.subject not in excluded and weights[self.subject] > 0
-        )
-        for candidates in (honest, fallback + honest)[self.prefers_subject :] if fallback else (honest,):
-            voters, missing, spare = [], missing_weight, spare_weight
-            if is_required and sum(weights[node] for node in candidates) < missing:
-                continue
-            for node in candidates:
-                if missing > 0 and weights[node] <= spare and can_vote(node):
-                    voters.append(node)
-                    missing, spare = missing - weights[node], spare - weights[node]
-            if missing <= 0 or not is_required:
-                return voters
-        return []
-
-    def _request_votes(self, nodes: Sequence[int], target: Target) -> None:
-        step, height, round_number, block_id = target
-        if height > self.finalized_height + _MAX_ANCESTOR_COUNT or (block_id and block_id not in self.blocks):
-            return
-        proposer = self.get_proposer(height, round_number)
-        if block_id and proposer not in self.byzantine:
-            self.leader_hints.setdefault((height, round_number), False)
-        if not (nodes := self.advance_nodes(nodes, height, round_number)):
-            return
-        if block_id:
-            self.harness.deliver_messages(
-                nodes, self.list_proposals(height, round_number, self.blocks[block_id])
-            )
-        elif idle := self._list_silent(nodes, PREVOTE, height, round_number):
-            self.harness.wait_for_timer(idle, self.chain.round_timers)
-        if step == PRECOMMIT:
-            if block_id:
-                self.deliver_votes(nodes, self.collect_votes(target._replace(step=PREVOTE)))
-                return
-            self.deliver_votes(nodes, self.fill_quorum(PREVOTE, height, round_number))
-            if idle := self._list_silent(nodes, PRECOMMIT, height, round_number):
-                self.harness.wait_for_timer(idle, self.chain.round_timers)
-
-    def _list_silent(self, nodes: Sequence[int], step: int, height: int, round_number: int) -> list[int]:
-        voted = {signer for signer, _ in self.sent_votes.get((step, height, round_number), ())}
-        return [node for node in nodes if node not in voted]
-
-    def list_proposals(self, height: int, round_number: int, block: Block) -> list[bytes]:
-        """Return the proposals of `block` in that round: the script's own, then the best justified one."""
-        proposer = self.get_proposer(height, round_number)
-        if proposer not in self.byzantine:
-            sent = self.sent_proposals.get((height, round_number))
-            return [sent[1]] if sent and sent[0] == block else []
-        justification = None
-        for earlier in range(round_number - 1, max(-1, round_number - MAX_ROUND_ATTEMPTS), -1):
-            sent_votes = self.sent_votes.get((PREVOTE, height, earlier), ())
-            if any(block_id == block.id for _, block_id in sent_votes) and self.has_quorum(
-                height, votes := self.find_votes(Target(PREVOTE, height, earlier, block.id))
+    def find_quorum(self, subject: Subject, rounds: Iterable[int]) -> tuple[int, tuple[bytes, ...]] | None:
+        """Return the first of `rounds` with a quorum for the block of `subject`, and its votes."""
+        for round_number in rounds:
+            if self.has_quorum(
+                subject.height, votes := self.find_votes(subject._replace(round=round_number))
             ):
-                justification = earlier, list(votes.values())
-                break
-        best = self.chain.encode_proposal(
-            SentProposal(height, round_number, block), (proposer, proposer), justification
+                return round_number, tuple(votes.values())
+        return None
+
+    def find_commit(self, height: int, block_id: bytes) -> Commit | None:
+        """Return a certificate for `block_id` from the votes that exist."""
+        rounds = (
+            self.commit_rounds.get(block_id, 0),
+            *range(self.last_rounds.get(height, 0), -1, -1)[:SEARCH_DISTANCE],
         )
-        return list(dict.fromkeys((self.forged_proposals.get((height, round_number, block.id), best), best)))
+        subject = Subject(PRECOMMIT, height, 0, block_id)
+        quorum = self.find_quorum(subject, rounds)
+        return quorum and self.create_commit(subject._replace(round=quorum[0]), quorum[1])
+
+    def certify_block(self, height: int, block_id: bytes) -> Commit | None:
+        """Return a certificate for `block_id`, from the last round or the next that can propose it."""
+        last_round = self.last_rounds.get(height, 0)
+        if (commit := self.find_commit(height, block_id)) is None:
+            self.collect_votes(Subject(PRECOMMIT, height, last_round, block_id))
+            if (commit := self.find_commit(height, block_id)) is None:
+                next_round = self.find_byzantine_round(height, last_round + 1)
+                self.collect_votes(Subject(PRECOMMIT, height, next_round, block_id))
+        return commit or self.find_commit(height, block_id)
+
+    def list_commits(self, heights: Iterable[int]) -> list[Commit]:
+        """Return the certified blocks of `heights`, up to the first height that has none."""
+        commits = []
+        for height in heights:
+            find = self.certify_block if height > self.finalized_height else self.find_commit
+            if not (block_id := self.get_parent(height + 1).block_id) or not (
+                commit := find(height, block_id)
+            ):
+                break
+            commits.append(commit)
+        return commits
+
+    def deliver_commits(self, node: int, first_height: int, commits: Sequence[Commit]) -> None:
+        """Hand `node` a catch-up batch, or only the votes if the protocol has no such message."""
+        if commits and "blocks" in self.protocol.message_types:
+            self.cluster.deliver_messages(node, [self.codec.encode_commits(first_height, tuple(commits))])
+        else:
+            self.cluster.deliver_messages(node, [vote for commit in commits for vote in commit.votes])
 
     def catch_up(self, node: int, end_height: int) -> None:
         """Deliver the commits that `node` lacks below `end_height`."""
-        for start in range(self.harness.get_state(node).height, end_height, self.chain.max_batch_size):
-            heights = range(start, min(start + self.chain.max_batch_size, end_height))
-            commits = []
-            for height in heights:
-                if (commit := self.certify_block(height, self.get_parent(height + 1))) is None:
-                    return
-                commits.append(commit)
-            self.harness.deliver_messages((node,), [self.chain.encode_batch(start, commits)])
+        previous_height = 0
+        while previous_height < (height := self.cluster.get_position(node)[0]) < end_height:
+            heights = range(height, min(height + self.codec.max_commit_count, end_height))
+            self.deliver_commits(node, previous_height := height, self.list_commits(heights))
 
-    def _apply_prevote_hint(self, height: int, round_number: int) -> None:
-        """Obtain the prevotes that a later operation needs, before honest nodes leave their round."""
-        if (hint := self.prevote_hints.pop((height, round_number), None)) is not None:
-            block = self.get_block(height, hint[0])
-            self.collect_votes(Target(PREVOTE, height, round_number, block.id), hint[1])
+    def enter_round(self, node: int, height: int, round_number: int) -> bool:
+        """Lead `node` to that round by timeouts. Return whether it is in that or a later one of `height`."""
+        cluster = self.cluster
+        self.catch_up(node, height)
+        if (position := cluster.get_position(node))[0] != height:
+            return False
+        if (timer := self.protocol.start_timer) is not None and timer in cluster.list_timers(node):
+            cluster.expire_timer(node, timer)
+        while (position := cluster.get_position(node)) < (height, round_number):
+            self.deliver_votes(
+                node, self.collect_votes(Subject(PRECOMMIT, *position), Share.ANY_VALUE, (node,))
+            )
+            if not self.wait_until(node, lambda: cluster.get_position(node) > position):
+                return False
+        return position[0] == height
 
-    def _leave_round(self, nodes: Sequence[int], height: int, round_number: int, goal_round: int) -> None:
-        self._apply_prevote_hint(height, round_number)
-        weights = self.get_weights(height)
-        for later in range(min(goal_round, self.last_rounds.get(height, 0)), round_number, -1):
-            if any(
-                (height, between) in self.prevote_hints
-                for between in range(round_number + 1, min(later, round_number + MAX_ROUND_ATTEMPTS))
-            ):
-                continue
-            # Votes that honest nodes already have cast let the others skip the rounds between.
-            votes = {
-                signer: data
-                for (signer, _), data in self.sent_votes.get((PREVOTE, height, later), {}).items()
-            }
-            votes |= self.find_votes(Target(PRECOMMIT, height, later, NIL), Share.COALITION)
-            if sum(weights[node] for node in votes) > self.protocol.get_fault_limit(sum(weights)):
-                self.deliver_votes(nodes, votes)
-                return
-        self.end_round(nodes, height, round_number)
+    def wait_until(self, node: int, is_done: Callable[[], bool]) -> bool:
+        """Let the round timers of `node` expire, each at most once, until `is_done`. Return its value."""
+        for timer in self.cluster.list_timers(node):
+            if timer in self.protocol.round_timers and not is_done():
+                self.cluster.expire_timer(node, timer)
+        return is_done()
+
+    def request_vote(self, node: int, subject: Subject) -> None:
+        """Give `node` the messages and timeouts after which a correct node casts `subject`, if it may."""
+        step, height, round_number, block_id = subject
+        prevote = subject._replace(step=PREVOTE)
+        proposals = self.list_proposals(prevote)
+        if (block_id and not proposals) or not self.enter_round(node, height, round_number):
+            return
+        self.cluster.deliver_messages(node, proposals)
+        if not block_id:
+            self.wait_until(node, lambda: self._has_voted(node, prevote))
+        if step == PRECOMMIT:
+            self.deliver_votes(
+                node, self.collect_votes(prevote, Share.QUORUM if block_id else Share.ANY_VALUE)
+            )
+            if not block_id:
+                self.wait_until(node, lambda: self._has_voted(node, subject))
+
+    def list_proposals(self, prevote: Subject) -> list[bytes]:
+        """Return the proposal, if there can be one, for the block of `prevote`, with its latest quorum."""
+        _, height, round_number, block_id = prevote
+        if block_id is None or block_id not in self.blocks:
+            return []
+        if (proposer := self.get_proposer(height, round_number)) not in self.byzantine:
+            self.enter_round(proposer, height, round_number)
+            sent = self.sent_proposals.get((height, round_number))
+            return [sent[1]] if sent and sent[0] == block_id else []
+        rounds = (
+            number
+            for number in range(round_number - 1, -1, -1)[:SEARCH_DISTANCE]
+            if any(block_id == voted_id for _, voted_id in self.sent_votes.get((PREVOTE, height, number), ()))
+        )
+        valid_round, justification = self.find_quorum(prevote, rounds) or (None, ())
+        proposal = Proposal(height, round_number, proposer, valid_round, justification, self.blocks[block_id])
+        return [self.codec.sign_message(self.codec.encode_proposal(proposal), proposer)]
+
+    def is_reachable(self, height: int, round_number: int) -> bool:
+        """Test whether it is worth leading an honest node to that round."""
+        last_round = min(self.last_rounds.get(height, 0) + 2 * SEARCH_DISTANCE, MAX_ROUND)
+        return (
+            0 < height <= self.finalized_height + _REACHABLE_HEIGHT_COUNT and 0 <= round_number <= last_round
+        )
+
+    def _has_voted(self, node: int, subject: Subject) -> bool:
+        return any(signer == node for signer, _ in self.sent_votes.get(subject[:3], ()))
+
+    def _can_vote(self, node: int, subject: Subject) -> bool:
+        height, round_number = self.cluster.get_position(node)
+        if height > subject.height or not self.is_reachable(subject.height, subject.round):
+            return False
+        # The target node may be faulty, so neither an earlier vote nor a later round rules it out.
+        is_open = (height, round_number) <= subject[1:3] and not self._has_voted(node, subject)
+        return is_open or node == self.target_node
+
+    def _gather_votes(self, subject: Subject, share: int) -> tuple[Votes, int, int]:
+        """Return the votes that exist, the weight that `share` still lacks, and the weight that it allows."""
+        weights, sent = self.get_weights(subject.height), self.sent_votes.get(subject[:3], {})
+        if share == Share.ANY_VALUE:
+            sent = {(signer, subject.block_id): data for (signer, _), data in sent.items()}
+        votes: Votes = {}
+        missing, spare = self._get_bounds(sum(weights), share)
+        for node in self.coalition if share == Share.COALITION else self.signers:
+            if missing <= 0 and share not in (Share.ALL, Share.COALITION):
+                break
+            if (weight := weights[node]) <= spare and (weight or share == Share.ALL):
+                is_byzantine = node in self.byzantine
+                if (
+                    data := self.sign_vote(subject, node, node)
+                    if is_byzantine
+                    else sent.get((node, subject.block_id))
+                ):
+                    votes[node] = data
+                    missing, spare = missing - weight, spare - weight
+        charge_work(_GATHER_WORK + _SIGNATURE_WORK * len(votes))
+        return votes, missing, spare
+
+    def _get_bounds(self, total: int, share: int) -> tuple[int, int]:
+        """Return the weight that `share` aims for, and the weight that it must not exceed."""
+        if share in (Share.QUORUM, Share.ANY_VALUE):
+            return self.protocol.get_quorum(total), _UNLIMITED
+        if share == Share.BELOW_QUORUM:
+            return (self.protocol.get_quorum(total) - 1,) * 2
+        if share == Share.THIRD:
+            return self.protocol.get_fault_limit(total) + 1, _UNLIMITED
+        if share == Share.BELOW_THIRD:
+            return (self.protocol.get_fault_limit(total),) * 2
+        return 0, _UNLIMITED

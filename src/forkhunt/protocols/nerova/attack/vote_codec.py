@@ -33,7 +33,8 @@ def _apply_defect(block: Block, defect: Defect) -> bytes:
     return codec.encode_block(structs.replace(block, **changes.get(defect, {}))) + trailer
 
 
-def _try_decode_block(data: bytes | None) -> Block | None:
+def try_decode_block(data: bytes | None) -> Block | None:
+    """Return the block in `data`, or None if it is absent or malformed."""
     with suppress(codec.MalformedError):
         return codec.decode_block(data or b"")
     return None
@@ -88,14 +89,17 @@ class NerovaCodec(VoteCodec):
     def compute_block_id(self, block: bytes) -> bytes:
         return codec.compute_block_id(block)
 
+    def encode_status(self, height: int) -> bytes:
+        return codec.encode_header(codec.STATUS, height, 0)
+
     def encode_commits(self, first_height: int, commits: tuple[Commit, ...]) -> bytes:
         items = (codec.Commit(commit.block, Certificate(commit.round, commit.votes)) for commit in commits)
         return codec.encode_blocks(codec.Blocks(first_height, tuple(items)))
 
     def create_block(self, request: BlockRequest) -> bytes:
         height, choice = request.height, request.choice
-        template = _try_decode_block(request.template)
-        block = template or self._create_child(request)
+        template = try_decode_block(request.template)
+        block = template or self.create_child(request)
         if choice.round is None:
             return codec.encode_block(block)
         certificate = block.parent_certificate
@@ -114,10 +118,10 @@ class NerovaCodec(VoteCodec):
         )
         return _apply_defect(derived, choice.defect)
 
-    def _create_child(self, request: BlockRequest) -> Block:
+    def create_child(self, request: BlockRequest) -> Block:
         """Return an empty block on the request's parent, or on genesis."""
         parent = request.find_parent()
-        parent_block = _try_decode_block(parent.block if parent else None)
+        parent_block = try_decode_block(parent.block if parent else None)
         return Block(
             request.height,
             codec.compute_block_id(parent.block if parent else genesis.encode_genesis(self._scenario)),

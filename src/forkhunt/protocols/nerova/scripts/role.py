@@ -1,17 +1,15 @@
 """Nerova's `Scripting` role."""
 
-from collections.abc import Sequence
 from typing import Final
 
 from forkhunt.model.scenario import MAX_NODES, MAX_UINT64
-from forkhunt.model.scripts import Cast, Field, Item, Kind
-from forkhunt.protocols.bft.interface import ProposerChoice
-from forkhunt.protocols.bft.scripts.grammar import ROUND_GRAMMAR, Share
-from forkhunt.protocols.bft.scripts.layouts import STAKE_FIELDS
-from forkhunt.protocols.bft.scripts.role import LeaderChoice, RoundScripting
+from forkhunt.model.scripts import Field, Item, Kind, NodeRoles
+from forkhunt.protocols.bft.scripts.grammar import PARENT_FIELDS, ROUND_GRAMMAR
+from forkhunt.protocols.bft.scripts.layouts import SETUP_FIELDS
+from forkhunt.protocols.bft.scripts.role import RoundScripting
 from forkhunt.protocols.nerova.inputs.addresses import ADDRESS_STYLES
 from forkhunt.protocols.nerova.inputs.genesis import DEFAULT_BALANCE, Account, Genesis
-from forkhunt.protocols.nerova.scripts.chain import NerovaChain
+from forkhunt.protocols.nerova.scripts.blocks import LedgerBlockBuilder
 from forkhunt.protocols.nerova.scripts.transactions import ADDRESS_COUNT, TRANSACTION_GRAMMAR
 from forkhunt.protocols.nerova.wire.ledger_codec import MAX_GENESIS_ACCOUNTS
 
@@ -19,9 +17,8 @@ _ACCOUNT_COUNT: Final = 4
 # With a reward, every mistake in a parent's certificate shows. A prime leaves remainders.
 _BLOCK_REWARD: Final = 10_007
 _SETUP: Final = Kind(
-    STAKE_FIELDS
+    SETUP_FIELDS
     | {
-        "seed": Field("index", 1 << 30, 0),
         "chain_id": Field("integer", weight=0.5),
         "reward": Field("integer", weight=4),
         "has_no_reward": Field("choice", weight=2),
@@ -42,7 +39,8 @@ _ACCOUNT: Final = Kind(
     }
 )
 _BLOCK: Final = Kind(
-    {
+    PARENT_FIELDS
+    | {
         "time": Field("choice", 4),
         "delay": Field("integer", weight=0.5),
         "height": Field("offset", weight=0.3),
@@ -50,9 +48,6 @@ _BLOCK: Final = Kind(
         "proposer": Field("choice", ADDRESS_COUNT - 1),
         "is_overfull": Field("choice", weight=0.5),
         "edit": Field("edit", weight=0.5),
-        # These two, and the entries, shape the parent's certificate.
-        "round": Field("offset", weight=0.5),
-        "share": Field("choice", max(Share), 4),
     },
     {"entries": 2, "transaction": 4},
 )
@@ -71,8 +66,9 @@ class NerovaScripting(RoundScripting):
     script_grammar = (
         ROUND_GRAMMAR | TRANSACTION_GRAMMAR | {"setup": _SETUP, "account": _ACCOUNT, "block": _BLOCK}
     )
+    can_move_stake = True
 
-    def create_script_genesis(self, setup: Item, node_count: int, leaders: Sequence[LeaderChoice]) -> Genesis:
+    def create_script_genesis(self, setup: Item, node_count: int) -> Genesis:
         fields = setup.fields
         accounts = [_create_account(item, node_count) for item in setup.children]
         # Large amounts are otherwise refused before any arithmetic on them.
@@ -80,7 +76,6 @@ class NerovaScripting(RoundScripting):
         return Genesis(
             chain_id=fields.get("chain_id", 0),
             proposer_seed=fields.get("seed", 0),
-            proposers=tuple(ProposerChoice(*leader) for leader in leaders),
             block_reward=fields.get("reward", _BLOCK_REWARD) * ("has_no_reward" not in fields),
             max_validators=fields.get("max_validators", MAX_NODES),
             address_style=ADDRESS_STYLES[fields.get("address_style", 0)],
@@ -91,5 +86,5 @@ class NerovaScripting(RoundScripting):
             accounts=tuple(accounts),
         )
 
-    def create_chain(self, cast: Cast) -> NerovaChain:
-        return NerovaChain(cast)
+    def create_block_builder(self, roles: NodeRoles) -> LedgerBlockBuilder:
+        return LedgerBlockBuilder(roles)

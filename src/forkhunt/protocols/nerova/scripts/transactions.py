@@ -22,6 +22,7 @@ from forkhunt.protocols.nerova.wire.ledger_codec import (
     WireTransaction,
     encode_wire_transaction,
 )
+from forkhunt.runtimes.work_clock import charge_work
 
 # An address field selects one of four accounts, then of four nodes, then of four absent accounts.
 _GROUP_SIZE: Final = 4
@@ -32,6 +33,7 @@ _NEW_SERIES, _NODE_SERIES, _CREATED_SERIES = 1, 2, 3
 _SERIES: Final = Field("choice", 3, 10)
 _DEFAULT_STEP: Final = Item("step")
 _MAX_TRANSACTION_COUNT: Final = 300
+_TRANSACTION_WORK: Final = 15
 
 TRANSACTION_GRAMMAR: Final = {
     "transaction": Kind(
@@ -63,6 +65,13 @@ TRANSACTION_GRAMMAR: Final = {
 }
 
 
+def create_stake_transaction(validator_index: int, change: int) -> Item:
+    """Return the transaction that changes a validator's stake by `change`."""
+    kind = _STEP_KINDS.index("bond" if change > 0 else "unbond")
+    step = Item("step", {"kind": kind, "target": validator_index, "amount": abs(change)})
+    return Item("transaction", {"sender": validator_index * (change < 0)}, (step,))
+
+
 class ScriptTransaction(NamedTuple):
     """`typed` describes `data` to the scenario language."""
 
@@ -77,13 +86,14 @@ class TransactionBuilder:
         self._genesis, self._style, self._nodes = genesis, style, nodes
         self._nonces: dict[str, int] = {}
         self._history: list[ScriptTransaction] = []
+        self._by_encoding: dict[bytes, ScriptTransaction] = {}
         self._series_counts = [0] * (_CREATED_SERIES + 1)
 
     def copy_state(self) -> Self:
         """Return an independent copy."""
         other = copy(self)
         other._nonces, other._history = dict(self._nonces), list(self._history)
-        other._series_counts = list(self._series_counts)
+        other._series_counts, other._by_encoding = list(self._series_counts), dict(self._by_encoding)
         return other
 
     def create_transactions(
@@ -101,12 +111,13 @@ class TransactionBuilder:
                 else:
                     transactions.append(self._create_transaction(item, timestamp, nonces))
                 self._history.append(transactions[-1])
+        self._by_encoding.update((transaction.data, transaction) for transaction in transactions)
+        charge_work(sum(_TRANSACTION_WORK + len(data) // 4 for _, data in transactions))
         return transactions
 
     def find_transactions(self, encodings: Sequence[bytes]) -> list[ScriptTransaction]:
-        """Return the transactions of an honest node's block, all of which this builder has created."""
-        by_data = {each.data: each for each in self._history} if encodings else {}
-        return [by_data[data] for data in encodings if data in by_data]
+        """Return the transactions that this builder has created with one of `encodings`."""
+        return [self._by_encoding[data] for data in encodings if data in self._by_encoding]
 
     def apply_results(self, transactions: Sequence[ScriptTransaction], codes: bytes) -> None:
         """Advance the nonces of the `transactions` that a block executed with `codes`."""

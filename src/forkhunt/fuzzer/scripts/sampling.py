@@ -1,13 +1,14 @@
 """Draws and mutates items from a plug-in's grammar."""
 
-from collections.abc import Container, Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from random import Random
-from typing import Final, NamedTuple
+from typing import Final
 
 from msgspec import structs
 
+from forkhunt.model.dictionary import draw_constant
 from forkhunt.model.scenario import MAX_UINT64
-from forkhunt.model.scripts import Field, Grammar, Item
+from forkhunt.model.scripts import Field, Grammar, Item, Script
 
 # The share of the optional fields that a script enables is log-uniform between these.
 _DENSITY_RANGE: Final = (0.01, 0.3)
@@ -15,8 +16,6 @@ _DENSITY_RANGE: Final = (0.01, 0.3)
 _RATES: Final = (0.15, 0.4, 0.4, 1.0)
 # A field that most scripts enable is set on at least this share of the items.
 _COMMON_WEIGHT, _COMMON_RATE = 20, 0.6
-# Scales the weight of a field that a known difference needs, so that it does not hide the others.
-_AVOIDED_WEIGHT: Final = 0.3
 # A capacity limit is often the product of several counts, so some scripts raise many of them at once.
 _BULK_PROBABILITY, _BULK_WEIGHT = 0.1, 5
 _MAX_CHILD_COUNT: Final = 6
@@ -25,33 +24,24 @@ _BOUNDARY_BITS: Final = (*range(7, 64, 7), 8, 15, 16, 24, 31, 32, 32, 53, 62, 63
 Path = tuple[int, ...]
 
 
-class Dictionary(NamedTuple):
-    """The constants that the builds compare with. `exclusive` has those that only one build has."""
-
-    shared: Sequence[int] = ()
-    exclusive: Sequence[int] = ()
-
-
 class ItemSampler:
-    """Implements `Sampler`. `avoided` has the names KIND.FIELD and KIND.CHILD that it enables less often."""
+    """Implements `Sampler`."""
 
-    def __init__(
-        self, random: Random, grammar: Grammar, dictionary: Dictionary, avoided: Container[str] = ()
-    ) -> None:
-        self.random, self._grammar, self._dictionary, self.avoided = random, grammar, dictionary, avoided
+    def __init__(self, random: Random, grammar: Grammar) -> None:
+        self.random, self._grammar = random, grammar
         self.reset_swarm()
 
-    def reset_swarm(self, density: float | None = None) -> None:
-        """Enable another subset of the fields and children."""
+    def reset_swarm(self, scale: float = 1.0) -> None:
+        """Enable another subset of the fields and children, `scale` times as large as usual."""
         low, high = _DENSITY_RANGE
-        self._density = low * (high / low) ** self.random.random() if density is None else density
-        self._is_bulk = density is None and self.random.random() < _BULK_PROBABILITY
+        self._density: float = scale * low * (high / low) ** self.random.random()
+        self._is_bulk = self.random.random() < scale * _BULK_PROBABILITY
         self._enabled: dict[str, tuple[list[tuple[str, Field, float]], list[tuple[str, float]]]] = {}
 
     def create_item(self, kind: str, *children: Item, **fields: int) -> Item:
         draw = self.random.random
         enabled_fields, enabled_children = self._enabled.get(kind) or self._enable_options(kind)
-        values = {name: value for name, value in fields.items() if value}
+        values = {name: int(value) for name, value in fields.items() if value}
         for name, field, rate in enabled_fields:
             if draw() < rate and (value := self.draw_value(field)):
                 values[name] = value
@@ -95,32 +85,26 @@ class ItemSampler:
     def _enable_options(self, kind: str) -> tuple[list[tuple[str, Field, float]], list[tuple[str, float]]]:
         random, (fields, children) = self.random, self._grammar[kind]
 
-        def is_enabled(name: str, weight: float) -> bool:
-            draw = random.random() / self._density if self._density else weight
-            return draw < weight and (draw < _AVOIDED_WEIGHT * weight or f"{kind}.{name}" not in self.avoided)
+        def is_enabled(weight: float, domain: str = "") -> bool:
+            return random.random() < self._density * weight * (
+                _BULK_WEIGHT if self._is_bulk and domain == "count" else 1
+            )
 
         self._enabled[kind] = (
             [
                 (name, field, max(random.choice(_RATES), _COMMON_RATE * (field.weight >= _COMMON_WEIGHT)))
                 for name, field in fields.items()
-                if is_enabled(
-                    name, field.weight * (_BULK_WEIGHT if self._is_bulk and field.domain == "count" else 1)
-                )
+                if is_enabled(field.weight, field.domain)
             ],
-            [(name, random.choice(_RATES)) for name, weight in children.items() if is_enabled(name, weight)],
+            [(name, random.choice(_RATES)) for name, weight in children.items() if is_enabled(weight)],
         )
         return self._enabled[kind]
-
-    def _draw_constant(self) -> int:
-        random, (shared, exclusive) = self.random, self._dictionary
-        constants = exclusive if exclusive and (not shared or random.random() < 0.7) else shared
-        return random.choice(constants or (0,)) + random.choice((0, 0, 0, 1, -1))
 
     def _draw_count(self, limit: int) -> int:
         draw = self.random.random()
         if draw < 0.3:
             return self.random.randint(2, 5)
-        if draw < 0.45 and 2 <= (constant := self._draw_constant()) <= limit:
+        if draw < 0.45 and (constant := draw_constant(self.random, 2, limit)):
             return constant
         if draw < 0.75:
             return (1 << self.random.randint(2, max(2, limit.bit_length() - 1))) + self.random.randint(-1, 2)
@@ -129,8 +113,8 @@ class ItemSampler:
     def _draw_integer(self) -> int:
         random = self.random
         draw = random.random()
-        if draw < 0.35:
-            return self._draw_constant() & MAX_UINT64
+        if draw < 0.3 and (constant := draw_constant(random, 0, MAX_UINT64)):
+            return constant
         if draw < 0.6:
             return random.getrandbits(random.randint(1, 8))
         if draw < 0.8:
@@ -173,3 +157,31 @@ def mutate_items(sampler: ItemSampler, items: tuple[Item, ...]) -> tuple[Item, .
     moved = remaining.pop(path[0]) if draw < 0.9 else remaining[path[0]]
     remaining.insert(random.randint(0, len(remaining)), moved)
     return tuple(remaining)
+
+
+def list_parts(grammar: Grammar, script: Script) -> list[tuple[Path, str]]:
+    """Return the (path, field name) of all that `script` can do without. The empty name is a whole item."""
+    # The setup stays, with the fields that only a generator sets.
+    fixed = {"", *(name for name, field in grammar[script.setup.kind].fields.items() if not field.weight)}
+    return [
+        (path, name)
+        for path, item in list_paths((script.setup, *script.operations))
+        for name in ("", *item.fields)
+        if path != (0,) or name not in fixed
+    ]
+
+
+def remove_parts(script: Script, parts: Collection[tuple[Path, str]]) -> Script:
+    """Return `script` without `parts`. A count only shrinks, since a lower one often still works."""
+
+    def filter_items(items: Sequence[Item], prefix: Path) -> Iterator[Item]:
+        for index, item in enumerate(items):
+            if ((path := (*prefix, index)), "") not in parts:
+                removed = (name for name in item.fields if (path, name) in parts)
+                fields = {name: (item.fields[name] - 1) * 2 // 3 * (name == "count") for name in removed}
+                yield Item(
+                    item.kind, item.replace_fields(**fields).fields, tuple(filter_items(item.children, path))
+                )
+
+    setup, *operations = filter_items((script.setup, *script.operations), ())
+    return structs.replace(script, setup=setup, operations=tuple(operations))

@@ -1,0 +1,206 @@
+"""Executes scripts, and names what each build did wrong in them."""
+
+from bisect import bisect_right
+from collections.abc import Callable, Iterator
+from contextlib import closing, suppress
+from operator import itemgetter
+from typing import Literal, NamedTuple, cast
+
+from msgspec import structs
+
+from forkhunt.model.identity import encode_behavior
+from forkhunt.model.scenario import Record, Scenario
+from forkhunt.model.scripts import LOOP, Item, NodeRoles, Script, Scripting
+from forkhunt.observers.deviations import choose_shadows, find_state_difference, list_symmetric_deviations
+from forkhunt.runtimes.work_clock import charge_work, read_work
+from forkhunt.simulator.result import RunResult
+from forkhunt.simulator.session import Session, SessionEndedError
+from forkhunt.simulator.simulator import Simulator
+
+_OBSERVATION_WORK, _SETUP_WORK, _OPERATION_WORK = 300, 200, 15
+
+# "execution": another value for the same block. "vote": a vote for a block, or a decision, that breaks a rule
+# or that other builds omit. "state": another STATE report, which often leads to such a vote within a few
+# rounds. "minor": any other difference, which cannot cause a fork by itself.
+SymptomKind = Literal["failure", "execution", "vote", "state", "minor"]
+
+
+class Symptom(Record):
+    """How `client` misbehaves. `label` names no node, height, round or value."""
+
+    client: str
+    kind: SymptomKind
+    label: str
+
+
+# The time, the node, the height and the symptom.
+_TimedSymptom = tuple[int, int, int, Symptom]
+
+
+class Placement(Record):
+    """The builds of the target node, the observer, and the other nodes."""
+
+    target: str
+    observer: str
+    helper: str
+
+
+class Observation(NamedTuple):
+    """The first `operation_count` operations show `symptom`, on a node if they run with `placement`."""
+
+    operation_count: int
+    symptom: Symptom
+    placement: Placement
+    height: int
+
+
+class Execution(NamedTuple):
+    """`observations` are in the order of the operations. `work` includes that of a restored prefix."""
+
+    script: Script
+    placement: Placement
+    session: Session
+    result: RunResult
+    observations: list[Observation]
+    work: int
+    # Only after `saves_checkpoint`, and valid until the simulator starts another run.
+    restore_session: Callable[[], Session] | None
+
+    def find_observation(self, symptom: Symptom) -> Observation | None:
+        """Return the first observation of `symptom`."""
+        return next(
+            (observation for observation in self.observations if observation.symptom == symptom), None
+        )
+
+    def export_scenario(self) -> Scenario:
+        """Return the scenario that repeats the execution, and ends with its fork or its last height."""
+        heights = [divergence.height for divergence in self.result.divergences]
+        return self.session.export_scenario(
+            min(heights, default=max(self.result.finalized_heights.values(), default=0) + 1)
+        )
+
+
+def _apply_operation(session: Session, operation: Item) -> None:
+    charge_work(_OPERATION_WORK)
+    if operation.kind != LOOP:
+        session.interpreter.apply_operation(operation)
+        return
+    for child in operation.children * operation.fields.get("count", 1):
+        _apply_operation(session, child)
+
+
+class Executor:
+    """Runs scripts on `simulator`. The target node has shadows if its build has comparable ones."""
+
+    def __init__(self, simulator: Simulator) -> None:
+        self.simulator, self.scripting = simulator, cast("Scripting", simulator.protocol)
+        self.execution_count = 0
+        self._last_roles: tuple[object, NodeRoles] | None = None
+
+    def run_script(
+        self,
+        script: Script,
+        placement: Placement,
+        work_limit: int,
+        *,
+        base: Execution | None = None,
+        saves_checkpoint: bool = False,
+        completes_fork: bool = False,
+    ) -> Execution:
+        """Execute `script`, or with `base` only the operations that it has beyond the script of that."""
+        start_work, first_index = read_work(), len(base.script.operations) if base else 0
+        roles = self.get_roles(script)
+        session = (
+            base.restore_session()
+            if base and base.restore_session
+            else self._open_session(script, roles, placement)
+        )
+        session.limit_work(work_limit)
+        start_times_ms, restore_session, is_open = [], None, False
+        with closing(session.run):
+            with suppress(SessionEndedError):
+                for operation in script.operations[first_index:]:
+                    start_times_ms.append(session.time_ms)
+                    _apply_operation(session, operation)
+                is_open = True
+            result, symptoms = _observe_session(session, script, roles)
+            if is_open and symptoms and (completes_fork or script.is_within_budget):
+                with suppress(SessionEndedError):
+                    session.interpreter.complete_fork()
+                result, symptoms = _observe_session(session, script, roles)
+            if is_open and saves_checkpoint:
+                restore_session = session.save_checkpoint()
+        observations = []
+        for time_ms, node, height, symptom in symptoms:
+            target = symptom.client if node == roles.target_node else placement.target
+            operation_count = first_index + bisect_right(start_times_ms, time_ms)
+            observations.append(
+                Observation(operation_count, symptom, structs.replace(placement, target=target), height)
+            )
+        self.execution_count += 1
+        work = read_work() - start_work + (base.work if base else 0)
+        return Execution(script, placement, session, result, observations, work, restore_session)
+
+    def get_roles(self, script: Script) -> NodeRoles:
+        """Return the nodes of `script`. Consecutive scripts mostly share them."""
+        key = script.setup, script.is_within_budget
+        if self._last_roles is None or self._last_roles[0] != key:
+            self._last_roles = key, self.scripting.create_roles(script)
+            charge_work(_SETUP_WORK)
+        return self._last_roles[1]
+
+    def _open_session(self, script: Script, roles: NodeRoles, placement: Placement) -> Session:
+        shadows = choose_shadows(self.simulator, placement.target)
+        scenario = place_builds(roles.scenario, roles, placement)
+        session = Session(self.simulator, scenario, {roles.target_node: shadows} if shadows else {})
+        session.interpreter = self.scripting.create_interpreter(script, roles, session)
+        return session
+
+
+def place_builds(scenario: Scenario, roles: NodeRoles, placement: Placement) -> Scenario:
+    """Return `scenario` with the clients of `placement`."""
+    names = {roles.target_node: placement.target, roles.observer: placement.observer}
+    return structs.replace(
+        scenario, clients=tuple(names.get(node, placement.helper) for node in range(len(scenario.stakes)))
+    )
+
+
+def _observe_session(
+    session: Session, script: Script, roles: NodeRoles
+) -> tuple[RunResult, list[_TimedSymptom]]:
+    charge_work(_OBSERVATION_WORK + session.run.memory["record_count"])
+    result = session.create_result()
+    return result, sorted(_list_symptoms(session, result, script, roles), key=itemgetter(0))
+
+
+def _list_symptoms(
+    session: Session, result: RunResult, script: Script, roles: NodeRoles
+) -> Iterator[_TimedSymptom]:
+    if difference := find_state_difference(session.run, roles.target_node):
+        client, time_ms, height = difference
+        yield time_ms, roles.target_node, height, Symptom(client, "state", "")
+    for deviation in list_symmetric_deviations(session.run, roles.target_node):
+        is_alone = len(deviation.clients) <= len(deviation.other_clients)
+        kind: SymptomKind = "vote" if is_alone and deviation.is_decisive else "minor"
+        if is_alone and deviation.is_execution:
+            kind = "execution"
+        client = deviation.client if is_alone else deviation.other_clients[0]
+        label = (
+            encode_behavior(deviation.behavior.clear_restart())
+            if kind != "minor"
+            else deviation.behavior.kind
+        )
+        yield deviation.time_ms, deviation.node, deviation.height, Symptom(client, kind, label)
+    for violation in result.violations:
+        symptom = Symptom(violation.client, "vote", f"{violation.rule} {violation.variant}")
+        yield violation.time_ms, violation.node, violation.height, symptom
+    for divergence in result.divergences:
+        yield session.time_ms, roles.observer, divergence.height, Symptom("", "vote", "fork")
+    failures = [
+        *result.failures,
+        *(item._replace(node=roles.target_node) for item in session.run.shadow_failures),
+    ]
+    # Beyond the fault budget, a correct client may stop. It is a fault only if another build goes on.
+    if script.is_within_budget or len(failures) <= len(session.run.get_shadows(roles.target_node)):
+        for node, client, time_ms, message in failures:
+            yield time_ms, node, 0, Symptom(client, "failure", message.partition("\n")[0])

@@ -1,0 +1,95 @@
+"""Leads: scripts that show a symptom, and the attempts to lift them. Work units share them by the corpus."""
+
+from dataclasses import dataclass
+from typing import Final, Literal
+
+from msgspec import structs
+
+from forkhunt.fuzzer.corpus import Corpus
+from forkhunt.fuzzer.scripts.execution import Placement, Symptom
+from forkhunt.model.scenario import Record
+from forkhunt.model.scripts import Script
+
+# Later attempts on a lead are not stored, which bounds the corpus.
+_MAX_ATTEMPT_COUNT: Final = 64
+
+# "explained": the symptom is gone once the known causes are switched off.
+Outcome = Literal["open", "forked", "explained"]
+
+
+class LeadGroup(Record):
+    """The leads that look like one bug. `trigger` is the kind of the operation that showed the symptom."""
+
+    symptom: Symptom
+    trigger: str
+
+
+class Lead(Record):
+    """`script` shows its symptom at `height`. An execution takes `work`. `score` is that of a `Trial`."""
+
+    script: Script
+    placement: Placement
+    height: int
+    work: int
+    score: float = 2.0
+
+
+class LeadEvent(Record):
+    """Attempt `attempt_count` on lead `index` of `group`. Attempt 0 adds it, and others can replace it."""
+
+    group: LeadGroup
+    index: int
+    attempt_count: int
+    outcome: Outcome
+    lead: Lead | None
+
+
+@dataclass(slots=True)
+class LeadState:
+    """A lead after all of its events."""
+
+    group: LeadGroup
+    index: int
+    lead: Lead
+    attempt_count: int = 0
+    outcome: Outcome = "open"
+
+
+class LeadStore:
+    """The leads of earlier work units with an equal `scope`, and of this one."""
+
+    def __init__(self, corpus: Corpus, scope: object) -> None:
+        self._corpus, self._scope = corpus, scope
+        self.groups: dict[LeadGroup, dict[int, LeadState]] = {}
+        for event in corpus.list_records(LeadEvent, scope):
+            self._apply_event(event)
+
+    def list_leads(self, group: LeadGroup) -> list[LeadState]:
+        """Return the leads of `group` that no known cause explains."""
+        return [state for state in self.groups.get(group, {}).values() if state.outcome != "explained"]
+
+    def add_lead(self, group: LeadGroup, lead: Lead) -> LeadState:
+        """Add `lead` to `group`."""
+        index = max(self.groups.get(group, ()), default=-1) + 1
+        self._add_event(LeadEvent(group, index, 0, "open", lead))
+        return self.groups[group][index]
+
+    def add_attempt(self, state: LeadState, outcome: Outcome, better_lead: Lead | None = None) -> None:
+        """Record one more attempt on a lead."""
+        if state.attempt_count < _MAX_ATTEMPT_COUNT or outcome != state.outcome:
+            self._add_event(
+                LeadEvent(state.group, state.index, state.attempt_count + 1, outcome, better_lead)
+            )
+
+    def _add_event(self, event: LeadEvent) -> None:
+        self._apply_event(event)
+        # Of concurrent units' events with one key, the corpus keeps the first.
+        self._corpus.add_record(self._scope, structs.replace(event, lead=None), event)
+
+    def _apply_event(self, event: LeadEvent) -> None:
+        states = self.groups.setdefault(event.group, {})
+        if event.lead is not None:
+            states.setdefault(event.index, LeadState(event.group, event.index, event.lead)).lead = event.lead
+        if state := states.get(event.index):
+            state.attempt_count = max(state.attempt_count, event.attempt_count)
+            state.outcome = state.outcome if event.outcome == "open" else event.outcome

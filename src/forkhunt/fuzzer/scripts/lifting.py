@@ -1,0 +1,124 @@
+"""Lifting: a hill climb from a script that shows a symptom to a short one that forks."""
+
+from typing import Final, NamedTuple
+
+from msgspec import structs
+
+from forkhunt.fuzzer.scripts.execution import Execution, Executor, Placement, Symptom
+from forkhunt.fuzzer.scripts.leads import Lead
+from forkhunt.fuzzer.scripts.sampling import ItemSampler, list_parts, mutate_items, remove_parts
+from forkhunt.model.scripts import Script
+from forkhunt.runtimes.work_clock import WorkBudget
+
+# Above every score of an interpreter.
+FORK_SCORE: Final = 1000.0
+_ATTEMPT_WORK, _PRUNING_WORK = 200_000, 500_000
+_PARENT_COUNT: Final = 4
+# Honest nodes must really go through the rounds that a single-node script only signs for.
+_WORK_FACTOR: Final = 20
+
+
+class Trial(NamedTuple):
+    """`score` is 0 unless `execution` shows the lead's symptom, at `height`."""
+
+    score: float
+    execution: Execution
+    height: int
+
+    def create_lead(self) -> Lead:
+        return Lead(
+            self.execution.script, self.execution.placement, self.height, self.execution.work, self.score
+        )
+
+
+class Lifter:
+    """One attempt on one lead. `best` is the trial with the highest score."""
+
+    def __init__(self, executor: Executor, sampler: ItemSampler, symptom: Symptom, lead: Lead) -> None:
+        self._executor, self._sampler, self._random, self._symptom = (
+            executor,
+            sampler,
+            sampler.random,
+            symptom,
+        )
+        self._work_limit = min(_WORK_FACTOR * lead.work, _ATTEMPT_WORK + 4 * lead.work)
+        # Variants that fork, but show other symptoms.
+        self.other_forks: list[Execution] = []
+        self.best = self._run_trial(lead.script, lead.placement)
+
+    def prune_best(self) -> None:
+        """Remove the items, and then the fields, without which the best script keeps its score."""
+        budget, grammar = WorkBudget(_PRUNING_WORK), self._executor.scripting.script_grammar
+        for are_fields in (False, True):
+            parts = [
+                part
+                for part in list_parts(grammar, self.best.execution.script)
+                if bool(part[1]) == are_fields
+            ]
+            size = 1
+            # The last parts go first, so that a removal moves none of the others.
+            while parts and not budget.is_spent:
+                script, placement, *_ = self.best.execution
+                trial = self._run_trial(remove_parts(script, set(parts[-size:])), placement)
+                if is_kept := int(trial.score) >= int(self.best.score):
+                    self.best = trial
+                    # A count that has only shrunk is tried again.
+                    remaining = list_parts(grammar, trial.execution.script) if are_fields else ()
+                    parts[-size:] = [part for part in parts[-size:] if part in remaining]
+                elif size == 1:
+                    parts.pop()
+                size = 2 * size if is_kept else max(1, size // 2)
+
+    def search_fork(self) -> None:
+        """Mutate the best scripts, until one forks or the attempt is over."""
+        random, parents, budget = self._random, [self.best], WorkBudget(_ATTEMPT_WORK + self._work_limit)
+        while self.best.score < FORK_SCORE and not budget.is_spent:
+            trial = self._run_trial(*self._draw_variant(random.choice(parents)))
+            if trial.score:
+                parents = sorted([trial, *parents], key=lambda parent: -int(parent.score))[:_PARENT_COUNT]
+                self.best = max(self.best, trial, key=lambda candidate: candidate.score)
+
+    def reduce_stake(self) -> None:
+        """Look for a variant of the fork in which the suspect's nodes hold less of the stake."""
+        execution = self.best.execution
+        placement = structs.replace(execution.placement, helper=execution.placement.observer)
+        for script in (
+            execution.script,
+            *self._executor.scripting.list_low_stake_variants(self._sampler, execution.script),
+        ):
+            if (script, placement) != execution[:2] and (
+                trial := self._run_trial(script, placement)
+            ).score == FORK_SCORE:
+                self.best = trial
+                if script != execution.script:
+                    return
+
+    def _draw_variant(self, parent: Trial) -> tuple[Script, Placement]:
+        random, sampler, (script, placement, *_) = self._random, self._sampler, parent.execution
+        # Further options would mostly lead to other, more frequent bugs.
+        sampler.reset_swarm(0.0)
+        if random.random() < 0.1:
+            # Some forks need the bug on several nodes.
+            placement = structs.replace(
+                placement, helper=random.choice((placement.target, placement.observer))
+            )
+        for _ in range(random.choice((1, 1, 2, 3))):
+            if script.is_within_budget and random.random() < 0.3:
+                script = structs.replace(script, operations=mutate_items(sampler, script.operations))
+            else:
+                script = self._executor.scripting.mutate_script(sampler, script, parent.height)
+        return script, placement
+
+    def _run_trial(self, script: Script, placement: Placement) -> Trial:
+        execution = self._executor.run_script(script, placement, self._work_limit)
+        result, observation = execution.result, execution.find_observation(self._symptom)
+        if observation is None:
+            self.other_forks += [execution] if result.divergences else []
+            return Trial(0.0, execution, 0)
+        if result.divergences:
+            return Trial(FORK_SCORE, execution, observation.height)
+        if not script.is_within_budget:
+            return Trial(1.0, execution, observation.height)
+        violation = next((item for item in result.violations if item.client == self._symptom.client), None)
+        height = violation.height if violation else observation.height
+        return Trial(2 + execution.session.interpreter.score_fork(height, violation), execution, height)

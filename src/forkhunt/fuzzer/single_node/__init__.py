@@ -1,1 +1,0 @@
-"""Single-node differential fuzzing: one sequence of inputs for one instance of each build."""

@@ -1,0 +1,317 @@
+"""The single-node and lifting stages: silence on correct builds, exact exports, reports and forks."""
+
+from pathlib import Path
+from random import Random
+
+import pytest
+from msgspec import structs
+
+from forkhunt.fuzzer.corpus import Corpus
+from forkhunt.fuzzer.scripts.execution import Executor, Placement, Symptom
+from forkhunt.fuzzer.scripts.leads import Lead, LeadGroup, LeadStore
+from forkhunt.fuzzer.scripts.lifting import Lifter
+from forkhunt.fuzzer.scripts.sampling import ItemSampler, list_paths
+from forkhunt.fuzzer.scripts.search import ScriptSearch
+from forkhunt.model import abi
+from forkhunt.model.scenario import Submit
+from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
+from forkhunt.model.scripts import LOOP, Item, Script
+from forkhunt.protocols.bft.scripts.grammar import Lag, Share
+from forkhunt.runtimes.work_clock import WORK_PER_SECOND, WorkBudget
+from forkhunt.simulator.memory import read_payload
+from forkhunt.simulator.state import NONE
+from forkhunt.triage.reports import is_report_reproduced
+from forkhunt.triage.unit_result import UnitResultBuilder
+
+TESTS = Path(__file__).parents[1]
+BUG_SETS = TESTS.parent / "benchmarks/bug_sets"
+DISK_VARIANTS = ["batched-writes", "deferred-snapshots", "extra-snapshot", "extra-syncs", "split-writes"]
+PLACEMENT = Placement("go", "rust", "c")
+WORK_LIMIT = 10 * WORK_PER_SECOND
+
+
+def item(kind, *children, **fields):
+    return Item(kind, fields, children)
+
+
+LOCK_VIOLATION = item("proposal"), item("votes"), item("next_round"), item("proposal", slot=2)
+
+
+class Search(ScriptSearch):
+    def __init__(self, simulator, entries=(), repaired=None, seed=1):
+        self.simulator, self.builder = simulator, UnitResultBuilder(simulator, ())
+        self.corpus, self.executor = (
+            Corpus(simulator, entries),
+            Executor(simulator.copy_with_runtimes(repaired or {})),
+        )
+        super().__init__(Random(seed), self.builder, self.executor.simulator, self.corpus)
+
+    def run_until(self, stage, is_done, seconds):
+        budget = WorkBudget(seconds * WORK_PER_SECOND)
+        while not is_done() and not budget.is_spent:
+            stage()
+        return is_done()
+
+    def add_script(self, *operations, is_within_budget=False, **setup):
+        script = Script(item("setup", **setup), operations, is_within_budget)
+        self.add_executions([self.executor.run_script(script, PLACEMENT, WORK_LIMIT)])
+
+    def find_fork(self, seconds=60):
+        assert self.run_until(self.seek_fork, lambda: self.builder.new_hits, seconds)
+        return self.builder.new_hits[0]
+
+    def list_states(self):
+        return [state for states in self.store.groups.values() for state in states.values()]
+
+
+@pytest.fixture
+def load_bugs(build_clients, load_engine):
+    def load_simulator(*bugs, patches=(), **options):
+        return load_engine(build_clients(bugs, patches=list(patches), **options)).simulator
+
+    return load_simulator
+
+
+def generate_scripts(protocol, count, *, is_within_budget):
+    sampler = ItemSampler(Random(1), protocol.script_grammar)
+    for _ in range(count):
+        sampler.reset_swarm(0.5)
+        script = Script(
+            protocol.generate_setup(sampler, is_within_budget=is_within_budget), (), is_within_budget
+        )
+        yield structs.replace(script, operations=tuple(protocol.generate_operations(sampler, script)))
+
+
+def list_outputs(run, end_ms):
+    """Return the (node, time, payload) of the honest nodes' sends and finalizations."""
+    records = run.memory.get_records()
+    is_output = (records["kind"] == abi.FINALIZE) | (records["kind"] == abi.SEND) & (
+        records["input_type"] != NONE
+    )
+    honest = set(range(len(run.scenario.clients))) - run.faulty_nodes
+    records = records[is_output & (records["time"] < end_ms)]
+    return {
+        (int(row["node"]), int(row["time"]), read_payload(row)) for row in records if row["node"] in honest
+    }
+
+
+@pytest.mark.parametrize("name", [None, *DISK_VARIANTS])
+def test_conforming_builds_give_no_report(load_bugs, name):
+    search = Search(load_bugs(patches=[TESTS / f"triage/patches/{name}.patch"] if name else []))
+    for stage in (search.explore_node, search.seek_fork):
+        search.run_until(stage, lambda: False, 1)
+    assert search.builder.counts["script_count"] > 50
+    assert (search.builder.sink.reports, search.builder.new_hits) == ([], [])
+    assert name or not search.store.groups
+
+
+@pytest.mark.parametrize("is_within_budget", [False, True])
+def test_exported_scenario_repeats_the_execution(clean_simulator, is_within_budget):
+    protocol, executor, output_count = clean_simulator.protocol, Executor(clean_simulator), 0
+    for script in generate_scripts(protocol, 60, is_within_budget=is_within_budget):
+        execution = executor.run_script(script, PLACEMENT, WORK_LIMIT)
+        end_ms = execution.session.time_ms
+        expected = list_outputs(execution.session.run, end_ms)
+        scenario = decode_scenario(encode_scenario(execution.export_scenario()), protocol)
+
+        def compare_outputs(run, result, expected=expected, end_ms=end_ms):
+            # The simulator drops a message with a forged signature, and outputs would then be missing.
+            assert list_outputs(run, end_ms) == expected
+            return result
+
+        assert not clean_simulator.run(scenario, observers=[compare_outputs]).divergences
+        weights = protocol.get_initial_weights(scenario)
+        byzantine_weight = sum(weights[node] for node in scenario.byzantine)
+        assert not is_within_budget or byzantine_weight <= protocol.get_fault_limit(sum(weights))
+        output_count += len(expected)
+    assert output_count > 500
+
+
+def test_checkpoint_continues_as_the_whole_script(clean_simulator):
+    executor = Executor(clean_simulator)
+    for script in generate_scripts(clean_simulator.protocol, 30, is_within_budget=False):
+        expected = executor.run_script(script, PLACEMENT, WORK_LIMIT).export_scenario()
+        prefix = structs.replace(script, operations=script.operations[: len(script.operations) // 2])
+        base = executor.run_script(prefix, PLACEMENT, WORK_LIMIT, saves_checkpoint=True)
+        assert base.restore_session
+        for _ in range(2):
+            assert executor.run_script(script, PLACEMENT, WORK_LIMIT, base=base).export_scenario() == expected
+
+
+@pytest.mark.parametrize(("bug", "client"), [("lock-round-zero", "go"), ("held-out-02", "rust")])
+def test_single_node_lead_gives_a_report_and_a_fork(load_bugs, clean_simulator, bug, client):
+    search = Search(simulator := load_bugs(bug))
+    assert search.run_until(search.explore_node, lambda: search.builder.sink.reports, 30)
+    report = search.builder.sink.reports[0].report
+    assert (report.client, report.is_blocking) == (client, True)
+    reported = decode_scenario(report.scenario, simulator.protocol)
+    assert is_report_reproduced(simulator, reported, report)
+    assert not is_report_reproduced(clean_simulator, reported, report)
+
+    assert not clean_simulator.run(search.find_fork().scenario).divergences
+    assert search.builder.create_statistics().scenario_count == 0
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_lifted_fork_needs_little_stake(load_bugs, seed):
+    search = Search(load_bugs("lock-round-zero"), seed=seed)
+    search.add_script(*LOCK_VIOLATION)
+    (state,) = search.list_states()
+    assert search.run_until(lambda: search.lift_lead(state), lambda: search.builder.new_hits, 5)
+    scenario = search.builder.new_hits[0].scenario
+    stakes = (
+        stake for stake, client in zip(scenario.stakes, scenario.clients, strict=True) if client == "go"
+    )
+    assert sum(stakes) / sum(scenario.stakes) == 0.01
+
+
+@pytest.mark.parametrize(
+    "bug",
+    [
+        "precommits-summed-across-rounds",
+        "precommit-for-abandoned-round",
+        "catch-up-batch-keeps-validator-set",
+        "recovered-log-not-synced",
+    ],
+)
+def test_bug_that_needs_several_nodes_forks(load_bugs, clean_simulator, bug):
+    hit = Search(load_bugs(patches=[BUG_SETS / "a" / bug / "bug.patch"])).find_fork(120)
+    assert not clean_simulator.run(hit.scenario).divergences
+
+
+def test_rule_monitor_is_the_oracle_of_builds_without_shadows(load_bugs):
+    patch = BUG_SETS / "tendermint/cometbft-pol-block/bug.patch"
+    hit = Search(load_bugs(patches=[patch], protocol="tendermint")).find_fork()
+    violation = hit.result.get_violation(hit.divergence.height)
+    assert (violation.client, violation.rule) == ("cometbft", "lock")
+
+
+def test_score_rises_with_the_quorums_of_a_violation(load_bugs):
+    executor = Executor(load_bugs("lock-round-zero"))
+    scores = []
+    # The second script lets a quorum follow the target node's first precommit.
+    for casts in ((), (item("cast", step=1, is_quorum=1),)):
+        # In this layout, the target node's vote completes no quorum, so neither script forks.
+        script = Script(item("setup", layout=2), (*LOCK_VIOLATION[:2], *casts, *LOCK_VIOLATION[2:]), True)
+        execution = executor.run_script(script, PLACEMENT, WORK_LIMIT)
+        scores.append(execution.session.interpreter.score_fork(1, execution.result.violations[0]))
+        assert execution.session.interpreter.score_fork(1, None) < 1
+    assert [int(score) for score in scores] == [4, 3]
+
+
+def test_stake_change_takes_effect_while_the_target_node_lags(clean_simulator):
+    decisions = item("decide", node=1, moves_stake=1), item("decide", node=1)
+    early_votes = item("votes", lag=Lag.ONE_HEIGHT, share=Share.COALITION)
+    script = Script(item("setup", layout=1, height=3, genesis_seed=5), (*decisions, early_votes), True)
+    executor = Executor(clean_simulator)
+    execution, roles = executor.run_script(script, PLACEMENT, WORK_LIMIT), executor.get_roles(script)
+    assert [execution.result.finalized_heights[roles.validators[index]] for index in (0, 2)] == [1, 2]
+    scenario = execution.session.interpreter.create_workload_scenario()
+    weights = clean_simulator.protocol.predict_weights(scenario, 3)
+    assert [100 * weights[node] // sum(weights) for node in roles.validators] == [1, 33, 33, 33, 0]
+    assert tuple(weights) != scenario.stakes
+
+
+def test_ledger_difference_becomes_a_workload(load_bugs):
+    search = Search(load_bugs("expiry-signed"))
+    transactions = item("transaction", count=5), item("transaction", expiry=1 << 63, fee=3)
+    search.add_script(item("next_round"), item("decide"), item("decide", item("block", *transactions)))
+    assert [type(rule) for rule in search.builder.new_hits[0].scenario.rules] == [Submit]
+
+
+def test_ledger_difference_that_no_workload_shows_diverges(load_bugs):
+    search = Search(load_bugs(patches=[TESTS / "search/patches/round-total-4096.patch"]))
+    search.add_script(item(LOOP, *[item("next_round")] * 16, item("decide"), count=260))
+    assert [side.clients for side in search.builder.new_hits[0].divergence.sides].count(("c",)) == 1
+
+
+def test_deep_state_is_reached(load_bugs):
+    search = Search(load_bugs(patches=[TESTS / "search/patches/late-reward.patch"]))
+    assert search.run_until(search.explore_node, lambda: search.builder.new_hits, 30)
+    assert search.builder.new_hits[0].divergence.height == 150
+
+
+def test_trap_of_a_shadow_gives_a_client_failure(load_bugs):
+    search = Search(simulator := load_bugs(patches=[TESTS / "gate/inputs/trap-at-height-2.patch"]))
+    search.add_script(item(LOOP, item("decide"), count=20))
+    (report, _), *_ = search.builder.sink.reports
+    assert report.kind == "client_failure"
+    assert is_report_reproduced(simulator, decode_scenario(report.scenario, simulator.protocol), report)
+
+
+def test_other_builds_go_on_after_one_differs(load_bugs):
+    search = Search(load_bugs("expiry-signed", "memo-size-cap"))
+    blocks = (
+        item("block", item("transaction", **fields)) for fields in ({"expiry": 1 << 63}, {"memo_size": 250})
+    )
+    search.add_script(*(item("decide", block) for block in blocks))
+    assert {state.group.symptom.client for state in search.list_states() if state.outcome == "forked"} >= {
+        "c",
+        "rust",
+    }
+
+
+def test_search_goes_on_past_a_known_cause_of_the_same_build(build_clients, load_engine):
+    engine = load_engine(build_clients(["expiry-signed", "transaction-trailing-bytes"]))
+    frequent = item("decide", item("block", item("transaction", expiry=1 << 63)))
+    first = Search(engine.simulator)
+    first.add_script(frequent)
+    repaired = engine.repairer.repair_builds([engine.analyze(first.builder.hits.candidates[0], ()).cause])
+
+    later = Search(engine.simulator, first.corpus.new_entries, repaired)
+    later.add_script(
+        frequent, item("decide", item("block", *(item("transaction", fault=n) for n in range(1, 30))))
+    )
+    (rule,) = later.builder.new_hits[0].scenario.rules
+    assert rule.transaction.fault
+    later.lift_lead(known := later.list_states()[0])
+    assert known.outcome == "explained"
+    assert engine.repairer.repair_builds(()) is None
+
+
+def test_group_takes_another_lead_only_after_an_attempt(load_bugs):
+    search = Search(load_bugs("lock-round-zero"))
+    for seed in (1, 2):
+        search.add_script(*LOCK_VIOLATION, seed=seed)
+    (state,) = search.list_states()
+    search.lift_lead(state)
+    search.add_script(*LOCK_VIOLATION, seed=2)
+    assert len(search.store.list_leads(state.group)) == 2
+
+
+def test_leads_and_attempts_pass_through_the_corpus_of_an_equal_scope(clean_simulator):
+    group = LeadGroup(Symptom("c", "vote", "label"), "crash")
+    lead, better = (
+        Lead(Script(item("setup"), (item("crash"),) * count), PLACEMENT, 1, 100) for count in (2, 1)
+    )
+    store = LeadStore(corpus := Corpus(clean_simulator), "scope")
+    state = store.add_lead(group, lead)
+    store.add_attempt(state, "open", better)
+    store.add_attempt(state, "forked")
+    (later,) = LeadStore(Corpus(clean_simulator, corpus.new_entries), "scope").list_leads(group)
+    assert (later.lead, later.attempt_count, later.outcome) == (better, 2, "forked")
+    assert not LeadStore(Corpus(clean_simulator, corpus.new_entries), "another scope").groups
+
+
+def test_pruning_removes_items_and_fields_and_lowers_counts(load_bugs):
+    executor = Executor(simulator := load_bugs(patches=[TESTS / "search/patches/late-reward.patch"]))
+    loop = item(LOOP, item("timer"), item("decide", slot=2), count=400)
+    execution = executor.run_script(
+        Script(item("setup", reward=7), (item("crash"), loop)), Placement("c", "go", "go"), WORK_LIMIT
+    )
+    lead = Lead(execution.script, execution.placement, 1, execution.work)
+    lifter = Lifter(
+        executor,
+        ItemSampler(Random(1), simulator.protocol.script_grammar),
+        execution.observations[0].symptom,
+        lead,
+    )
+    for _ in range(6):
+        lifter.prune_best()
+    script = lifter.best.execution.script
+    assert [(part.kind, *part.fields) for _, part in list_paths((script.setup, *script.operations))] == [
+        ("setup",),
+        (LOOP, "count"),
+        ("decide",),
+    ]
+    assert 150 <= script.operations[0].fields["count"] < 225
