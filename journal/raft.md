@@ -103,3 +103,71 @@ Two more results came from repeating the campaigns of old releases:
 
 The adapters used to report every snapshot as delivered when they sent it, so a leader never waited for one. They now report
 a failure after an election timeout. A response ends the wait inside the library, so success needs no report.
+
+## Measured campaigns
+
+Every run below is `forkhunt run` with 10 heights, on shared AMD EPYC machines. CPU time includes triage.
+
+### Current releases
+
+The default builds end `incomplete`, because of [a stall that only the Go library has](#the-stall-after-a-leaders-removal).
+These campaigns had different seeds, `--jobs 8`, and the default cluster sizes of 16 to 64 nodes:
+
+| Builds | Scenarios | Verdict | Divergences, client failures | Stalls | Lag | CPU time |
+|---|---|---|---|---|---|---|
+| Default | 4 of 50,000 | `incomplete`: a stall in `go` | 0 | 46 | 18 | 4.0 hours |
+| With `commit-in-votes.patch` | 12 of 16,667 | `clean` | 0 | 19 | 13 | 4.1 hours |
+
+Stalls and lag that both libraries have do not block. In a sample of 18, 11 needed the removal or demotion of a voter, and
+7 had a round trip close to the election timeout.
+
+### The stall after a leader's removal
+
+One of two voters commits its own removal or demotion, and has a later entry in its log. If the other voter misses that
+commit, it needs a vote that the first must refuse, and the first never campaigns again. The crate recovers, because its
+vote requests and rejections carry the commit index. The Go library's do not, and its documentation warns against removing a
+member of a two-member cluster.
+
+Stalls of `clients/raft/releases/removed-leader.toml` over 40 seeds:
+
+| Adapters | Every node runs `go` | Every node runs `rust` |
+|---|---|---|
+| Default | 40 | 0 |
+| `go` without `StepDownOnRemoval` | 40 | 0 |
+| `rust` discards `commit_term` | 40 | 40 |
+| `commit-in-votes.patch`: the Go adapter sends and adopts the commit index | 0 | 0 |
+
+The report hides any other stall of `go`. To search past it, build with the patch:
+
+```sh
+forkhunt clients build --protocol raft --output-dir builds --patch clients/raft/releases/commit-in-votes.patch
+```
+
+### Bugs in old releases
+
+The `raft-*` patches in `clients/raft/releases/` select another release of the crate from crates.io. They change the adapter, and
+never the library.
+
+```sh
+forkhunt clients build --protocol raft --output-dir old \
+    --patch clients/raft/releases/raft-0.4.0.patch --patch clients/raft/releases/always-sync.patch
+printf '\n[search]\nnode_counts = [5]\nnode_count_weights = [1]\n' >> old/campaign.toml
+forkhunt run old/campaign.toml --data-dir data --scenarios 150000 --seed 1 --jobs 8
+```
+
+| Bug | Patches | Scenarios | Verdict | CPU time |
+|---|---|---|---|---|
+| A leadership transfer skips the check for unapplied membership changes ([tikv/raft-rs#225](https://github.com/tikv/raft-rs/pull/225)), before 0.4.2 | `raft-0.4.0`, `always-sync` | 2 of 150,000 | `blocked`: no hit with seed 1, and one with seed 2, minimized to 5 atoms | 1,060 s each |
+| A follower that applies a voter's removal can commit entries by itself, in 0.4 | `raft-0.4.2`, `always-sync` | 150,000 | `blocked`: 5 hits, minimized to 5 or 7 atoms | 1,059 s |
+| `Ready.must_sync` ignores new entries, so a power loss erases acknowledged ones ([tikv/raft-rs#128](https://github.com/tikv/raft-rs/issues/128)) | `raft-0.4.2` | 5,000 | `blocked`: 65 hits in 6 findings, minimized to 1 to 9 atoms | 173 s |
+| Its fix | `raft-0.6.0`, `commit-in-votes` | 100,000 | `clean`, with every finding `fixed` | 501 s |
+
+The second row ran on the data directory of the first with seed 1, which had one hit of the second bug. The last row ran on
+that of the third. `always-sync` makes the adapter ignore `must_sync`, which keeps the third bug out of the first two rows.
+The generator was written with knowledge of the first and third bugs, but it draws each command and fault separately.
+`transfer.toml` and `replayed-removal.toml`, beside the patches, show the first two.
+
+- One bug gives several findings. A signature lists the kinds of command in the minimized scenario, and randomized
+  timeouts keep some that only affect timing.
+- Release 0.4 has no joint consensus, so its adapter traps on a joint change, which is reported as a client failure.
+- Release 0.4 depends on `rand` 0.5, which has no entropy source on WebAssembly. A one-function crate replaces it.

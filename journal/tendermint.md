@@ -56,3 +56,37 @@ The deep stages size their scenarios in links times heights, and reach 4,000 hei
 
 `>=` for `>` in Malachite's threshold gave stalls and lag in 11 of 752 scenarios, and no fork. Two sets of exactly two thirds
 still share a third of the power, which is above the fault limit. The example patch rounds down instead.
+
+## Speed, and the example patches
+
+These figures are CPU time on a busy 32-core AMD EPYC machine, and vary by a factor of two.
+
+`forkhunt run builds/campaign.toml --duration 330s --seed 2 --jobs 2` on the unpatched builds is `clean`: 5,110 scenarios and
+14 million deliveries in 873 CPU seconds, with no stall, lag or client failure. That includes compiling the builds, and
+deep scenarios of thousands of heights. Ordinary scenarios alone run at 15 to 30 a second.
+
+| Cluster without faults, 10 heights | 4 nodes | 16 nodes |
+|---|---|---|
+| `cometbft` | 58 ms | 514 ms |
+| `malachite` | 1.2 ms | 10 ms |
+| Half of each | 19 ms | 178 ms |
+
+Each example patch forks in mixed clusters:
+
+| Patch | Bug | Scenarios until the first fork, by seed |
+|---|---|---|
+| `cometbft-lock` | A locked node prevotes any new proposal. | 10, 1, 7 |
+| `malachite-lock` | The same. | 2, 42, 8 |
+| `cometbft-quorum` | Two thirds of the power, rounded down, are a quorum. | 273, 69, 246 |
+| `malachite-quorum` | The same. | 33, without coverage guidance |
+| `cometbft-unlock-on-nil` | A quorum of nil prevotes releases the lock. | 105, 62, 32 |
+
+## Two faults of the adapters
+
+Long campaigns on the unpatched builds gave one stall and one equivocation. `tests/tendermint/scenarios/` has both.
+
+- **CometBFT stalled after a backward clock step and a catch-up.** `SwitchToState` kept an earlier height's `CommitTime`, so round
+  0 waited out the whole step (58 s). Clearing it ended all 3 stalls of 19,156 generated scenarios.
+- **Malachite prevoted twice.** The adapter drew a new value at each restart. Two torn writes left two unsent values in the log,
+  which filled the library's two proposals for that round, and the node then voted for a third and a fourth. The value now
+  depends only on the height, round and proposer.

@@ -72,7 +72,11 @@ class RecordDecoder:
             case abi.TIMER | abi.SET_TIMER | abi.CANCEL_TIMER:
                 return self.formatter.format_timer(argument)
             case abi.FINALIZE:
-                return self.formatter.format_value(decode_finalization(node, "", payload).value)
+                report = decode_finalization(node, "", payload)
+                # A daemon's long value is compared by its hash, and its detail has the text.
+                return self.formatter.format_value(
+                    report.detail if self.protocol.has_connections else report.value
+                )
             case abi.EVENT:
                 return payload[EVENT_HEADER.size :].decode(errors="replace")
             case abi.WRITE | abi.SYNC if self.formatter.scenario.crash_model == "ext4":

@@ -40,7 +40,7 @@ class TimelineRecorder:
     """Collects the events of each node that is working on one of `heights`, and messages for those.
 
     `weights` are the voting powers at the last of the heights, and `log` is the end of the log, both as
-    `focus_node` has them at `end_time_ms`. The segments of daemons are opaque, so they are no events.
+    `focus_node` has them at `end_time_ms`. A daemon's segments and timers are opaque, so they are omitted.
     """
 
     def __init__(
@@ -91,8 +91,10 @@ class TimelineRecorder:
                     add_event("finalize", decoder.format_record(node, record), -1, payload)
                 if node == self.focus_node and report.height < self.heights[-1]:
                     self.weights = report.weights or self.weights
-            elif is_working and kind in (abi.TIMER, abi.SUBMIT):
-                add_event("timer" if kind == abi.TIMER else "submit", decoder.format_record(node, record))
+            elif is_working and kind == abi.SUBMIT:
+                add_event("submit", decoder.format_record(node, record))
+            elif is_working and kind == abi.TIMER and not decoder.protocol.has_connections:
+                add_event("timer", decoder.format_record(node, record))
             elif is_working and kind == abi.START and is_restart:
                 add_event("restart", f"restarts as {step.client}")
         if step.has_crashed and is_working:

@@ -1,4 +1,4 @@
-"""Reads the protobuf fields of a message, in compiled code (docs/raft.md)."""
+"""Reads the protobuf fields of a message, in compiled code (spec/raft-adapter.md)."""
 
 from typing import Final
 

@@ -1,4 +1,4 @@
-"""The messages of docs/tendermint.md, as the adversary of `protocols/bft` builds them."""
+"""The messages of spec/tendermint-adapter.md, as the adversary of `protocols/bft` builds them."""
 
 import struct
 from collections.abc import Iterable, Iterator
