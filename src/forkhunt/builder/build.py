@@ -22,7 +22,7 @@ from forkhunt.builder.recipes import (
 )
 from forkhunt.builder.toolchains import ProgressCallback, compute_toolchain_digest, run_with_toolchain
 from forkhunt.files.atomic_file import write_atomically
-from forkhunt.files.cache import get_cache_directory
+from forkhunt.files.cache import get_cache_directory, mark_used, trim_cache
 from forkhunt.model.build import Build, RuntimeName
 from forkhunt.model.campaign import CAMPAIGN_VERSION
 from forkhunt.model.errors import InputError
@@ -148,7 +148,9 @@ def _build_client(
     input_digest = _compute_input_digest(directory, script, client.toolchain)
     cached_path = get_cache_directory("clients") / input_digest
     with FileLock(f"{cached_path}.lock"):
+        mark_used(cached_path)
         if not cached_path.exists():
+            trim_cache()
             report_progress(f"building {name} ({runtime})")
             output_path = root / f"{name}.output"
             _run_command(name, client, runtime, root, {"OUTPUT": str(output_path)}, report_progress)

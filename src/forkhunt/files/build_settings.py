@@ -3,7 +3,7 @@
 import hashlib
 
 from forkhunt.files.atomic_file import write_atomically
-from forkhunt.files.cache import get_cache_directory
+from forkhunt.files.cache import get_cache_directory, trim_cache
 from forkhunt.model.build import Build, compute_file_digest
 from forkhunt.model.errors import InputError
 from forkhunt.model.settings import TRAILER_NAME, BuildSettings, encode_trailer, split_trailer
@@ -18,6 +18,7 @@ def apply_settings(build: Build, settings: BuildSettings) -> Build:
     # Errors name a build by its path, so the copy keeps the file name.
     path = get_cache_directory("builds", digest) / build.path.name
     if not path.is_file() or compute_file_digest(path) != digest:
+        trim_cache()
         write_atomically(path, content)
     return Build(digest, build.runtime, path)
 

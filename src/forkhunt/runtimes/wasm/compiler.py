@@ -16,7 +16,7 @@ import wasmtime
 from llvmlite import binding as llvm
 
 from forkhunt.files.atomic_file import write_atomically
-from forkhunt.files.cache import get_executable_cache_directory
+from forkhunt.files.cache import get_executable_cache_directory, mark_used, trim_cache
 from forkhunt.files.host import check_resource_limits
 from forkhunt.model.build import Build
 from forkhunt.model.campaign import MAX_BUILD_SIZE
@@ -163,12 +163,14 @@ def _get_cache_path(build: Build, variant: str, suffix: str) -> Path:
 
 def _load_or_create(path: Path, load: Callable[[Path], Value | None], create: Callable[[], None]) -> Value:
     """Of the processes that miss the cache together, one calls `create`."""
+    mark_used(path)
     if (value := load(path)) is not None:
         return value
     with path.with_suffix(".lock").open("wb") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         if (value := load(path)) is not None:
             return value
+        trim_cache()
         create()
         if (value := load(path)) is not None:
             return value
