@@ -1,8 +1,8 @@
-"""Resident memory of every process of one long `forkhunt run --jobs 1`, sampled once a minute.
+"""Memory of every process of one long `forkhunt run`, sampled once a minute: resident, and private MiB.
 
-Usage: python benchmarks/worker_memory.py [--minutes 60] [--campaign CAMPAIGN.toml]
+Usage: python benchmarks/worker_memory.py CAMPAIGN.toml [--minutes 60] [--jobs 1]
 
-Without --campaign it uses the clean bundled clients.
+The resident size counts the image of a build once for each instance that maps it.
 """
 
 import argparse
@@ -14,14 +14,16 @@ import tempfile
 from contextlib import suppress
 from pathlib import Path
 
-from seeded_bugs import build_bugs
+from forkhunt.cluster.host.processes import get_private_memory
 
 SAMPLE_INTERVAL_S = 60
 
 
 def list_descendants(process_id: int) -> list[int]:
-    paths = Path(f"/proc/{process_id}/task").glob("*/children")
-    children = [int(child) for path in paths for child in path.read_text().split()]
+    children = []
+    with suppress(FileNotFoundError, ProcessLookupError):
+        for path in Path(f"/proc/{process_id}/task").glob("*/children"):
+            children += map(int, path.read_text().split())
     return [descendant for child in children for descendant in (child, *list_descendants(child))]
 
 
@@ -33,24 +35,26 @@ def get_process_name(process_id: int) -> str:
     return f"executor-{process_id}"
 
 
-def sample_resident_mib(root_id: int) -> dict[str, float]:
+def sample_resident_mib(root_id: int) -> dict[str, tuple[int, int]]:
     sample = {}
     for process_id in (root_id, *list_descendants(root_id)):
         with suppress(FileNotFoundError, ProcessLookupError):
             page_count = int(Path(f"/proc/{process_id}/statm").read_text().split()[1])
-            sample[get_process_name(process_id)] = round(page_count * os.sysconf("SC_PAGESIZE") / 2**20, 1)
+            resident_mib = page_count * os.sysconf("SC_PAGESIZE") >> 20
+            sample[get_process_name(process_id)] = resident_mib, get_private_memory(process_id) >> 20
     return sample
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--campaign", type=Path)
+    parser.add_argument("campaign", type=Path)
+    parser.add_argument("--jobs", default="1")
     parser.add_argument("--minutes", type=int, default=60)
     arguments = parser.parse_args()
-    path = arguments.campaign or build_bugs("clean", [])
+    path = arguments.campaign
     with tempfile.TemporaryDirectory() as directory:
         command = [sys.executable, "-m", "forkhunt", "run", str(path), "--data-dir", f"{directory}/run"]
-        command += ["--jobs", "1", "--duration", f"{arguments.minutes}m", "--json"]
+        command += ["--jobs", arguments.jobs, "--duration", f"{arguments.minutes}m", "--json"]
         with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
             minute = 0
             while True:

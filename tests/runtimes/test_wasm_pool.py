@@ -251,3 +251,8 @@ def test_pool_frees_the_slots_that_only_its_largest_run_needed(load_client, monk
             instance.stop()
         assert len(slots) >= 3
     assert len(slots) == 3
+
+    other_runtime = load_client(SCRIBBLE, SCRIBBLE_FUNCTIONS)
+    for _ in range(100):
+        other_runtime.start(0).stop()
+    assert not slots

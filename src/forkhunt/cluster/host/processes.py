@@ -27,6 +27,15 @@ def get_cpu_seconds(process_id: int) -> float | None:
     return sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK")
 
 
+def get_private_memory(process_id: int) -> int:
+    """Return the resident bytes of a process that no file or shared memory backs, or 0 if it is gone."""
+    try:
+        _, resident_count, shared_count, *_ = map(int, Path(f"/proc/{process_id}/statm").read_bytes().split())
+    except (FileNotFoundError, ProcessLookupError):
+        return 0
+    return (resident_count - shared_count) * resource.getpagesize()
+
+
 def get_core_count() -> int:
     """Return the number of cores on which this process can run."""
     return len(os.sched_getaffinity(0))

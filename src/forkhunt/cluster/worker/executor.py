@@ -8,6 +8,7 @@ import gc
 import hashlib
 import os
 import sys
+import time
 import traceback
 from collections.abc import Callable, Mapping
 from contextlib import suppress
@@ -38,6 +39,8 @@ from forkhunt.model.work import (
 T = TypeVar("T")
 
 CACHED_ENGINE_COUNT: Final = 2
+# In CPU seconds. A full collection takes about 0.1.
+FULL_COLLECTION_INTERVAL_S: Final = 30.0
 
 
 class _FeedCopy(Generic[T]):
@@ -159,6 +162,30 @@ def _call_engine(
             return tasks.Audited(engine.audit(decode_payloads(AuditSample)[0]))
 
 
+def configure_collector() -> None:
+    """Tune the garbage collector of a process that has imported its engine."""
+    gc.freeze()  # Full collections then skip the imported libraries.
+    gc.set_threshold(50_000)  # A long scenario allocates that many objects, and none is in a cycle.
+
+
+class MemoryReleaser:
+    """Frees what jobs leave behind. A cycle of a few objects can hold a simulator and all its instances."""
+
+    def __init__(self) -> None:
+        self._libc = ctypes.CDLL(None)
+        self._collected_at = time.process_time()
+
+    def release_memory(self) -> None:
+        """Collect cycles by time. By its counts of objects, Python would wait for many minutes."""
+        if time.process_time() - self._collected_at < FULL_COLLECTION_INTERVAL_S:
+            gc.collect(1)
+        else:
+            gc.collect()
+            self._collected_at = time.process_time()
+        # glibc keeps freed pages inside its heaps: 200 MiB after compiling the builds, and then each peak.
+        self._libc.malloc_trim(0)
+
+
 def serve_jobs(factory_path: str) -> None:
     """Answer the jobs on stdin until it is closed."""
     # Anything that the engine prints must stay out of the replies.
@@ -167,9 +194,8 @@ def serve_jobs(factory_path: str) -> None:
     # The slow import overlaps the wait for the first job, which reports an error in it.
     with suppress(Exception):
         resolve_name(factory_path)
-    gc.freeze()  # Full collections then skip the imported libraries.
-    gc.set_threshold(50_000)  # A long scenario allocates that many objects, and none is in a cycle.
-    runner, libc = JobRunner(factory_path), ctypes.CDLL(None)
+    configure_collector()
+    runner, releaser = JobRunner(factory_path), MemoryReleaser()
     decoder = msgspec.msgpack.Decoder(Job, dec_hook=lambda _, path: Path(path))
     while header := sys.stdin.buffer.read(FRAME_HEADER.size):
         job = decoder.decode(sys.stdin.buffer.read(*FRAME_HEADER.unpack(header)))
@@ -180,8 +206,7 @@ def serve_jobs(factory_path: str) -> None:
             frame = encode_frame(tasks.Failed(f"the engine's result cannot be encoded: {error!a}"))
         replies.write(frame)
         replies.flush()
-        # glibc keeps freed pages inside its heaps: 200 MiB after compiling the builds, and then each peak.
-        libc.malloc_trim(0)
+        releaser.release_memory()
 
 
 if __name__ == "__main__":

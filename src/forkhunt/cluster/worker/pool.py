@@ -1,6 +1,7 @@
 """The executor processes of one agent."""
 
 import asyncio
+import logging
 import os
 import signal
 import sys
@@ -16,10 +17,15 @@ from forkhunt.cluster.tasks import ConfirmTask, Failed, FeedSnapshot, Outcome
 from forkhunt.cluster.worker.jobs import FRAME_HEADER, FeedUpdate, Job, encode_frame
 
 JOB_TIMEOUT_S: Final = 3600.0
+# An executor keeps data for each build that it loaded, and a plug-in can leak. Above this, it is replaced.
+MAX_EXECUTOR_MEMORY: Final = 1536 << 20
+# A new executor takes seconds to load its builds, and large ones need that much memory from the start.
+MIN_EXECUTOR_CPU_S: Final = 600.0
 
 # numpy's BLAS would start one thread per core in every executor.
 _ENVIRONMENT: Final = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
 _decoder: Final = msgspec.msgpack.Decoder(Outcome)
+_logger = logging.getLogger(__name__)
 
 
 class FeedVersion(NamedTuple):
@@ -39,6 +45,13 @@ class _Executor:
     def get_unreported_cpu_seconds(self) -> float:
         total = processes.get_cpu_seconds(self.process.pid) or 0.0
         return max(0.0, total - self._reported_cpu_seconds)
+
+    def exceeds_memory_limit(self) -> bool:
+        size = processes.get_private_memory(self.process.pid)
+        if self._reported_cpu_seconds < MIN_EXECUTOR_CPU_S or size <= MAX_EXECUTOR_MEMORY:
+            return False
+        _logger.warning("replacing an executor that holds %d MiB", size >> 20)
+        return True
 
     def create_update(self, field: str, version: FeedVersion | None) -> FeedUpdate | None:
         if version is None:
@@ -121,7 +134,7 @@ class ExecutorPool:
             if isinstance(outcome, Failed) and outcome.full_directory:
                 disk.log_full_disk(outcome.full_directory)
             # An exception can leave the engine in any state.
-            if needs_fresh_process or isinstance(outcome, Failed):
+            if needs_fresh_process or isinstance(outcome, Failed) or executor.exceeds_memory_limit():
                 await executor.stop_process()
             else:
                 self._idle.append(executor)

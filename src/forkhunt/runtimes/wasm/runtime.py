@@ -1,7 +1,9 @@
 """Start, save and restore instances of one WebAssembly build, in a pool of slots."""
 
 from functools import cached_property
+from itertools import count
 from typing import Final, NamedTuple
+from weakref import WeakSet
 
 import numpy as np
 from msgspec import structs
@@ -28,8 +30,9 @@ from forkhunt.runtimes.work_clock import charge_work
 # so that seeds with equal low bits differ.
 BOOT_VARIANT_COUNT: Final = 1021
 _BOOT_CACHE_LIMIT: Final = 64 << 20
-# Slots that this many starts did not need are freed. Otherwise a pool keeps the size of its largest run ever.
-POOL_TRIM_INTERVAL: Final = 16_384
+# Slots that this many starts in the whole process did not need are freed: about a minute of a search.
+# Otherwise each pool, however rarely it is used, keeps the size of its largest run ever.
+POOL_TRIM_INTERVAL: Final = 32_768
 _PATCH_BUFFER_SIZE: Final = 2 << 20
 # Negative, unlike any seed, so that no instance draws the bytes of its own boot again.
 _FIRST_BOOT_KEY: Final = -(1 << 63)
@@ -37,6 +40,9 @@ _FIRST_BOOT_KEY: Final = -(1 << 63)
 _STATE_WORK: Final = 50
 _STATE_WORK_PER_MIB: Final = 70
 _FAILURE_WORK: Final = 3_000
+
+_start_counter: Final = count(1)
+_runtimes: Final[WeakSet["WasmRuntime"]] = WeakSet()
 
 
 class Snapshot(NamedTuple):
@@ -138,9 +144,9 @@ class WasmRuntime:
             initial_slot.set_reference(self._image)
             self._initial_state = self.capture_snapshot(initial_slot, "", NO_PAGEMAP)
         self._free_slots = [booted_slot]
-        self._acquisition_count = 0
         # The length of the prefix of `_free_slots` that was not used since the last trim.
         self._unused_slot_count = 0
+        _runtimes.add(self)
 
     @cached_property
     def _backtrace_map(self) -> SourceMap | None:
@@ -192,11 +198,14 @@ class WasmRuntime:
     def _create_slot(self) -> Slot:
         return Slot(self._compiled, self.execution)
 
+    def _trim_pool(self) -> None:
+        del self._free_slots[: self._unused_slot_count]
+        self._unused_slot_count = len(self._free_slots)
+
     def _acquire_slot(self) -> Slot:
-        self._acquisition_count += 1
-        if self._acquisition_count % POOL_TRIM_INTERVAL == 0:
-            del self._free_slots[: self._unused_slot_count]
-            self._unused_slot_count = len(self._free_slots)
+        if next(_start_counter) % POOL_TRIM_INTERVAL == 0:
+            for runtime in list(_runtimes):
+                runtime._trim_pool()
         if self._free_slots:
             self._unused_slot_count = min(self._unused_slot_count, len(self._free_slots) - 1)
             return self._free_slots.pop()
