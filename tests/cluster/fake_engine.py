@@ -25,6 +25,8 @@ from forkhunt.model.triggers import Trigger
 FACTORY = "fake_engine:create_engine"
 # If set, a search hangs once the corpus has this many entries, so that its campaign cannot finish.
 HANG_VARIABLE = "FAKE_ENGINE_HANGING_CORPUS_LENGTH"
+# If set, a seed gives other scenarios, as after an upgrade of forkhunt.
+VERSION_VARIABLE = "FAKE_ENGINE_VERSION"
 MAGIC = b"\0asm"
 EVENTS_PER_SCENARIO = 100_000
 COVERAGE = {"alpha": BuildCoverage(CodeSet({"alpha.c": frozenset([1])}), 8, 0)}
@@ -111,7 +113,8 @@ class FakeEngine:
         count = min(
             request.event_budget // EVENTS_PER_SCENARIO, request.scenario_limit or request.event_budget
         )
-        scenarios = [b"%d-%d" % (request.seed, index) for index in range(count)]
+        seed = request.seed + int(os.environ.get(VERSION_VARIABLE, "0"))
+        scenarios = [b"%d-%d" % (seed, index) for index in range(count)]
         result = self._run(scenarios, request.known, request.candidate_limit)
         # Each unit covers one feature more than the corpus that it was given.
         entry = work.CorpusEntry(scenarios[0], (len({item.features for item in request.corpus}),))

@@ -5,12 +5,12 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from forkhunt.cluster import tasks
 from forkhunt.cluster.api import BuildSet, CampaignSpec
 from forkhunt.cluster.coordinator import corpus, tuning
 from forkhunt.cluster.coordinator.reducer import apply_record
-from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState
-from forkhunt.cluster.tasks import ExploreTask
-from forkhunt.model.work import CorpusEntry
+from forkhunt.cluster.coordinator.state import CampaignState, CoordinatorState
+from forkhunt.model.work import CorpusEntry, ExploreResult, Statistics
 
 ENTRY_SIZE = 1000
 BUILD_SET = BuildSet("nerova", 1, {})
@@ -42,14 +42,29 @@ def test_full_corpus_starts_anew_once_in_each_interval(add_entry):
     assert state.count_features(CAMPAIGN) == 1
 
 
-def test_old_generations_are_freed_unless_a_unit_needs_them(add_entry):
-    builds = BuildState("builds", BUILD_SET, "key")
-    state, snapshots = CoordinatorState(builds={"builds": builds}), []
+def test_old_generations_are_freed(add_entry):
+    state = CoordinatorState()
     for interval in range(5):
         add_entry(state, interval, 1)
-        snapshots.append(state.get_snapshot(state.get_corpus_feed(CAMPAIGN)))
-        fields = dict.fromkeys(ExploreTask.__struct_fields__) | {"id": "unit", "corpus": snapshots[0]}
-        builds.add_task(ExploreTask(**fields))
-    items = [state.feeds[snapshot.feed].items[0][0] for snapshot in snapshots]
-    is_kept = [bool(msgspec.msgpack.decode(item, type=CorpusEntry).scenario) for item in items]
-    assert is_kept == [True, False, False, True, True]
+    assert [bool(feed.items) for feed in state.feeds.values()] == [False, False, False, True, True]
+
+
+def test_unit_gets_its_corpus_from_storage_after_that_generation_was_freed(cluster, worker, monkeypatch):
+    monkeypatch.setattr(tuning, "MAX_CORPUS_SIZE", 1)
+    monkeypatch.setattr(tuning, "FEED_BLOCK_LENGTH", 2)
+    cluster.start_campaign()
+    snapshots = []
+    for interval in range(4):
+        now = interval * tuning.CORPUS_GENERATION_INTERVAL_S
+        monkeypatch.setattr(corpus, "time", SimpleNamespace(time=lambda now=now: now))
+        snapshots.append((unit := worker.take_task(tasks.ExploreTask)).corpus)
+        entries = tuple(CorpusEntry(b"%d" % interval, (feature,)) for feature in range(5))
+        worker.submit_outcome(unit, tasks.Explored(ExploreResult(Statistics(), entries)))
+    for start in (0, 1, 3):
+        body = msgspec.json.encode(
+            tasks.FeedRequest(snapshots[1], dict.fromkeys(snapshots[1].lengths, start))
+        )
+        reply = cluster.send_request("coordinator-0", "worker", "POST", "/v1/work/feeds", body)
+        [blocks] = msgspec.json.decode(reply, type=tasks.FeedPage).values()
+        items = [item for block in blocks for item in tasks.decompress_items(block)]
+        assert items == [msgspec.msgpack.encode(CorpusEntry(b"0", (feature,))) for feature in range(start, 5)]

@@ -9,8 +9,6 @@ from cluster_harness import ScriptedWorker, ThreadCluster, create_spec, get_code
 from fake_engine import Behavior
 
 from forkhunt.cluster import api, records, tasks
-from forkhunt.cluster.admin import gate_reports
-from forkhunt.cluster.admin import text as cluster_text
 from forkhunt.cluster.coordinator import checkpoint, reruns, tuning
 from forkhunt.cluster.coordinator.reducer import apply_record
 from forkhunt.cluster.coordinator.state import CoordinatorState
@@ -106,7 +104,7 @@ def test_candidates_and_hits_of_partial_and_repeated_results_are_kept_at_once(cl
     cluster.start_campaign(Behavior(salt=1), scenario_limit=4)
     unit = worker.take_task(tasks.ExploreTask)
     sample = fake_engine.create_reproduction(b"candidate", "a")
-    many = tuple(b"%d" % index for index in range(3 * tuning.MAX_BATCH_LENGTH))
+    many = tuple(b"%d" % index for index in range(3 * tasks.MAX_BATCH_LENGTH))
     for hits, is_final in ((many, False), ((b"final",), True), ((b"repeated",), True)):
         duplicate = DuplicateHits("a", len(hits), sample, hits[1:], hits[:1])
         result = ExploreResult(fake_engine.create_statistics(4), (), (sample,), (duplicate,))
@@ -213,25 +211,6 @@ def test_waiver_of_a_quarantined_rerun_covers_no_later_scenario_and_a_restart_re
     assert cluster.admin.get_verdict(clean).verdict == "clean"
 
 
-def test_only_tied_hits_are_dropped_beyond_the_limit_and_every_format_counts_them(cluster, monkeypatch):
-    monkeypatch.setattr(tuning, "MAX_KEPT_HITS", 100)
-    dropped_count = run_campaign(cluster, Behavior(bugs={"hot": 1}), 700).verdict.dropped_hit_count
-    cluster.stop_nodes("worker-0")
-    worker = ScriptedWorker(cluster)
-    campaign = cluster.start_campaign(scenario_limit=4)
-    worker.submit_outcome(worker.take_task(tasks.RecheckTask), FIXED)
-    scenarios = collect_reruns(cluster, worker, campaign)
-    assert 100 <= len(scenarios) == 700 - dropped_count < 700
-    # The first hit of every search is a candidate, or ambiguous.
-    seeds = {scenario.partition(b"-")[0] for scenario in scenarios}
-    assert seeds == {b"%d" % derive_seed(0, part) for part in range(len(seeds))} and len(seeds) >= 700 // 30
-
-    report = gate_reports.GateReport(cluster.admin.get_verdict(campaign))
-    assert f"not kept for reruns: {dropped_count}" in cluster_text.format_verdict(report.verdict)
-    assert f"not kept for reruns: {dropped_count}" in gate_reports.format_junit(report)
-    assert f"not kept for reruns` | {dropped_count}" in gate_reports.format_markdown(report)
-
-
 @pytest.mark.parametrize("seed", range(20))
 def test_every_batch_is_owed_until_it_has_run_in_any_order_of_completions(tmp_path, seed):
     generator, state = random.Random(seed), create_state(tmp_path, 2)
@@ -253,8 +232,8 @@ def test_every_batch_is_owed_until_it_has_run_in_any_order_of_completions(tmp_pa
 
 def test_state_does_not_grow_with_the_product_of_hits_and_build_sets(tmp_path):
     state = create_state(tmp_path, 20)
-    for index in range(1_000_000 // tuning.MAX_BATCH_LENGTH):
-        apply_record(state, (3, index), records.HitsKept("0", (3, 2 * index), tuning.MAX_BATCH_LENGTH))
+    for index in range(1_000_000 // tasks.MAX_BATCH_LENGTH):
+        apply_record(state, (3, index), records.HitsKept("0", (3, 2 * index), tasks.MAX_BATCH_LENGTH))
     for task in reruns.find_reruns(state, state.builds["1"]):
         complete_rerun(state, task)
     data = msgspec.msgpack.encode(state)
@@ -266,7 +245,7 @@ def test_state_does_not_grow_with_the_product_of_hits_and_build_sets(tmp_path):
 def test_reruns_on_old_builds_get_only_a_share_of_a_busy_fleet_and_use_up_no_duration(cluster, worker):
     worker.run_clean_campaign()
     campaign = cluster.start_campaign(Behavior(salt=1), duration_s=3600)
-    hits = tuple(b"%d" % index for index in range(10 * tuning.MAX_BATCH_LENGTH))
+    hits = tuple(b"%d" % index for index in range(10 * tasks.MAX_BATCH_LENGTH))
     duplicate = DuplicateHits("a", len(hits), fake_engine.create_reproduction(b"0", "a"), hits)
     outcome = tasks.Explored(ExploreResult(Statistics(), duplicates=(duplicate,)))
     worker.submit_outcome(worker.take_task(tasks.ExploreTask), outcome, work_seconds=0.0)

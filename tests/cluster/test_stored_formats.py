@@ -27,6 +27,7 @@ from forkhunt.model.errors import InputError
 VERSION_1 = Path(__file__).parent / "fixtures" / "version-1"
 # Also version 1, with the records that were added for reruns and coverage.
 RERUNS = VERSION_1.with_name("version-1-reruns")
+OMITTED_HITS = VERSION_1.with_name("version-1-omitted-hits")
 
 
 def remove_kept_batches(state: CoordinatorState) -> set[tuple[str, str, int, int]]:
@@ -50,7 +51,7 @@ def remove_rerun_reason(verdict):
 
 
 def test_fixtures_have_every_record_type():
-    entries = [*read_entries(VERSION_1), *read_entries(RERUNS)]
+    entries = [*read_entries(VERSION_1), *read_entries(RERUNS), *read_entries(OMITTED_HITS)]
     found = {type(records.decode_entry(entry).record) for entry in entries}
     assert found == set(typing.get_args(records.LogRecord))
 

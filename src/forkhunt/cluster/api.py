@@ -210,7 +210,10 @@ class CampaignList(Struct):
 
 
 class Finding(Struct):
-    """A saved finding. `status` and `first_hit_cpu_seconds` refer to the campaign of the query, if any."""
+    """A saved finding.
+
+    `status`, `first_hit_cpu_seconds` and `campaign_hit_count` refer to the builds of the queried campaign.
+    """
 
     id: str
     signature: str
@@ -225,6 +228,7 @@ class Finding(Struct):
     first_hit_cpu_seconds: float | None
     locations: tuple[CauseLocation, ...] = ()
     stake_share: float | None = None
+    campaign_hit_count: int | None = None
 
 
 class FindingPage(Struct):

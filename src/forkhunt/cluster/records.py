@@ -6,7 +6,7 @@ import msgspec
 
 from forkhunt.cluster.api import CampaignSpec, Decision
 from forkhunt.cluster.streams import Entry, Lengths, Position
-from forkhunt.cluster.tasks import AnalyzeTask, AuditTask, ExploreTask, Failed, ScenarioTask
+from forkhunt.cluster.tasks import AnalyzeTask, AuditTask, ExploreTask, Failed, OmittedHits, ScenarioTask
 from forkhunt.files.migrations import decode_stored
 from forkhunt.model.coverage import Coverage
 from forkhunt.model.errors import UnavailableError
@@ -55,6 +55,7 @@ class CampaignStarted(BaseRecord):
     spec: CampaignSpec
     actor: str
     started_at: float
+    request_id: str | None = None
 
 
 class CampaignClosed(BaseRecord):
@@ -75,6 +76,7 @@ class CampaignResumed(BaseRecord):
     campaign: str
     resume_count: int
     attempts: tuple[str, ...]
+    request_id: str | None = None
 
 
 class UnitIssued(BaseRecord):
@@ -102,6 +104,7 @@ class TaskCompleted(BaseRecord):
     `rechecked` are the reproductions that a recheck ran. Its `inconclusive_reasons` are None if it could
     not tell a fix from a crash or a halt, as in the first release. A rerun ran its chunk up to `rerun_end`.
     `stage_cpu_seconds` has the parts of `cpu_seconds` that the stages of a search took.
+    Only earlier releases wrote a `dropped_hit_count`.
     """
 
     build_set: str
@@ -182,6 +185,12 @@ class HitsKept(BaseRecord):
     build_set: str
     scenarios: Position
     hit_count: int
+
+
+class HitsOmitted(BaseRecord):
+    """A unit stands for its `hits`. This record is its own payload."""
+
+    hits: OmittedHits
 
 
 class CauseAdded(BaseRecord, tag="TriggerLearned"):
@@ -268,6 +277,7 @@ LogRecord = (
     | BackupRestored
     | CampaignResumed
     | HitsKept
+    | HitsOmitted
     | ReportMinimized
 )
 
@@ -288,6 +298,13 @@ def encode_entry(record: LogRecord, dependencies: Lengths) -> bytes:
     data = msgspec.msgpack.encode(Envelope(RECORD_VERSION, dependencies, record))
     _decoder.decode(data)
     return data
+
+
+def get_payload_data(record: LogRecord) -> bytes:
+    """Return the MessagePack data that a reference to the position of `record` means, or nothing."""
+    if isinstance(record, HitsOmitted):
+        return msgspec.msgpack.encode(record.hits)
+    return record.data if isinstance(record, Payload) else b""
 
 
 def decode_entry(entry: Entry) -> Envelope:

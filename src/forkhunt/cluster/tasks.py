@@ -1,5 +1,6 @@
 """The requests and replies of workers. Tasks are also stored, inside records."""
 
+import hashlib
 from collections.abc import Iterable
 from typing import Annotated, Any, Final, Literal
 
@@ -25,14 +26,16 @@ from forkhunt.model.work import (
 MAX_EXECUTORS: Final = 4096
 MAX_LISTED_BUILDS: Final = 64
 MAX_SOURCE_WAIT_S: Final = 10.0
+# The scenarios in a batch of hits, and in a chunk of reruns. A chunk takes about as long as a unit.
+MAX_BATCH_LENGTH: Final = 32
 
 WorkerName = Annotated[str, Meta(min_length=1, max_length=320)]
 BuildDigests = Annotated[
     list[Annotated[str, Meta(pattern="^[0-9a-f]{64}$")]], Meta(max_length=MAX_LISTED_BUILDS)
 ]
 CpuSeconds = Annotated[float, Meta(ge=0, le=1e12)]
-# The payload of a batch of kept scenarios: see `decode_batch`.
-BatchKind = Literal["hits", "reproduction", "submitted", "report", "minimized_report"]
+# The payload of a batch of kept scenarios: see `decode_batch`. That of a `unit` is `OmittedHits`.
+BatchKind = Literal["hits", "unit", "reproduction", "submitted", "report", "minimized_report"]
 HIT_KINDS: Final[tuple[BatchKind, ...]] = ("hits", "reproduction")
 REPORT_KINDS: Final[tuple[BatchKind, ...]] = ("report", "minimized_report")
 
@@ -72,6 +75,14 @@ class ExploreTask(BaseTask, tag="explore", kw_only=True):
     options: SearchOptions
     corpus: FeedSnapshot
     known: FeedSnapshot
+
+
+class OmittedHits(Record):
+    """`hit_count` hits that running `unit` again gives. `digests` has their `hash_hits` by part number."""
+
+    unit: ExploreTask
+    digests: dict[int, bytes]
+    hit_count: int
 
 
 class ScenarioTask(BaseTask, tag="submitted", kw_only=True):
@@ -170,6 +181,15 @@ class PollRequest(Struct):
     interval_s: Annotated[float, Meta(ge=0, le=600)] = 1.0
 
 
+class ResultLimits(Record):
+    """What a worker leaves out of a search's result. `corpus_size` is in bytes of scenarios for each part."""
+
+    omits_hits: bool = False
+    thins_samples: bool = False
+    corpus_size: int | None = None
+    has_audit: bool = True
+
+
 class Assignment(Struct):
     """`known` is the version of the known causes to use. `origin` is that of a recheck or a rerun."""
 
@@ -177,7 +197,7 @@ class Assignment(Struct):
     build_set: BuildSet
     known: FeedSnapshot
     origin: BuildSet | None = None
-    drops_tied_hits: bool = False
+    limits: ResultLimits = ResultLimits()
 
 
 class PollReply(Struct):
@@ -193,6 +213,10 @@ class FeedRequest(Struct):
 
     snapshot: FeedSnapshot
     start: Lengths
+
+
+# By stream: consecutive blocks, each from `compress_items`.
+FeedPage = dict[int, list[bytes]]
 
 
 class SourceRequest(Struct):
@@ -231,13 +255,27 @@ class Completed(Record, tag=True, kw_only=True):
     observations: Observations = Observations()
 
 
+class HitBatch(Record):
+    """`hit_count` scenarios, from `compress_items`."""
+
+    data: bytes
+    hit_count: int
+
+
 class Explored(Completed):
-    """Only the final result of a unit completes it and is counted."""
+    """Only the final result of a unit completes it and is counted.
+
+    An agent moves the scenarios of hits to `hit_batches`, or omits them as in `OmittedHits`.
+    `unsampled_counts` has, by signature, the hit counts of the duplicates that it removed from `result`.
+    """
 
     result: ExploreResult
     is_final: bool = True
-    dropped_hit_count: int = 0
     stage_cpu_seconds: dict[str, float] = {}
+    hit_batches: tuple[HitBatch, ...] = ()
+    omitted_digests: dict[int, bytes] = {}
+    omitted_count: int = 0
+    unsampled_counts: dict[str, int] = {}
 
 
 class Analyzed(Completed):
@@ -299,17 +337,35 @@ class Submission(Struct):
     work_seconds: CpuSeconds = 0.0
 
 
-def compress_scenarios(scenarios: Iterable[bytes]) -> bytes:
-    """Return the value of the payload of a batch of hits."""
-    return zstandard.compress(msgspec.msgpack.encode(list(scenarios)))
+def compress_items(items: Iterable[bytes]) -> bytes:
+    """Return a block of a feed, or the value of the payload of a batch of hits."""
+    return zstandard.compress(msgspec.msgpack.encode(list(items)))
+
+
+def decompress_items(data: bytes) -> list[bytes]:
+    """Invert `compress_items`."""
+    return msgspec.msgpack.decode(zstandard.decompress(data), type=list[bytes])
+
+
+def create_hit_batches(scenarios: Iterable[bytes]) -> tuple[HitBatch, ...]:
+    """Return the distinct `scenarios` in batches."""
+    distinct = list(dict.fromkeys(scenarios))
+    slices = (
+        distinct[start : start + MAX_BATCH_LENGTH] for start in range(0, len(distinct), MAX_BATCH_LENGTH)
+    )
+    return tuple(HitBatch(compress_items(items), len(items)) for items in slices)
+
+
+def hash_hits(scenarios: Iterable[bytes]) -> bytes:
+    """Return a digest that tells whether a search, run again, gave the same `scenarios`."""
+    return hashlib.sha256(msgspec.msgpack.encode(sorted(scenarios))).digest()[:8]
 
 
 def decode_batch(kind: BatchKind, payload: bytes) -> list[bytes]:
-    """Return the scenarios in the encoded `payload`."""
+    """Return the scenarios in the encoded `payload`. An agent replaces that of a `unit` with its hits."""
     match kind:
-        case "hits":
-            data = zstandard.decompress(msgspec.msgpack.decode(payload, type=bytes))
-            return msgspec.msgpack.decode(data, type=list[bytes])
+        case "hits" | "unit":
+            return decompress_items(msgspec.msgpack.decode(payload, type=bytes))
         case "submitted":
             return msgspec.msgpack.decode(payload, type=list[bytes])
         case "reproduction":

@@ -1,6 +1,7 @@
 """A blocking client for readers and admins. It avoids asyncio and aiohttp, which are slow to import."""
 
 import queue
+import secrets
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -91,7 +92,7 @@ class ClusterClient:
             status = self._send_hedged("GET", f"{path}/status", None, VERIFICATION_TIMING)
             if not msgspec.json.decode(status, type=api.BuildStatus).is_saved:
                 self._send_hedged("PUT", path, build.path.read_bytes(), TRANSFER_TIMING)
-        return self._post("/v1/campaigns", spec, api.CampaignStatus)
+        return self._post(f"/v1/campaigns?request_id={secrets.token_hex(8)}", spec, api.CampaignStatus)
 
     def stop_campaign(self, campaign: str) -> api.CampaignStatus:
         """Close a campaign. Issued work still runs."""

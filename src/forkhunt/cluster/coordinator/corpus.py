@@ -6,17 +6,11 @@ A generation is a feed. Its name has the interval in which it began, so concurre
 import logging
 import time
 from collections.abc import Iterable, Iterator
-from typing import Final
-
-import msgspec
 
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.state import CampaignState, CoordinatorState, Feed
 from forkhunt.cluster.records import CorpusExtended
-from forkhunt.cluster.tasks import ExploreTask
 from forkhunt.model.work import CorpusEntry
-
-_EVICTED_ENTRY: Final = msgspec.msgpack.encode(CorpusEntry(b"", ()))
 
 _logger = logging.getLogger(__name__)
 
@@ -41,16 +35,6 @@ def create_corpus_records(
 
 
 def evict_generations(state: CoordinatorState, feed_name: str) -> None:
-    """Free the generations of the corpus of `feed_name` before the last two, unless a unit needs them.
-
-    Their lengths stay, so a unit whose record arrives later still runs, with an empty corpus.
-    """
-    pinned = {
-        task.corpus.feed
-        for builds in state.builds.values()
-        for task in (*builds.get_tasks(ExploreTask).values(), *builds.quarantined.values())
-        if isinstance(task, ExploreTask)
-    }
-    for name in set(state.list_generations(feed_name.partition("/")[0])[:-2]) - pinned:
-        items = state.feeds[name].items
-        state.feeds[name] = Feed({stream: [_EVICTED_ENTRY] * len(part) for stream, part in items.items()})
+    """Leave the generations of the corpus of `feed_name` before the last two to the storage nodes."""
+    for name in state.list_generations(feed_name.partition("/")[0])[:-2]:
+        state.feeds[name] = Feed(indexes=state.feeds[name].indexes, is_evicted=True)

@@ -1,7 +1,7 @@
 """The release gate. It ignores merges, and gives `clean` only with no finding and no blocking reason."""
 
 import heapq
-from collections import Counter
+from collections import ChainMap, Counter
 from collections.abc import Iterator
 from itertools import islice
 from typing import Final
@@ -32,7 +32,11 @@ async def read_verdict(log: ReplicatedLog, state: CoordinatorState, campaign_id:
 def evaluate_gate(state: CoordinatorState, campaign: CampaignState) -> Verdict:
     """Return the verdict that `state` supports."""
     all_builds = state.get_equivalent_builds(campaign.build_set)
-    waivers = state.waivers.get(all_builds[0].digest_key, {})
+    regenerations = {
+        item.subject: item for builds in all_builds for item in reruns.list_regenerations(state, builds)
+    }.values()
+    shared_waivers = {item.subject: item.waiver for item in regenerations if item.waiver}
+    waivers = ChainMap(state.waivers.get(all_builds[0].digest_key, {}), shared_waivers)
     saved_sets = [builds.saved for builds in all_builds]
     saved = saved_sets[0] if len(saved_sets) == 1 else set().union(*saved_sets)
     verdict = Verdict(
@@ -46,7 +50,8 @@ def evaluate_gate(state: CoordinatorState, campaign: CampaignState) -> Verdict:
         over_budget_fork_count=sum(builds.over_budget_fork_count for builds in all_builds),
         dropped_hit_count=sum(
             builds.dropped_hit_count for builds in (all_builds[0], *reruns.find_origins(state, all_builds[0]))
-        ),
+        )
+        + sum(item.origin.count_hits("unit") for item in regenerations if item.waiver),
         state_counts=campaign.statistics.state_counts,
         slow_builds=campaign.statistics.find_slow_builds(),
         coverage={
@@ -78,6 +83,7 @@ def find_blocking_reasons(state: CoordinatorState, campaign: CampaignState) -> I
         yield Reason("restored", message, restore.id)
     for builds in state.get_equivalent_builds(campaign.build_set):
         yield from _find_unfinished_work(state, builds)
+        yield from _find_omitted_hits(state, builds)
         yield from _find_unresolved_divergences(builds)
         yield from _find_inconclusive_rechecks(builds)
     for report, client, is_blocking in find_reports(state, campaign):
@@ -143,13 +149,24 @@ def _find_unfinished_work(state: CoordinatorState, builds: BuildState) -> Iterat
             "the plug-in rejects earlier hits or submitted scenarios, so they did not run on these builds"
         )
         yield Reason("rejected", message, subject)
-    for task_id in builds.quarantined:
+    for task_id in (key for key, item in builds.quarantined.items() if not reruns.is_regeneration(item)):
         failures = builds.failures[task_id]
         message = f"task {task_id} failed {len(failures)} times: {failures[-1].failure.message}"
         # The chunk of a rerun can grow, and a waiver must not cover batches appended later.
         task = reruns.find_task(state, builds, task_id)
         subject = f"{task_id}-{task.start + len(task.batches)}" if isinstance(task, RerunTask) else task_id
         yield Reason("quarantined", message, subject)
+
+
+def _find_omitted_hits(state: CoordinatorState, builds: BuildState) -> Iterator[Reason]:
+    for origin, open_count, failed_ids, subject, _ in reruns.list_regenerations(state, builds):
+        message = (
+            f"{origin.count_hits('unit'):,} hits of other builds were not stored; "
+            f"units that have yet to regenerate them for these builds: {open_count:,}"
+        )
+        if failed_ids:
+            message += f"; {len(failed_ids)} failed: {builds.failures[failed_ids[0]][-1].failure.message}"
+        yield Reason("omitted_hits", message, subject)
 
 
 def _find_unresolved_divergences(builds: BuildState) -> Iterator[Reason]:

@@ -18,7 +18,15 @@ from typing import TypeVar
 import msgspec
 
 from forkhunt.cluster.coordinator import quorum, tuning
-from forkhunt.cluster.records import BackupRestored, Envelope, LogRecord, Payload, decode_entry, encode_entry
+from forkhunt.cluster.records import (
+    BackupRestored,
+    Envelope,
+    LogRecord,
+    Payload,
+    decode_entry,
+    encode_entry,
+    get_payload_data,
+)
 from forkhunt.cluster.storage.messages import PAGE_SIZE, ExchangeReply, ExchangeRequest
 from forkhunt.cluster.streams import (
     Entry,
@@ -68,6 +76,9 @@ class ReplicatedLog:
         self._abandoned: Lengths = {}
         self._declared: Lengths = {}
         self._length = 0
+        self._applied_count = 0
+        # The saved records that the latest exchange left unapplied.
+        self._unread_count = 0
         self._unsaved: deque[Entry] = deque()
         self._unsaved_size = 0
         self._waiters: set[asyncio.Future[None]] = set()
@@ -100,11 +111,16 @@ class ReplicatedLog:
         """
         waiter = asyncio.get_running_loop().create_future()
         self._waiters.add(waiter)
+        initial_count = self._applied_count
         self._has_waiters.set()
         try:
             async with asyncio.timeout(timeout_s):
                 await waiter
         except TimeoutError:
+            if self._applied_count > initial_count and self._unread_count:
+                raise UnavailableError(
+                    f"this coordinator is still reading the log; records left: {self._unread_count:,}"
+                ) from None
             raise UnavailableError(f"no majority of storage nodes answered in {timeout_s:g} s") from None
         finally:
             self._waiters.discard(waiter)
@@ -124,8 +140,7 @@ class ReplicatedLog:
 
     async def read_payloads(self, positions: Sequence[Position]) -> list[bytes]:
         """Return the encoded payloads at `positions`."""
-        records = [envelope.record for envelope in await self.read_envelopes(positions)]
-        return [record.data if isinstance(record, Payload) else b"" for record in records]
+        return [get_payload_data(envelope.record) for envelope in await self.read_envelopes(positions)]
 
     async def read_payload(self, position: Position, payload_type: type[T]) -> T:
         """Return the decoded payload at `position`."""
@@ -180,6 +195,9 @@ class ReplicatedLog:
             }
             known = pending | entries
             self._apply_entries(known, saved)
+            self._unread_count = sum(saved.values()) - sum(
+                intersect_lengths(saved, self._get_cursors()).values()
+            )
             # Only an exchange that began after a record was seen proves that its dependency is lost.
             if previous_progress is not None and await self._abandon_orphans(known, target, seen):
                 own_length, previous_progress = self._length, None
@@ -258,6 +276,7 @@ class ReplicatedLog:
                         break
                     self._apply_record((stream, index), envelope.record)
                     self.applied[stream] = index + 1
+                    self._applied_count += 1
                     has_progressed = True
                     if stream == self.stream:
                         self._unsaved_size -= len(self._unsaved.popleft().data)

@@ -1,6 +1,7 @@
 """Decides which tasks to run next, and how large new units are (journal/cluster-scheduling.md)."""
 
 import math
+import random
 from collections import Counter
 from collections.abc import Iterator
 from itertools import chain, islice
@@ -19,6 +20,7 @@ from forkhunt.cluster.tasks import (
     MinimizeTask,
     PollRequest,
     RecheckTask,
+    ResultLimits,
     ScenarioTask,
     Task,
 )
@@ -48,6 +50,27 @@ def find_spare_tasks(state: CoordinatorState, fleet: Fleet) -> Iterator[Task]:
     for builds in state.builds.values():
         yield from _find_unleased(builds, RecheckTask, fleet)
     yield from _find_reruns(state, fleet, None, fleet.executor_count)
+    yield from _find_regenerations(state, fleet)
+
+
+def choose_result_limits(state: CoordinatorState, fleet: Fleet, task: Task) -> ResultLimits:
+    """Return limits that keep the traffic independent of the hits, and nearly so of the size of `fleet`."""
+    is_large = fleet.executor_count > tuning.EXECUTORS_PER_BASE_BUDGET
+    if not isinstance(task, ExploreTask):
+        return ResultLimits(thins_samples=is_large)
+    campaign = state.campaigns[task.campaign]
+    # One round of a large fleet's units can have several times the limit.
+    expected_count = campaign.hit_count * campaign.open_unit_count // max(1, campaign.completed_unit_count)
+    omits_hits = state.builds[task.build_set].count_hits("hits") + expected_count >= tuning.MAX_KEPT_HITS
+    if not is_large:
+        return ResultLimits(omits_hits, thins_samples=omits_hits)
+    unit_interval_s = task.event_budget / tuning.EVENTS_PER_CORE_SECOND / max(1, len(fleet.leases))
+    return ResultLimits(
+        omits_hits,
+        thins_samples=True,
+        corpus_size=math.ceil(tuning.CORPUS_BYTES_PER_SECOND * unit_interval_s / task.part_count),
+        has_audit=random.random() < tuning.AUDITS_PER_SECOND * unit_interval_s,
+    )
 
 
 def can_run_task(state: CoordinatorState, fleet: Fleet, poll: PollRequest, task: Task) -> bool:
@@ -162,6 +185,19 @@ def _find_reruns(state: CoordinatorState, fleet: Fleet, limit: int | None, old_l
             )
     ordered = chain(*current, islice(chain(*old), old_limit), *blocked)
     return (task for task in islice(ordered, limit) if task.id not in fleet.leases)
+
+
+def _find_regenerations(state: CoordinatorState, fleet: Fleet) -> Iterator[Task]:
+    """They cost as much as the original campaign, so whatever else can block the builds runs first."""
+    campaign_filters = {poll.campaign for poll in fleet.workers.values()}
+    current_keys = reruns.find_current_keys(state)
+    for builds in sorted(state.builds.values(), key=lambda item: item.digest_key not in current_keys):
+        if (
+            any(_is_served(state, campaign_id, builds) for campaign_id in campaign_filters)
+            and not any(builds.tasks.values())
+            and next(reruns.find_reruns(state, builds), None) is None
+        ):
+            yield from reruns.find_regeneration_tasks(state, builds, fleet.leases)
 
 
 def _find_unleased(builds: BuildState, task_type: type[Task], fleet: Fleet) -> Iterator[Task]:

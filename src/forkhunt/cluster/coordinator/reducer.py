@@ -61,21 +61,21 @@ def apply_record(state: CoordinatorState, position: Position, record: records.Lo
             _fail_task(state, record)
         case records.CorpusExtended():
             is_new = record.feed not in state.feeds
-            _extend_feed(state, record.feed, stream, record.entry).features.update(record.entry.features)
+            _extend_feed(state, record.feed, position, record.entry).features.update(record.entry.features)
             if is_new:
                 evict_generations(state, record.feed)
         case records.CoverageExtended():
             apply_coverage(state.campaigns[record.campaign].coverage, record)
         case records.OccurrenceAdded(occurrence=occurrence):
-            _extend_feed(state, occurrence.build_set, stream, KnownCause(occurrence.id, occurrence.cause))
+            _extend_feed(state, occurrence.build_set, position, KnownCause(occurrence.id, occurrence.cause))
             findings.add_occurrence(state, occurrence)
         case records.OccurrenceRejected():
-            _extend_feed(state, record.build_set, stream, KnownCause(record.occurrence))
+            _extend_feed(state, record.build_set, position, KnownCause(record.occurrence))
             findings.remove_occurrence(state.builds[record.build_set], record.occurrence)
         case records.OccurrenceSaved():
             findings.save_occurrence(state, record)
         case records.CauseAdded(cause=cause):
-            _extend_feed(state, record.build_set, stream, KnownCause(cause.signature, cause))
+            _extend_feed(state, record.build_set, position, KnownCause(cause.signature, cause))
         case records.DuplicateKept(build_set=str(build_set)):
             findings.keep_reproductions(state, record.finding, build_set, [record.reproduction])
         case records.DuplicateKept():
@@ -84,12 +84,14 @@ def apply_record(state: CoordinatorState, position: Position, record: records.Lo
             reruns.keep_batch(
                 state.builds[record.build_set], "hits", stream, record.scenarios, record.hit_count
             )
+        case records.HitsOmitted(hits=hits):
+            reruns.keep_batch(state.builds[hits.unit.build_set], "unit", stream, position, hits.hit_count)
         case records.CandidateUnreproduced():
             state.builds[record.build_set].unreproduced.setdefault(record.task, record.message)
         case records.ReportAdded():
-            _add_report(state, stream, record)
+            _add_report(state, position, record)
         case records.ReportMinimized():
-            _add_minimized_report(state, stream, record)
+            _add_minimized_report(state, position, record)
         case records.DecisionMade(decision=decision) if decision.id not in state.decisions:
             _make_decision(state, decision)
         case records.DecisionMade(decision=decision):
@@ -100,7 +102,7 @@ def apply_record(state: CoordinatorState, position: Position, record: records.Lo
 
 def _start_campaign(state: CoordinatorState, record: records.CampaignStarted) -> None:
     campaign = CampaignState(record.id, record.spec, record.build_set, record.started_at)
-    state.campaigns.setdefault(record.id, campaign)
+    state.campaigns.setdefault(record.id, campaign).request_ids.update(filter(None, [record.request_id]))
     derived_id = record.spec.get_id()
     state.stored_campaign_ids[derived_id] = min(
         record.id, state.stored_campaign_ids.get(derived_id, record.id)
@@ -124,6 +126,7 @@ def _update_close_reason(campaign: CampaignState) -> None:
 
 def _resume_campaign(state: CoordinatorState, record: records.CampaignResumed) -> None:
     campaign = state.campaigns[record.campaign]
+    campaign.request_ids.update(filter(None, [record.request_id]))
     campaign.resume_count = max(campaign.resume_count, record.resume_count)
     _update_close_reason(campaign)
     for builds in state.get_equivalent_builds(campaign.build_set):
@@ -150,13 +153,13 @@ def _add_stored_task(state: CoordinatorState, stream: int, task: Task) -> None:
             builds.unexplained_reruns[task.id] = task.rerun_of
 
 
-def _add_report(state: CoordinatorState, stream: int, record: records.ReportAdded) -> None:
+def _add_report(state: CoordinatorState, position: Position, record: records.ReportAdded) -> None:
     builds = state.builds[record.build_set]
     if record.is_kept:
-        reruns.keep_batch(builds, "report", stream, record.report)
+        reruns.keep_batch(builds, "report", position[0], record.report)
     # A report of the first release stays out of the feed, whose indexes its unfinished units have pinned.
     if record.is_blocking:
-        _announce_report(state, stream, record, None)
+        _announce_report(state, position, record, None)
     if record.id not in builds.reports:
         builds.reports[record.id] = record
         if record.blocks_by_default:
@@ -166,7 +169,9 @@ def _add_report(state: CoordinatorState, stream: int, record: records.ReportAdde
             )
 
 
-def _add_minimized_report(state: CoordinatorState, stream: int, record: records.ReportMinimized) -> None:
+def _add_minimized_report(
+    state: CoordinatorState, position: Position, record: records.ReportMinimized
+) -> None:
     builds = state.builds[record.build_set]
     added, form = builds.reports[record.id], ReportForm(record.trigger or Trigger(), record.cause)
     if record.report <= builds.minimized_reports.get(record.id, record.report):
@@ -174,17 +179,17 @@ def _add_minimized_report(state: CoordinatorState, stream: int, record: records.
         if record.cause and not added.is_variant:
             builds.report_causes[record.id] = record.cause
     if record.is_kept:
-        reruns.keep_batch(builds, "minimized_report", stream, record.report)
+        reruns.keep_batch(builds, "minimized_report", position[0], record.report)
     # As in `_add_report`, a record of an earlier release stays out of the feed.
     if record.trigger is not None:
-        _announce_report(state, stream, added, form)
+        _announce_report(state, position, added, form)
 
 
 def _announce_report(
-    state: CoordinatorState, stream: int, added: records.ReportAdded, form: ReportForm | None
+    state: CoordinatorState, position: Position, added: records.ReportAdded, form: ReportForm | None
 ) -> None:
     known = KnownReport(added.kind, added.key, added.client, added.suspects, added.id, form)
-    _extend_feed(state, added.build_set, stream, KnownCause(added.id, report=known))
+    _extend_feed(state, added.build_set, position, KnownCause(added.id, report=known))
 
 
 def _issue_unit(state: CoordinatorState, record: records.UnitIssued) -> None:
@@ -284,9 +289,10 @@ def _fail_task(state: CoordinatorState, record: records.TaskFailed) -> None:
             state.campaigns[task.campaign].quarantined_unit_count += 1
 
 
-def _extend_feed(state: CoordinatorState, name: str, stream: int, item: object) -> Feed:
+def _extend_feed(state: CoordinatorState, name: str, position: Position, item: object) -> Feed:
     feed = state.feeds.setdefault(name, Feed())
-    data = msgspec.msgpack.encode(item)
+    data, (stream, index) = msgspec.msgpack.encode(item), position
+    feed.indexes.setdefault(stream, []).append(index)
     feed.items.setdefault(stream, []).append(data)
     feed.size += len(data)
     return feed

@@ -4,24 +4,44 @@ A series only grows, in the order of one stream, so all coordinators divide it i
 chunk is one task on every other build set. Such tasks are derived from cursors, and never stored.
 """
 
-from collections.abc import Collection, Iterator
-from typing import Final
+from collections.abc import Collection, Container, Iterator
+from itertools import chain
+from typing import Final, NamedTuple, TypeGuard, get_args
 
-from forkhunt.cluster.api import compute_id
+from forkhunt.cluster.api import Decision, compute_id
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.state import BuildState, CoordinatorState, RerunCursor, Series
 from forkhunt.cluster.streams import Position
-from forkhunt.cluster.tasks import REPORT_KINDS, BatchKind, RerunTask, Task
+from forkhunt.cluster.tasks import MAX_BATCH_LENGTH, REPORT_KINDS, BatchKind, RerunTask, Task
 
+_STORED_KINDS: Final = frozenset(get_args(BatchKind)) - {"unit"}
 # How many plain runs a scenario counts as. Each report gets a search, and so a task, of its own.
 _WEIGHTS: Final[dict[BatchKind, int]] = {
     "submitted": 4,
-    **dict.fromkeys(REPORT_KINDS, tuning.MAX_BATCH_LENGTH),
+    **dict.fromkeys(REPORT_KINDS, MAX_BATCH_LENGTH),
 }
 _SEARCH_BUDGETS: Final[dict[BatchKind, int]] = {
     "report": tuning.ORIGINAL_REPORT_EVENT_BUDGET,
     "minimized_report": tuning.REPORT_EVENT_BUDGET,
 }
+
+
+class Regeneration(NamedTuple):
+    """The `open_count` units of `origin` whose omitted hits a build set has yet to rerun.
+
+    `failed_ids` are the quarantined tasks among them. A `waiver` of `subject` holds for all build sets.
+    """
+
+    origin: BuildState
+    open_count: int
+    failed_ids: list[str]
+    subject: str
+    waiver: Decision | None
+
+    @property
+    def is_abandoned(self) -> bool:
+        """Whether no further unit is to run."""
+        return self.waiver is not None or len(self.failed_ids) >= tuning.MAX_FAILED_REGENERATIONS
 
 
 def keep_batch(origin: BuildState, kind: BatchKind, stream: int, payload: Position, length: int = 1) -> None:
@@ -31,8 +51,12 @@ def keep_batch(origin: BuildState, kind: BatchKind, stream: int, payload: Positi
     """
     series_id = compute_id("series", origin.id, kind, stream, payload[0])
     series = origin.series.setdefault(series_id, Series(kind, payload[0]))
+    series.length += length
+    if kind == "unit":
+        series.add_unit(payload[1])
+        return
     weight = length * _WEIGHTS.get(kind, 1)
-    if not series.chunks or series.last_chunk_weight + weight > tuning.MAX_BATCH_LENGTH:
+    if not series.chunks or series.last_chunk_weight + weight > MAX_BATCH_LENGTH:
         series.chunks.append([])
         series.last_chunk_weight = 0
     series.chunks[-1].append(payload[1])
@@ -49,32 +73,70 @@ def find_origins(state: CoordinatorState, builds: BuildState) -> Iterator[BuildS
 
 
 def find_reruns(state: CoordinatorState, builds: BuildState) -> Iterator[RerunTask]:
-    """Yield the reruns that `builds` owes, except those in quarantine."""
+    """Yield the reruns of stored scenarios that `builds` owes, except those in quarantine."""
     origins = list(find_origins(state, builds))
     # The scheduler asks in every pass, and most build sets owe nothing.
     for origin in (
         origins if sum(item.kept_batch_count for item in origins) > builds.rerun_batch_count else ()
     ):
         for series_id, series in origin.series.items():
-            for indexes in _get_open_chunks(builds, series_id, series):
-                tasks = (_create_task(builds, origin, series_id, index) for index in indexes)
-                yield from (task for task in tasks if task.id not in builds.quarantined)
+            if series.kind != "unit":
+                yield from _find_open_tasks(builds, origin, series_id, ())
+
+
+def list_regenerations(state: CoordinatorState, builds: BuildState) -> list[Regeneration]:
+    """Return the omitted hits that `builds` owes. Blocked builds owe none: no rerun changes their verdict."""
+    origins = [origin for origin in find_origins(state, builds) if origin.count_hits("unit")]
+    if not origins or _is_blocked(state, builds):
+        return []
+    failed = list(filter(is_regeneration, builds.quarantined.values()))
+    regenerations = []
+    for origin in origins:
+        if open_count := count_open_chunks(builds, origin, ["unit"]):
+            # The subject depends on the count, so that a waiver does not cover later hits.
+            subject = compute_id("omitted", origin.id, origin.count_hits("unit"))
+            waivers = (waivers[subject] for waivers in state.waivers.values() if subject in waivers)
+            waiver = min(waivers, key=lambda item: item.id, default=None)
+            failed_ids = sorted(task.id for task in failed if task.origin == origin.id)
+            regenerations.append(Regeneration(origin, open_count, failed_ids, subject, waiver))
+    return regenerations
+
+
+def find_regeneration_tasks(
+    state: CoordinatorState, builds: BuildState, skipped_ids: Container[str]
+) -> Iterator[RerunTask]:
+    """Yield the reruns of omitted hits that `builds` is to run."""
+    for regeneration in list_regenerations(state, builds):
+        for series_id, series in regeneration.origin.series.items():
+            if series.kind == "unit" and not regeneration.is_abandoned:
+                yield from _find_open_tasks(builds, regeneration.origin, series_id, skipped_ids)
+
+
+def is_regeneration(task: Task) -> TypeGuard[RerunTask]:
+    """Return whether `task` reruns omitted hits."""
+    return isinstance(task, RerunTask) and task.batch_kind == "unit"
 
 
 def count_tasks(state: CoordinatorState, builds: BuildState) -> dict[str, int]:
     """Return the numbers of unfinished tasks of `builds` by kind, without those in quarantine."""
-    rerun_count = sum(count_open_chunks(builds, origin) for origin in find_origins(state, builds))
-    rerun_count -= sum(isinstance(task, RerunTask) for task in builds.quarantined.values())
+    origins = find_origins(state, builds)
+    rerun_count = sum(count_open_chunks(builds, origin, _STORED_KINDS) for origin in origins)
+    rerun_count -= sum(
+        isinstance(task, RerunTask) and task.batch_kind in _STORED_KINDS
+        for task in builds.quarantined.values()
+    )
+    regenerations = (item for item in list_regenerations(state, builds) if not item.is_abandoned)
+    rerun_count += sum(item.open_count - len(item.failed_ids) for item in regenerations)
     counts = {kind: len(tasks) for kind, tasks in builds.tasks.items()} | {"rerun": rerun_count}
     return {kind: count for kind, count in counts.items() if count}
 
 
-def count_open_chunks(builds: BuildState, origin: BuildState, kinds: Collection[BatchKind] = ()) -> int:
-    """Return how many chunks of `origin` are yet to run on `builds`. `kinds`, if any, selects series."""
+def count_open_chunks(builds: BuildState, origin: BuildState, kinds: Collection[BatchKind]) -> int:
+    """Return how many chunks of `origin` that have one of `kinds` are yet to run on `builds`."""
     return sum(
         len(indexes)
         for series_id, series in origin.series.items()
-        if not kinds or series.kind in kinds
+        if series.kind in kinds
         for indexes in _get_open_chunks(builds, series_id, series)
     )
 
@@ -97,6 +159,9 @@ def complete_rerun(state: CoordinatorState, builds: BuildState, task: RerunTask,
     cursor = builds.rerun_cursors.setdefault(task.series, RerunCursor())
     cursor.offsets.update(dict.fromkeys(range(cursor.next_chunk, task.chunk + 1), 0))
     cursor.next_chunk = max(cursor.next_chunk, task.chunk + 1)
+    if task.batch_kind == "unit":
+        del cursor.offsets[task.chunk]
+        return True
     end = max(task.start, min(end, len(chunks[task.chunk])))
     cursor.offsets[task.chunk] = end
     builds.rerun_batch_count += end - task.start
@@ -119,29 +184,46 @@ def find_current_keys(state: CoordinatorState) -> set[str]:
 
 def is_superseded(state: CoordinatorState, builds: BuildState, current_keys: Collection[str]) -> bool:
     """Return whether `builds` is blocked and no longer current, so that no rerun on it matters."""
-    return builds.digest_key not in current_keys and any(
-        other.saved for other in state.get_equivalent_builds(builds.id)
-    )
+    return builds.digest_key not in current_keys and _is_blocked(state, builds)
 
 
-def _get_open_chunks(builds: BuildState, series_id: str, series: Series) -> tuple[list[int], range]:
+def _is_blocked(state: CoordinatorState, builds: BuildState) -> bool:
+    return any(other.saved for other in state.get_equivalent_builds(builds.id))
+
+
+def _get_open_chunks(builds: BuildState, series_id: str, series: Series) -> tuple[Collection[int], range]:
     cursor = builds.rerun_cursors.get(series_id) or RerunCursor()
-    gaps = [index for index, offset in cursor.offsets.items() if offset < len(series.chunks[index])]
-    return gaps, range(cursor.next_chunk, len(series.chunks))
+    rest = range(cursor.next_chunk, series.count_chunks())
+    if series.kind == "unit":
+        return cursor.offsets, rest
+    return [index for index, offset in cursor.offsets.items() if offset < len(series.chunks[index])], rest
+
+
+def _find_open_tasks(
+    builds: BuildState, origin: BuildState, series_id: str, skipped_ids: Container[str]
+) -> Iterator[RerunTask]:
+    for index in chain(*_get_open_chunks(builds, series_id, origin.series[series_id])):
+        task_id = _format_task_id(builds, series_id, index)
+        if task_id not in skipped_ids and task_id not in builds.quarantined:
+            yield _create_task(builds, origin, series_id, index)
+
+
+def _format_task_id(builds: BuildState, series_id: str, index: int) -> str:
+    """The id is constant, so the lease of a running rerun also covers batches appended later."""
+    return f"rerun-{index}-{series_id}-{builds.id}"
 
 
 def _create_task(builds: BuildState, origin: BuildState, series_id: str, index: int) -> RerunTask:
     series = origin.series[series_id]
     start = (builds.rerun_cursors.get(series_id) or RerunCursor()).offsets.get(index, 0)
     return RerunTask(
-        # The id is constant, so the lease of a running rerun also covers batches appended later.
-        id=f"rerun-{index}-{series_id}-{builds.id}",
+        id=_format_task_id(builds, series_id, index),
         build_set=builds.id,
         origin=origin.id,
         batch_kind=series.kind,
         series=series_id,
         chunk=index,
         start=start,
-        batches=tuple((series.payload_stream, item) for item in series.chunks[index][start:]),
+        batches=tuple((series.payload_stream, item) for item in series.get_chunk(index)[start:]),
         event_budget=_SEARCH_BUDGETS.get(series.kind, 0),
     )

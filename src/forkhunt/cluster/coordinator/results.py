@@ -26,14 +26,16 @@ from forkhunt.cluster.tasks import (
     Explored,
     ExploreTask,
     Failed,
+    HitBatch,
     Minimized,
     MinimizeTask,
+    OmittedHits,
     Rechecked,
     RecheckTask,
     RerunTask,
     ScenarioTask,
     Submission,
-    compress_scenarios,
+    create_hit_batches,
     get_kind,
 )
 from forkhunt.cluster.transport.errors import RequestError
@@ -187,8 +189,7 @@ class _SubmissionWriter:
         if isinstance(submission.outcome, Explored):
             for hit_class, sample, finder in self._sampler.take_samples(builds):
                 self._add_candidate(sample, cpu_seconds, finder, hit_class)
-        if isinstance(submission.outcome, Explored):
-            details["dropped_hit_count"] = submission.outcome.dropped_hit_count
+            self._add_packed_hits(submission.outcome)
             details["stage_cpu_seconds"] = submission.outcome.stage_cpu_seconds
         if not isinstance(submission.outcome, Explored) or submission.outcome.is_final:
             self._log.append_record(
@@ -222,12 +223,24 @@ class _SubmissionWriter:
                 hit for item in duplicates for hit in item.ambiguous_scenarios + item.tied_scenarios
             )
 
+    def _add_packed_hits(self, outcome: Explored) -> None:
+        for signature, count in outcome.unsampled_counts.items():
+            self._count_hits(signature, count)
+        if self._rerun_of is None:
+            self._keep_batches(outcome.hit_batches)
+        if outcome.omitted_digests:
+            if not isinstance(unit := self._submission.task, ExploreTask):
+                raise RequestError(400, f"a {get_kind(unit)} task cannot omit hits")
+            hits = OmittedHits(unit, outcome.omitted_digests, outcome.omitted_count)
+            self._log.append_record(records.HitsOmitted(hits))
+
     def _keep_hits(self, scenarios: Iterable[bytes]) -> None:
-        distinct = list(dict.fromkeys(scenarios))
-        for start in range(0, len(distinct), tuning.MAX_BATCH_LENGTH):
-            batch = distinct[start : start + tuning.MAX_BATCH_LENGTH]
-            position = self._log.append_payload(compress_scenarios(batch))
-            self._log.append_record(records.HitsKept(self._builds.id, position, len(batch)))
+        self._keep_batches(create_hit_batches(scenarios))
+
+    def _keep_batches(self, batches: Iterable[HitBatch]) -> None:
+        for batch in batches:
+            position = self._log.append_payload(batch.data)
+            self._log.append_record(records.HitsKept(self._builds.id, position, batch.hit_count))
 
     def _add_exploration(self, campaign: CampaignState, result: ExploreResult) -> None:
         self._add_duplicates(result.duplicates)

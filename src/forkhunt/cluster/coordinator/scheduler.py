@@ -212,10 +212,7 @@ class Scheduler:
         assignment = Assignment(task, self._state.builds[task.build_set].build_set, known)
         if isinstance(task, RecheckTask | RerunTask):
             assignment.origin = self._state.builds[task.origin].build_set
-        elif isinstance(task, ExploreTask):
-            assignment.drops_tied_hits = (
-                self._state.campaigns[task.campaign].hit_count >= tuning.MAX_KEPT_HITS
-            )
+        assignment.limits = planner.choose_result_limits(self._state, self.fleet, task)
         waiter.assignments.append(assignment)
         waiter.free_count -= task.part_count if isinstance(task, ExploreTask) else 1
         self.fleet.grant_lease(waiter.poll, task.id)

@@ -10,13 +10,13 @@ from pathlib import Path
 from typing import Annotated, Final
 
 import msgspec
-import zstandard
 from aiohttp import web
 
 from forkhunt.cluster import api, records
 from forkhunt.cluster.config import READERS, WORKERS, Cluster, Role
-from forkhunt.cluster.coordinator import checkpoint, decisions, gate, tuning, views
+from forkhunt.cluster.coordinator import checkpoint, decisions, gate, views
 from forkhunt.cluster.coordinator.builds import BuildCache
+from forkhunt.cluster.coordinator.feeds import FeedServer
 from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.monitoring import Monitor
 from forkhunt.cluster.coordinator.progress import add_progress
@@ -26,9 +26,9 @@ from forkhunt.cluster.coordinator.results import ResultRecorder
 from forkhunt.cluster.coordinator.scheduler import Scheduler
 from forkhunt.cluster.coordinator.state import CampaignState, CoordinatorState
 from forkhunt.cluster.coordinator.tracker import BuildTracker
-from forkhunt.cluster.storage.messages import PAGE_SIZE
-from forkhunt.cluster.streams import Position, covers_lengths
+from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import (
+    FeedPage,
     FeedRequest,
     PollRequest,
     ScenarioTask,
@@ -53,6 +53,10 @@ class _FindingQuery(msgspec.Struct, forbid_unknown_fields=True):
     after: str = ""
     limit: Annotated[int, msgspec.Meta(ge=1, le=api.MAX_PAGE_LENGTH)] = api.MAX_PAGE_LENGTH
     campaign: str | None = None
+
+
+class _StartQuery(msgspec.Struct, forbid_unknown_fields=True):
+    request_id: api.RequestId | None = None
 
 
 async def serve_coordinator(
@@ -89,7 +93,7 @@ class Coordinator:
         self._recorder = ResultRecorder(self.log, state)
         self._builds = BuildCache(directory / "builds", nodes)
         self._tracker = BuildTracker(coordinator_count)
-        self._feed_slots = asyncio.Semaphore(tuning.MAX_CONCURRENT_FEED_PAGES)
+        self._feeds = FeedServer(self.log, state)
 
     def get_routes(self) -> list[Route]:
         """Return the API."""
@@ -208,11 +212,12 @@ class Coordinator:
 
     async def _start_campaign(self, call: Call) -> api.CampaignStatus:
         spec = await call.read_body(api.CampaignSpec)
+        request_id = call.read_query(_StartQuery).request_id
         _validate_spec(spec)
         await self.log.synchronize()
         campaign_id = self.state.resolve_campaign_id(spec.get_id())
         if campaign_id in self.state.campaigns:
-            await self._resume_campaign(self.state.campaigns[campaign_id], call)
+            await self._resume_campaign(self.state.campaigns[campaign_id], request_id, call)
         elif message := spec.build_set.describe_repeated_build():
             raise RequestError(400, message)
         else:
@@ -220,20 +225,28 @@ class Coordinator:
                 await self._builds.save_build(build.digest)
             build_set = spec.build_set.get_id()
             await self._save_record(
-                records.CampaignStarted(campaign_id, build_set, spec, call.identity.name, time.time()), call
+                records.CampaignStarted(
+                    campaign_id, build_set, spec, call.identity.name, time.time(), request_id
+                ),
+                call,
             )
         return await self._read_status(campaign_id, call)
 
-    async def _resume_campaign(self, campaign: CampaignState, call: Call) -> None:
+    async def _resume_campaign(self, campaign: CampaignState, request_id: str | None, call: Call) -> None:
+        if request_id in campaign.request_ids:
+            return
         attempts = tuple(
             failure.attempt
             for builds in self.state.get_equivalent_builds(campaign.build_set)
             for task_id in builds.quarantined
             for failure in builds.failures[task_id]
         )
-        if attempts or (campaign.close_reason in (None, "failures") and campaign.next_part):
+        has_effect = bool(attempts or (campaign.close_reason in (None, "failures") and campaign.next_part))
+        # Even a request without an effect is recorded, because a late copy of it could have one.
+        if has_effect or request_id:
+            resume_count = campaign.resume_count + has_effect
             await self._save_record(
-                records.CampaignResumed(campaign.id, campaign.resume_count + 1, attempts), call
+                records.CampaignResumed(campaign.id, resume_count, attempts, request_id), call
             )
 
     async def _stop_campaign(self, call: Call) -> api.CampaignStatus:
@@ -293,31 +306,8 @@ class Coordinator:
             raise RequestError(413, f"{len(positions)} positions exceed the limit of {MAX_POSITIONS}")
         return await self.log.read_payloads(positions)
 
-    async def _read_feed(self, call: Call) -> bytes:
-        request = await call.read_body(FeedRequest)
-        name, lengths = request.snapshot.feed, request.snapshot.lengths
-        # Items are immutable, so a read from storage is needed only for those that are missing here.
-        if not covers_lengths(self.state.get_snapshot(name).lengths, lengths):
-            await self.log.synchronize()
-            if not covers_lengths(self.state.get_snapshot(name).lengths, lengths):
-                raise RequestError(404, f"feed {name!r} has no such version")
-        async with self._feed_slots:
-            page = msgspec.msgpack.encode(self._get_feed_page(request))
-            if len(page) < tuning.MIN_THREADED_PAGE_SIZE:
-                return zstandard.compress(page)
-            return await asyncio.to_thread(zstandard.compress, page)
-
-    def _get_feed_page(self, request: FeedRequest) -> dict[int, list[bytes]]:
-        name, lengths = request.snapshot.feed, request.snapshot.lengths
-        page: dict[int, list[bytes]] = {}
-        size = 0
-        for stream, length in lengths.items():
-            for index in range(request.start.get(stream, 0), length):
-                item = self.state.feeds[name].items[stream][index]
-                page.setdefault(stream, []).append(item)
-                if (size := size + len(item)) >= PAGE_SIZE:
-                    return page
-        return page
+    async def _read_feed(self, call: Call) -> FeedPage:
+        return await self._feeds.read_page(await call.read_body(FeedRequest))
 
 
 def _validate_spec(spec: api.CampaignSpec) -> None:

@@ -1,5 +1,7 @@
 """The result of applying the log's records with `reducer.py`. A checkpoint is a copy of it."""
 
+from typing import Final
+
 from msgspec import Struct, field
 
 from forkhunt.cluster.api import BuildSet, CampaignSpec, Decision, compute_id
@@ -19,6 +21,8 @@ from forkhunt.cluster.timeline import Timeline
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.model.finding import Cause, ReportForm
 from forkhunt.model.work import Statistics
+
+_PACKED_INDEX_SIZE: Final = 5
 
 
 class CampaignState(Struct):
@@ -45,6 +49,8 @@ class CampaignState(Struct):
     feature_count: int = 0
     hit_count: int = 0
     resume_count: int = 0
+    # Of the requests that started or resumed it.
+    request_ids: set[str] = set()
     # The highest `resume_count` at which it was closed for each reason.
     closes: dict[CloseReason, int] = {}
     # A `resume_count`, and the most executors that the campaign has had at once since then.
@@ -82,6 +88,25 @@ class Series(Struct):
     payload_stream: int
     chunks: list[list[int]] = []
     last_chunk_weight: int = 0
+    # In scenarios.
+    length: int = 0
+    # Instead of `chunks` for the kind `unit`, which has millions of chunks with one index each.
+    packed_indexes: bytearray = field(default_factory=bytearray)
+
+    def add_unit(self, payload_index: int) -> None:
+        """Append a chunk to a series of the kind `unit`."""
+        self.packed_indexes += payload_index.to_bytes(_PACKED_INDEX_SIZE)
+
+    def count_chunks(self) -> int:
+        """Return the number of chunks."""
+        return len(self.chunks) or len(self.packed_indexes) // _PACKED_INDEX_SIZE
+
+    def get_chunk(self, index: int) -> list[int]:
+        """Return the payload indexes of a chunk."""
+        if self.chunks:
+            return self.chunks[index]
+        start = index * _PACKED_INDEX_SIZE
+        return [int.from_bytes(self.packed_indexes[start : start + _PACKED_INDEX_SIZE])]
 
 
 class RerunCursor(Struct):
@@ -137,6 +162,10 @@ class BuildState(Struct):
     over_budget_fork_count: int = 0
     dropped_hit_count: int = 0
 
+    def count_hits(self, kind: BatchKind) -> int:
+        """Return the number of scenarios in the series of `kind`."""
+        return sum(series.length for series in self.series.values() if series.kind == kind)
+
     def get_tasks(self, task_type: type[Task]) -> dict[str, Task]:
         """Return the runnable tasks of one type, oldest first."""
         return self.tasks.setdefault(get_kind(task_type), {})
@@ -168,9 +197,14 @@ class BuildState(Struct):
 
 
 class Feed(Struct):
-    """Encoded items by the stream that added them. `features` is the coverage of a corpus."""
+    """Encoded items, and the `indexes` of their records, by stream. `features` is the coverage of a corpus.
+
+    A feed that `is_evicted` has only `indexes`.
+    """
 
     items: dict[int, list[bytes]] = {}
+    indexes: dict[int, list[int]] = {}
+    is_evicted: bool = False
     size: int = 0
     features: set[int] = set()
 
@@ -235,5 +269,5 @@ class CoordinatorState(Struct):
 
     def get_snapshot(self, feed: str) -> FeedSnapshot:
         """Return the current version of `feed`. That of known causes is named after its build set."""
-        items = self.feeds[feed].items if feed in self.feeds else {}
-        return FeedSnapshot(feed, {stream: len(part) for stream, part in items.items()})
+        indexes = self.feeds[feed].indexes if feed in self.feeds else {}
+        return FeedSnapshot(feed, {stream: len(part) for stream, part in indexes.items()})

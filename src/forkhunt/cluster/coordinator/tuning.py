@@ -48,6 +48,7 @@ FULL_RATE_SHARE: Final = 0.9
 
 # The events of one unit: about three core-seconds.
 BASE_EVENT_BUDGET: Final = 3_000_000
+EVENTS_PER_CORE_SECOND: Final = 1_000_000
 # A unit grows by one base budget for each this many executors, which keeps the fleet near 30 units a second.
 EXECUTORS_PER_BASE_BUDGET: Final = 90
 # A unit pins its corpus and reports at its end, so new coverage needs up to two durations to reach a worker.
@@ -68,6 +69,8 @@ MIN_QUARANTINED_UNITS_TO_CLOSE: Final = 4
 MAX_CORPUS_SIZE: Final = 64 << 20
 # A full corpus starts anew at most once in each such interval, which bounds what the storage nodes keep.
 CORPUS_GENERATION_INTERVAL_S: Final = 3600
+# What a large fleet offers to the corpus. Its concurrent units mostly find the same features.
+CORPUS_BYTES_PER_SECOND: Final = 1_000_000
 # Audits are stored, so their rate must not grow with the fleet.
 AUDITS_PER_SECOND: Final = 1.0
 AUDIT_BURST: Final = 100
@@ -97,14 +100,14 @@ LATE_REPRODUCTION_EVENT_BUDGET: Final = 750_000
 REPORT_EVENT_BUDGET: Final = 1_500_000
 # For other seeds of the original scenario of each report.
 ORIGINAL_REPORT_EVENT_BUDGET: Final = 100_000
-# The scenarios in a batch of hits, and in a chunk. A chunk takes about as long as a unit.
-MAX_BATCH_LENGTH: Final = 32
 # Reruns leave half of a fleet to the search, but get at least this many executors.
 MIN_URGENT_RERUN_COUNT: Final = 2
 # Each hit of a search is a rerun on every earlier release, so those get a share of a busy fleet only.
 EXECUTORS_PER_OLD_RERUN: Final = 4
-# Beyond this many hits in a campaign, those that an experiment tied to a known cause are only counted.
-MAX_KEPT_HITS: Final = 1_000_000
+# Once a build set has stored this many hits, about 150 MB and a core-hour of reruns, its units omit theirs.
+MAX_KEPT_HITS: Final = 100_000
+# If this many units of a build set cannot be regenerated, the others are not tried.
+MAX_FAILED_REGENERATIONS: Final = 16
 
 # A gate query takes several iterations of the event loop, and waits for one step in each.
 FINDINGS_PER_STEP: Final = 25
@@ -114,6 +117,9 @@ INDEX_REUSE_FACTOR: Final = 20
 MAX_CACHED_INDEXES: Final = 8
 # Probing opens a connection to every server, so all readers share one probe.
 PROBE_INTERVAL_S: Final = 2.0
-# Every new worker reads the whole corpus, so pages are compressed, a few at a time.
-MAX_CONCURRENT_FEED_PAGES: Final = 2
-MIN_THREADED_PAGE_SIZE: Final = 64 << 10
+# The items that are compressed together: about 50 kB of a corpus, in 1 ms.
+FEED_BLOCK_LENGTH: Final = 64
+# Several full corpora.
+MAX_CACHED_FEED_BLOCKS: Final = 1024
+# Compressed bytes. A gate query can wait for the encoding and encryption of several pages.
+FEED_PAGE_SIZE: Final = 256 << 10

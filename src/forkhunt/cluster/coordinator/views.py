@@ -127,6 +127,7 @@ def describe_finding(
         first_hit_cpu_seconds=builds.first_hit_cpu_seconds.get(finding),
         locations=cause.locations,
         stake_share=occurrence.cause.stake_share,
+        campaign_hit_count=builds.hits.get(finding, 0) if campaign else None,
     )
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import socket
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from contextlib import asynccontextmanager
 from types import ModuleType
@@ -87,8 +88,16 @@ def create_session(cluster: Cluster, identity: str) -> aiohttp.ClientSession:
         limit=0,
         limit_per_host=WORKER_CONNECTIONS_PER_SERVER if identity == "worker" else 0,
         keepalive_timeout=KEEPALIVE_S,
+        socket_factory=_create_socket,
     )
     return aiohttp.ClientSession(connector=connector)
+
+
+def _create_socket(address: aiohttp.AddrInfoType) -> socket.socket:
+    """aiohttp's `sock_read` starts only after the body is sent, so the kernel times out a stalled upload."""
+    connection = socket.socket(*address[:3])
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(1000 * MAX_SILENCE_S))
+    return connection
 
 
 def connect_storage(session: aiohttp.ClientSession, cluster: Cluster) -> list[Peer]:

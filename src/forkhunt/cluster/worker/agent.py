@@ -15,7 +15,7 @@ from msgspec import structs
 from prometheus_client import Metric
 
 from forkhunt.cluster import tasks
-from forkhunt.cluster.api import MAX_BODY_SIZE
+from forkhunt.cluster.api import MAX_BODY_SIZE, BuildSet
 from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import Assignment, Explored, ExploreTask, Failed, Outcome
@@ -28,8 +28,9 @@ from forkhunt.cluster.worker.builds import WorkerBuilds
 from forkhunt.cluster.worker.jobs import Job, find_full_disk
 from forkhunt.cluster.worker.link import CoordinatorLink
 from forkhunt.cluster.worker.pool import ExecutorPool
+from forkhunt.cluster.worker.results import SampleThinner, list_hits, merge_parts, pack_part
 from forkhunt.model.coverage import Coverage, merge_coverage, subtract_coverage
-from forkhunt.model.work import DuplicateHits, ExploreResult, Observations
+from forkhunt.model.work import ExploreResult
 
 MAX_POLL_RETRY_DELAY_S: Final = 1.0
 FIRST_FAILURE_DELAY_S: Final = 0.05
@@ -107,6 +108,7 @@ class Agent:
         self._cpu_seconds = 0.0
         # By campaign: what this worker has submitted, and need not send again.
         self._saved_coverage: dict[str, Coverage] = {}
+        self._thinner = SampleThinner()
 
     async def run_tasks(self) -> None:
         """Run until cancelled."""
@@ -160,11 +162,13 @@ class Agent:
         cpu_seconds = sum(result.cpu_seconds for result in results)
         outcome = outcomes[0]
         if part_count > 1:
-            outcome = _merge_parts([item for item in outcomes if isinstance(item, Explored)])
+            outcome = merge_parts([item for item in outcomes if isinstance(item, Explored)])
             if failure := next((item for item in outcomes if isinstance(item, Failed)), None):
                 # The unit may never complete, so the hits and reports of its other parts are saved now.
                 await self._submit(task, structs.replace(outcome, is_final=False))
                 outcome = failure
+        if assignment.limits.thins_samples and isinstance(outcome, Explored):
+            outcome = self._thinner.thin_samples(task.build_set, outcome)
         # Without a submission, the next poll releases the lease, and the task is assigned again.
         if not (isinstance(outcome, Failed) and outcome.full_directory):
             work_seconds = sum(result.work_seconds for result in results)
@@ -188,8 +192,8 @@ class Agent:
             failure = Failed(f"worker {self._name} cannot start the task: {error}")
             outcome, cpu_seconds = find_full_disk(error, lambda: self._directory) or failure, 0.0
         work_seconds = min(time.monotonic() - started_at, MAX_SLOWDOWN * cpu_seconds + WORK_MARGIN_S)
-        if assignment.drops_tied_hits and isinstance(outcome, Explored):
-            outcome = _drop_tied_hits(outcome)
+        if isinstance(outcome, Explored):
+            outcome = pack_part(outcome, part, assignment.limits)
         if _count_parts(task) > 1 and isinstance(outcome, Explored):
             outcome = await self._submit_discoveries(task, outcome)
         if self._demands[task.id] > 1:
@@ -205,27 +209,49 @@ class Agent:
             job.old_digests = {name: build.digest for name, build in origin.builds.items()}
             if not isinstance(task, tasks.RerunTask) or task.batch_kind in tasks.REPORT_KINDS:
                 job.old_builds = await self._builds.fetch_builds(origin)
+        regeneration_seconds = 0.0
+        if origin and isinstance(task, tasks.RerunTask) and task.batch_kind == "unit":
+            omitted = msgspec.msgpack.decode(job.payloads[0], type=tasks.OmittedHits)
+            hits, regeneration_seconds = await self._regenerate_hits(omitted, origin)
+            if isinstance(hits, Failed):
+                return hits, regeneration_seconds
+            job.payloads = [msgspec.msgpack.encode(tasks.compress_items(hits))]
         corpus = await self._link.fetch_feed(task.corpus) if isinstance(task, ExploreTask) else None
         needs_known = not isinstance(task, tasks.ConfirmTask | tasks.RecheckTask | tasks.AuditTask)
         known = await self._link.fetch_feed(assignment.known) if needs_known else None
-        return await self._pool.run_job(job, corpus, known)
+        outcome, cpu_seconds = await self._pool.run_job(job, corpus, known)
+        return outcome, regeneration_seconds + cpu_seconds
+
+    async def _regenerate_hits(
+        self, omitted: tasks.OmittedHits, origin: BuildSet
+    ) -> tuple[list[bytes] | Failed, float]:
+        """Run a unit again on its builds, `origin`. Return its hits, and the CPU seconds that this took."""
+        unit, hits, total_seconds = omitted.unit, [], 0.0
+        for part, digest in omitted.digests.items():
+            outcome, cpu_seconds = await self._run_job(Assignment(unit, origin, unit.known), part)
+            total_seconds += cpu_seconds
+            if isinstance(outcome, Failed):
+                # `is_build_error` would blame the builds of the rerun.
+                return structs.replace(outcome, is_build_error=False), total_seconds
+            part_hits = list_hits(outcome) if isinstance(outcome, Explored) else []
+            if tasks.hash_hits(part_hits) != digest:
+                message = f"{unit.id} now gives other hits, as it does on another version of forkhunt"
+                return Failed(message), total_seconds
+            hits += part_hits
+        return hits, total_seconds
 
     async def _submit_discoveries(self, task: tasks.Task, outcome: Explored) -> Outcome:
         """Save a part's candidates, corpus and bulky hits without waiting for its unit. Return the rest."""
         result = outcome.result
-        hit_size = sum(
-            len(hit) for item in result.duplicates for hit in item.tied_scenarios + item.ambiguous_scenarios
-        )
-        duplicates = result.duplicates if hit_size * _count_parts(task) > MAX_MERGED_HIT_SIZE else ()
-        if result.candidates or result.corpus or duplicates:
-            discoveries = ExploreResult(
-                tasks.add_statistics([]), result.corpus, result.candidates, duplicates
-            )
-            if isinstance(submitted := await self._submit(task, Explored(discoveries, False)), Failed):
+        hit_size = sum(len(batch.data) for batch in outcome.hit_batches)
+        batches = outcome.hit_batches if hit_size * _count_parts(task) > MAX_MERGED_HIT_SIZE else ()
+        if result.candidates or result.corpus or batches:
+            discoveries = ExploreResult(tasks.add_statistics([]), result.corpus, result.candidates)
+            submitted = await self._submit(task, Explored(discoveries, is_final=False, hit_batches=batches))
+            if isinstance(submitted, Failed):
                 return submitted
-        counts = tuple(DuplicateHits(item.signature, item.hit_count, item.sample) for item in duplicates)
-        rest = structs.replace(result, candidates=(), corpus=(), duplicates=counts or result.duplicates)
-        return structs.replace(outcome, result=rest)
+        rest = structs.replace(result, candidates=(), corpus=())
+        return structs.replace(outcome, result=rest, hit_batches=() if batches else outcome.hit_batches)
 
     async def _submit(
         self, task: tasks.Task, outcome: Outcome, cpu_seconds: float = 0.0, work_seconds: float = 0.0
@@ -282,44 +308,3 @@ def _get_inputs(task: tasks.Task) -> Sequence[Position]:
             return task.batches
         case tasks.MinimizeTask():
             return [task.report]
-
-
-def _drop_tied_hits(outcome: Explored) -> Explored:
-    result = outcome.result
-    duplicates = tuple(structs.replace(item, tied_scenarios=()) for item in result.duplicates)
-    dropped_count = sum(len(item.tied_scenarios) for item in result.duplicates)
-    return structs.replace(
-        outcome, result=structs.replace(result, duplicates=duplicates), dropped_hit_count=dropped_count
-    )
-
-
-def _merge_parts(outcomes: Sequence[Explored]) -> Explored:
-    """Return one result with one duplicate for each signature and one report for each key."""
-    results = [outcome.result for outcome in outcomes]
-    duplicates: dict[str, DuplicateHits] = {}
-    for item in (item for result in results for item in result.duplicates):
-        previous = duplicates.get(item.signature) or DuplicateHits(item.signature, 0, item.sample)
-        duplicates[item.signature] = structs.replace(
-            previous,
-            hit_count=previous.hit_count + item.hit_count,
-            tied_scenarios=previous.tied_scenarios + item.tied_scenarios,
-            ambiguous_scenarios=previous.ambiguous_scenarios + item.ambiguous_scenarios,
-        )
-    reports = {
-        (item.kind, item.key, item.is_attributed): item for result in results for item in result.reports
-    }
-    stage_cpu_seconds: dict[str, float] = {}
-    for stage, seconds in (item for outcome in outcomes for item in outcome.stage_cpu_seconds.items()):
-        stage_cpu_seconds[stage] = stage_cpu_seconds.get(stage, 0.0) + seconds
-    return Explored(
-        ExploreResult(
-            statistics=tasks.add_statistics(result.statistics for result in results),
-            duplicates=tuple(duplicates.values()),
-            reports=tuple(reports.values()),
-            audit_samples=results[0].audit_samples if results else (),
-            coverage=merge_coverage(result.coverage for result in results),
-        ),
-        dropped_hit_count=sum(outcome.dropped_hit_count for outcome in outcomes),
-        stage_cpu_seconds=stage_cpu_seconds,
-        observations=sum((outcome.observations for outcome in outcomes), Observations()),
-    )

@@ -5,15 +5,13 @@ import logging
 import random
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
-from functools import lru_cache, partial
+from functools import partial
 from typing import Any, Final, TypeVar
-
-import msgspec
-import zstandard
 
 from forkhunt.cluster.streams import Position, covers_lengths
 from forkhunt.cluster.tasks import (
     MAX_SOURCE_WAIT_S,
+    FeedPage,
     FeedRequest,
     FeedSnapshot,
     PollReply,
@@ -21,6 +19,7 @@ from forkhunt.cluster.tasks import (
     SourceLease,
     SourceRequest,
     Submission,
+    decompress_items,
 )
 from forkhunt.cluster.transport.blobs import BlobStore
 from forkhunt.cluster.transport.peers import (
@@ -41,7 +40,8 @@ MAX_TIMEOUT_FACTOR: Final = 4
 DOWNLOAD_HEDGE_DELAY_S: Final = 600.0
 MAX_RETRY_DELAY_S: Final = 2.0
 POLL_MARGIN_S: Final = 3.0
-CACHED_FEED_COUNT: Final = 16
+# For the feeds other than the one being read: one full corpus, and known causes.
+MAX_CACHED_FEED_SIZE: Final = 160 << 20
 # A larger read is slow when the coordinators are busy with such reads, and hedging would multiply them.
 MAX_HEDGED_FEED_ITEMS: Final = 100
 # The share of poll intervals in which a standby coordinator is probed.
@@ -51,8 +51,8 @@ _logger = logging.getLogger(__name__)
 
 
 class _CachedFeed:
-    def __init__(self, name: str):
-        self.name = name
+    def __init__(self) -> None:
+        self.size = 0
         self.lock = asyncio.Lock()
         self.items: dict[int, list[bytes]] = {}
 
@@ -72,7 +72,8 @@ class CoordinatorLink:
         # Immutable data is read from any coordinator, which spreads the bulk of the traffic.
         self._read_index = hash(worker) % len(coordinators)
         self._requests: set[asyncio.Task[Any]] = set()
-        self._get_feed = lru_cache(CACHED_FEED_COUNT)(_CachedFeed)
+        # By name, least recently used first.
+        self._feeds: dict[str, _CachedFeed] = {}
 
     async def send_poll(self, poll: PollRequest) -> PollReply:
         """Poll once. After an `UnavailableError`, the next poll goes to the next coordinator."""
@@ -134,11 +135,19 @@ class CoordinatorLink:
                 request = FeedRequest(snapshot, feed.get_lengths())
                 missing_count = sum(snapshot.lengths.values()) - sum(request.start.values())
                 hedge_delay_s = TRANSFER_TIMEOUT_S if missing_count > MAX_HEDGED_FEED_ITEMS else None
-                data = await self._post(self._read_index, "/v1/work/feeds", request, bytes, hedge_delay_s)
-                page = msgspec.msgpack.decode(zstandard.decompress(data), type=dict[int, list[bytes]])
-                for stream, items in page.items():
+                page = await self._post(self._read_index, "/v1/work/feeds", request, FeedPage, hedge_delay_s)
+                for stream, blocks in page.items():
+                    items = [item for block in blocks for item in decompress_items(block)]
                     feed.items.setdefault(stream, []).extend(items)
+                    feed.size += sum(map(len, items))
         return FeedVersion(snapshot, feed.items)
+
+    def _get_feed(self, name: str) -> _CachedFeed:
+        feed = self._feeds.pop(name, None) or _CachedFeed()
+        while sum(other.size for other in self._feeds.values()) > MAX_CACHED_FEED_SIZE:
+            del self._feeds[next(iter(self._feeds))]
+        self._feeds[name] = feed
+        return feed
 
     async def lease_source(self, request: SourceRequest) -> SourceLease | None:
         """Return where to download a build. All workers ask the scheduler, so that they form one swarm."""

@@ -53,7 +53,7 @@ function createFindingRow(finding, merged = []) {
       merged.length ? createDisclosure(finding.id, `${merged.length} merged`, ...mergedRows) : "",
     ),
     formatCount(finding.height),
-    formatCount(finding.hit_count),
+    formatCount(finding.campaign_hit_count),
     `${formatCount(finding.atom_count)} → ${formatCount(finding.minimized_atom_count)}`,
   ];
 }
