@@ -1,6 +1,6 @@
 """Gate latency, server CPU and failover time, under simulated workers that speak the real protocol.
 
-Usage: python benchmarks/cluster_fleet.py --agents 1000 [--units 300000] [--build-mb 100] [--directory DIR]
+Usage: python benchmarks/cluster_fleet.py --agents 1000 [--hours 1] [--build-mb 100] [--directory DIR]
 
 DIR/storage-0 to storage-2 can hold copies of what `fleet_store.py` wrote.
 """
@@ -22,6 +22,7 @@ import msgspec
 import uvloop
 from fleet_agents import EXECUTORS_PER_AGENT, read_parts, run_agents
 from fleet_figures import compute_overlap_s, format_coverage_delay, format_latencies
+from fleet_results import FIXED_BUILD
 from fleet_store import SMALL_BUILDS, add_store_options, create_spec, write_store
 
 from forkhunt.cluster import api
@@ -119,7 +120,30 @@ def measure_steady_state(local: LocalCluster, campaign: str, arguments: argparse
     parts = read_parts(local.cluster.directory)
     busy_s = sum(compute_overlap_s(part, start, end) for part in parts)
     print(f"busy executors: {busy_s / (end - start) / arguments.agents / EXECUTORS_PER_AGENT:.1%}")
+    first_start = min(part.start for part in parts)
+    busy_s = sum(compute_overlap_s(part, first_start, end) for part in parts)
+    share = busy_s / (end - first_start) / arguments.agents / EXECUTORS_PER_AGENT
+    print(f"the same in all {end - first_start:.0f} s since the first search: {share:.1%}")
     print(f"new coverage is in use everywhere {format_coverage_delay(parts, start, end)}")
+
+
+def measure_recheck(local: LocalCluster, client: ClusterClient, old_campaign: str, seconds: float) -> None:
+    """Time the recheck of a release without the bug, and then the regeneration of the omitted hits."""
+    client.stop_campaign(old_campaign)
+    (directory := local.cluster.directory / "fixed").mkdir(exist_ok=True)
+    builds = write_builds(directory, (FIXED_BUILD, *SMALL_BUILDS[1:]))
+    spec = msgspec.structs.replace(create_spec([item.digest for item in builds.values()]), duration_s=seconds)
+    started_at, campaign = time.monotonic(), client.start_campaign(spec, builds).id
+    while any(finding.status != "fixed" for finding in client.list_findings(campaign)):
+        time.sleep(1)
+    print(f"all findings are fixed on the next release after {time.monotonic() - started_at:.0f} s")
+    while (status := client.get_campaign(campaign)).task_counts.keys() - {"rerun"} or not status.close_reason:
+        time.sleep(1)
+    print(
+        f"gate during the regeneration: {uvloop.run(measure_gate(local.cluster, campaign, 2, 2 * seconds))}"
+    )
+    for verdict in (status.verdict, client.get_verdict(campaign)):
+        print(verdict.verdict, [reason.message for reason in verdict.reasons])
 
 
 def run_benchmark(directory: Path, arguments: argparse.Namespace) -> None:
@@ -151,10 +175,7 @@ def run_benchmark(directory: Path, arguments: argparse.Namespace) -> None:
             process.start()
         while (count := len({part.agent for part in read_parts(directory)})) < arguments.agents:
             print(f"{count} agents search after {time.monotonic() - started_at:.0f} s")
-            if arguments.build_mb:
-                print(f"gate on coordinator-2: {uvloop.run(measure_gate(local.cluster, campaign, 2, 10))}")
-            else:
-                time.sleep(10)
+            print(f"gate on coordinator-2: {uvloop.run(measure_gate(local.cluster, campaign, 2, 10))}")
         first_starts = {part.agent: part.start for part in reversed(read_parts(directory))}
         print(f"every agent searches after {max(first_starts.values()) - started_at:.1f} s")
         last_download_at = max(path.stat().st_mtime for path in directory.glob("agents/*/builds"))
@@ -163,6 +184,8 @@ def run_benchmark(directory: Path, arguments: argparse.Namespace) -> None:
         time.sleep(arguments.seconds / 4)
         measure_steady_state(local, campaign, arguments)
         print(f"first verdict after a fault: {measure_failover(local, client, campaign)}")
+        if not arguments.build_mb:
+            measure_recheck(local, client, campaign, arguments.seconds)
     finally:
         for process in fleet:
             if process.pid:

@@ -9,17 +9,19 @@ import socket
 import time
 from collections.abc import AsyncIterable
 from contextlib import AsyncExitStack
+from functools import lru_cache
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
 import msgspec
-from fleet_store import STATISTICS
+from fleet_results import EVENTS_PER_SECOND, FIXED_DIGEST, STATISTICS, create_cause, simulate_search
 
 from forkhunt.cluster import tasks
 from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.host import processes
 from forkhunt.cluster.transport import peers, serving
 from forkhunt.cluster.transport.blobs import BlobStore
+from forkhunt.cluster.worker import link as worker_link
 from forkhunt.cluster.worker.agent import Agent
 from forkhunt.cluster.worker.builds import WorkerBuilds
 from forkhunt.cluster.worker.jobs import Job
@@ -27,9 +29,8 @@ from forkhunt.cluster.worker.link import CoordinatorLink
 from forkhunt.cluster.worker.pool import ExecutorPool, FeedVersion
 from forkhunt.model import work
 
-EXECUTORS_PER_AGENT = 4
-EVENTS_PER_SECOND = 1_000_000
-CORPUS_ENTRIES_PER_SECOND = 2
+EXECUTORS_PER_AGENT = 8
+RERUN_SECONDS = 0.035
 
 
 class Part(NamedTuple):
@@ -42,22 +43,44 @@ class Part(NamedTuple):
 
 
 class SleepingPool(ExecutorPool):
-    def __init__(self, agent: int, agent_count: int, output: BinaryIO):
+    def __init__(self, agent: int, output: BinaryIO):
         super().__init__(EXECUTORS_PER_AGENT, "")
-        self._agent, self._agent_count, self._output = agent, agent_count, output
+        self._agent, self._output = agent, output
 
     async def run_job(
         self, job: Job, corpus: FeedVersion | None, known: FeedVersion | None
     ) -> tuple[tasks.Outcome, float]:
         async with self._slots:
+            if not isinstance(job.task, tasks.ExploreTask):
+                outcome, seconds = simulate_triage(job)
+                await asyncio.sleep(seconds)
+                return outcome, seconds
             seconds = job.task.event_budget / EVENTS_PER_SECOND * random.uniform(0.8, 1.2)
             start = time.monotonic()
             part = Part(self._agent, start, start + seconds, sum(job.task.corpus.lengths.values()))
             self._output.write(msgspec.json.encode(part) + b"\n")
             await asyncio.sleep(seconds)
-        has_entry = random.random() < CORPUS_ENTRIES_PER_SECOND * seconds / (self._agent_count * self.size)
-        entries = (work.CorpusEntry(bytes(2000), (random.getrandbits(62),)),) if has_entry else ()
-        return tasks.Explored(work.ExploreResult(STATISTICS, entries)), seconds
+        has_bug = job.builds["client0"].digest != FIXED_DIGEST
+        return tasks.Explored(simulate_search(job.task, job.part, has_bug=has_bug)), seconds
+
+
+def simulate_triage(job: Job) -> tuple[tasks.Outcome, float]:
+    """Return an outcome that shows nothing new, and the seconds that a real executor takes."""
+    match job.task:
+        case tasks.AnalyzeTask():
+            return tasks.Analyzed(work.Analysis(create_cause(0))), 5.0
+        case tasks.RecheckTask(event_budget=event_budget):
+            return tasks.Rechecked(work.RecheckResult(STATISTICS)), event_budget / EVENTS_PER_SECOND
+        case tasks.RerunTask(batch_kind=kind):
+            hit_count = sum(len(tasks.decode_batch(kind, payload)) for payload in job.payloads)
+            return tasks.Explored(work.ExploreResult(STATISTICS)), RERUN_SECONDS * hit_count
+    return tasks.Audited(None), RERUN_SECONDS
+
+
+@lru_cache(maxsize=4096)
+def discard_items(block: bytes) -> list[bytes]:
+    """The agents share a few processes, so they could not each cache the corpus."""
+    return [b""] * len(tasks.decompress_items(block))
 
 
 class LinkingStore(BlobStore):
@@ -100,11 +123,12 @@ def run_agents(
                 await stack.enter_async_context(
                     serving.serve_routes([builds.get_route()], listener, tls, msgspec.json, 1)
                 )
-                pool = SleepingPool(index, arguments.agents, output)
+                pool = SleepingPool(index, output)
                 agents.append(Agent(name, link, builds, pool, None, cache_directory))
             await asyncio.gather(*(agent.run_tasks() for agent in agents))
 
     processes.raise_open_file_limit()
+    worker_link.decompress_items = discard_items
     logging.basicConfig(filename=directory / "agents.log", format="%(asctime)s %(message)s")
     with (directory / f"parts-{indexes.start}.log").open("wb", buffering=0) as output:
         serving.run_until_stopped(run_all(output))

@@ -1,18 +1,18 @@
 """The engine of a measured worker, and the standalone run that its campaign is compared with.
 
 Worker:     forkhunt worker --engine fleet_engine:TimedEngine ...
-Standalone: python benchmarks/fleet_engine.py SECONDS
+Standalone: python benchmarks/fleet_engine.py --standalone-s SECONDS
+Beforehand: python benchmarks/fleet_engine.py --warm-up CAMPAIGN.toml...
 
-Both need PYTHONPATH=benchmarks:tests. Results go to the directory of $HISTORY_UNITS_PATH, and the last
+All need PYTHONPATH=benchmarks:tests. Results go to the directory of $HISTORY_UNITS_PATH, and the last
 request to the current directory. The standalone run repeats it with new seeds, so it has the same
 corpus, known causes and unit size as the campaign.
 """
 
-import gc
+import argparse
 import os
 import pickle
 import secrets
-import sys
 import time
 from collections.abc import Callable, Mapping
 from pathlib import Path
@@ -22,7 +22,9 @@ import msgspec
 from history.events import get_time
 from history.recording_engine import PATH_VARIABLE, RecordingEngine
 
+from forkhunt.cluster.worker.executor import configure_collector
 from forkhunt.engine.local import create_engine
+from forkhunt.files.loading import load_campaign
 from forkhunt.model.build import Build
 from forkhunt.model.work import ExploreRequest, ExploreResult
 
@@ -89,7 +91,7 @@ class TimedEngine:
 
 def run_standalone(duration_s: float) -> None:
     arguments, request = pickle.loads(REQUEST_PATH.read_bytes())
-    gc.freeze()
+    configure_collector()
     engine = create_engine(*arguments)
     # A campaign's executors are warm, so the first unit is not timed.
     engine.explore(msgspec.structs.replace(request, seed=secrets.randbits(63), event_budget=3_000_000))
@@ -100,5 +102,22 @@ def run_standalone(duration_s: float) -> None:
         record_search("standalone", start, request, result)
 
 
+def warm_up(path: Path) -> None:
+    """Compile the builds of the campaign at `path`. Only a search with a corpus loads all their probes."""
+    campaign, builds = load_campaign(path)
+    engine, request = (
+        create_engine(campaign.protocol, builds),
+        ExploreRequest(0, 3_000_000, candidate_limit=1000),
+    )
+    engine.explore(msgspec.structs.replace(request, corpus=engine.explore(request).corpus))
+
+
 if __name__ == "__main__":
-    run_standalone(float(sys.argv[1]))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--warm-up", type=Path, nargs="+", default=[])
+    parser.add_argument("--standalone-s", type=float)
+    arguments = parser.parse_args()
+    for campaign_path in arguments.warm_up:
+        warm_up(campaign_path)
+    if arguments.standalone_s:
+        run_standalone(arguments.standalone_s)

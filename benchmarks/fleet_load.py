@@ -1,21 +1,20 @@
-"""Runs one campaign on a cluster of several machines, under 200 gate queries a second, and records it.
+"""Runs one campaign on a cluster of several machines, under 200 queries a second, and records it.
 
 Usage: PYTHONPATH=tests python benchmarks/fleet_load.py CLUSTER BUGGY.toml CORRECT.toml OUTPUT SECONDS
 
-Beside it run 10 list queries and one write a second, and a campaign on correct builds whose verdict
-alternates between `clean` and `incomplete`. `fleet_report.py` reads the output.
+Of the queries, 60% are for the gate and the others list findings. Beside them run one write a second, and a
+short campaign on correct builds, which owe a rerun of every hit. `fleet_report.py` reads the output.
 """
 
 import argparse
 import random
 import time
-from collections.abc import Callable
 from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
 
 import msgspec
-from history.events import COORDINATORS, FAILOVER, CorrectBuilds, Recorder, Request, get_time
+from history.events import FAILOVER, Recorder, get_time
 from history.load import SMALL_SCENARIO_LIMIT, Load, LoadOptions
 from history.nodes import wait_until_healthy
 from history.recording_client import RecordingClient
@@ -27,28 +26,15 @@ from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.host.processes import raise_open_file_limit
 from forkhunt.model.errors import UnavailableError
 
-GATE_QUERIES_PER_SECOND = 200
-LIST_QUERIES_PER_SECOND = 10
-
 
 class FleetLoad(Load):
     """Leaves the fleet to one campaign, so that its throughput can be measured."""
 
     def start_campaigns(self) -> str:
-        self._recorder.record_event(CorrectBuilds(self._releases.correct.get_builds_key()))
-        correct = self._start_campaign(self._releases.correct, SMALL_SCENARIO_LIMIT, uploads_builds=True)
+        self._start_queries()
+        self._start_campaign(self._releases.correct, SMALL_SCENARIO_LIMIT, uploads_builds=True)
         measured = self._start_campaign(self._releases.buggy[0], None, uploads_builds=True)
-
-        def choose_query(send_request: Callable[..., Request], generator: random.Random) -> Callable:
-            route = generator.choice([FAILOVER, generator.choice(COORDINATORS)])
-            return partial(send_request, route, generator.choice([correct, measured]))
-
-        for rate, choose_request in (
-            (GATE_QUERIES_PER_SECOND, partial(choose_query, self.client.query_gate)),
-            (LIST_QUERIES_PER_SECOND, partial(choose_query, self.client.list_findings)),
-            (self._options.writes_per_second, self._choose_write),
-        ):
-            self._submit(partial(self._send_at_rate, rate, choose_request, random.Random(rate)))
+        self._submit(partial(self._send_writes, random.Random(self._options.seed)))
         return measured
 
 
@@ -61,7 +47,7 @@ def run_load(arguments: argparse.Namespace) -> None:
     cluster = Cluster(arguments.cluster)
     wait_until_healthy(cluster)
     admin = ClusterClient(cluster, "admin")
-    releases = Releases(load_release(arguments.correct), [load_release(arguments.buggy)], [])
+    releases = Releases(load_release(arguments.correct), [load_release(arguments.buggy)], [], [], [])
     with closing(Recorder(arguments.output / "requests.jsonl.gz")) as recorder:
         client = RecordingClient(arguments.cluster, recorder)
         load = FleetLoad(client, recorder, releases, LoadOptions(arguments.seed))
@@ -75,7 +61,10 @@ def run_load(arguments: argparse.Namespace) -> None:
                 time.sleep(1)
         load.repeat_until_ok(client.stop_campaign, FAILOVER, campaign)
         load.stop()
-        load.audit_cluster()
+        forms = {finding: admin.get_finding(finding).minimized for finding in load.audit_cluster()}
+        (arguments.output / "results.json").write_bytes(
+            msgspec.json.encode((forms, admin.list_reports(campaign)))
+        )
 
 
 if __name__ == "__main__":

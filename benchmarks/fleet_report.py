@@ -1,14 +1,17 @@
 """Prints the figures of a campaign on real machines, and checks its history.
 
-Usage: PYTHONPATH=tests python benchmarks/fleet_report.py DIRECTORY [--warm-up-s 90]
+Usage: PYTHONPATH=.:tests python benchmarks/fleet_report.py DIRECTORY [--bugs NAME/campaign.toml...]
 
 DIRECTORY has a subdirectory for each machine, with the output of `fleet_load.py` or `fleet_engine.py`.
 A machine whose node was killed has the Unix time of the kill in `killed.log`. A server has `usage.log`,
 with lines of the Unix time, the node's CPU ticks and resident pages, and the machine's CPU ticks.
+A worker has the Unix time at which each build arrived in `builds.log`. A run that measures only that has
+the campaign's start in `started.log`. Each of `--bugs` has the builds with one bug alone.
 """
 
 import argparse
 import os
+import statistics
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from pathlib import Path
@@ -19,7 +22,9 @@ from fleet_figures import compute_overlap_s, format_coverage_delay, format_laten
 from history.checker import check_history, select_events
 from history.events import Event, Request, UnitFinished, load_history
 
-from forkhunt.cluster.api import CampaignStatus, Finding
+from benchmarks.score.scoring import _list_diverging_forms as list_diverging_forms
+from forkhunt.cluster.api import CampaignStatus, Finding, ReportSummary
+from forkhunt.model.finding import Reproduction
 
 Sample = tuple[float, CampaignStatus, list[Finding]]
 CLOCK_ERROR_S = 0.1
@@ -54,20 +59,38 @@ def print_efficiency(
         count = last[1].statistics.unique_scenario_count - first[1].statistics.unique_scenario_count
         rate = count / (last[0] - first[0])
         print(f"{name}: {rate:.0f} unique scenarios/s were saved, {rate / capacity:.1%} of standalone")
-    seconds: Counter[str] = Counter()
-    for call in (call for calls in workers.values() for call in calls):
-        seconds[call.kind] += compute_overlap_s(call, start, end)
-    shares = {kind: f"{value / (end - start) / len(workers):.1%}" for kind, value in seconds.items() if value}
-    print(f"executor time after the warm-up: {shares}")
+        seconds: Counter[str] = Counter()
+        for call in (call for calls in workers.values() for call in calls):
+            seconds[call.kind] += compute_overlap_s(call, first_time, end)
+        total_s = (end - first_time) * len(workers)
+        shares = {kind: f"{value / total_s:.1%}" for kind, value in seconds.most_common() if value}
+        print(f"  executors were busy for {seconds.total() / total_s:.1%}: {shares}")
 
 
-def print_findings(samples: Sequence[Sample]) -> None:
-    listed_at = {finding.id: time for time, _, findings in reversed(samples) for finding in findings}
+def print_findings(samples: Sequence[Sample], results_path: Path, bug_paths: Sequence[Path]) -> None:
+    start = samples[0][1].started_at
+    listed_s = {item.id: round(time - start) for time, _, findings in reversed(samples) for item in findings}
     print(f"{samples[-1][1].statistics.unique_scenario_count} unique scenarios; findings by time of saving:")
-    for finding in sorted(samples[-1][2], key=lambda finding: listed_at[finding.id]):
+    for finding in sorted(samples[-1][2], key=lambda finding: listed_s[finding.id]):
+        state = "merged" if finding.merged_into else f"{finding.hit_count} hits"
+        print(f"  {listed_s[finding.id]} s, {state}, {finding.id}: {finding.summary}")
+    result_type = tuple[dict[str, Reproduction], list[ReportSummary]]
+    forms, reports = msgspec.json.decode(results_path.read_bytes(), type=result_type)
+    for report in reports:
+        if report.is_blocking and not report.merged_into:
+            print(f"  report: {report.kind} in {report.client}: {report.key}")
+    for path in bug_paths:
+        times = [listed_s[item] for item in list_diverging_forms(path, forms) if item in listed_s]
+        print(f"bug {path.parent.name}:", f"{min(times)} s, {len(times)} findings" if times else "not saved")
+
+
+def print_build_times(directory: Path, start: float) -> None:
+    arrivals = [list(map(float, path.read_text().split())) for path in directory.glob("*/builds.log")]
+    for count in sorted(set(map(len, arrivals))):
+        delays = [max(times, default=start) - start for times in arrivals if len(times) == count]
         print(
-            f"  {listed_at[finding.id] - samples[0][0]:.0f} s, {finding.hit_count} hits, {finding.id},",
-            f"{finding.clients}: {finding.summary}",
+            f"{len(delays)} workers received {count} builds, the median one after",
+            f"{statistics.median(delays):.1f} s and the last after {max(delays):.1f} s",
         )
 
 
@@ -96,7 +119,10 @@ def print_latencies(events: Sequence[Event], name: str, start: float, end: float
         print(f"  {route}: {format_latencies([q.end - q.start for q in group])}, {refused_count} refused")
 
 
-def print_report(directory: Path, warm_up_s: float) -> None:
+def print_report(directory: Path, warm_up_s: float, bug_paths: Sequence[Path]) -> None:
+    if started_path := next(directory.glob("*/started.log"), None):
+        print_build_times(directory, float(started_path.read_text()))
+        return
     workers = {
         path.parent: msgspec.json.Decoder(Call).decode_lines(path.read_bytes())
         for path in directory.glob(f"*/{CALLS_NAME}")
@@ -113,11 +139,19 @@ def print_report(directory: Path, warm_up_s: float) -> None:
     searches = [call for calls in workers.values() for call in calls if call.kind == "explore"]
     print(f"a corpus of {max(call.corpus_length for call in searches)} entries is in use everywhere", end=" ")
     print(format_coverage_delay(searches, samples[0][0], end))
-    print_findings(samples)
+    print_findings(samples, status_path.with_name("results.json"), bug_paths)
+    print_build_times(directory, samples[0][1].started_at)
     print_usage(directory, start, end)
     events = load_history(directory)
+    print_latencies(events, "at start-up", samples[0][0], start)
     print_latencies(events, "after the warm-up", start, end)
     print_latencies(events, "after the kills", end, samples[-1][0])
+    all_calls = [call for calls in workers.values() for call in calls if call.kind != "standalone"]
+    busy_shares = (
+        sum(compute_overlap_s(call, time, time + RECOVERY_STEP_S) for call in all_calls) / RECOVERY_STEP_S
+        for time in range(int(samples[0][0]), int(start), RECOVERY_STEP_S)
+    )
+    print(f"busy executors in steps of {RECOVERY_STEP_S} s at start-up:", *map(round, busy_shares))
     survivors = [call for path, calls in workers.items() if path not in kill_times for call in calls]
     steps = [end + offset for offset in range(0, RECOVERY_S, RECOVERY_STEP_S)]
     before = compute_rate(survivors, start, end)
@@ -134,5 +168,6 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
     parser.add_argument("--warm-up-s", type=float, default=90)
+    parser.add_argument("--bugs", type=Path, nargs="+", default=[])
     arguments = parser.parse_args()
-    print_report(arguments.directory, arguments.warm_up_s)
+    print_report(arguments.directory, arguments.warm_up_s, arguments.bugs)

@@ -1,8 +1,9 @@
 """Writes a storage node's directory with the records of a long campaign, for `cluster_fleet.py`.
 
-Usage: python benchmarks/fleet_store.py DIRECTORY --units 21600000 --audits 259200 --corpus-mib 256
+Usage: python benchmarks/fleet_store.py DIRECTORY --findings 50 --hours 72
 
-Those are 72 hours of 1,000 machines. The checkpoint is as old as a checkpoint can be.
+The hours are those of 1,000 eight-core machines, on builds with a frequent bug.
+The checkpoint is as old as a checkpoint can be.
 """
 
 import argparse
@@ -10,29 +11,36 @@ import hashlib
 import itertools
 import multiprocessing
 import random
+from collections import deque
 from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
 
 import msgspec
+from fleet_results import (
+    CORPUS_ENTRY_SIZE,
+    EVENTS_PER_SECOND,
+    HIT_SIZE,
+    STATISTICS,
+    create_cause,
+    create_scenario,
+    simulate_search,
+)
 
 from forkhunt.cluster import api, records, tasks
-from forkhunt.cluster.coordinator import checkpoint
+from forkhunt.cluster.coordinator import checkpoint, grouping, tuning
 from forkhunt.cluster.coordinator.reducer import apply_record
-from forkhunt.cluster.coordinator.state import CoordinatorState
+from forkhunt.cluster.coordinator.state import BuildState, CoordinatorState
 from forkhunt.cluster.storage.log_store import LogStore
 from forkhunt.cluster.storage.server import CHECKPOINT_NAME
 from forkhunt.cluster.streams import Entry
+from forkhunt.cluster.worker.results import list_hits
 from forkhunt.model import work
-from forkhunt.model.behavior import Behavior
-from forkhunt.model.finding import Cause
-from forkhunt.model.triggers import Trigger
 
 STREAM = 1
-CORPUS_ENTRY_SIZE = 2048
-STATISTICS = work.Statistics(
-    100, 100, 3_000_000, node_count_histogram={16: 60, 64: 40}, fired_counts={"drop": 9}
-)
+PART_COUNT = 8
+UNIT_EVENT_BUDGET = tuning.BASE_EVENT_BUDGET * tuning.MAX_BUDGET_FACTOR
+UNITS_PER_HOUR = 1000 * 3600 * EVENTS_PER_SECOND // UNIT_EVENT_BUDGET
 
 
 def create_spec(digests: list[str]) -> api.CampaignSpec:
@@ -45,56 +53,68 @@ STORED_SPEC = create_spec([hashlib.sha256(content).hexdigest() for content in SM
 
 
 def generate_records(arguments: argparse.Namespace) -> Iterator[records.LogRecord]:
-    spec, empty = STORED_SPEC, tasks.FeedSnapshot("")
+    spec, generator = STORED_SPEC, random.Random(0)
     campaign, build_set = spec.get_id(), spec.build_set.get_id()
+    builds = BuildState(build_set, spec.build_set, spec.build_set.get_digest_key())
     yield records.CampaignStarted(campaign, build_set, spec, "admin", 0.0)
-    for index in range(arguments.findings):
-        cause = Cause(
-            f"signature-{index}",
-            "a summary of about this length " * 3,
-            ("a",),
-            Behavior("different_value", "deviation"),
-            Trigger(rules=(("drop",),)),
-        )
-        finding = api.compute_id("finding", index)
+    for index in range(tuning.MAX_KEPT_HITS // tasks.MAX_BATCH_LENGTH if arguments.hours else 0):
+        hits = (create_scenario(generator, HIT_SIZE) for _ in range(tasks.MAX_BATCH_LENGTH))
+        yield records.Payload(msgspec.msgpack.encode(tasks.compress_items(hits)))
+        yield records.HitsKept(build_set, (STREAM, 1 + 2 * index), tasks.MAX_BATCH_LENGTH)
+    for cause in map(create_cause, range(arguments.findings)):
+        finding = grouping.compute_finding_id(builds, cause.signature)
         yield records.OccurrenceSaved(
             records.Occurrence(finding, finding, build_set, cause, (1, 0), (1, 0), 3, 9, 2, "worker"), (), 0
         )
-    generator = random.Random(0)
-    for index in range((arguments.corpus_mib << 20) // CORPUS_ENTRY_SIZE):
-        # The simulated agents share a few processes, so they could not each cache this feed.
-        entry = work.CorpusEntry(generator.randbytes(CORPUS_ENTRY_SIZE // 2).hex().encode(), (index,))
-        yield records.CorpusExtended("unread", entry)
-    for index in range(arguments.audits):
+    for index in range(int(arguments.hours * tuning.MAX_CORPUS_SIZE / CORPUS_ENTRY_SIZE)):
+        entry = work.CorpusEntry(create_scenario(generator, CORPUS_ENTRY_SIZE), (index,))
+        yield records.CorpusExtended(
+            f"stored/{index * CORPUS_ENTRY_SIZE // tuning.MAX_CORPUS_SIZE:012}", entry
+        )
+    for index in range(int(arguments.hours * 3600 * tuning.AUDITS_PER_SECOND)):
         audit = tasks.AuditTask(id=f"audit-{index:016}", build_set=build_set, sample=(STREAM, 0))
+        yield records.Payload(create_scenario(generator, HIT_SIZE))
         yield records.TaskAdded(audit)
         yield records.TaskCompleted(build_set, audit.id, "machine-0/0", 0.1)
-    for index in range(arguments.units):
-        task = tasks.ExploreTask(
-            id=f"unit-{index:016}",
-            build_set=build_set,
-            campaign=campaign,
-            seed=0,
-            first_part=index,
-            part_count=1,
-            event_budget=1,
-            scenario_limit=None,
-            options=spec.search,
-            corpus=empty,
-            known=empty,
-        )
+    yield from generate_units(int(arguments.hours * UNITS_PER_HOUR))
+
+
+def generate_units(unit_count: int) -> Iterator[records.LogRecord]:
+    """All have the same seeds, so that their digests are right without computing each."""
+    spec, empty = STORED_SPEC, tasks.FeedSnapshot(api.compute_id("corpus"))
+    unit = tasks.ExploreTask(
+        id="",
+        build_set=spec.build_set.get_id(),
+        campaign=spec.get_id(),
+        seed=0,
+        first_part=0,
+        part_count=PART_COUNT,
+        event_budget=UNIT_EVENT_BUDGET,
+        scenario_limit=None,
+        options=spec.search,
+        corpus=empty,
+        known=empty,
+    )
+    parts = [
+        list_hits(tasks.Explored(simulate_search(unit, part, has_bug=True))) for part in range(PART_COUNT)
+    ]
+    digests, hit_count = dict(enumerate(map(tasks.hash_hits, parts))), sum(map(len, parts))
+    hit_counts = {api.compute_id("finding"): hit_count}
+    for index in range(unit_count):
+        task = msgspec.structs.replace(unit, id=f"unit-{index:016}")
         yield records.UnitIssued(task, 0.0)
-        yield records.TaskCompleted(build_set, task.id, "machine-0/0", 1.0, STATISTICS)
+        yield records.HitsOmitted(tasks.OmittedHits(task, digests, hit_count))
+        yield records.TaskCompleted(task.build_set, task.id, "machine-0/0", 1.0, STATISTICS, hit_counts)
 
 
 def write_checkpoint(directory: Path, arguments: argparse.Namespace) -> None:
-    state = CoordinatorState()
-    corpus_length = (arguments.corpus_mib << 20) // CORPUS_ENTRY_SIZE
-    record_count = 1 + arguments.findings + corpus_length + 2 * (arguments.audits + arguments.units)
-    if (length := record_count - checkpoint.RECORDS_PER_CHECKPOINT) > 0:
-        for index, record in zip(range(length), generate_records(arguments), strict=False):
-            apply_record(state, (STREAM, index), record)
-        state.applied[STREAM] = length
+    state, unapplied = CoordinatorState(), deque[records.LogRecord]()
+    for index, record in enumerate(generate_records(arguments), -checkpoint.RECORDS_PER_CHECKPOINT):
+        unapplied.append(record)
+        if index >= 0:
+            apply_record(state, (STREAM, index), unapplied.popleft())
+            state.applied[STREAM] = index + 1
+    if state.applied:
         data = checkpoint.compress_checkpoint(msgspec.msgpack.encode(state))
         (directory / CHECKPOINT_NAME).write_bytes(data)
 
@@ -108,16 +128,14 @@ def write_store(directory: Path, arguments: argparse.Namespace) -> None:
         for index, record in enumerate(generate_records(arguments))
     )
     with closing(LogStore(directory)) as store:
-        while batch := list(itertools.islice(entries, 100_000)):
+        while batch := list(itertools.islice(entries, 20_000)):
             store.append_entries(batch)
     process.join()
 
 
 def add_store_options(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--findings", type=int, default=100_000, help="saved findings to preload")
-    parser.add_argument("--units", type=int, default=0, help="completed units to preload")
-    parser.add_argument("--audits", type=int, default=0, help="completed audits to preload")
-    parser.add_argument("--corpus-mib", type=int, default=0, help="the size of a corpus to preload")
+    parser.add_argument("--findings", type=int, default=50, help="saved findings to preload")
+    parser.add_argument("--hours", type=float, default=0, help="of a fleet's records to preload")
 
 
 if __name__ == "__main__":

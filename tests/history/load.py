@@ -76,18 +76,7 @@ class Load:
 
     def start(self) -> None:
         """Return once the builds of the first campaigns are uploaded."""
-        self._recorder.record_event(CorrectBuilds(self._releases.correct.get_builds_key()))
-        rate = self._options.queries_per_second
-        process_count = math.ceil(rate / MAX_QUERIES_PER_SECOND_PER_PROCESS)
-        for index in range(process_count):
-            path = self._recorder.path.with_name(f"queries-{index}.jsonl.gz")
-            arguments = (
-                self.client.cluster_directory,
-                path,
-                rate / process_count,
-                f"{self._options.seed}-{index}",
-            )
-            self._query_loads.append(create_in_subprocess(QueryLoad, *arguments))
+        self._start_queries()
         for release in (self._releases.correct, self._releases.buggy[0]):
             self._start_campaign(release, SMALL_SCENARIO_LIMIT, uploads_builds=True)
         for name, run_loop in {
@@ -101,6 +90,20 @@ class Load:
             "decisions": self._cycle_decisions,
         }.items():
             self._submit(partial(run_loop, random.Random(f"{self._options.seed}-{name}")))
+
+    def _start_queries(self) -> None:
+        self._recorder.record_event(CorrectBuilds(self._releases.correct.get_builds_key()))
+        rate = self._options.queries_per_second
+        process_count = math.ceil(rate / MAX_QUERIES_PER_SECOND_PER_PROCESS)
+        for index in range(process_count):
+            path = self._recorder.path.with_name(f"queries-{index}.jsonl.gz")
+            arguments = (
+                self.client.cluster_directory,
+                path,
+                rate / process_count,
+                f"{self._options.seed}-{index}",
+            )
+            self._query_loads.append(create_in_subprocess(QueryLoad, *arguments))
 
     def stop(self) -> None:
         """Wait for the requests in flight, and raise the first exception of any thread."""

@@ -29,7 +29,9 @@ class RecordingEngine:
         return getattr(self._engine, name)
 
     def explore(self, request: ExploreRequest) -> ExploreResult:
-        return self._record_unit(request, lambda: self._engine.explore(request))
+        # Hashing a whole corpus would slow a measured worker.
+        inputs = msgspec.structs.replace(request, corpus=(len(request.corpus), *request.corpus[-100:]))
+        return self._record_unit(inputs, lambda: self._engine.explore(request))
 
     def run_scenarios(self, scenarios: Sequence[bytes], known: Sequence[Cause]) -> ExploreResult:
         return self._record_unit(scenarios, lambda: self._engine.run_scenarios(scenarios, known))
