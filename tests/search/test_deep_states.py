@@ -6,20 +6,23 @@ from random import Random
 
 import pytest
 from msgspec import structs
+from search_units import create_unit
 
 from forkhunt.files.plugins import load_protocol
 from forkhunt.fuzzer import tuning
+from forkhunt.fuzzer.cluster_stages import DeepStage
 from forkhunt.fuzzer.deep_faults import DeepFaultGenerator
 from forkhunt.fuzzer.deep_generator import (
     generate_deep_scenario,
 )
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.model.groups import get_honest_nodes
-from forkhunt.model.scenario import SCENARIO_VERSION, Crash, Scenario
+from forkhunt.model.scenario import SCENARIO_VERSION, Crash, Scenario, Submit
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.model.scenario_encoding import validate_encoding
 from forkhunt.model.work import ExploreRequest, SearchOptions
 from forkhunt.observers.leaders import observe_leaders
+from forkhunt.protocols.nerova.inputs.transaction_types import Transaction
 from forkhunt.protocols.nerova.ledger import prediction
 from forkhunt.protocols.nerova.ledger.model import Result
 from forkhunt.simulator.run import get_faulty_nodes
@@ -119,3 +122,14 @@ def test_small_clusters_are_counted_apart(clean_builds, load_engine):
     assert min(statistics.node_count_histogram) >= 16
     assert sum(statistics.node_count_histogram.values()) == statistics.scenario_count
     assert statistics.event_count > statistics.small_event_count
+
+
+def test_deep_hits_are_cut_off_after_their_divergence(build_clients, load_engine):
+    unit = create_unit(load_engine(build_clients(["expiry-signed"])).simulator)
+    stage = DeepStage(unit, unit.create_generator("large_deep", unit.request.options))
+    submit = Submit(node=1, transaction=Transaction(expiry="max"))
+    stage.draw_scenario = lambda: structs.replace(PLAIN, rules=(submit,))
+    stage.run_iteration()
+    [hit] = unit.counter.new_hits
+    assert hit.scenario.heights == hit.divergence.height == 1
+    assert unit.simulator.run(hit.scenario) == hit.result

@@ -1,6 +1,7 @@
 """The scheduler divides a unit's work between the stages, and bounds it."""
 
 from collections import Counter
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -43,6 +44,24 @@ def test_ready_stages_share_the_budget_by_weight(clean_simulator):
 def test_large_clusters_get_half_whatever_the_weights_and_iterations(clean_simulator, small_work):
     spent = schedule_fixed_stages(clean_simulator, 100, {"large": 1, "small": small_work}, large=1, small=9)
     assert 0.5 < spent["large"] / spent.total() < 0.6
+
+
+def test_stage_with_costly_hits_starts_late_and_catches_up(clean_simulator):
+    order, unit = (
+        [],
+        create_unit(clean_simulator, SearchOptions(stages=StageWeights(large=1, large_deep=1)), work=100),
+    )
+
+    def run_iteration(name):
+        charge_work(1)
+        order.append(name)
+
+    stages = {
+        name: Stage(partial(run_iteration, name), has_costly_hits=name != "large")
+        for name in ("large", "large_deep")
+    }
+    Scheduler(unit.request, unit.counter).run_stages(stages)
+    assert (order.index("large_deep"), order.count("large_deep")) == (30, 50)
 
 
 def test_slow_iterations_extend_a_unit_to_every_stage_but_not_beyond_the_overrun_limit(clean_simulator):

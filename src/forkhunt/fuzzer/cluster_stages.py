@@ -56,14 +56,33 @@ class ClusterStage(ABC):
             unit.audit_sample = AuditSample(
                 encode_scenario(scenario), result.trace_digest, result.step_digests
             )
+        hit_scenario, hit_result = self._shorten_hit(scenario, result)
         causes = unit.counter.add_run(
-            scenario, result, is_unique=scenario.seed not in self._parent_seeds, is_small=self._is_small
+            hit_scenario,
+            hit_result,
+            is_unique=scenario.seed not in self._parent_seeds,
+            is_small=self._is_small,
         )
         self._retry = (
             choose_retry(self._random, scenario, causes[0], result.divergences[0].height) if causes else None
         )
         if self._on_run:
             self._on_run(scenario, result)
+
+    def _shorten_hit(self, scenario: Scenario, result: RunResult) -> tuple[Scenario, RunResult]:
+        """Cut a long run off after its last divergence, since triage repeats a hit hundreds of times."""
+        heights = [divergence.height for divergence in result.divergences]
+        if (
+            not heights
+            or 2 * max(heights) > scenario.heights
+            or scenario.heights <= self._generator.options.heights
+        ):
+            return scenario, result
+        rules = tuple(rule for rule in scenario.rules if (rule.at.height or 0) <= max(heights) + 1)
+        prefix = structs.replace(scenario, heights=max(heights), rules=rules)
+        prefix_result = self._unit.run_scenario(prefix)
+        is_equivalent = [divergence.height for divergence in prefix_result.divergences] == heights
+        return (prefix, prefix_result) if is_equivalent else (scenario, result)
 
     @abstractmethod
     def draw_scenario(self) -> Scenario:

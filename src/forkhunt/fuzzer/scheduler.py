@@ -19,6 +19,7 @@ class Stage(NamedTuple):
 
     run_iteration: Callable[[], None]
     is_ready: Callable[[], bool] = lambda: True
+    has_costly_hits: bool = False
 
 
 class Scheduler:
@@ -54,7 +55,9 @@ class Scheduler:
             ):
                 return
             eligible = (
-                name for name in work if (name in _LARGE_STAGES or not is_behind) and stages[name].is_ready()
+                name
+                for name in work
+                if (name in _LARGE_STAGES or not is_behind) and self._can_run(stages[name])
             )
             name, start_work = min(eligible, key=lambda name: work[name] / weights[name]), self._budget.spent
             # Time that the meter leaves out counts toward the kind of the task.
@@ -62,6 +65,9 @@ class Scheduler:
                 stages[name].run_iteration()
             work[name] += max(1, self._budget.spent - start_work)
             self._iteration_count += 1
+
+    def _can_run(self, stage: Stage) -> bool:
+        return (not stage.has_costly_hits or self.progress >= tuning.CHEAP_HIT_SHARE) and stage.is_ready()
 
     def _has_reached_limit(self) -> bool:
         request, counter = self._request, self._counter

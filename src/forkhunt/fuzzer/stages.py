@@ -32,9 +32,8 @@ def create_stages(unit: SearchUnit, repair_builds: RepairFunction) -> dict[str, 
 
     def add_cluster_stage(name: str, stage_type: type[ClusterStage], stage_options: SearchOptions) -> None:
         generator = unit.create_generator(name, stage_options)
-        stages[name] = Stage(
-            stage_type(unit, generator, escalation.add_run if escalation else None).run_iteration
-        )
+        stage = stage_type(unit, generator, escalation.add_run if escalation else None)
+        stages[name] = Stage(stage.run_iteration, has_costly_hits=stage_type is DeepStage)
 
     add_cluster_stage("large", OrdinaryStage, options)
     if options.strategy in BASELINES:

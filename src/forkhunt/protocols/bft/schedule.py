@@ -13,6 +13,7 @@ from forkhunt.model.scenario import Drop, Match, Scenario, Submit, add_rules
 from forkhunt.protocols.bft import tuning
 from forkhunt.protocols.bft.forgery_generation import choose_weighted
 from forkhunt.protocols.bft.interface import BftInterface, ProposerChoice
+from forkhunt.protocols.bft.minority_commit import plan_minority_commit
 from forkhunt.protocols.bft.round_planner import HeightSetting, RoundKind, RoundPlanner
 
 
@@ -161,4 +162,6 @@ def generate_schedule(random: Random, protocol: BftInterface, scenario: Scenario
         if used.isdisjoint((height - 1, height, height + 1)):
             used.add(height)
             heights.append(height)
+    if heights and random.random() < tuning.MINORITY_COMMIT_PROBABILITY:
+        scenario = plan_minority_commit(random, protocol, scenario, heights.pop(0))
     return plan_heights(random, protocol, scenario, heights) if heights else scenario

@@ -77,8 +77,11 @@ FIRST_ROUND_MS: Final = 500
 
 # A round costs the square of the node count, so a call plans up to this many nodes' worth of heights.
 NODE_BUDGET: Final = 48
+# The other schedules test more, but only this one needs no stake on the faulty client.
+MINORITY_COMMIT_PROBABILITY: Final = 0.25
+LATE_OBSERVER_PROBABILITY: Final = 0.7
 # Powers that changed just before a height test which set a client uses.
-STAKE_SHIFT_PROBABILITY: Final = 0.3
+STAKE_SHIFT_PROBABILITY: Final = 0.4
 STAKE_SHIFT_DELAYS: Final = (1, 2, 2, 2, 2, 3)
 AFTER_TRANSACTION_PROBABILITY: Final = 0.3
 SHIFTED_ORDER_PROBABILITY: Final = 0.7

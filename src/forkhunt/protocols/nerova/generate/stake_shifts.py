@@ -35,7 +35,7 @@ def _choose_changes(random: Random, scenario: Scenario) -> dict[int, int]:
     honest = shuffle_nodes(random, get_honest_nodes(scenario))
     cohort = honest[: random.randint(1, max(1, len(honest) // 2))]
     factor = random.choice((1, 2, 4, 16))
-    match random.randrange(5):
+    match random.randrange(7):
         case 0:
             return {ranking[0]: random.choice((1, stakes[ranking[0]]))}
         case 1:
@@ -47,6 +47,14 @@ def _choose_changes(random: Random, scenario: Scenario) -> dict[int, int]:
         case 3:
             # Byzantine nodes leave too, or the others' departure would exceed the fault budget.
             return {node: -stakes[node] for node in (*scenario.byzantine[::2], *cohort[:2])}
+        case 4:
+            heaviest = [node for node in ranking if node in honest][: len(cohort)]
+            return {
+                node: -(stakes[node] * factor // (factor + 1)) for node in (*scenario.byzantine, *heaviest)
+            }
+        case 5:
+            # The power moves to a few nodes, of which none gets a quorum.
+            cohort, factor = honest[: random.randint(3, 5)], 4
     return dict.fromkeys(cohort, max(1, factor * sum(stakes) // (2 * len(cohort))))
 
 
