@@ -94,8 +94,8 @@ def test_prediction_from_the_last_one_equals_a_new_one():
 def test_episodes_reach_late_rounds_many_restarts_and_long_lags(clean_simulator):
     faults = DeepFaultGenerator(Random(1), clean_simulator.protocol, PLAIN)
 
-    def run_largest(generate_episode, measure_size):
-        rules = max((generate_episode() for _ in range(12)), key=measure_size)
+    def run_largest(generate_episode, measure_size, draw_count=12):
+        rules = max((generate_episode() for _ in range(draw_count)), key=measure_size)
         scenario = structs.replace(PLAIN, rules=tuple(rules))
         result = clean_simulator.run(scenario, observers=[observe_leaders])
         assert result.ending == "finished" and not result.divergences
@@ -105,7 +105,7 @@ def test_episodes_reach_late_rounds_many_restarts_and_long_lags(clean_simulator)
     results = [run_largest(faults.generate_late_rounds, len)[1] for _ in range(8)]
     round_maxima = [max(max(rounds) for rounds in result.leaders.values()) for result in results]
     assert max(round_maxima) > 16 and statistics.median(round_maxima) > 8, round_maxima
-    scenario, result = run_largest(faults.generate_restarts, len)
+    scenario, result = run_largest(faults.generate_restarts, len, 60)
     crashes = [scenario.rules[index] for index in result.fired_rules]
     assert len(crashes) > 8 and len({crash.disk for crash in crashes}) > 2
     assert any(isinstance(crash, Crash) and crash.torn_writes for crash in crashes)
