@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shutil
 import subprocess
 import sys
 import tomllib
@@ -10,11 +11,8 @@ from pathlib import Path
 
 import pytest
 
-GUIDE = (Path(__file__).parents[2] / "docs" / "adding-a-protocol.md").read_text()
-
-
-def list_blocks(language):
-    return re.findall(rf"^```{language}\n(.*?)^```", GUIDE, re.DOTALL | re.MULTILINE)
+ROOT = Path(__file__).parents[2]
+GUIDE = (ROOT / "docs" / "adding-a-protocol.md").read_text()
 
 
 def run_shell(script, directory):
@@ -34,16 +32,14 @@ def run_forkhunt(arguments, directory, exit_code):
 @pytest.fixture
 def project(tmp_path):
     """Return the guide's directory, with the metadata that installing it would write, and its builds."""
-    pyproject, campaign, scenario = list_blocks("toml")
+    shutil.copytree(ROOT / "examples" / "sequencer", tmp_path, dirs_exist_ok=True)
+    assert re.search(r"```python\n(.*?)```", GUIDE, re.DOTALL)[1] in (tmp_path / "sequencer.py").read_text()
+    pyproject = (tmp_path / "pyproject.toml").read_text()
     metadata = tmp_path / "sequencer-0.1.0.dist-info"
     metadata.mkdir()
     (metadata / "METADATA").write_text("Name: sequencer\nVersion: 0.1.0\n")
     [(group, entries)] = tomllib.loads(pyproject)["project"]["entry-points"].items()
     (metadata / "entry_points.txt").write_text(f"[{group}]\nsequencer = {entries['sequencer']}\n")
-    (tmp_path / "sequencer.py").write_text("\n".join(list_blocks("python")))
-    (tmp_path / "client.c").write_text(list_blocks("c")[0])
-    (tmp_path / "campaign.toml").write_text(campaign)
-    (tmp_path / "scenario.toml").write_text(scenario)
     result = run_shell("\n".join(re.findall("^python -m ziglang .*", GUIDE, re.MULTILINE)), tmp_path)
     assert result.returncode == 0, result.stderr
     return tmp_path

@@ -15,12 +15,15 @@ from forkhunt.protocols.bft.monitor.context import CastVote, FailedCheck, descri
 from forkhunt.protocols.bft.monitor.state import MONITOR_STATE, RULE_NAMES
 from forkhunt.protocols.bft.monitor.steps import check_steps
 from forkhunt.protocols.bft.monitor.vote_reader import VoteReader
+from forkhunt.runtimes.work_clock import charge_work
 from forkhunt.simulator.memory import create_argument_view, get_address, read_payload, reserve_memory
 from forkhunt.simulator.state import NONE
 from forkhunt.simulator.step_log import KernelStepLog
 
 ALL_RULES: Final = frozenset(RULE_NAMES)
 _LOGGED_VALUE_SIZE: Final = 8
+# The work of a run, of an injected vote, and of a step in the context of a violation.
+_RUN_WORK, _VOTE_WORK, _STEP_WORK = 80, 3, 20
 
 
 class MonitorOptions(NamedTuple):
@@ -65,6 +68,7 @@ def check_signed_votes(
     )
     vote_lists = map(reader.join_signed_votes, kernel_log.list_injected_messages())
     injected = b"".join(len(votes).to_bytes(8, "little") + votes for votes in vote_lists)
+    charge_work(_VOTE_WORK * len(injected) // codec.vote_size)
     _memory.state["injected_address"] = get_address(injected)
     checks = _run_checks(protocol, scenario, kernel_log, options, layout)
     return [describe_violation(protocol, check, reader, _format_block_id) for check in checks]
@@ -111,8 +115,7 @@ def _run_checks(
     for name in ("prevote", "precommit"):
         state[f"{name}_type"] = layout.type_codes[name] if has_round_rules else NONE
     check_count = check_steps(log.memory.states, _memory.states, get_address(layout.nil_value))
-    if check_count == 1:
-        return []
+    charge_work(_RUN_WORK)
     rows = state["checks"][1:check_count]
     if not rows["has_failed"].any():
         return []
@@ -138,6 +141,8 @@ def _read_check(log: KernelStepLog, layout: _VoteLayout, row: np.void) -> Failed
     )[:]
     rule = RULE_NAMES[rule_code]
     has_other_vote = rule in (EQUIVOCATION, "round_order")
+    steps = log.read_steps(node, min(first_step, step_index), step_index + 1)
+    charge_work(_STEP_WORK * len(steps))
     return FailedCheck(
         rule=rule,
         vote=votes[subject],
@@ -146,7 +151,7 @@ def _read_check(log: KernelStepLog, layout: _VoteLayout, row: np.void) -> Failed
         weights=weights,
         cast_votes=[vote for vote in votes.values() if NONE < vote.step_index <= step_index],
         height_step=int(view["first_step"]),
-        steps=log.read_steps(node, min(first_step, step_index), step_index + 1),
+        steps=steps,
     )
 
 
