@@ -119,7 +119,7 @@ def main() -> None:
     with ThreadPoolExecutor(4) as builders:
         list(builders.map(lambda name: build_bugs(name, [name]), [] if arguments.prebuilt else names))
     patches = {path.parent.name if path.stem == "bug" else path.stem: path for path in arguments.patches}
-    for name, path in patches.items():
+    for name, path in () if arguments.prebuilt else patches.items():
         build_clients(BUILDS_DIRECTORY / name, patches=[path])
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.trials)
     times: Times = defaultdict(lambda: defaultdict(list))

@@ -8,6 +8,7 @@ import argparse
 import os
 import shlex
 import shutil
+import zlib
 from pathlib import Path
 from typing import Final
 
@@ -31,6 +32,7 @@ def _parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seeds", type=int, nargs="+", default=[1], help="one trial for each")
     parser.add_argument("--forkhunt", type=Path, help="another checkout's executable, to run the campaigns")
     parser.add_argument("--run-options", type=shlex.split, default=[], help="for `forkhunt run`")
+    parser.add_argument("--search", help="keys for the [search] table of Nerova, such as stages.small=0")
     parser.add_argument("--builds-dir", type=Path, default=Path("build/score/builds"))
     parser.add_argument("--output-dir", type=Path, default=Path("build/score/trials"))
     parser.add_argument(
@@ -50,6 +52,10 @@ def _run_trial(builds: SetBuilds, seed: int, directory: Path, arguments: argpars
     options = "--jobs", arguments.jobs, "--duration", f"{duration_s}s", "--seed", seed, *arguments.run_options
     shutil.rmtree(directory, ignore_errors=True)
     campaign_path = builds.get_campaign_path(builds.bug_set.bugs)
+    if arguments.search:
+        settings = f"{campaign_path.read_text()}\n[search]\n{arguments.search}\n"
+        campaign_path = campaign_path.with_stem(f"campaign-{zlib.crc32(settings.encode())}")
+        campaign_path.write_text(settings)
     report = run_campaign(campaign_path, directory, *options, executable=arguments.forkhunt)
     return score_trial(builds, seed, duration_s, report, directory, arguments.jobs)
 

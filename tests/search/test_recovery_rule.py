@@ -6,7 +6,7 @@ import pytest
 
 from forkhunt.model.scenario import SCENARIO_VERSION, Crash, Match, Scenario, TornWrite
 
-PATCH = Path(__file__).parent / "patches" / "snapshot-stakes-skipped.patch"
+PATCH = Path(__file__).parents[2] / "benchmarks/bug_sets/hard/snapshot-stakes-skipped/bug.patch"
 
 
 def create_scenario(at, **options):

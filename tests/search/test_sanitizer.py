@@ -12,14 +12,15 @@ from forkhunt.model.work import CorpusEntry, ExploreRequest, StageWeights
 from forkhunt.protocols.nerova.inputs.transaction_types import Step, Transaction
 from forkhunt.triage.reports import is_report_reproduced
 
-PATCHES = Path(__file__).parent / "patches"
+MEMORY_PATCH = Path(__file__).parent / "patches/memory-errors.patch"
+INDEX_PATCH = Path(__file__).parents[2] / "benchmarks/bug_sets/hard/signer-index-unchecked/bug.patch"
 
 
 @pytest.mark.parametrize(
     "amount", range(6), ids=["valid", "heap", "use-after-free", "stack", "global", "array-in-struct"]
 )
 def test_only_the_sanitized_variant_traps(build_clients, load_engine, amount):
-    simulator = load_engine(build_clients(patches=[PATCHES / "memory-errors.patch"])).simulator
+    simulator = load_engine(build_clients(patches=[MEMORY_PATCH])).simulator
     submit = Submit(node=0, transaction=Transaction(steps=(Step(amount=amount),)))
     scenario = Scenario(
         version=SCENARIO_VERSION, protocol="nerova", clients=("go", "c"), stakes=(9, 1), rules=(submit,)
@@ -31,7 +32,7 @@ def test_only_the_sanitized_variant_traps(build_clients, load_engine, amount):
 
 
 def test_search_reports_an_unchecked_index_with_a_scenario_that_replays(build_clients, load_engine):
-    engine = load_engine(build_clients(patches=[PATCHES / "signer-index-unchecked.patch"]))
+    engine = load_engine(build_clients(patches=[INDEX_PATCH]))
     options = structs.replace(SHORT_RUNS, stages=StageWeights(sanitizer=1000))
     requests = (
         ExploreRequest(seed, 10**6, options=options, corpus=(CorpusEntry(b"", ()),)) for seed in range(30)
