@@ -43,9 +43,9 @@ class DaemonGenerator:
         has_plan = self._has_rounds and random.random() < 0.9
         self._remaining_count = random.choice((0, 0, 0, 1, 2)) if has_plan else random.randint(3, 7)
         node_count = min(generator.choose_node_count() for _ in range(2))
-        # At height 1, nodes are still connecting.
-        height = random.choices((1, 2, 3), (1, 6, 3))[0]
-        scenario = create_cluster(random, protocol, node_count, height if has_plan else height + 3)
+        # At the first heights, nodes are still connecting.
+        height = random.choices((1, 2, 3, 4), (1, 2, 5, 4))[0]
+        scenario = create_cluster(random, protocol, node_count, height if has_plan else height + 2)
         scenario = structs.replace(scenario, genesis=protocol.generate_genesis(random, scenario))
         if random.random() < 0.7:
             scenario = structs.replace(scenario, stakes=(1,) * node_count)

@@ -1,4 +1,4 @@
-"""The plug-in's entry point. It adds keys to the variables; clients/recipes/cometbft.toml has the rest."""
+"""The plug-in's entry point. It adds keys and the proposer order; clients/recipes/cometbft.toml has the rest."""
 
 import base64
 import hashlib
@@ -6,6 +6,7 @@ from functools import cache
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from forkhunt.model.scenario import Scenario
 from forkhunt.protocols.daemon.plugin import DescribedBftProtocol
 
 
@@ -33,3 +34,15 @@ class CometBft(DescribedBftProtocol):
             "node_id": node_id,
             "node_key": node_key,
         }
+
+    def list_proposers(self, scenario: Scenario, height: int, round_count: int) -> list[int]:
+        """Follow `ValidatorSet.IncrementProposerPriority`. Each height and each round is one increment."""
+        weights, proposers = self.get_initial_weights(scenario), []
+        # The lower address wins a tie.
+        validators = sorted(range(len(weights)), key=lambda node: self.create_variables(node)["address"])
+        priorities = {node: 0 for node in validators if weights[node]}
+        for _ in range(height - 1 + round_count):
+            priorities = {node: priority + weights[node] for node, priority in priorities.items()}
+            proposers.append(max(priorities, key=priorities.__getitem__))
+            priorities[proposers[-1]] -= sum(weights)
+        return proposers[height - 1 :]

@@ -77,6 +77,10 @@ class DescribedProtocol(Protocol):
         """Return the template variables of node `index`, other than its stake. A subclass can add some."""
         return {"index": str(index), "number": str(index + 1), "host": f"10.0.0.{index + 1}"}
 
+    def list_proposers(self, scenario: Scenario, height: int, round_count: int) -> list[int]:
+        """Return the proposer of each of the first rounds of `height`, if a subclass knows the order."""
+        return []
+
     def encode_genesis(self, scenario: Scenario) -> bytes:
         weights = self.get_initial_weights(scenario)
         nodes = [

@@ -25,9 +25,10 @@ from forkhunt.model.scenario import (
     Submit,
     add_rules,
 )
+from forkhunt.protocols.daemon.plugin import DescribedProtocol
 
 # `time_scale` makes the timeout of a proposal about 500 ms. A group that is cut off this long prevotes nil.
-_PROPOSAL_CUT_MS: Final = (800, 1200)
+_PROPOSAL_CUT_MS: Final = (700, 1100)
 _PRECOMMIT_CUT_MS: Final = (0, 250)
 # Long enough for the others to reach the next round's votes, and for them to decide, after a restart too.
 _ROUND_CUT_MS: Final = (600, 2600)
@@ -45,7 +46,7 @@ class _Groups(NamedTuple):
     pivots: Nodes
 
 
-def _choose_groups(random: Random, protocol: Protocol, scenario: Scenario) -> _Groups:
+def _draw_groups(random: Random, protocol: Protocol, scenario: Scenario) -> _Groups:
     weights, honest = (
         protocol.get_initial_weights(scenario),
         shuffle_nodes(random, get_honest_nodes(scenario)),
@@ -56,6 +57,31 @@ def _choose_groups(random: Random, protocol: Protocol, scenario: Scenario) -> _G
     twins = range(len(weights), len(weights) + len(scenario.twins))
     sides = sort_nodes([*first - pivots, *scenario.twins]), sort_nodes([*set(honest) - first, *twins])
     return _Groups(sides, sort_nodes(pivots))
+
+
+def _choose_groups(random: Random, protocol: Protocol, scenario: Scenario, round_count: int) -> _Groups:
+    """Prefer groups in which the side that has the pivots also has the proposer, round after round."""
+    proposers = []
+    if isinstance(protocol, DescribedProtocol):
+        proposers = protocol.list_proposers(scenario, scenario.heights, round_count + 1)
+
+    def match_proposers(groups: _Groups) -> list[bool]:
+        # After round 0, a pivot would propose the block that it is locked on.
+        return [
+            node in (*groups.sides[index % 2], *scenario.twins, *(() if index else groups.pivots))
+            for index, node in enumerate(proposers)
+        ]
+
+    draws = (_draw_groups(random, protocol, scenario) for _ in range(random.choice((1, 12, 12, 12))))
+    return max(draws, key=match_proposers)
+
+
+def _move_suspect(scenario: Scenario, pivots: Nodes) -> Scenario:
+    """Permute the clients of the honest nodes so that `pivots` have the most frequent one."""
+    nodes = sorted(get_honest_nodes(scenario), key=lambda node: node not in pivots)
+    names = sorted((scenario.clients[node] for node in nodes), key=scenario.clients.count, reverse=True)
+    clients = dict(enumerate(scenario.clients)) | dict(zip(nodes, names, strict=True))
+    return structs.replace(scenario, clients=tuple(clients.values()))
 
 
 def _separate_twins(scenario: Scenario, groups: _Groups) -> list[Rule]:
@@ -113,12 +139,12 @@ def _generate_crash(random: Random, vote: Match, pivots: Nodes) -> Crash:
 def plan_rounds(random: Random, protocol: Protocol, scenario: Scenario) -> Scenario:
     """Return `scenario` with twins, and with rounds at its last height in which few nodes lock or decide."""
     scenario = structs.replace(scenario, twins=scenario.byzantine)
-    height, groups = scenario.heights, _choose_groups(random, protocol, scenario)
+    round_count = random.choice((0, 1, 1, 1, 1, 2, 2, 2, 3))
+    height, groups = scenario.heights, _choose_groups(random, protocol, scenario, round_count)
     (side, other_side), pivots = groups
     rules = _separate_twins(scenario, groups)
     # With equal transactions, both twins would propose the same block.
     rules += [Submit(at=Match(height), node=node, transaction=f"twin={node}") for node in scenario.twins]
-    round_count = random.choice((0, 1, 1, 1, 1, 2, 2, 2, 3))
     if not round_count:
         # One part is just short of a quorum, and the other has one or is short too.
         nodes = sort_nodes([*side, *pivots[: random.randint(0, len(pivots))]]) or pivots
@@ -137,4 +163,4 @@ def plan_rounds(random: Random, protocol: Protocol, scenario: Scenario) -> Scena
         if random.random() < 0.5 / round_count:
             rules.append(_generate_crash(random, vote, pivots))
         side, other_side = other_side, side
-    return add_rules(scenario, rules)
+    return add_rules(_move_suspect(scenario, pivots), rules)

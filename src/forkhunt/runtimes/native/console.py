@@ -58,6 +58,7 @@ class Console:
     def _take_line(self, line: bytes) -> None:
         if self._failure_pattern is not None and (match := self._failure_pattern.search(line)):
             self._log[:] = line + b"\n"
+            self.step_log_size = len(self._log)
             raise ClientError(
                 f"logged a failure: {_VALUE.sub('N', ' '.join(_decode_line(match[0]).split()))}"
             )
