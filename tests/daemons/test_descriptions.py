@@ -8,13 +8,17 @@ import pytest
 from described_cluster import LOG_PATTERN
 
 from forkhunt.engine.bundles import create_bundle
+from forkhunt.engine.local import LocalEngine
 from forkhunt.explain.analysis import explain_bundle, format_explanation
 from forkhunt.explain.outcome import format_result
 from forkhunt.files.loading import load_campaign
 from forkhunt.model.description import Description, NodeList, create_variables
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Crash, Match, Submit
+from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
+from forkhunt.protocols.daemon.plugin import DaemonGenesis
 from forkhunt.triage.opened_bundle import OpenBundle
+from forkhunt.triage.reports import is_report_reproduced
 from forkhunt.triage.sink import collect_reports
 
 QUERY = 'query = { port = 80, path = "/value?height=$height", field = "result.0.value" }'
@@ -68,6 +72,28 @@ def test_execution_results_are_compared_beyond_the_fault_budget(cluster):
         b'text with results [{"value":"value1"}]',
         b'text with results [{"value":"other1"}]',
     }
+
+
+@pytest.mark.parametrize(("field", "kinds"), [("time", {"self_disagreement"}), ("result.0.value", set())])
+def test_a_value_that_differs_without_faults_is_a_blocking_report_and_no_candidate(cluster, field, kinds):
+    cluster.write_campaign(daemon=QUERY.replace("result.0.value", field), build=OTHER_PREFIX)
+    bundle_result = cluster.run(heights=1)
+    result = LocalEngine(cluster.simulator).run_scenarios([encode_scenario(cluster.scenario)], ())
+    assert {report.kind for report in result.reports if report.is_blocking} == kinds
+    assert bool(result.candidates) != bool(kinds)
+    report = create_bundle(cluster.simulator, cluster.scenario, bundle_result).report
+    assert bool(report) == bool(kinds)
+    if report:
+        scenario = decode_scenario(report.scenario, cluster.simulator.protocol)
+        assert is_report_reproduced(cluster.simulator, scenario, report)
+
+
+def test_a_scenario_selects_a_variant(cluster):
+    variants = "variants = [{ prefix = 'first' }, { prefix = 'second' }]"
+    cluster.write_campaign("-prefix=$prefix", daemon=f"{LOG_PATTERN}\n{variants}")
+    for genesis, prefix in (None, "first"), (DaemonGenesis(1), "second"), (DaemonGenesis(2), "first"):
+        cluster.run(heights=1, genesis=genesis)
+        assert cluster.find_lines(0, "finalized 1 as ") == [f"{prefix}1"]
 
 
 def test_a_query_skips_pruned_heights(cluster):
@@ -185,6 +211,7 @@ def test_a_digest_covers_the_description_and_no_spelling(cluster):
         ({"daemon": f"{LOG_PATTERN}\n{QUERY}"}, "set exactly one"),
         ({"daemon": "log.finalized = '('"}, r":9: daemon.log.finalized: invalid regular expression"),
         ({"daemon": r"log.finalized = '\w{99999999999999999999}'"}, "invalid regular expression"),
+        ({"build": "daemon.variants = [{ a = '1' }, {}]"}, r"daemon.variants\[1\]: missing key 'a'"),
         ({"daemon": "log.finalized = '(?P<height>.)'"}, r"needs the named group \(\?P<value>"),
         ({"daemon": QUERY.replace("$height", "1")}, r"daemon.query: path or body must contain \$height"),
         ({"build": "daemon.argument = []"}, r"builds.b.daemon.argument: unknown key"),

@@ -10,7 +10,7 @@ from msgspec import structs
 from forkhunt.builder.toolchains import run_with_toolchain
 from forkhunt.files.loading import load_campaign, load_scenario
 from forkhunt.files.plugins import load_protocol
-from forkhunt.model.scenario import Crash, Match, Partition, Reset, Scenario, Submit
+from forkhunt.model.scenario import Crash, Match, Partition, Pause, Reset, Scenario, Submit, add_rules
 from forkhunt.simulator.simulator import create_simulator
 
 GUIDE = (Path(__file__).parents[2] / "docs/daemons.md").read_text()
@@ -69,20 +69,19 @@ def test_cometbft_signs_twice_only_if_a_power_loss_undoes_its_signing_state(buil
         disks = '[daemon]\ndisks = ["/node/data/cs.wal"]\n'
         campaign_path.write_text(campaign_path.read_text().replace("[daemon]\n", disks))
     simulator = load_simulator(campaign_path.parent)
-    # The first crash leaves a WAL that cannot be replayed, and the second follows the prevote's WAL sync.
-    # It loses the transactions too, so the node then proposes another block.
+    # The first crash leaves a WAL that cannot be replayed. The second comes after the next prevote has left.
     first = Crash(
         at=Match(type="sync", path="*/blockstore.db/*.log", skip=1), nodes=(0,), down_ms=1, disk="cache"
     )
-    submission = Submit(at=Match(event="block_replay"), transaction="key=value")
+    prevote = Match(height=3, event="prevote", senders=(0,))
+    pause = Pause(at=prevote, nodes=(1,), duration_ms=3000)
     for client in simulator.client_names:
+        scenario = create_scenario(simulator, first, pause, heights=3)
+        scenario = structs.replace(scenario, clients=(client,) * 2, stakes=(1, 1))
         for disk, expected in ("lose", [(client, 3)] * has_wal_disk), ("cache", []):
-            second = Crash(
-                at=Match(log="added vote to prevote", restarts=1), nodes=(0,), down_ms=300, disk=disk
-            )
-            scenario = create_scenario(simulator, first, second, submission, heights=4)
-            result = simulator.run(structs.replace(scenario, clients=(client,), stakes=(1,)))
-            assert [(each.client, each.height) for each in result.violations] == expected
+            at = Match(time_ms=simulator.run(scenario).rule_start_times[1] + 200)
+            result = simulator.run(add_rules(scenario, [Crash(at=at, nodes=(0,), disk=disk)]))
+            assert [(item.client, item.height) for item in result.violations] == expected
             assert result.divergences == ()
 
 

@@ -40,6 +40,13 @@ def run_simulate(
     with ExitStack() as stack:
         result = simulator.run(scenario, on_step=tracer.create_callback(stack, protocol, scenario))
     lines = format_result(result, scenario, protocol)
+    if result.divergences and protocol.has_connections:
+        from forkhunt.explain.wording import format_self_disagreement
+        from forkhunt.simulator.result import Hit
+        from forkhunt.triage.self_disagreement import find_self_disagreement
+
+        if evidence := find_self_disagreement(simulator, Hit(scenario, result, result.divergences[0])):
+            lines[0] = f"Self-disagreement: {format_self_disagreement(evidence)}. This run has:"
     written_path = None
     if bundle_path is not None:
         from forkhunt.engine.bundles import create_bundle

@@ -9,12 +9,12 @@ from forkhunt.engine.local import LocalEngine
 from forkhunt.explain.wording import add_report_message
 from forkhunt.files.bundle import Bundle
 from forkhunt.model.scenario import Scenario
-from forkhunt.simulator.result import RunResult
+from forkhunt.simulator.result import Hit, RunResult
 from forkhunt.simulator.simulator import Simulator, create_simulator
 from forkhunt.triage.opened_bundle import OpenBundle
 from forkhunt.triage.reports import is_report_reproduced
 from forkhunt.triage.reproduction import attach_inputs, create_reproduction
-from forkhunt.triage.sink import collect_reports
+from forkhunt.triage.sink import ObservationSink, collect_reports
 
 
 class NotReproducedError(Exception):
@@ -28,6 +28,9 @@ def create_bundle(simulator: Simulator, scenario: Scenario, result: RunResult) -
         Bundle, protocol=protocol.name, protocol_version=protocol.version, builds=simulator.builds
     )
     if result.divergences:
+        sink = ObservationSink(simulator)
+        if sink.check_self_disagreement(simulator, Hit(scenario, result, result.divergences[0])):
+            return create(report=add_report_message(sink.reports[0]))
         original = create_reproduction(scenario, result, result.divergences[0])
         return create(original=attach_inputs(simulator, original))
     reports = collect_reports(simulator, scenario, result)

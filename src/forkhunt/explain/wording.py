@@ -14,7 +14,7 @@ from forkhunt.model.triggers import Trigger
 from forkhunt.model.violation import EQUIVOCATION, NO_HEIGHT, Violation
 from forkhunt.simulator.oracle import Finalization
 from forkhunt.simulator.publication import ValueDifference
-from forkhunt.simulator.result import ClientFailure
+from forkhunt.simulator.result import ClientFailure, SelfDisagreement
 
 if TYPE_CHECKING:
     from forkhunt.simulator.trace import TraceStep
@@ -130,6 +130,14 @@ def convert_violation(violation: Violation) -> dict[str, Any]:
     return structs.asdict(violation) | {"value": violation.value.hex(), "context": dict(violation.context)}
 
 
+def format_self_disagreement(evidence: SelfDisagreement) -> str:
+    """Describe `evidence`, and its two possible causes."""
+    return (
+        f"{evidence.client} disagrees with itself at height {evidence.divergences[0].height}, "
+        "without faults: the described value is no function of the height, or the build is nondeterministic"
+    )
+
+
 def add_report_message(observed: ObservedReport) -> Report:
     """Return the report of `observed`, with a message that describes its evidence."""
     report, evidence = observed
@@ -143,6 +151,8 @@ def add_report_message(observed: ObservedReport) -> Report:
         case Deviation(client=client, behavior=behavior, height=height, other_clients=other_clients):
             message = f"{client} {format_behavior(behavior)} at height {height}; "
             message += f"on the same inputs, {' and '.join(other_clients)} would not"
+        case SelfDisagreement():
+            message = format_self_disagreement(evidence)
         case ValueDifference(node=node, height=height, clients=clients, other_clients=other_clients):
             message = f"{' and '.join(clients)} finalized {format_labels(evidence.behavior)} at height "
             message += f"{height} on node {node}, unlike {' and '.join(other_clients)}; "

@@ -10,8 +10,8 @@ from forkhunt.model.scenario import Record
 from forkhunt.model.triggers import Trigger
 
 ReportKind = Literal[
-    "stall", "lag", "client_failure", "self_contradiction", "nondeterminism", "deviation", "equivocation",
-    "value_difference", "slow_step", "violation",
+    "stall", "lag", "client_failure", "self_contradiction", "self_disagreement", "nondeterminism",
+    "deviation", "equivocation", "value_difference", "slow_step", "violation",
 ]  # fmt: skip
 
 

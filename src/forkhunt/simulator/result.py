@@ -73,6 +73,14 @@ class RunResult(NamedTuple):
         return next(iter(self.list_violations(height)), None)
 
 
+class SelfDisagreement(NamedTuple):
+    """`scenario` has only nodes of `client` and no fault, and still has `divergences`."""
+
+    client: str
+    scenario: Scenario
+    divergences: tuple[Divergence, ...]
+
+
 class Hit(NamedTuple):
     """A scenario, its result, and one of its divergences."""
 

@@ -13,7 +13,7 @@ from forkhunt.observers.deviations import ALL_NODES, run_with_shadows
 from forkhunt.observers.leaders import observe_leaders
 from forkhunt.simulator.oracle import Finalization
 from forkhunt.simulator.publication import ValueDifference
-from forkhunt.simulator.result import ClientFailure, RunResult
+from forkhunt.simulator.result import ClientFailure, RunResult, SelfDisagreement
 from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator
 from forkhunt.triage.deviation_checks import get_minority_client, list_confirmed_deviations, list_suspects
 from forkhunt.triage.failure_checks import is_out_of_fuel, retry_with_fuel
@@ -28,7 +28,7 @@ _STALL_KEYS: Final[dict[StallReason, str]] = {
     "data_loss": "data loss in {}",
 }
 
-Evidence = ClientFailure | Violation | Finalization | Stall | Deviation | ValueDifference
+Evidence = ClientFailure | Violation | Finalization | Stall | Deviation | ValueDifference | SelfDisagreement
 
 
 class ObservedReport(NamedTuple):
@@ -163,6 +163,8 @@ def is_report_shown(scenario: Scenario, result: RunResult, report: Report) -> bo
             and list_suspects(deviation.clients, deviation.other_clients) == report.named_clients
             for deviation in result.deviations
         )
+    if report.kind == "self_disagreement":
+        return bool(result.divergences) and len(set(scenario.clients)) == 1
     if report.kind in STALL_KINDS:
         return result.ending == report.kind and not result.divergences
     kind = "client_failure" if report.kind == "slow_step" else report.kind

@@ -1,22 +1,11 @@
 """Tells a divergence from a description whose values differ between equal, undisturbed nodes."""
 
-from typing import NamedTuple
-
 from msgspec import structs
 
-from forkhunt.model.scenario import Scenario, Submit
-from forkhunt.simulator.oracle import Divergence
-from forkhunt.simulator.result import Hit
+from forkhunt.model.scenario import Submit
+from forkhunt.simulator.result import Hit, SelfDisagreement
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.substitution import create_uniform_scenario
-
-
-class SelfDisagreement(NamedTuple):
-    """`scenario` has only nodes of `client` and no fault, and still has `divergences`."""
-
-    client: str
-    scenario: Scenario
-    divergences: tuple[Divergence, ...]
 
 
 def find_self_disagreement(simulator: Simulator, hit: Hit) -> SelfDisagreement | None:

@@ -26,6 +26,7 @@ from forkhunt.triage.deviation_checks import confirm_deviation
 from forkhunt.triage.failure_checks import is_failure_blocking
 from forkhunt.triage.reports import Evidence, ObservedReport
 from forkhunt.triage.reproduction import attach_report_inputs
+from forkhunt.triage.self_disagreement import find_self_disagreement
 from forkhunt.triage.stalls import Stall, attribute_stall, is_stalled
 from forkhunt.triage.substitution import has_exact_shadows, replace_client, substitute_client
 from forkhunt.triage.variants import ReportFilter, VariantPolicy
@@ -124,6 +125,16 @@ class ObservationSink:
     def add_stall(self, simulator: Simulator, stall: Stall) -> None:
         """Report `stall`."""
         self._add_report(simulator, reports.identify_stall(stall), stall.scenario, stall)
+
+    def check_self_disagreement(self, simulator: Simulator, hit: Hit) -> bool:
+        """Test whether a build of `hit` diverges alone and without faults. A report then replaces `hit`."""
+        if (evidence := find_self_disagreement(simulator, hit)) is None:
+            return False
+        for divergence in evidence.divergences:
+            self.claim_divergence(divergence)
+        identity = KnownReport("self_disagreement", evidence.client, evidence.client)
+        self._add_report(simulator, identity, evidence.scenario, evidence)
+        return True
 
     def take_new_hits(self) -> Iterator[tuple[Simulator, Hit]]:
         """Yield and claim each divergence whose labels no claimed one has, as a run that a replay repeats."""

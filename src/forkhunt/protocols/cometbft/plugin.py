@@ -1,4 +1,4 @@
-"""The plug-in's entry point. It adds keys and the proposer order; clients/recipes/cometbft.toml has the rest."""
+"""The plug-in's entry point. It adds keys and the proposer order to clients/recipes/cometbft.toml."""
 
 import base64
 import hashlib

@@ -31,7 +31,7 @@ from forkhunt.protocols.daemon.plugin import DescribedProtocol
 _PROPOSAL_CUT_MS: Final = (700, 1100)
 _PRECOMMIT_CUT_MS: Final = (0, 250)
 # Long enough for the others to reach the next round's votes, and for them to decide, after a restart too.
-_ROUND_CUT_MS: Final = (600, 2600)
+_ROUND_CUT_MS: Final = (1200, 3000)
 _DECISION_CUT_MS: Final = (4000, 6000)
 # Daemons batch their sends. With this delay, a node's vote has left before it can cast the next one.
 _STEP_DELAY_MS: Final = (40, 80)
@@ -101,12 +101,14 @@ def _separate_twins(scenario: Scenario, groups: _Groups) -> list[Rule]:
 
 def _cut_off(random: Random, at: Match, side: Nodes, pivots: Nodes, duration_ms: int) -> Rule:
     """Return a rule that lets only one of `side` and `pivots` see a quorum for the vote `at`."""
-    style = random.randrange(4 if at.event == "prevote" else 3)
-    if style == 3:
-        return Drop(at=structs.replace(at, senders=pivots), receivers=side, duration_ms=duration_ms)
-    if style == 2:
+    if at.event == "prevote":
+        # The proposer votes before its proposal has left, so the cut waits for the second prevote.
+        at = structs.replace(at, senders=sort_nodes(side + pivots), skip=1)
+        partition = Partition(at=at, nodes=side, duration_ms=duration_ms)
+        return structs.replace(partition, direction=random.choice(("outbound", "outbound", "inbound")))
+    if random.random() < 0.5:
         return Drop(at=structs.replace(at, senders=side), receivers=pivots, duration_ms=duration_ms)
-    at = structs.replace(at, senders=pivots if style else None)
+    at = structs.replace(at, senders=random.choice((pivots, None)))
     return Partition(at=at, nodes=side, direction="outbound", duration_ms=duration_ms)
 
 
