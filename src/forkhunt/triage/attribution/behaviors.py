@@ -78,7 +78,7 @@ def find_causal_deviation(
     else:
         groups.sort(key=lambda group: symptom.difference != group[0].behavior)
     if len(groups) > 1:
-        for group in groups[: tuning.MAX_SUBSTITUTIONS]:
+        for group in groups[: tuning.MAX_DIAGNOSIS_COUNT]:
             if is_causal(simulator, scenario, divergence.height, symptom, group):
                 return group[0]
     return groups[0][0] if groups else None

@@ -168,7 +168,7 @@ def rank_locations(
         chains = {replayers[each.client].frames[switch] for switch in each.switches}
         if each.client != suspect and len(chains) == 1:
             by_chain.setdefault(chains.pop(), each)
-    references = list(by_chain.values())[: tuning.MAX_COUNTERPART_COUNT]
+    references = list(by_chain.values())[: tuning.MAX_LOCATION_COUNT]
     sources.append(
         pair
         for each in references

@@ -81,7 +81,7 @@ class DivergenceGoal(Goal):
         self._deviation: Deviation | None = None
         self._needs_deviation = self._symptom.is_fork and suspect is None
         if self._symptom.is_fork:
-            self.seed_count, self.suspect = tuning.FORK_SEED_COUNT, suspect
+            self.seed_count, self.suspect = tuning.SEED_COUNT, suspect
         # The last, and so the smallest, divergence of each other kind that a rejected scenario had.
         self.other_hits: dict[tuple[bool, tuple[str, ...]], Hit] = {}
 

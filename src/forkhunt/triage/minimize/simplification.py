@@ -43,7 +43,7 @@ def _classify_subsets(protocol: Protocol, stakes: tuple[int, ...]) -> list[tuple
 def _round_stakes(protocol: Protocol, stakes: tuple[int, ...]) -> Iterator[tuple[int, ...]]:
     """Yield small stakes with the same quorums. Plain scaling loses a quorum that has no stake to spare."""
     total = sum(stakes)
-    if total > tuning.MAX_SMALL_TOTAL and len(stakes) <= tuning.MAX_ROUNDED_NODE_COUNT:
+    if total > tuning.MAX_SMALL_TOTAL and len(stakes) <= tuning.SMALL_NODE_COUNT:
         expected = _classify_subsets(protocol, stakes)
         for target in range(len(stakes), tuning.MAX_SMALL_TOTAL):
             rounded = tuple(stake and max(1, (2 * stake * target + total) // (2 * total)) for stake in stakes)
