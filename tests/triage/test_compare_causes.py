@@ -34,7 +34,13 @@ CASES = {
     "equal index in another build": (INSIDE, create_inside_cause({"rust": (1,)}), "different"),
     "equal bug in another client": (INSIDE, create_inside_cause({"c": (7,)}, clients=("rust",)), "different"),
     "one lacks interventions": (INSIDE, create_inside_cause({}), "unknown"),
-    "both lack interventions": (create_inside_cause({}), create_inside_cause({}), "unknown"),
+    "both lack interventions": (create_inside_cause({}), create_inside_cause({}, "g"), "unknown"),
+    "both lack them, shared function": (create_inside_cause({}), create_inside_cause({}, "gf"), "same"),
+    "both lack them, shared rule": (
+        create_inside_cause({}, "f", broken_rule=LOCK.broken_rule),
+        create_inside_cause({}, "g", broken_rule=LOCK.broken_rule),
+        "same",
+    ),
     "rebuilt": (INSIDE, create_inside_cause({"go": (9,)}, "gf", "new"), "same"),
     "rebuilt, other function": (INSIDE, create_inside_cause({"go": (1,)}, "g", "new"), "different"),
     "rebuilt, other symptom": (

@@ -11,6 +11,7 @@ from forkhunt.runtimes.interface import Instance, Runtime
 from forkhunt.runtimes.pointers import call_function, copy_memory, load_int64, store_int64
 from forkhunt.runtimes.wasm.callbacks import get_callback_address
 from forkhunt.simulator.result import RunResult
+from forkhunt.simulator.run import NEVER
 from forkhunt.simulator.simulator import Simulator
 
 # The columns of `Tape.steps`.
@@ -111,7 +112,9 @@ class TapeRecorder:
         self._steps = np.empty((_STEP_CAPACITY, _ROW_SIZE // 8), np.int64)
         self._data = np.empty(_DATA_CAPACITY, np.uint8)
 
-    def record_run(self, simulator: Simulator, scenario: Scenario) -> tuple[RunResult, list[Tape]]:
+    def record_run(
+        self, simulator: Simulator, scenario: Scenario, *, work_limit: int = NEVER
+    ) -> tuple[RunResult, list[Tape]]:
         """Run `scenario`, and also return a tape for each instance, in the order of their starts."""
         log = np.array([0, 0, self._steps.ctypes.data, self._data.ctypes.data], np.int64)
         starts: list[tuple[str, int]] = []
@@ -119,7 +122,7 @@ class TapeRecorder:
             name: _RecordedRuntime(name, runtime, log.ctypes.data, starts)
             for name, runtime in simulator.runtimes.items()
         }
-        result = simulator.copy_with_runtimes(runtimes).run(scenario)
+        result = simulator.copy_with_runtimes(runtimes).run(scenario, work_limit=work_limit)
         steps, data = self._steps[: log[0]], self._data[: log[1]].copy()
         steps = steps[np.argsort(steps[:, INSTANCE].astype(np.int32), kind="stable")]
         bounds = np.searchsorted(steps[:, INSTANCE], range(len(starts) + 1))

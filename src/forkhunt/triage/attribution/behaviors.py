@@ -9,11 +9,11 @@ from collections.abc import Iterable
 from msgspec import structs
 
 from forkhunt.model.behavior import Behavior, Deviation
-from forkhunt.model.evidence import BrokenRule
+from forkhunt.model.evidence import BrokenRule, describe_violation
 from forkhunt.model.finding import Cause
 from forkhunt.model.identity import compute_signature, hash_keys
 from forkhunt.model.protocol import Protocol
-from forkhunt.model.scenario import Scenario
+from forkhunt.model.scenario import Scenario, count_atoms
 from forkhunt.model.triggers import Trigger, create_trigger, describe_scenario
 from forkhunt.model.violation import Violation
 from forkhunt.observers.deviations import run_with_shadows
@@ -177,7 +177,27 @@ def list_fork_violations(simulator: Simulator, hit: Hit) -> list[Violation]:
 def find_broken_rule(simulator: Simulator, hit: Hit, client: str) -> BrokenRule | None:
     """Return the first rule that `client` breaks in the fork `hit`."""
     violations = (item for item in list_fork_violations(simulator, hit) if item.client == client)
-    return next((BrokenRule(item.rule, item.variant, item.context) for item in violations), None)
+    return next((describe_violation(item) for item in violations), None)
+
+
+def find_rule_key(simulator: Simulator, hit: Hit, client: str | None) -> tuple[str, str] | None:
+    """Return the key of the first rule that `client` breaks in the fork `hit`."""
+    broken_rule = find_broken_rule(simulator, hit, client) if client else None
+    return broken_rule.get_key() if broken_rule else None
+
+
+def measure_isolation(simulator: Simulator, minimal: Hit, *evidence_ranks: int) -> tuple[int, ...]:
+    """Return a rank that is higher the less likely `minimal` needs a second bug.
+
+    Each better form of a finding costs its replays, so counts are compared by their logarithms.
+    """
+    scenario, violation_count = minimal.scenario, len(list_fork_violations(simulator, minimal))
+    return (
+        -len(set(scenario.clients)),
+        -violation_count,
+        *evidence_ranks,
+        -count_atoms(scenario.rules).bit_length(),
+    )
 
 
 def derive_outside_cause(simulator: Simulator, minimal: Hit, suspect: str | None) -> Cause:
@@ -188,14 +208,15 @@ def derive_outside_cause(simulator: Simulator, minimal: Hit, suspect: str | None
     scenario, _, divergence = minimal
     if violations := list_fork_violations(simulator, minimal):
         first = min(violations, key=lambda violation: violation.client != suspect)
-        keys = {(violation.client, violation.rule) for violation in violations}
+        clients = tuple(sorted({first.client, *first.other_suspects}))
         return Cause(
-            hash_keys(first.client, first.rule, first.context),
+            hash_keys(*clients, first.rule, first.variant, first.context),
             "",
-            (first.client,),
+            clients,
+            find_behavior(simulator, minimal, first.client),
             is_fork=True,
-            broken_rule=BrokenRule(first.rule, first.variant, first.context),
-            isolation=(-len(set(scenario.clients)), -len(keys), -len(scenario.rules).bit_length()),
+            broken_rule=describe_violation(first),
+            isolation=measure_isolation(simulator, minimal),
         )
     is_fork = list_symptoms(simulator.protocol, divergence)[0].is_fork
     if not is_fork:
@@ -218,10 +239,12 @@ def find_behavior(simulator: Simulator, minimal: Hit, client: str) -> Behavior:
     """Return how `client`, which is at fault in `minimal`, behaves differently."""
     symptoms = list_symptoms(simulator.protocol, minimal.divergence)
     if not symptoms[0].is_fork:
-        return next((each for each in symptoms if client in each.side.clients), symptoms[0]).difference
-    deviations = run_with_shadows(simulator, minimal.scenario).deviations
-    own = (each for each in deviations if each.client == client and each.is_consensus)
-    groups = group_deviations(own, minimal.divergence.height)
+        return next((item for item in symptoms if client in item.side.clients), symptoms[0]).difference
+    deviations = (
+        run_with_shadows(simulator, minimal.scenario).deviations if has_exact_shadows(simulator) else ()
+    )
+    votes = (deviation for deviation in deviations if deviation.client == client and deviation.is_consensus)
+    groups = group_deviations(votes, minimal.divergence.height)
     return groups[0][0].behavior if groups else Behavior("fork")
 
 

@@ -7,7 +7,7 @@ from typing import Final, NamedTuple
 from msgspec import structs
 
 from forkhunt.model.behavior import Behavior
-from forkhunt.model.evidence import BrokenRule
+from forkhunt.model.evidence import describe_violation
 from forkhunt.model.finding import Cause, Report
 from forkhunt.model.identity import hash_keys
 from forkhunt.model.scenario import Scenario
@@ -43,7 +43,7 @@ def _observe_client(simulator: Simulator, scenario: Scenario, report: Report, cl
         (client,),
         deviation.behavior if deviation else Behavior("fork"),
         is_fork=True,
-        broken_rule=BrokenRule(violation.rule, violation.variant, violation.context) if violation else None,
+        broken_rule=describe_violation(violation) if violation else None,
         failure=_VALUE_PATTERN.sub("N", failure.partition("\n")[0]),
     )
     if (inspector := get_inspectors(simulator).get(client)) is None:

@@ -9,7 +9,7 @@ from msgspec import structs
 from forkhunt.model.evidence import CauseLocation, Evidence
 from forkhunt.model.finding import Cause
 from forkhunt.model.identity import hash_keys
-from forkhunt.model.scenario import Scenario, count_atoms
+from forkhunt.model.scenario import Scenario
 from forkhunt.observers.symptoms import is_fork, list_symptoms
 from forkhunt.observers.tapes.recording import Tape
 from forkhunt.simulator.releases import group_releases
@@ -21,7 +21,9 @@ from forkhunt.triage.attribution.behaviors import (
     find_behavior,
     find_broken_rule,
     find_correct_clients,
+    find_rule_key,
     list_fork_violations,
+    measure_isolation,
 )
 from forkhunt.triage.attribution.black_box import list_outside_classes
 from forkhunt.triage.attribution.interface import Classification
@@ -58,6 +60,9 @@ class WhiteBoxAttribution:
 
     def __init__(self, inspector: Inspector, known_causes: Sequence[Cause]) -> None:
         self._inspector, self._matcher = inspector, Matcher(inspector, known_causes)
+        self._known_rules = {
+            (cause.signature, cause.broken_rule.get_key()) for cause in known_causes if cause.broken_rule
+        }
         # The divergences of one run share its tapes.
         self._recorded: tuple[Simulator, Scenario, list[Tape]] | None = None
 
@@ -67,19 +72,15 @@ class WhiteBoxAttribution:
             classes = list_outside_classes(simulator, hit)
             return Classification(None, {hash_keys(key, "no difference"): classes[key] for key in classes})
         symptoms = list_symptoms(simulator.protocol, hit.divergence)
-        rules = {
-            item.node: (item.rule, item.variant) for item in reversed(list_fork_violations(simulator, hit))
-        }
         cause, unexplained = None, {}
         for difference in differences:
-            client, rule = difference.client, rules.get(difference.tape.node)
+            client, rule = difference.client, find_rule_key(simulator, hit, difference.client)
             client_symptoms = [symptom for symptom in symptoms if client in symptom.side.clients]
             behaviors = [symptom.difference for symptom in client_symptoms or symptoms]
             for part in self._matcher.split_difference(difference, behaviors):
                 cause = cause or part.cause
-                # A cause that is known to break another rule can be harmless here.
-                known_rule = part.cause and part.cause.broken_rule
-                has_other_rule = rule and known_rule and rule != (known_rule.rule, known_rule.variant)
+                # A cause that is not known to break this rule can be harmless here.
+                has_other_rule = rule and part.cause and (part.cause.signature, rule) not in self._known_rules
                 if not part.is_certain or has_other_rule:
                     key = part.cause.signature if part.cause else part.difference.get_class()
                     has_new_symptom = difference.kind == "execution" and not (
@@ -90,9 +91,7 @@ class WhiteBoxAttribution:
 
     def create_goal(self, simulator: Simulator, hit: Hit, suspect: str | None) -> DivergenceGoal:
         runner = MaskedRunner(self._inspector, simulator)
-        interventions = sum(
-            runner.select_masks(hit, list(self._matcher.list_cluster_masks(hit.scenario))), ()
-        )
+        interventions = sum(runner.select_masks(hit, self._matcher.list_cluster_masks(hit.scenario)), ())
         isolated = (runner.repeat_hit(hit, interventions) if interventions else None) or hit
         has_known_bug = isolated.result.trace_digest != hit.result.trace_digest
         violators = [violation.client for violation in list_fork_violations(simulator, isolated)]
@@ -127,29 +126,22 @@ class WhiteBoxAttribution:
         if not hypotheses:
             return derive_outside_cause(simulator, minimal, suspect)
         difference, evidence, locations, verification = max(hypotheses, key=_Hypothesis.compute_rank)
-        masks = self._matcher.list_cluster_masks(minimal.scenario)
-        survived = runner.select_masks(minimal, list(masks))
-        removed_by = [
-            mask for mask, client in masks.items() if mask not in survived and client == evidence.client
-        ]
-        is_forking = is_fork(simulator.protocol, minimal.divergence)
-        # The timing of a fork often depends on bugs that are known only later.
-        mask_count = len(survived) if is_forking and verification != Verification.SUFFICIENT else 0
+        is_forking, mask_count = is_fork(simulator.protocol, minimal.divergence), 0
+        if is_forking and verification != Verification.SUFFICIENT:
+            # The timing of a fork often depends on bugs that are known only later.
+            mask_count = len(runner.select_masks(minimal, self._matcher.list_cluster_masks(minimal.scenario)))
+        is_proven = evidence.is_exact and verification > Verification.NONE
+        ranks = int(verification), mask_count.bit_length()
         cause = Cause(
             "",
             "",
             difference.list_faulty_clients(),
             find_behavior(simulator, minimal, difference.client),
             is_fork=is_forking,
-            evidence=structs.replace(evidence, removed_by=sum(removed_by, ())),
+            evidence=evidence,
             locations=locations,
             broken_rule=find_broken_rule(simulator, minimal, difference.client),
-            # Each better form costs its replays, so the counts are compared by their logarithms.
-            isolation=(
-                int(verification),
-                mask_count.bit_length(),
-                -count_atoms(minimal.scenario.rules).bit_length(),
-            ),
+            isolation=(int(is_proven), *measure_isolation(simulator, minimal, *ranks)),
         )
         return structs.replace(cause, signature=derive_signature(cause, difference))
 
@@ -213,4 +205,4 @@ def derive_signature(cause: Cause, difference: Difference) -> str:
         return hash_keys(*cause.clients, cause.locations[0].function)
     if difference.kind == "storage" or cause.broken_rule is None:
         return hash_keys(*cause.clients, difference.kind, difference.column)
-    return hash_keys(*cause.clients, cause.broken_rule.rule, cause.broken_rule.variant)
+    return hash_keys(*cause.clients, *cause.broken_rule.get_key(), cause.broken_rule.context)

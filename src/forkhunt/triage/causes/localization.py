@@ -76,8 +76,8 @@ def _score_counterparts(
     # The frame that matters can be a caller of the innermost one.
     names = [frame.function for frame in reference.frames[switch][:2]]
     site_switches = [index for index, site in enumerate(reference.sites) if site is reference.sites[switch]]
-    expected = baseline.get_counts(reference.client, suspect)[site_switches].sum(axis=0, dtype=np.int32)
-    counts = baseline.get_counts(suspect, suspect)[executed].astype(np.int32)
+    expected = baseline.get_counts(reference.client, suspect, site_switches).sum(axis=0, dtype=np.int32)
+    counts = baseline.get_counts(suspect, suspect, executed).astype(np.int32)
     agreements = 1 - np.abs(counts - expected).sum(axis=1) / (counts.sum(axis=1) + expected.sum() + 1)
     best: dict[str, tuple[float, Location]] = {}
     for index in np.argsort(agreements):

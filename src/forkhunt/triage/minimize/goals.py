@@ -11,7 +11,7 @@ from forkhunt.observers.symptoms import find_similar_divergence, find_symptom, l
 from forkhunt.simulator.result import Hit, RunResult
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
-from forkhunt.triage.attribution.behaviors import find_causal_deviation, list_fork_violations
+from forkhunt.triage.attribution.behaviors import find_causal_deviation, find_rule_key
 
 
 def find_same_deviation(result: RunResult, expected: Deviation) -> Deviation | None:
@@ -22,11 +22,6 @@ def find_same_deviation(result: RunResult, expected: Deviation) -> Deviation | N
         if is_same and set(deviation.other_clients) >= set(expected.other_clients):
             return deviation
     return None
-
-
-def _find_violation_key(simulator: Simulator, hit: Hit, client: str | None) -> tuple[str, str] | None:
-    violations = list_fork_violations(simulator, hit)
-    return next(((item.rule, item.variant) for item in violations if item.client == client), None)
 
 
 class Goal(ABC):
@@ -77,7 +72,7 @@ class DivergenceGoal(Goal):
             item for item in symptoms if suspect in item.side.clients and item.is_fork == symptoms[0].is_fork
         ] or symptoms[:1]
         self._symptom = self._symptoms[0]
-        self._violation_key = _find_violation_key(simulator, isolated, suspect)
+        self._violation_key = find_rule_key(simulator, isolated, suspect)
         self._deviation: Deviation | None = None
         self._needs_deviation = self._symptom.is_fork and suspect is None
         if self._symptom.is_fork:
@@ -96,7 +91,7 @@ class DivergenceGoal(Goal):
 
     def _has_same_fault(self, isolated: Hit) -> bool:
         simulator, expected_key = self.simulator, self._violation_key
-        if expected_key and expected_key != _find_violation_key(simulator, isolated, self.suspect):
+        if expected_key and expected_key != find_rule_key(simulator, isolated, self.suspect):
             return False
         return any(
             find_symptom(simulator.protocol, isolated.result, self.height, item) for item in self._symptoms
