@@ -14,7 +14,7 @@ from forkhunt.model import abi
 from forkhunt.model.scenario import SCENARIO_VERSION, Crash, Match, Partition, Scenario, Skew
 from forkhunt.protocols.nerova.wire.daemon import NerovaDaemon
 from forkhunt.simulator.simulator import create_simulator
-from forkhunt.triage.attribution.behaviors import derive_plain_fork_cause
+from forkhunt.triage.attribution.black_box import derive_plain_fork_cause
 from forkhunt.triage.substitution import is_faulty_client
 
 CLIENTS = ("go", "rust", "c")

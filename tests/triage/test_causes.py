@@ -12,7 +12,7 @@ from forkhunt.model.work import RecheckRequest, SearchOptions
 from forkhunt.protocols.nerova.inputs.genesis import Account, Genesis
 from forkhunt.protocols.nerova.inputs.transaction_types import Step, Transaction
 from forkhunt.simulator.result import Hit
-from forkhunt.triage.attribution.behaviors import derive_plain_fork_cause
+from forkhunt.triage.attribution.black_box import derive_plain_fork_cause
 from forkhunt.triage.duplicates import DuplicateFinder
 
 BUGS = [

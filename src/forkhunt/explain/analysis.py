@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Any, Final, NamedTuple
 
 from forkhunt.explain.crashes import explain_crashes
-from forkhunt.explain.difference import Comparison, Difference, compare_builds, find_difference
+from forkhunt.explain.difference import Comparison, DecodedDeviation, compare_builds, find_difference
 from forkhunt.explain.focus import Focus, choose_focus
 from forkhunt.explain.liveness import explain_liveness
 from forkhunt.explain.node_view import format_logged_votes, format_node_view
@@ -60,7 +60,7 @@ class Explanation(NamedTuple):
     decoder: RecordDecoder
     result: RunResult
     divergence: Divergence | None
-    difference: Difference | None
+    difference: DecodedDeviation | None
     sections: list[Section]
     events: Sequence[Event]
     focus: Focus
@@ -208,7 +208,7 @@ def _format_heading(opened: OpenBundle) -> Section:
     )
 
 
-def _format_difference(difference: Difference) -> Section:
+def _format_difference(difference: DecodedDeviation) -> Section:
     deviation = difference.deviation
     lines = [
         line

@@ -22,7 +22,7 @@ class Comparison(NamedTuple):
     reactions: dict[str, str]
 
 
-class Difference(NamedTuple):
+class DecodedDeviation(NamedTuple):
     """`output` compares the step of `deviation`.
 
     `state` compares the earlier step, if any, from which the builds' reported states differ up to it.
@@ -35,20 +35,16 @@ class Difference(NamedTuple):
 
 def find_difference(
     simulator: Simulator, decoder: RecordDecoder, divergence: Divergence, suspects: Collection[str]
-) -> Difference | None:
+) -> DecodedDeviation | None:
     """Return the deviation behind `divergence`, at a node that runs one of `suspects` where there is one."""
     scenario = truncate_scenario(decoder.formatter.scenario, divergence.height)
-    deviation = find_causal_deviation(simulator, scenario, divergence)
-    if deviation is None:
-        return None
-    if deviation.client not in suspects:
-        deviation = _mirror_deviation(simulator, scenario, deviation, suspects)
-    return compare_builds(simulator, decoder, scenario, deviation)
+    deviation = find_causal_deviation(simulator, scenario, divergence, suspects)
+    return compare_builds(simulator, decoder, scenario, deviation) if deviation else None
 
 
 def compare_builds(
     simulator: Simulator, decoder: RecordDecoder, scenario: Scenario, deviation: Deviation
-) -> Difference:
+) -> DecodedDeviation:
     """Return what each build does in the step of `deviation`, which a run of `scenario` with shadows has."""
     node, time_ms = deviation.node, deviation.time_ms
     steps: list[TraceStep] = []
@@ -64,28 +60,14 @@ def compare_builds(
         if step.time_ms == time_ms and any(payload == deviation.payload for _, _, payload in step.outputs)
     )
     if (index := next(indexes, None)) is None:
-        return Difference(deviation, None, None)
+        return DecodedDeviation(deviation, None, None)
     reactions = {
         client: "; ".join(decoder.format_record(node, record) for record in _select_visible(outputs))
         or "sends and finalizes nothing"
         for client, outputs in _get_outputs(steps[index]).items()
     }
     state = _compare_states(decoder, steps[:index], deviation)
-    return Difference(deviation, state, _create_comparison(decoder, steps[index], reactions))
-
-
-def _mirror_deviation(
-    simulator: Simulator, scenario: Scenario, deviation: Deviation, suspects: Collection[str]
-) -> Deviation:
-    """Return the same disagreement as a suspect's node shows it. Each side deviates from the other."""
-    mirrored = (
-        other
-        for other in run_with_shadows(simulator, scenario).deviations
-        if other.client in suspects
-        and other.client in deviation.other_clients
-        and other.height == deviation.height
-    )
-    return next((other for other in mirrored if other.is_decisive == deviation.is_decisive), deviation)
+    return DecodedDeviation(deviation, state, _create_comparison(decoder, steps[index], reactions))
 
 
 def _get_outputs(step: TraceStep) -> dict[str, list[AbiRecord]]:

@@ -8,6 +8,7 @@ from forkhunt.model.scenario import Crash, Scenario
 from forkhunt.simulator.releases import list_comparable_groups
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
+from forkhunt.triage.budgets import take_within_work
 
 
 def list_scenario_clients(scenario: Scenario) -> set[str]:
@@ -48,7 +49,10 @@ def create_uniform_scenario(scenario: Scenario, client: str) -> Scenario:
 def _is_forking_alone(simulator: Simulator, scenario: Scenario, client: str, seed_count: int) -> bool:
     uniform = create_uniform_scenario(scenario, client)
     variants = (structs.replace(uniform, seed=scenario.seed ^ offset) for offset in range(seed_count))
-    return any(simulator.run(variant).divergences for variant in variants)
+    return any(
+        simulator.run(variant).divergences
+        for variant in take_within_work(variants, tuning.MIN_MINIMIZATION_WORK)
+    )
 
 
 def find_forking_clients(simulator: Simulator, scenario: Scenario) -> tuple[str, ...]:

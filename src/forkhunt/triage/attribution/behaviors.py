@@ -1,34 +1,28 @@
-"""Names the cause of a divergence from outside the builds: which clients deviate, and how.
+"""What every attribution needs to know of a hit: which clients deviate or break a rule, and how.
 
 Nodes that executed one decision differently are their own evidence. In a fork both sides can be
 correct while a third client voted wrongly, so shadow replay finds the faulty client.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from msgspec import structs
 
 from forkhunt.model.behavior import Behavior, Deviation
 from forkhunt.model.evidence import BrokenRule, describe_violation
 from forkhunt.model.finding import Cause
-from forkhunt.model.identity import compute_signature, hash_keys
-from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario, count_atoms
-from forkhunt.model.triggers import Trigger, create_trigger, describe_scenario
 from forkhunt.model.violation import Violation
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.observers.symptoms import Symptom, find_symptom, list_symptoms
 from forkhunt.simulator.history import MessageHistory
-from forkhunt.simulator.oracle import Divergence, Side
-from forkhunt.simulator.releases import are_all_comparable
+from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.result import Hit, RunResult
 from forkhunt.simulator.run import Run
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
 from forkhunt.triage.substitution import (
-    find_forking_clients,
     has_exact_shadows,
-    is_faulty_client,
     replace_client,
 )
 
@@ -53,7 +47,7 @@ def group_deviations(deviations: Iterable[Deviation], height: int) -> list[list[
     return list(groups.values())
 
 
-def is_causal(
+def _is_causal(
     simulator: Simulator, scenario: Scenario, height: int, symptom: Symptom, group: list[Deviation]
 ) -> bool:
     """Test whether the symptom disappears once the deviating nodes run one of the other clients."""
@@ -66,12 +60,16 @@ def is_causal(
 
 
 def find_causal_deviation(
-    simulator: Simulator, scenario: Scenario, divergence: Divergence
+    simulator: Simulator, scenario: Scenario, divergence: Divergence, suspects: Collection[str] = ()
 ) -> Deviation | None:
-    """Replay `scenario` with shadows, and return the deviation that substitution shows to matter."""
+    """Replay `scenario` with shadows, and return the deviation that substitution shows to matter.
+
+    It is at a node of one of `suspects`, if any deviates. A summary and `explain` both describe this one.
+    """
     scenario = truncate_scenario(scenario, divergence.height)
     symptom = list_symptoms(simulator.protocol, divergence)[0]
     groups = group_deviations(run_with_shadows(simulator, scenario).deviations, divergence.height)
+    groups = [group for group in groups if group[0].client in suspects] or groups
     if symptom.is_fork:
         # Any change to an earlier or harmless output shifts the timing, which makes it look causal.
         groups = [group for group in groups if group[0].is_decisive] or groups
@@ -79,23 +77,9 @@ def find_causal_deviation(
         groups.sort(key=lambda group: symptom.difference != group[0].behavior)
     if len(groups) > 1:
         for group in groups[: tuning.MAX_DIAGNOSIS_COUNT]:
-            if is_causal(simulator, scenario, divergence.height, symptom, group):
+            if _is_causal(simulator, scenario, divergence.height, symptom, group):
                 return group[0]
     return groups[0][0] if groups else None
-
-
-def find_joining_clients(
-    simulator: Simulator, scenario: Scenario, height: int, side: Side, excluded: set[str]
-) -> set[str]:
-    """Return the clients, other than `excluded`, with which the nodes of `side` still form a side."""
-    clients = set()
-    for name in sorted(set(simulator.client_names) - excluded):
-        result = simulator.run(replace_client(scenario, side.nodes, name))
-        sides = [other for each in result.divergences if each.height == height for other in each.sides]
-        # Another client can propose another block, so the values themselves may have changed.
-        if any(set(other.nodes) == set(side.nodes) for other in sides):
-            clients.add(name)
-    return clients
 
 
 def find_correct_clients(simulator: Simulator, hit: Hit) -> set[str]:
@@ -111,61 +95,6 @@ def find_correct_clients(simulator: Simulator, hit: Hit) -> set[str]:
     simulator.run(hit.scenario, observers=[observe_expected_value])
     wrong = {client for side in sides if side.value not in expected for client in side.clients}
     return {client for side in sides for client in side.clients} - wrong
-
-
-def _attribute_execution(simulator: Simulator, hit: Hit) -> tuple[Symptom, set[str]]:
-    """Return the side that the most other clients would not join, and the clients that would."""
-    scenario, _, divergence = hit
-    correct = find_correct_clients(simulator, hit)
-    symptoms = [
-        item
-        for item in list_symptoms(simulator.protocol, divergence)
-        if correct.isdisjoint(item.side.clients)
-    ]
-    # Shadows give the exact answer, since a substituted client can also change the schedule.
-    for deviation in run_with_shadows(simulator, scenario).deviations:
-        if not deviation.is_minority or deviation.height != divergence.height:
-            continue
-        for symptom in symptoms:
-            is_on_side = deviation.node in symptom.side.nodes
-            if is_on_side and deviation.behavior == symptom.difference:
-                return symptom, set(deviation.clients)
-    options = [(symptom, set(symptom.side.clients)) for symptom in symptoms]
-    # A substitute changes the schedule, which can hide a thread race on the other side and leave a tie.
-    can_break_tie = len(simulator.client_names) > 2 and not has_exact_shadows(simulator)
-    for offset in range(tuning.SUBSTITUTION_SEED_COUNT if can_break_tie else 1):
-        variant = structs.replace(scenario, seed=scenario.seed ^ offset)
-        for symptom, clients in options:
-            clients |= find_joining_clients(simulator, variant, divergence.height, symptom.side, clients)
-        best = min(options, key=lambda option: len(option[1]))
-        if all(clients == best[1] or len(clients) > len(best[1]) for _, clients in options):
-            break
-    return best
-
-
-def create_cause(
-    protocol: Protocol, scenario: Scenario, clients: tuple[str, ...], behavior: Behavior, *, is_fork: bool
-) -> Cause:
-    """Return the cause whose trigger is everything that the minimized `scenario` has."""
-    trigger = create_trigger(describe_scenario(protocol, scenario))
-    return Cause(
-        compute_signature(clients, behavior, trigger, is_fork), "", clients, behavior, trigger, is_fork
-    )
-
-
-def derive_plain_fork_cause(simulator: Simulator, scenario: Scenario) -> Cause:
-    """Return the cause of a fork in which shadows show no deviation that matters."""
-    # A shadow is not compared after its first differing vote, so one client can still be at fault.
-    clients = find_forking_clients(simulator, scenario)
-    if (
-        are_all_comparable(simulator)
-        and has_exact_shadows(simulator)
-        and clients in ((), simulator.client_names)
-    ):
-        # All builds act alike here, so they share the bug, or the protocol itself is unsafe.
-        return create_cause(simulator.protocol, scenario, (), Behavior("fork"), is_fork=True)
-    behavior = Behavior("fork" if clients else "mixed_fork")
-    return create_cause(simulator.protocol, scenario, clients, behavior, is_fork=True)
 
 
 def list_fork_violations(simulator: Simulator, hit: Hit) -> list[Violation]:
@@ -196,42 +125,7 @@ def measure_isolation(simulator: Simulator, minimal: Hit, *evidence_ranks: int) 
         -len(set(scenario.clients)),
         -violation_count,
         *evidence_ranks,
-        -count_atoms(scenario.rules).bit_length(),
-    )
-
-
-def derive_outside_cause(simulator: Simulator, minimal: Hit, suspect: str | None) -> Cause:
-    """Return the cause of `minimal` without evidence from inside the builds.
-
-    A trigger describes the input, and one bug has many. So it is kept only where there is no behavior.
-    """
-    scenario, _, divergence = minimal
-    if violations := list_fork_violations(simulator, minimal):
-        first = min(violations, key=lambda violation: violation.client != suspect)
-        clients = tuple(sorted({first.client, *first.other_suspects}))
-        return Cause(
-            hash_keys(*clients, first.rule, first.variant, first.context),
-            "",
-            clients,
-            find_behavior(simulator, minimal, first.client),
-            is_fork=True,
-            broken_rule=describe_violation(first),
-            isolation=measure_isolation(simulator, minimal),
-        )
-    is_fork = list_symptoms(simulator.protocol, divergence)[0].is_fork
-    if not is_fork:
-        symptom, names = _attribute_execution(simulator, minimal)
-        clients, behavior = tuple(sorted(names)), symptom.difference
-    elif (
-        (deviation := find_causal_deviation(simulator, scenario, divergence))
-        and len(deviation.clients) <= len(deviation.other_clients)
-        and is_faulty_client(simulator, scenario, deviation.client)
-    ):
-        clients, behavior = (deviation.client,), deviation.behavior.clear_restart()
-    else:
-        return derive_plain_fork_cause(simulator, scenario)
-    return Cause(
-        compute_signature(clients, behavior, Trigger(), is_fork), "", clients, behavior, is_fork=is_fork
+        -(count_atoms(scenario.rules).bit_length() // 2),
     )
 
 
@@ -240,12 +134,11 @@ def find_behavior(simulator: Simulator, minimal: Hit, client: str) -> Behavior:
     symptoms = list_symptoms(simulator.protocol, minimal.divergence)
     if not symptoms[0].is_fork:
         return next((item for item in symptoms if client in item.side.clients), symptoms[0]).difference
-    deviations = (
-        run_with_shadows(simulator, minimal.scenario).deviations if has_exact_shadows(simulator) else ()
-    )
-    votes = (deviation for deviation in deviations if deviation.client == client and deviation.is_consensus)
-    groups = group_deviations(votes, minimal.divergence.height)
-    return groups[0][0].behavior if groups else Behavior("fork")
+    if has_exact_shadows(simulator):
+        deviation = find_causal_deviation(simulator, minimal.scenario, minimal.divergence, [client])
+        if deviation and deviation.client == client and deviation.is_consensus:
+            return deviation.behavior
+    return Behavior("fork")
 
 
 def add_stake_share(simulator: Simulator, minimal: Hit, cause: Cause) -> Cause:

@@ -1,13 +1,37 @@
 """Attribution from outside the builds: by a broken safety rule, by shadows, or by substituting clients."""
 
+from msgspec import structs
+
+from forkhunt.model.behavior import Behavior
+from forkhunt.model.evidence import describe_violation
 from forkhunt.model.finding import Cause
-from forkhunt.model.identity import hash_keys
-from forkhunt.observers.symptoms import list_symptoms
+from forkhunt.model.identity import compute_signature, hash_keys
+from forkhunt.model.protocol import Protocol
+from forkhunt.model.scenario import Scenario
+from forkhunt.model.triggers import Trigger, create_trigger, describe_scenario
+from forkhunt.observers.deviations import run_with_shadows
+from forkhunt.observers.symptoms import Symptom, list_symptoms
+from forkhunt.simulator.oracle import Side
+from forkhunt.simulator.releases import are_all_comparable
 from forkhunt.simulator.result import Hit
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.triage.attribution.behaviors import derive_outside_cause, list_fork_violations
+from forkhunt.triage import tuning
+from forkhunt.triage.attribution.behaviors import (
+    find_behavior,
+    find_causal_deviation,
+    find_correct_clients,
+    list_fork_violations,
+    measure_isolation,
+)
 from forkhunt.triage.attribution.interface import Classification
+from forkhunt.triage.budgets import take_within_work
 from forkhunt.triage.minimize.goals import DivergenceGoal
+from forkhunt.triage.substitution import (
+    find_forking_clients,
+    has_exact_shadows,
+    is_faulty_client,
+    replace_client,
+)
 
 
 def list_outside_classes(simulator: Simulator, hit: Hit) -> dict[str, str | None]:
@@ -29,3 +53,108 @@ class BlackBoxAttribution:
 
     def diagnose_hit(self, simulator: Simulator, minimal: Hit, suspect: str | None) -> Cause:
         return derive_outside_cause(simulator, minimal, suspect)
+
+
+def _find_joining_clients(
+    simulator: Simulator, scenario: Scenario, height: int, side: Side, excluded: set[str]
+) -> set[str]:
+    """Return the clients, other than `excluded`, with which the nodes of `side` still form a side."""
+    clients = set()
+    for name in sorted(set(simulator.client_names) - excluded):
+        result = simulator.run(replace_client(scenario, side.nodes, name))
+        sides = [other for item in result.divergences if item.height == height for other in item.sides]
+        # Another client can propose another block, so the values themselves may have changed.
+        if any(set(other.nodes) == set(side.nodes) for other in sides):
+            clients.add(name)
+    return clients
+
+
+def _attribute_execution(simulator: Simulator, hit: Hit) -> tuple[Symptom, set[str]]:
+    """Return the side that the most other clients would not join, and the clients that would."""
+    scenario, _, divergence = hit
+    correct = find_correct_clients(simulator, hit)
+    symptoms = [
+        item
+        for item in list_symptoms(simulator.protocol, divergence)
+        if correct.isdisjoint(item.side.clients)
+    ]
+    # Shadows give the exact answer, since a substituted client can also change the schedule.
+    for deviation in run_with_shadows(simulator, scenario).deviations:
+        if not deviation.is_minority or deviation.height != divergence.height:
+            continue
+        for symptom in symptoms:
+            is_on_side = deviation.node in symptom.side.nodes
+            if is_on_side and deviation.behavior == symptom.difference:
+                return symptom, set(deviation.clients)
+    options = [(symptom, set(symptom.side.clients)) for symptom in symptoms]
+    # A substitute changes the schedule, which can hide a thread race on the other side and leave a tie.
+    can_break_tie = len(simulator.client_names) > 2 and not has_exact_shadows(simulator)
+    offsets = range(tuning.SUBSTITUTION_SEED_COUNT if can_break_tie else 1)
+    for offset in take_within_work(offsets, tuning.MAX_MINIMIZATION_WORK):
+        variant = structs.replace(scenario, seed=scenario.seed ^ offset)
+        for symptom, clients in options:
+            clients |= _find_joining_clients(simulator, variant, divergence.height, symptom.side, clients)
+        best = min(options, key=lambda option: len(option[1]))
+        if all(clients == best[1] or len(clients) > len(best[1]) for _, clients in options):
+            break
+    return best
+
+
+def _create_trigger_cause(
+    protocol: Protocol, scenario: Scenario, clients: tuple[str, ...], behavior: Behavior, *, is_fork: bool
+) -> Cause:
+    """Return the cause whose trigger is everything that the minimized `scenario` has."""
+    trigger = create_trigger(describe_scenario(protocol, scenario))
+    return Cause(
+        compute_signature(clients, behavior, trigger, is_fork), "", clients, behavior, trigger, is_fork
+    )
+
+
+def derive_plain_fork_cause(simulator: Simulator, scenario: Scenario) -> Cause:
+    """Return the cause of a fork in which shadows show no deviation that matters."""
+    # A shadow is not compared after its first differing vote, so one client can still be at fault.
+    clients = find_forking_clients(simulator, scenario)
+    if (
+        are_all_comparable(simulator)
+        and has_exact_shadows(simulator)
+        and clients in ((), simulator.client_names)
+    ):
+        # All builds act alike here, so they share the bug, or the protocol itself is unsafe.
+        return _create_trigger_cause(simulator.protocol, scenario, (), Behavior("fork"), is_fork=True)
+    behavior = Behavior("fork" if clients else "mixed_fork")
+    return _create_trigger_cause(simulator.protocol, scenario, clients, behavior, is_fork=True)
+
+
+def derive_outside_cause(simulator: Simulator, minimal: Hit, suspect: str | None) -> Cause:
+    """Return the cause of `minimal` without evidence from inside the builds.
+
+    A trigger describes the input, and one bug has many. So it is kept only where there is no behavior.
+    """
+    scenario, _, divergence = minimal
+    if violations := list_fork_violations(simulator, minimal):
+        first = min(violations, key=lambda violation: violation.client != suspect)
+        clients = tuple(sorted({first.client, *first.other_suspects}))
+        return Cause(
+            hash_keys(*clients, first.rule, first.variant, first.context),
+            "",
+            clients,
+            find_behavior(simulator, minimal, first.client),
+            is_fork=True,
+            broken_rule=describe_violation(first),
+            isolation=measure_isolation(simulator, minimal),
+        )
+    is_fork = list_symptoms(simulator.protocol, divergence)[0].is_fork
+    if not is_fork:
+        symptom, names = _attribute_execution(simulator, minimal)
+        clients, behavior = tuple(sorted(names)), symptom.difference
+    elif (
+        (deviation := find_causal_deviation(simulator, scenario, divergence))
+        and len(deviation.clients) <= len(deviation.other_clients)
+        and is_faulty_client(simulator, scenario, deviation.client)
+    ):
+        clients, behavior = (deviation.client,), deviation.behavior.clear_restart()
+    else:
+        return derive_plain_fork_cause(simulator, scenario)
+    return Cause(
+        compute_signature(clients, behavior, Trigger(), is_fork), "", clients, behavior, is_fork=is_fork
+    )

@@ -17,7 +17,6 @@ from forkhunt.simulator.result import Hit
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
 from forkhunt.triage.attribution.behaviors import (
-    derive_outside_cause,
     find_behavior,
     find_broken_rule,
     find_correct_clients,
@@ -25,7 +24,7 @@ from forkhunt.triage.attribution.behaviors import (
     list_fork_violations,
     measure_isolation,
 )
-from forkhunt.triage.attribution.black_box import list_outside_classes
+from forkhunt.triage.attribution.black_box import derive_outside_cause, list_outside_classes
 from forkhunt.triage.attribution.interface import Classification
 from forkhunt.triage.causes.differences import Difference
 from forkhunt.triage.causes.inspector import Inspector
@@ -131,7 +130,7 @@ class WhiteBoxAttribution:
             # The timing of a fork often depends on bugs that are known only later.
             mask_count = len(runner.select_masks(minimal, self._matcher.list_cluster_masks(minimal.scenario)))
         is_proven = evidence.is_exact and verification > Verification.NONE
-        ranks = int(verification), mask_count.bit_length()
+        ranks = int(verification), mask_count.bit_length() // 2
         cause = Cause(
             "",
             "",

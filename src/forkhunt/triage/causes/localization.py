@@ -17,7 +17,7 @@ from forkhunt.triage import tuning
 from forkhunt.triage.causes.baseline import Baseline
 from forkhunt.triage.causes.differences import Difference
 from forkhunt.triage.causes.interventions import SearchResult
-from forkhunt.triage.causes.replays import BuildReplayer
+from forkhunt.triage.causes.replays import BuildReplayer, list_unchanged_functions
 
 # Weights, which were chosen on labelled hits (journal/signatures.md). An exact intervention weighs 1.
 _BROKEN_COUNT_SCALE: Final = 8
@@ -174,7 +174,12 @@ def rank_locations(
         for each in references
         for pair in _score_counterparts(replayers, baseline, suspect, each, executed)
     )
-    ranked = _rank_functions(*sources)[: tuning.MAX_LOCATION_COUNT]
+    # A function that the reference has unchanged cannot be what differs, whatever its score.
+    unchanged = list_unchanged_functions(replayers[suspect], replayers[difference.references[0]])
+    sources.append((replayers[suspect].frames[switch][0]._replace(line=None), 0.0) for switch in executed)
+    ranked = sorted(_rank_functions(*sources), key=lambda pair: pair[1].function in unchanged)[
+        : tuning.MAX_LOCATION_COUNT
+    ]
     locations = [create_location(suspect, frame) for _, frame in ranked]
     if (
         interventions

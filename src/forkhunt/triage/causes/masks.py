@@ -7,6 +7,8 @@ from forkhunt.model.evidence import Evidence, Intervention, Mask
 from forkhunt.observers.symptoms import find_similar_divergence, is_fork
 from forkhunt.simulator.result import Hit
 from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage import tuning
+from forkhunt.triage.budgets import take_within_work
 from forkhunt.triage.causes.inspector import Inspector
 from forkhunt.triage.substitution import substitute_client
 
@@ -29,13 +31,15 @@ class MaskedRunner:
         divergence = find_similar_divergence(self._simulator.protocol, result, hit.divergence)
         return Hit(hit.scenario, result, divergence) if divergence else None
 
-    def select_masks(self, hit: Hit, masks: Sequence[Mask], selected: Sequence[Mask] = ()) -> Sequence[Mask]:
-        """Return `selected` and, by bisection, a maximal subset of `masks` under which `hit` diverges."""
-        if not masks or self.repeat_hit(hit, sum((*selected, *masks), ())):
-            return (*selected, *masks)
-        middle = len(masks) // 2
-        for half in (masks[:middle], masks[middle:]) if middle else ():
-            selected = self.select_masks(hit, half, selected)
+    def select_masks(self, hit: Hit, masks: list[Mask]) -> list[Mask]:
+        """Return, by bisection, a maximal subset of `masks` under which `hit` diverges."""
+        selected: list[Mask] = []
+        subsets = [masks] if masks else []
+        for subset in take_within_work(subsets, tuning.MIN_MINIMIZATION_WORK):
+            if self.repeat_hit(hit, sum(selected + subset, ())):
+                selected += subset
+            elif middle := len(subset) // 2:
+                subsets += subset[:middle], subset[middle:]
         return selected
 
     def verify_evidence(self, hit: Hit, evidence: Evidence) -> Verification:

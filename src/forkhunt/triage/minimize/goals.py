@@ -32,7 +32,7 @@ class Goal(ABC):
     # How many seeds a simplification that changes the timing deserves.
     seed_count = 1
     # The limit of the budget, however slow the runs are.
-    max_work = tuning.MIN_MINIMIZATION_WORK
+    max_work = 2 * tuning.MIN_MINIMIZATION_WORK
 
     def __init__(self, simulator: Simulator, scenario: Scenario, result: RunResult, height: int) -> None:
         self.simulator, self.scenario, self.result, self.height = simulator, scenario, result, height

@@ -9,6 +9,7 @@ from forkhunt.model.triggers import create_trigger, describe_scenario
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
+from forkhunt.triage.budgets import take_within_work
 from forkhunt.triage.minimize.goals import Goal
 from forkhunt.triage.minimize.minimizer import Minimizer
 from forkhunt.triage.reports import (
@@ -51,7 +52,9 @@ class _ReportGoal(Goal):
 def _select_attributed(goal: _ReportGoal, report: Report) -> Scenario | None:
     """Return a late scenario that passes the full test: a single reference run can finish by chance."""
     step = max(1, len(goal.adopted) // tuning.STALL_FALLBACK_COUNT)
-    for scenario, result in goal.adopted[::-step][: tuning.STALL_FALLBACK_COUNT]:
+    for scenario, result in take_within_work(
+        goal.adopted[::-step][: tuning.STALL_FALLBACK_COUNT], goal.max_work
+    ):
         suspects = attribute_stall(goal.simulator, scenario, result).suspects
         if not set(suspects).isdisjoint(report.named_clients):
             return scenario
@@ -65,7 +68,8 @@ def minimize_report(simulator: Simulator, report: Report) -> Report:
     # No single run shows nondeterminism, so its goal is never met.
     if goal.adopt_scenario(scenario):
         # A report has no height, so the shortest run that shows it stands for one.
-        for heights in (1 << exponent for exponent in range((scenario.heights - 1).bit_length())):
+        lengths = (1 << exponent for exponent in range((scenario.heights - 1).bit_length()))
+        for heights in take_within_work(lengths, goal.max_work):
             if goal.adopt_scenario(structs.replace(scenario, heights=heights)):
                 goal.height = heights
                 break
