@@ -22,8 +22,10 @@ from fleet_figures import compute_overlap_s, format_coverage_delay, format_laten
 from history.checker import check_history, select_events
 from history.events import Event, Request, UnitFinished, load_history
 
-from benchmarks.score.scoring import _list_diverging_forms as list_diverging_forms
+from benchmarks.score.builds import Variant
+from benchmarks.score.scoring import list_diverging_forms
 from forkhunt.cluster.api import CampaignStatus, Finding, ReportSummary
+from forkhunt.files.loading import load_campaign
 from forkhunt.model.finding import Reproduction
 
 Sample = tuple[float, CampaignStatus, list[Finding]]
@@ -80,7 +82,9 @@ def print_findings(samples: Sequence[Sample], results_path: Path, bug_paths: Seq
         if report.is_blocking and not report.merged_into:
             print(f"  report: {report.kind} in {report.client}: {report.key}")
     for path in bug_paths:
-        times = [listed_s[item] for item in list_diverging_forms(path, forms) if item in listed_s]
+        campaign, builds = load_campaign(path)
+        variant = Variant(campaign.protocol, tuple(builds.items()))
+        times = [listed_s[item] for item in list_diverging_forms(variant, forms) if item in listed_s]
         print(f"bug {path.parent.name}:", f"{min(times)} s, {len(times)} findings" if times else "not saved")
 
 

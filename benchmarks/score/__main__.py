@@ -6,7 +6,6 @@ NAME/bug.patch, and optionally index.json: [{"name": NAME, "functions": [the pat
 
 import argparse
 import os
-import shlex
 import shutil
 import zlib
 from pathlib import Path
@@ -31,8 +30,8 @@ def _parse_arguments() -> argparse.Namespace:
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--seeds", type=int, nargs="+", default=[1], help="one trial for each")
     parser.add_argument("--forkhunt", type=Path, help="another checkout's executable, to run the campaigns")
-    parser.add_argument("--run-options", type=shlex.split, default=[], help="for `forkhunt run`")
-    parser.add_argument("--search", help="keys for the [search] table of Nerova, such as stages.small=0")
+    parser.add_argument("--search", default="", metavar="TOML", help="search settings: 'stages.lift = 0'")
+    parser.add_argument("--keep-unpatched", action="store_true", help="as for `forkhunt clients build`")
     parser.add_argument("--builds-dir", type=Path, default=Path("build/score/builds"))
     parser.add_argument("--output-dir", type=Path, default=Path("build/score/trials"))
     parser.add_argument(
@@ -49,7 +48,7 @@ def _parse_arguments() -> argparse.Namespace:
 def _run_trial(builds: SetBuilds, seed: int, directory: Path, arguments: argparse.Namespace) -> TrialScore:
     core_seconds = arguments.core_hours * 3600 * builds.bug_set.cpu_share
     duration_s = int(_DURATION_SHARE * core_seconds / arguments.jobs)
-    options = "--jobs", arguments.jobs, "--duration", f"{duration_s}s", "--seed", seed, *arguments.run_options
+    options = "--jobs", arguments.jobs, "--duration", f"{duration_s}s", "--seed", seed
     shutil.rmtree(directory, ignore_errors=True)
     campaign_path = builds.get_campaign_path(builds.bug_set.bugs)
     if arguments.search:
@@ -65,7 +64,7 @@ def main() -> None:
     arguments, trials = _parse_arguments(), []
     for name in arguments.sets:
         for seed in arguments.seeds:
-            builds = SetBuilds(load_bug_set(name, seed), arguments.builds_dir)
+            builds = SetBuilds(load_bug_set(name, seed), arguments.builds_dir, arguments.keep_unpatched)
             score_path = arguments.output_dir / f"{builds.bug_set.name}-{seed}.json"
             if "build" in arguments.steps:
                 builds.build_all()

@@ -1,7 +1,6 @@
 """Labels the findings and hits of one campaign with the bugs that cause them."""
 
 from collections import defaultdict
-from concurrent.futures import ProcessPoolExecutor
 from functools import lru_cache
 from multiprocessing import get_context
 from pathlib import Path
@@ -10,10 +9,9 @@ from typing import Any, Literal
 from msgspec import Struct
 
 from benchmarks.score.bug_sets import Bug, get_short_name
-from benchmarks.score.builds import SetBuilds
+from benchmarks.score.builds import SetBuilds, Variant
 from benchmarks.score.stored_hits import read_stored_hits
 from forkhunt.files.bundle import read_bundle
-from forkhunt.files.loading import load_campaign
 from forkhunt.files.plugins import load_protocol
 from forkhunt.model.finding import Reproduction
 from forkhunt.model.scenario_codec import decode_scenario
@@ -49,26 +47,25 @@ class TrialScore(Struct):
 
 
 @lru_cache(maxsize=1)
-def _load_simulator(campaign_path: Path) -> Simulator:
-    campaign, builds = load_campaign(campaign_path)
-    return create_simulator(load_protocol(campaign.protocol), builds)
+def _load_simulator(variant: Variant) -> Simulator:
+    return create_simulator(load_protocol(variant.protocol), dict(variant.builds))
 
 
-def _run_scenario(campaign_path: Path, scenario: bytes) -> RunResult:
-    simulator = _load_simulator(campaign_path)
+def _run_scenario(variant: Variant, scenario: bytes) -> RunResult:
+    simulator = _load_simulator(variant)
     return simulator.run(decode_scenario(scenario, simulator.protocol))
 
 
-def _list_diverging_forms(campaign_path: Path, forms: dict[str, Reproduction]) -> list[str]:
+def list_diverging_forms(variant: Variant, forms: dict[str, Reproduction]) -> list[str]:
     return [
         finding_id
         for finding_id, form in forms.items()
-        if _run_scenario(campaign_path, form.scenario).get_divergence(form.height)
+        if _run_scenario(variant, form.scenario).get_divergence(form.height)
     ]
 
 
-def _has_divergence(campaign_path: Path, scenarios: list[bytes]) -> bool:
-    return any(_run_scenario(campaign_path, scenario).divergences for scenario in scenarios)
+def _has_divergence(variant: Variant, scenarios: list[bytes]) -> bool:
+    return any(_run_scenario(variant, scenario).divergences for scenario in scenarios)
 
 
 def _count_mixed_findings(findings: dict[str, JsonObject], labels: dict[str, list[str]]) -> int:
@@ -107,20 +104,23 @@ def score_trial(
     bundles = {finding_id: read_bundle(Path(finding["bundle"])) for finding_id, finding in findings.items()}
     forms = {finding_id: bundle.minimized for finding_id, bundle in bundles.items() if bundle.minimized}
     clients = {bug.name: builds.list_patched_clients(bug) for bug in bugs}
-    paths = {bug.name: builds.get_campaign_path([bug]) for bug in bugs}
+    variants = {bug.name: builds.load_variant(bug) for bug in bugs}
     # A process keeps the memory of every build that it has loaded.
-    with ProcessPoolExecutor(job_count, get_context("spawn"), max_tasks_per_child=4) as pool:
-        diverging = {name: pool.submit(_list_diverging_forms, path, forms) for name, path in paths.items()}
+    with get_context("spawn").Pool(job_count, maxtasksperchild=4) as pool:
+        diverging = {
+            name: pool.apply_async(list_diverging_forms, (variant, forms))
+            for name, variant in variants.items()
+        }
         labels = {}
         for finding_id, finding in findings.items():
-            sufficient = [name for name in paths if finding_id in diverging[name].result()]
+            sufficient = [name for name in variants if finding_id in diverging[name].get()]
             # The same scenario can also expose another client's bug, which this finding does not report.
             blamed = [name for name in sufficient if clients[name].intersection(finding["clients"])]
             labels[finding_id] = blamed or sufficient
 
         def has_divergence(bug: Bug, scenarios: list[bytes]) -> bool:
-            chunks = [scenarios[index::job_count] for index in range(job_count)]
-            return any(pool.map(_has_divergence, [paths[bug.name]] * job_count, chunks))
+            tasks = [(variants[bug.name], scenarios[index::job_count]) for index in range(job_count)]
+            return any(pool.starmap(_has_divergence, tasks))
 
         scores, hits = [], read_stored_hits(data_directory)
         for bug in bugs:
