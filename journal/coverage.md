@@ -75,3 +75,30 @@ So no listed line is reachable on correct builds, and that flatters the search. 
 
 Whether the 5-minute campaign reached them is not known. Counting the outcomes of comparisons would show them in an
 optimized build, at 1.25 to 1.5 times the time of a probed node. It was not tried.
+
+## What probes cost
+
+Measured at bd9548c. Nothing ever read the `DISTANCES` probes, so they were removed.
+
+| Probe | Records | Switch | Time of a run: C | Rust | Go |
+|---|---|---|---|---|---|
+| `BLOCKS` | Entries of each basic block | | 1.07 | 1.08 | 1.07 |
+| `COMPARISONS` | Executions by comparison and operand relation | Inverts the result for one relation | 1.33 | 1.49 | 1.25 |
+| `OPERANDS` | The last 8 operand pairs of each comparison | | 1.22 | 1.39 | 1.17 |
+| `DISTANCES` | The least nonzero distance of each comparison | | 1.20 | 1.32 | 1.13 |
+| `STORES` | Executions of each store | Skips it | 1.12 | 1.30 | 1.07 |
+| `CALLS` | Executions of each call without a result; in Go, of any call of client code | Skips it | 0.99 | 1.08 | 0.99 |
+| All | | | 1.93 | 2.23 | 1.52 |
+
+These are medians of 7 alternating runs of 32 nodes, relative to the ordinary runtime, on a shared AMD EPYC machine. Single
+runs differ from them by up to 45%. `python tests/runtimes/benchmark_wasm.py BUILD` times the steps alone.
+
+| | C | Rust | Go |
+|---|---|---|---|
+| Reading the debug information, once for each build and machine | 2.1 s | 2.0 s | 1.9 s |
+| Instrumenting and compiling, once for each combination of probes | 0.4 core-s | 0.9 core-s | 5 core-s |
+| Clearing all counters | 1.3 µs | 2.0 µs | 1.9 µs |
+
+The Raft adapters take 8 to 13 s to read. `python benchmarks/coverage_cost.py CAMPAIGN.toml` measures a search: with
+coverage it takes 1.01 times as long (median of 25 units, range 0.64 to 1.36), and an executor's peak memory is 460 MiB
+instead of 403. A worker sends each line once for each campaign, about 27 kB for the three clients.
