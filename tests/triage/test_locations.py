@@ -1,4 +1,4 @@
-"""Evidence from inside real builds: tapes, interventions and the functions that they name."""
+"""Evidence from inside real builds: traces, interventions and the functions that they name."""
 
 from random import Random
 
@@ -11,7 +11,7 @@ from forkhunt.fuzzer.steering import choose_retry
 from forkhunt.model.grouping import compare_causes
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.work import RecheckRequest
-from forkhunt.observers.tapes.recording import TapeRecorder
+from forkhunt.observers.input_traces.recording import TraceRecorder
 from forkhunt.protocols.nerova.inputs.transaction_types import Transaction
 from forkhunt.triage.unit_result import UnitResultBuilder
 
@@ -23,12 +23,12 @@ def engine(build_clients, load_engine):
     return load_engine(build_clients(BUGS))
 
 
-def test_recording_changes_no_run_and_gives_each_start_a_tape(clean_simulator):
+def test_recording_changes_no_run_and_gives_each_start_a_trace(clean_simulator):
     scenario = load_witness("lock-lost-on-restart")
-    result, tapes = TapeRecorder().record_run(clean_simulator, scenario)
+    result, traces = TraceRecorder().record_run(clean_simulator, scenario)
     assert result == clean_simulator.run(scenario)
-    assert {tape.node for tape in tapes if not tape.is_restart} == set(range(len(scenario.clients)))
-    assert any(tape.is_restart for tape in tapes)
+    assert {trace.node for trace in traces if not trace.is_restart} == set(range(len(scenario.clients)))
+    assert any(trace.is_restart for trace in traces)
 
 
 @pytest.mark.parametrize(

@@ -89,9 +89,9 @@ def _compare_states(
             for record in outputs:
                 if record[0] == abi.STATE:
                     states[client] = f"is at {decoder.format_content(step.node, record)}"
-        own = states.get(step.client)
+        state = states.get(step.client)
         # STATE records are optional, so a build without them agrees with any state.
-        if own is None or all(states.get(client, own) == own for client in deviation.other_clients):
+        if state is None or all(states.get(client, state) == state for client in deviation.other_clients):
             first = None
         elif first is None:
             first = _create_comparison(decoder, step, states)

@@ -47,7 +47,7 @@ def create_trigger(features: PayloadFeatures) -> Trigger:
         rule_sets = set(filter(None, features.by_rule.values()))
     # A rule that matches the larger set also matches its subsets.
     largest = (rule_set for rule_set in rule_sets if not any(rule_set < other for other in rule_sets))
-    return Trigger(tuple(sorted(features.header)), tuple(sorted(tuple(sorted(each)) for each in largest)))
+    return Trigger(tuple(sorted(features.header)), tuple(sorted(tuple(sorted(rule)) for rule in largest)))
 
 
 def remove_rules(scenario: Scenario, indexes: Sequence[int]) -> Scenario:

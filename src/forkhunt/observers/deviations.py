@@ -121,7 +121,7 @@ def list_omitted_outputs(run: Run, successors: Mapping[str, str]) -> list[Deviat
             record = outputs[index]
             if (successor := successors.get(run.client_names[record["client"]], "")) in names:
                 omitted.append(_create_deviation(run, record, (), {successor: shadows[successor]}))
-    deviations = (each for each in omitted if each.is_consensus or each.behavior.is_finalization)
+    deviations = (item for item in omitted if item.is_consensus or item.behavior.is_finalization)
     return sorted(deviations, key=lambda deviation: deviation.time_ms)
 
 
@@ -197,12 +197,14 @@ def _classify_finalization(
     protocol: Protocol, actual: np.void, shadow_outputs: Table
 ) -> tuple[Behavior, bool]:
     """Return the behavior of the FINALIZE record `actual`, and whether it is decisive."""
-    own = decode_finalization(0, "", read_payload(actual))
+    finalization = decode_finalization(0, "", read_payload(actual))
     counterparts = shadow_outputs[
-        (shadow_outputs["kind"] == abi.FINALIZE) & (shadow_outputs["height"] == own.height)
+        (shadow_outputs["kind"] == abi.FINALIZE) & (shadow_outputs["height"] == finalization.height)
     ]
     if len(counterparts):
-        difference = compare_values(protocol, decode_finalization(0, "", read_payload(counterparts[0])), own)
+        difference = compare_values(
+            protocol, decode_finalization(0, "", read_payload(counterparts[0])), finalization
+        )
         # A decision at another time rests on other evidence, so it is no counterpart.
         if not difference.is_other_decision or counterparts[0]["time"] == actual["time"]:
             return difference, difference.is_other_decision

@@ -36,7 +36,7 @@ def list_symptoms(protocol: Protocol, divergence: Divergence) -> list[Symptom]:
     """Compare each side with each other. Forks come first, and then the smallest sides."""
     pairs = permutations(divergence.sides, 2)
     symptoms = (Symptom(side, compare_values(protocol, other, side)) for side, other in pairs)
-    return sorted(symptoms, key=lambda each: (not each.is_fork, len(each.side.clients), len(each.side.nodes)))
+    return sorted(symptoms, key=lambda item: (not item.is_fork, len(item.side.clients), len(item.side.nodes)))
 
 
 def is_fork(protocol: Protocol, divergence: Divergence) -> bool:

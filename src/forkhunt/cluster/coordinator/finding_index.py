@@ -89,7 +89,7 @@ class FindingIndex:
 
     async def _get_index(self, builds: BuildState, is_folded: bool) -> _Index:
         async with self._lock:
-            version = [len(self._state.decisions), *(len(each.saved) for each in self._state.builds.values())]
+            version = [len(self._state.decisions), *(len(item.saved) for item in self._state.builds.values())]
             index = self._indexes.pop((builds.id, is_folded), None)
             if index is None or index.version != version or index.expires_at < time.monotonic():
                 index = await self._scan_findings(builds, version, is_folded)

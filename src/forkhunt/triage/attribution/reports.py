@@ -49,13 +49,13 @@ def _observe_client(simulator: Simulator, scenario: Scenario, report: Report, cl
     if (inspector := get_inspectors(simulator).get(client)) is None:
         return _Observation(cause, None)
     event = deviation or violation
-    tapes = [
-        tape
-        for tape in inspector.record_tapes(simulator, scenario)
-        if tape.client == client and (event is None or tape.node == event.node)
+    traces = [
+        trace
+        for trace in inspector.record_traces(simulator, scenario)
+        if trace.client == client and (event is None or trace.node == event.node)
     ]
     return _Observation(
-        cause, find_first_difference(inspector.replayers, tapes, event.height if event else None)
+        cause, find_first_difference(inspector.replayers, traces, event.height if event else None)
     )
 
 

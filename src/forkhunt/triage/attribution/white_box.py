@@ -10,8 +10,8 @@ from forkhunt.model.evidence import CauseLocation, Evidence
 from forkhunt.model.finding import Cause
 from forkhunt.model.identity import hash_keys
 from forkhunt.model.scenario import Scenario
+from forkhunt.observers.input_traces.recording import InputTrace
 from forkhunt.observers.symptoms import is_fork, list_symptoms
-from forkhunt.observers.tapes.recording import Tape
 from forkhunt.simulator.releases import group_releases
 from forkhunt.simulator.result import Hit
 from forkhunt.simulator.simulator import Simulator
@@ -62,8 +62,8 @@ class WhiteBoxAttribution:
         self._known_rules = {
             (cause.signature, cause.broken_rule.get_key()) for cause in known_causes if cause.broken_rule
         }
-        # The divergences of one run share its tapes.
-        self._recorded: tuple[Simulator, Scenario, list[Tape]] | None = None
+        # The divergences of one run share its traces.
+        self._recorded: tuple[Simulator, Scenario, list[InputTrace]] | None = None
 
     def classify_hit(self, simulator: Simulator, hit: Hit) -> Classification:
         differences = next(self._iterate_differences(simulator, hit), [])
@@ -97,7 +97,7 @@ class WhiteBoxAttribution:
         if violators and suspect not in violators:
             suspect = violators[0]
         # The simplest inputs often have a frequent bug, which may have no mask.
-        original = self._find_execution_difference(simulator, hit, suspect)
+        original = None if violators else self._find_execution_difference(simulator, hit, suspect)
         forbidden = self._matcher.list_unreached_features(original) if original else []
 
         def isolate_hit(smaller: Hit) -> Hit | None:
@@ -146,7 +146,7 @@ class WhiteBoxAttribution:
 
     def _iterate_differences(self, simulator: Simulator, hit: Hit) -> Iterator[list[Difference]]:
         if self._recorded is None or self._recorded[:2] != (simulator, hit.scenario):
-            self._recorded = simulator, hit.scenario, self._inspector.record_tapes(simulator, hit.scenario)
+            self._recorded = simulator, hit.scenario, self._inspector.record_traces(simulator, hit.scenario)
         nodes = {violation.node for violation in list_fork_violations(simulator, hit)}
         return self._inspector.iterate_differences(simulator, hit, self._recorded[2], nodes)
 

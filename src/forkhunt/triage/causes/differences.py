@@ -1,4 +1,4 @@
-"""Finds the steps at which one build acts as no other does on the tapes of a divergence."""
+"""Finds the steps at which one build acts as no other does on the traces of a divergence."""
 
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
@@ -9,8 +9,8 @@ import numpy as np
 
 from forkhunt.model import abi
 from forkhunt.model.evidence import DifferenceKind, Intervention
-from forkhunt.observers.tapes.recording import Tape
-from forkhunt.observers.tapes.replay import (
+from forkhunt.observers.input_traces.recording import InputTrace
+from forkhunt.observers.input_traces.replay import (
     COMPLETE,
     FAILED,
     FILE_COLUMNS,
@@ -29,13 +29,13 @@ _KINDS: Final[dict[int, DifferenceKind]] = {FINALIZED: "execution", OBSERVED: "c
 
 
 class Difference(NamedTuple):
-    """At `step` of `tape`, the digest of `client` in `column` is that of none of the `references`.
+    """At `step` of `trace`, the digest of `client` in `column` is that of none of the `references`.
 
     It is the first such step from `start` on. `digests` is by client name, from replays with `interventions`.
     With `is_decisive`, the node publishes something that no reference ever does.
     """
 
-    tape: Tape
+    trace: InputTrace
     client: str
     references: tuple[str, ...]
     column: int
@@ -47,7 +47,7 @@ class Difference(NamedTuple):
 
     @property
     def kind(self) -> DifferenceKind:
-        is_start = self.tape.is_restart and self.tape.read_inputs(self.step)[0][0] == abi.START
+        is_start = self.trace.is_restart and self.trace.read_inputs(self.step)[0][0] == abi.START
         return "recovery" if self.column == OBSERVED and is_start else _KINDS.get(self.column, "storage")
 
     @property
@@ -85,7 +85,8 @@ class Difference(NamedTuple):
         changed = self._replace(interventions=(*self.interventions, *interventions))
         names = {item.client for item in interventions} & {self.client, *self.references}
         digests = {
-            name: replayers[name].replay_tape(self.tape, changed.get_switches(name)) for name in sorted(names)
+            name: replayers[name].replay_trace(self.trace, changed.get_switches(name))
+            for name in sorted(names)
         }
         changed = changed._replace(digests={**self.digests, **digests})
         return (
@@ -113,31 +114,31 @@ class Difference(NamedTuple):
         return tuple(sorted(peers)) if len(peers) < self.margin else (self.client,)
 
 
-def _is_synchronized(own: Digests, other: Digests, step: int) -> bool:
+def _is_synchronized(actual: Digests, other: Digests, step: int) -> bool:
     """Test whether both builds had finalized the same values before `step`, at whichever steps."""
     return step == 0 or bool(
-        other[step - 1, HEIGHT] != FAILED and own[:step, FINALIZED].sum() == other[:step, FINALIZED].sum()
+        other[step - 1, HEIGHT] != FAILED and actual[:step, FINALIZED].sum() == other[:step, FINALIZED].sum()
     )
 
 
-class _TapeComparison:
-    """All builds' replays of one tape, up to the height after `height`."""
+class _TraceComparison:
+    """All builds' replays of one trace, up to the height after `height`."""
 
-    def __init__(self, replayers: Mapping[str, BuildReplayer], tape: Tape, height: int) -> None:
-        own = replayers[tape.client].replay_tape(tape)
-        heights = own[own[:, HEIGHT] != FAILED, HEIGHT]
+    def __init__(self, replayers: Mapping[str, BuildReplayer], trace: InputTrace, height: int) -> None:
+        actual = replayers[trace.client].replay_trace(trace)
+        heights = actual[actual[:, HEIGHT] != FAILED, HEIGHT]
         start, end, limit = np.searchsorted(heights, [height - 1, height, height + 1]).tolist()
         # The steps of `height` follow the one that finalized the height before, unless that is a restart.
-        self._start = start + (height > 1 and not (tape.is_restart and not heights[:start].any()))
+        self._start = start + (height > 1 and not (trace.is_restart and not heights[:start].any()))
         self._end, self._height = min(end + 1, len(heights)), height
-        self._tape = tape.truncate(min(limit + 1, len(heights)) if self._start < self._end else self._end)
+        self._trace = trace.truncate(min(limit + 1, len(heights)) if self._start < self._end else self._end)
         self._digests = {
-            name: own if name == tape.client else replayer.replay_tape(self._tape)
+            name: actual if name == trace.client else replayer.replay_trace(self._trace)
             for name, replayer in replayers.items()
         }
 
     def _compare(self, client: str, column: int, start: int, end: int) -> Difference:
-        digests = {name: each[:end] for name, each in self._digests.items()}
+        digests = {name: table[:end] for name, table in self._digests.items()}
         others = (name for name in digests if name != client)
         references = tuple(name for name in others if _is_synchronized(digests[client], digests[name], start))
         # Builds with the same bug, such as two releases of a client, must not vouch for each other.
@@ -148,7 +149,7 @@ class _TapeComparison:
         )
         if 2 * len(differing) > len(references):
             references = differing
-        return Difference(self._tape.truncate(end), client, references, column, digests, start)
+        return Difference(self._trace.truncate(end), client, references, column, digests, start)
 
     def find_execution(self, client: str) -> Difference | None:
         """Return the difference in the value that `client` finalizes."""
@@ -164,18 +165,18 @@ class _TapeComparison:
 
         With a `reference`, the other builds are ignored.
         """
-        difference = self._compare(self._tape.client, OBSERVED, min(self._start, self._end), self._end)
+        difference = self._compare(self._trace.client, OBSERVED, min(self._start, self._end), self._end)
         references = (name for name in difference.references if reference in (None, name))
         difference = difference._replace(references=tuple(references))
         if difference.find_step(PUBLISHED) is None:
             return None
-        own = set(difference.digests[difference.client][difference.start :, PUBLISHED].tolist())
+        actual = set(difference.digests[difference.client][difference.start :, PUBLISHED].tolist())
         expected = (self._digests[name][:, PUBLISHED].tolist() for name in difference.references)
-        return difference._replace(is_decisive=bool(own.difference([0], *expected))).locate_step()
+        return difference._replace(is_decisive=bool(actual.difference([0], *expected))).locate_step()
 
     def find_write(self, column: int) -> Difference | None:
         """Return the first difference in `column`, which is of files, at a step with equal messages."""
-        whole = self._compare(self._tape.client, column, 0, self._end)
+        whole = self._compare(self._trace.client, column, 0, self._end)
         while first := whole.locate_step():
             candidate = self._compare(whole.client, column, first.step, self._end)
             if candidate.find_step(PUBLISHED) != first.step and candidate.find_step(column) == first.step:
@@ -185,15 +186,15 @@ class _TapeComparison:
 
 
 def _list_execution_differences(
-    replayers: Mapping[str, BuildReplayer], tapes: Sequence[Tape], divergence: Divergence
+    replayers: Mapping[str, BuildReplayer], traces: Sequence[InputTrace], divergence: Divergence
 ) -> Iterator[Difference]:
     """Yield one difference for each client and side that has one."""
-    comparisons: dict[int, _TapeComparison] = {}
+    comparisons: dict[int, _TraceComparison] = {}
 
     def find_first(indexes: Iterable[int], client: str) -> Difference | None:
         for index in indexes:
             if index not in comparisons:
-                comparisons[index] = _TapeComparison(replayers, tapes[index], divergence.height)
+                comparisons[index] = _TraceComparison(replayers, traces[index], divergence.height)
             if difference := comparisons[index].find_execution(client):
                 return difference
         return None
@@ -201,55 +202,57 @@ def _list_execution_differences(
     unexplained = set()
     for side in divergence.sides:
         for client in side.clients:
-            own = [
-                index for index, tape in enumerate(tapes) if tape.node in side.nodes and tape.client == client
+            indexes = [
+                index
+                for index, trace in enumerate(traces)
+                if trace.node in side.nodes and trace.client == client
             ]
-            nodes = list(dict.fromkeys(tapes[index].node for index in own))
+            nodes = list(dict.fromkeys(traces[index].node for index in indexes))
             # A side with several clients is seldom the wrong one.
             nodes = nodes[: tuning.SAMPLED_NODE_COUNT if len(side.clients) == 1 else 1]
-            if difference := find_first((index for index in own if tapes[index].node in nodes), client):
+            if difference := find_first((index for index in indexes if traces[index].node in nodes), client):
                 yield difference
             elif len(side.clients) == 1:
                 unexplained.add(client)
-    # On a node's own tape, the references can have proposed another block, and so never execute this one.
+    # On a node's own trace, the references can have proposed another block, and so never execute this one.
     for client in sorted(unexplained):
-        foreign = [index for index in comparisons if tapes[index].client != client]
+        foreign = [index for index in comparisons if traces[index].client != client]
         if difference := find_first(foreign, client):
             yield difference
 
 
 def find_first_difference(
-    replayers: Mapping[str, BuildReplayer], tapes: Sequence[Tape], height: int | None
+    replayers: Mapping[str, BuildReplayer], traces: Sequence[InputTrace], height: int | None
 ) -> Difference | None:
     """Return what best explains a wrong vote or decision at `height`, or else the earliest difference."""
     lists = (
-        _iterate_node_differences(replayers, tapes, height, compares_votes=True)
+        _iterate_node_differences(replayers, traces, height, compares_votes=True)
         if height
-        else [_list_earliest_differences(replayers, tapes)]
+        else [_list_earliest_differences(replayers, traces)]
     )
     return next(chain.from_iterable(lists), None)
 
 
 def _list_earliest_differences(
-    replayers: Mapping[str, BuildReplayer], tapes: Sequence[Tape]
+    replayers: Mapping[str, BuildReplayer], traces: Sequence[InputTrace]
 ) -> list[Difference]:
     differences = []
-    for tape in tapes:
-        digests = {name: replayer.replay_tape(tape) for name, replayer in replayers.items()}
-        references = tuple(name for name in digests if name != tape.client)
+    for trace in traces:
+        digests = {name: replayer.replay_trace(trace) for name, replayer in replayers.items()}
+        references = tuple(name for name in digests if name != trace.client)
         if whole := (
-            Difference(tape, tape.client, references, OBSERVED, digests, 0).locate_step()
-            or Difference(tape, tape.client, references, COMPLETE, digests, 0).locate_step()
+            Difference(trace, trace.client, references, OBSERVED, digests, 0).locate_step()
+            or Difference(trace, trace.client, references, COMPLETE, digests, 0).locate_step()
         ):
-            prefixes = {name: each[: whole.step + 1] for name, each in digests.items()}
-            differences.append(whole._replace(tape=tape.truncate(whole.step + 1), digests=prefixes))
+            prefixes = {name: table[: whole.step + 1] for name, table in digests.items()}
+            differences.append(whole._replace(trace=trace.truncate(whole.step + 1), digests=prefixes))
     return _select_sample(differences)
 
 
 def _select_sample(differences: Iterable[Difference | None]) -> list[Difference]:
     """Return a few for each client, the best supported first. Harmless ones count only if all are."""
     ranked = sorted(
-        filter(None, differences), key=lambda each: (not each.is_decisive, -each.margin, each.step)
+        filter(None, differences), key=lambda item: (not item.is_decisive, -item.margin, item.step)
     )
     counts: Counter[str] = Counter()
     sample = []
@@ -265,7 +268,7 @@ def _select_sample(differences: Iterable[Difference | None]) -> list[Difference]
 
 def iterate_differences(
     replayers: Mapping[str, BuildReplayer],
-    tapes: Sequence[Tape],
+    traces: Sequence[InputTrace],
     divergence: Divergence,
     fork_suspects: Collection[int] | None,
 ) -> Iterator[list[Difference]]:
@@ -274,34 +277,34 @@ def iterate_differences(
     `fork_suspects` are the nodes that can be at fault in a fork, or None for a difference in execution.
     """
     if fork_suspects is None:
-        yield _select_sample(_list_execution_differences(replayers, tapes, divergence))
-    tapes = [tape for tape in tapes if fork_suspects is None or tape.node in fork_suspects]
+        yield _select_sample(_list_execution_differences(replayers, traces, divergence))
+    traces = [trace for trace in traces if fork_suspects is None or trace.node in fork_suspects]
     yield from _iterate_node_differences(
-        replayers, tapes, divergence.height, compares_votes=fork_suspects is not None
+        replayers, traces, divergence.height, compares_votes=fork_suspects is not None
     )
 
 
 def _iterate_node_differences(
-    replayers: Mapping[str, BuildReplayer], tapes: Sequence[Tape], height: int, *, compares_votes: bool
+    replayers: Mapping[str, BuildReplayer], traces: Sequence[InputTrace], height: int, *, compares_votes: bool
 ) -> Iterator[list[Difference]]:
-    # A restarted node's tape holds its files, so a wrong write shows only on the tape before the crash.
-    last_tapes = {tape.node: tape for tape in tapes if tape.is_restart}
-    tapes = [tape for tape in tapes if compares_votes or tape.node in last_tapes] or tapes
-    comparisons = [_TapeComparison(replayers, tape, height) for tape in tapes]
+    # A restarted node's trace holds its files, so a wrong write shows only on the trace before the crash.
+    last_traces = {trace.node: trace for trace in traces if trace.is_restart}
+    traces = [trace for trace in traces if compares_votes or trace.node in last_traces] or traces
+    comparisons = [_TraceComparison(replayers, trace, height) for trace in traces]
     outputs = (
         _select_sample(comparison.find_consensus() for comparison in comparisons) if compares_votes else []
     )
     is_decisive = bool(outputs) and outputs[0].is_decisive
     if is_decisive:
         yield outputs
-    pairs = zip(comparisons, tapes, strict=True)
-    crashed = [comparison for comparison, tape in pairs if tape is not last_tapes.get(tape.node, tape)]
+    pairs = zip(comparisons, traces, strict=True)
+    crashed = [comparison for comparison, trace in pairs if trace is not last_traces.get(trace.node, trace)]
     writes: list[Difference] = []
     for column in (*FILE_COLUMNS, FILE_ORDER):
         # Other contents can come with other operations.
-        covered = {(item.tape.node, item.step) for item in writes if column == FILE_ORDER}
+        covered = {(item.trace.node, item.step) for item in writes if column == FILE_ORDER}
         sample = _select_sample(comparison.find_write(column) for comparison in crashed)
-        writes += [item for item in sample if (item.tape.node, item.step) not in covered]
+        writes += [item for item in sample if (item.trace.node, item.step) not in covered]
     # Files also differ between builds whose states already do, which leaves no majority.
     yield [item for item in writes if item.margin == len(replayers) - 1]
     if not is_decisive:
@@ -310,4 +313,4 @@ def _iterate_node_differences(
     if compares_votes:
         # Two bugs can make two builds wrong in the same way.
         yield _select_sample(item.find_consensus(name) for item in comparisons for name in replayers)
-    yield _list_earliest_differences(replayers, tapes)
+    yield _list_earliest_differences(replayers, traces)

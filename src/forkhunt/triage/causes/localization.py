@@ -71,7 +71,7 @@ def _score_counterparts(
     intervention: Intervention,
     executed: NDArray[np.intp],
 ) -> _Scores:
-    """Score the suspect's code that runs as often, on each passing tape, and is named as in the reference."""
+    """Score the suspect's code whose name and counts on the passing traces are like the reference's."""
     reference, switch = replayers[intervention.client], intervention.switches[0]
     # The frame that matters can be a caller of the innermost one.
     names = [frame.function for frame in reference.frames[switch][:2]]
@@ -81,13 +81,13 @@ def _score_counterparts(
     agreements = 1 - np.abs(counts - expected).sum(axis=1) / (counts.sum(axis=1) + expected.sum() + 1)
     best: dict[str, tuple[float, Location]] = {}
     for index in np.argsort(agreements):
-        for own in replayers[suspect].frames[executed[index]][:2]:
-            best[own.function] = agreements[index], own
-    for agreement, own in best.values():
-        name_similarity = max(_measure_name_similarity(own.function, name) for name in names)
+        for frame in replayers[suspect].frames[executed[index]][:2]:
+            best[frame.function] = agreements[index], frame
+    for agreement, frame in best.values():
+        name_similarity = max(_measure_name_similarity(frame.function, name) for name in names)
         # Counts that are only close mean little.
         similarity = (1 - _NAME_WEIGHT) * agreement**4 + _NAME_WEIGHT * name_similarity
-        yield own._replace(line=None), _weigh_intervention(intervention) * similarity**3
+        yield frame._replace(line=None), _weigh_intervention(intervention) * similarity**3
 
 
 def _rank_functions(*sources: _Scores) -> list[tuple[float, Location]]:
@@ -113,13 +113,17 @@ def _get_confidence(
     interventions: Sequence[Intervention], replayer: BuildReplayer, function: str
 ) -> Literal["high", "medium", "low"]:
     inside = [
-        each
-        for each in interventions
-        if any(frame.function == function for frame in replayer.frames[each.switches[0]])
+        intervention
+        for intervention in interventions
+        if any(frame.function == function for frame in replayer.frames[intervention.switches[0]])
     ]
-    if any(each.is_exact for each in inside):
+    if any(intervention.is_exact for intervention in inside):
         return "high"
-    return "medium" if any(each.broken_count <= tuning.MAX_BROKEN_COUNT for each in inside) else "low"
+    return (
+        "medium"
+        if any(intervention.broken_count <= tuning.MAX_BROKEN_COUNT for intervention in inside)
+        else "low"
+    )
 
 
 def rank_locations(
@@ -132,14 +136,16 @@ def rank_locations(
     """Return the suspect's likeliest functions. If a reference has the best intervention, it comes third."""
     suspect, interventions, step = difference.client, search.interventions, difference.step
     before, during = replayers[suspect].count_executions(
-        difference.tape, [step, step + 1], difference.get_switches(suspect)
+        difference.trace, [step, step + 1], difference.get_switches(suspect)
     )
     executed, influential = np.flatnonzero(before | during), set(search.influential)
 
     def score_interventions(client: str) -> _Scores:
-        for each in interventions:
-            if each.client == client:
-                yield from _score_frames(replayers[client], each.switches, _weigh_intervention(each))
+        for intervention in interventions:
+            if intervention.client == client:
+                yield from _score_frames(
+                    replayers[client], intervention.switches, _weigh_intervention(intervention)
+                )
 
     def score_features() -> _Scores:
         for switch, weight in features:
@@ -157,22 +163,22 @@ def rank_locations(
             yield from _score_frames(replayers[suspect], (switch,), _INFLUENCE_WEIGHT * share)
 
     def create_location(client: str, frame: Location) -> CauseLocation:
-        own = [each for each in interventions if each.client == client]
-        confidence = _get_confidence(own, replayers[client], frame.function)
+        in_client = [intervention for intervention in interventions if intervention.client == client]
+        confidence = _get_confidence(in_client, replayers[client], frame.function)
         return CauseLocation(client, frame.function, frame.file, frame.line, confidence, client != suspect)
 
     sources = [score_interventions(suspect), score_features(), score_influence()]
     # The copies of a line have no one caller, so the interventions at single sites stand for them.
     by_chain: dict[object, Intervention] = {}
-    for each in interventions:
-        chains = {replayers[each.client].frames[switch] for switch in each.switches}
-        if each.client != suspect and len(chains) == 1:
-            by_chain.setdefault(chains.pop(), each)
+    for intervention in interventions:
+        chains = {replayers[intervention.client].frames[switch] for switch in intervention.switches}
+        if intervention.client != suspect and len(chains) == 1:
+            by_chain.setdefault(chains.pop(), intervention)
     references = list(by_chain.values())[: tuning.MAX_LOCATION_COUNT]
     sources.append(
         pair
-        for each in references
-        for pair in _score_counterparts(replayers, baseline, suspect, each, executed)
+        for intervention in references
+        for pair in _score_counterparts(replayers, baseline, suspect, intervention, executed)
     )
     # A function that the reference has unchanged cannot be what differs, whatever its score.
     unchanged = list_unchanged_functions(replayers[suspect], replayers[difference.references[0]])

@@ -63,11 +63,11 @@ def _choose_absorbers(classes: Sequence[NodeClass], weights: Sequence[int], kept
     """Return, for each node, the most similar of the `kept` nodes."""
     loads = {node: weights[node] for node in kept}
 
-    def measure_distance(own: NodeClass, other: int) -> tuple[int, ...]:
+    def measure_distance(node_class: NodeClass, other: int) -> tuple[int, ...]:
         is_byzantine, client, memberships = classes[other]
-        difference = (memberships ^ own.memberships).bit_count() + (client != own.client)
+        difference = (memberships ^ node_class.memberships).bit_count() + (client != node_class.client)
         # The lightest of equal nodes, since one that holds a quorum no longer waits for any message.
-        return is_byzantine != own.is_byzantine, difference, loads[other]
+        return is_byzantine != node_class.is_byzantine, difference, loads[other]
 
     absorbers = list(range(len(classes)))
     for node, node_class in enumerate(classes):

@@ -1,4 +1,4 @@
-"""Replays a tape on a build in compiled code, and digests the outputs of each step."""
+"""Replays a trace on a build in compiled code, and digests the outputs of each step."""
 
 from typing import Final
 
@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from forkhunt.model import abi
-from forkhunt.observers.tapes.recording import LENGTH, MONOTONIC_NS, OFFSET, WALL_NS, Tape
+from forkhunt.observers.input_traces.recording import LENGTH, MONOTONIC_NS, OFFSET, WALL_NS, InputTrace
 from forkhunt.runtimes.compilation import compile_function
 from forkhunt.runtimes.pointers import (
     call_function,
@@ -148,14 +148,14 @@ def _replay_steps(
     return len(steps)
 
 
-class TapePlayer:
-    """One instance that replays `tape`. Close it after use."""
+class TraceReplayer:
+    """One instance that replays `trace`. Close it after use."""
 
-    def __init__(self, runtime: WasmRuntime, tape: Tape, client: str, channels: int) -> None:
-        """Only the build that recorded the tape gets its seed: another seed can cost a new boot."""
-        self.instance: WasmInstance = runtime.start(tape.seed if client == tape.client else 0)
-        self._tape, self._channels, self._carried = tape, channels, np.zeros(2, np.int64)
-        self.digests: Digests = np.empty((len(tape.steps), COLUMN_COUNT), np.int64)
+    def __init__(self, runtime: WasmRuntime, trace: InputTrace, client: str, channels: int) -> None:
+        """Only the build that recorded the trace gets its seed: another seed can cost a new boot."""
+        self.instance: WasmInstance = runtime.start(trace.seed if client == trace.client else 0)
+        self._trace, self._channels, self._carried = trace, channels, np.zeros(2, np.int64)
+        self.digests: Digests = np.empty((len(trace.steps), COLUMN_COUNT), np.int64)
         self._position = 0
 
     def advance(
@@ -168,11 +168,11 @@ class TapePlayer:
         """Replay up to step `end`. Return False once a step fails or has a digest that is not allowed."""
         if self._position == FAILED:
             return False
-        instance, tape = self.instance, self._tape
-        addresses = instance.context, instance.inbox_address, instance.step_address, tape.data.ctypes.data
+        instance, trace = self.instance, self._trace
+        addresses = instance.context, instance.inbox_address, instance.step_address, trace.data.ctypes.data
         state = self.digests, self._position, self._carried
         stop = _replay_steps(
-            *addresses, tape.steps[:end], self._channels, *state, allowed, also_allowed, column
+            *addresses, trace.steps[:end], self._channels, *state, allowed, also_allowed, column
         )
         self._position = FAILED if stop < end else end
         if stop < end:

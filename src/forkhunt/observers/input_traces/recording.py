@@ -14,10 +14,10 @@ from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.run import NEVER
 from forkhunt.simulator.simulator import Simulator
 
-# The columns of `Tape.steps`.
+# The columns of `InputTrace.steps`.
 INSTANCE, OFFSET, LENGTH, MONOTONIC_NS, WALL_NS = range(5)
 _ROW_SIZE: Final = 40
-# Recording stops at either limit, so the tapes of a longer run are prefixes.
+# Recording stops at either limit, so the traces of a longer run are prefixes.
 _STEP_CAPACITY: Final = 1 << 23
 _DATA_CAPACITY: Final = 1 << 29
 # The byte offsets of the fields of the log, and of a recorded instance's context.
@@ -25,7 +25,7 @@ _STEP_COUNT, _DATA_SIZE, _STEPS_ADDRESS, _DATA_ADDRESS = range(0, 32, 8)
 _CONTEXT, _STEP_ADDRESS, _INBOX_ADDRESS, _LOG_ADDRESS, _INSTANCE_INDEX = range(0, 40, 8)
 
 
-class Tape(NamedTuple):
+class InputTrace(NamedTuple):
     """The inputs of one instance of `client`, from its start with `seed` to its crash or the end of the run.
 
     Each row of `steps` locates one inbox in `data`. After a restart, the first ones hold the node's files.
@@ -43,8 +43,8 @@ class Tape(NamedTuple):
         offset, length = self.steps[step, [OFFSET, LENGTH]]
         return abi.decode_records(self.data[offset : offset + length].tobytes())
 
-    def truncate(self, step_count: int) -> "Tape":
-        """Return the tape of the first `step_count` steps."""
+    def truncate(self, step_count: int) -> "InputTrace":
+        """Return the trace of the first `step_count` steps."""
         return self._replace(steps=self.steps[:step_count])
 
 
@@ -105,7 +105,7 @@ class _RecordedRuntime:
         raise NotImplementedError("a recorded instance has no snapshots")
 
 
-class TapeRecorder:
+class TraceRecorder:
     """Holds the buffers for recording, whose pages are allocated on first use."""
 
     def __init__(self) -> None:
@@ -114,8 +114,8 @@ class TapeRecorder:
 
     def record_run(
         self, simulator: Simulator, scenario: Scenario, *, work_limit: int = NEVER
-    ) -> tuple[RunResult, list[Tape]]:
-        """Run `scenario`, and also return a tape for each instance, in the order of their starts."""
+    ) -> tuple[RunResult, list[InputTrace]]:
+        """Run `scenario`, and also return a trace for each instance, in the order of their starts."""
         log = np.array([0, 0, self._steps.ctypes.data, self._data.ctypes.data], np.int64)
         starts: list[tuple[str, int]] = []
         runtimes = {
@@ -127,11 +127,13 @@ class TapeRecorder:
         steps = steps[np.argsort(steps[:, INSTANCE].astype(np.int32), kind="stable")]
         bounds = np.searchsorted(steps[:, INSTANCE], range(len(starts) + 1))
         first_restart = len(scenario.clients) + len(scenario.twins)
-        tapes = []
+        traces = []
         for index, (client, seed) in enumerate(starts):
-            own = steps[bounds[index] : bounds[index + 1]]
-            headers = (abi.RECORD_HEADER.unpack_from(data.data, offset) for offset in own[:, OFFSET])
+            instance_steps = steps[bounds[index] : bounds[index + 1]]
+            headers = (
+                abi.RECORD_HEADER.unpack_from(data.data, offset) for offset in instance_steps[:, OFFSET]
+            )
             node = next((argument for kind, argument, _ in headers if kind == abi.START), None)
             if node is not None:
-                tapes.append(Tape(node, client, seed, index >= first_restart, own, data))
-        return result, tapes
+                traces.append(InputTrace(node, client, seed, index >= first_restart, instance_steps, data))
+        return result, traces

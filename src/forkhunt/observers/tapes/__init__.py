@@ -1,1 +1,0 @@
-"""Tapes: the recorded inputs of one instance, which any build can replay without the simulator."""

@@ -1,0 +1,86 @@
+"""A bug keeps its own cause beside other bugs of the same client."""
+
+import pytest
+from msgspec import structs
+from test_causes import analyze_witness, create_submissions, find_candidates, load_witness
+
+from forkhunt.builder.recipes import CLIENTS_DIRECTORY
+from forkhunt.engine.local import create_engine
+from forkhunt.model.grouping import compare_causes
+from forkhunt.model.work import Analysis
+from forkhunt.protocols.nerova.inputs.genesis import Genesis
+from forkhunt.protocols.nerova.inputs.transaction_types import Transaction
+from forkhunt.simulator.result import Hit
+from forkhunt.triage.attribution.black_box import BlackBoxAttribution
+from forkhunt.triage.causes.inspector import get_inspectors
+from forkhunt.triage.causes.masks import MaskedRunner, Verification
+
+SET_A = CLIENTS_DIRECTORY.parent / "benchmarks" / "bug_sets" / "a"
+GO_FORKS = "lock-round-zero", "catch-up-tip-unchecked"
+
+
+@pytest.fixture(scope="module")
+def engine(build_clients, load_engine):
+    patches = [
+        SET_A / name / "bug.patch" for name in ("fee-pool-wraps", "lock-record-written-after-precommit")
+    ]
+    return load_engine(build_clients([*GO_FORKS, "expiry-signed", "held-out-14"], patches=patches))
+
+
+def run_witness(engine, name):
+    scenario = load_witness(name)
+    result = engine.simulator.run(scenario)
+    return Hit(scenario, result, result.divergences[0])
+
+
+def test_second_bug_in_the_function_and_block_of_a_known_one_is_another_cause(engine):
+    known = analyze_witness(engine, "expiry-signed").cause
+    scenario = create_submissions(Transaction(expiry="max", fee=0), Transaction("account:1", fee=9))
+    first, second = scenario.rules
+    rules = first, structs.replace(second, at=first.at)
+    scenario = structs.replace(scenario, rules=rules, genesis=Genesis(block_reward=(1 << 64) - 1))
+    cause = engine.analyze(find_candidates(engine, scenario, [known])[0], [known]).cause
+    assert cause.locations[0].function == known.locations[0].function
+    assert compare_causes(cause, known) == "different"
+
+
+def test_candidate_that_a_cause_has_explained_meanwhile_is_not_minimized(engine):
+    candidate = find_candidates(engine, load_witness("expiry-signed"))[0]
+    cause = engine.analyze(candidate, ()).cause
+    assert engine.analyze(candidate, [cause]) == Analysis(cause)
+    sampled = engine.analyze(structs.replace(candidate, inputs=b""), [cause])
+    assert (sampled.original, sampled.minimized.atom_count) == (candidate, 1)
+
+
+def test_harmless_order_of_writes_does_not_hide_a_wrong_snapshot(engine):
+    cause = analyze_witness(engine, "held-out-14").cause
+    assert "ledger_write_snapshot" in [location.function for location in cause.locations[:3]]
+
+
+def test_fork_is_minimized_to_its_client_and_verifies_only_its_own_evidence(engine):
+    analysis, other = (analyze_witness(engine, name) for name in GO_FORKS)
+    assert set(analysis.minimized.clients) == {("go",)}
+    runner = MaskedRunner(get_inspectors(engine.simulator)["go"], engine.simulator)
+    hit = run_witness(engine, GO_FORKS[0])
+    assert runner.verify_evidence(hit, analysis.cause.evidence) == Verification.SUFFICIENT
+    assert runner.verify_evidence(hit, other.cause.evidence) == Verification.NONE
+
+
+def test_broken_rules_separate_forks_without_looking_into_the_builds(engine):
+    attribution, hits = BlackBoxAttribution(), [run_witness(engine, name) for name in GO_FORKS]
+    first, second = (attribution.classify_hit(engine.simulator, hit).unexplained for hit in hits)
+    assert first.keys().isdisjoint(second)
+    causes = [attribution.diagnose_hit(engine.simulator, hit, None) for hit in hits]
+    assert [cause.clients for cause in causes] == [("go",), ("go",)]
+    assert compare_causes(*causes) == "different"
+
+
+def test_changed_function_is_first_between_two_releases(build_clients, load_engine, clean_simulator):
+    patched = load_engine(build_clients(["held-out-06"])).simulator.builds["c"]
+    engine = create_engine("nerova", {"c": patched, "old": clean_simulator.builds["c"]})
+    scenario = load_witness("held-out-06")
+    scenario = structs.replace(
+        scenario, clients=tuple("c" if name == "c" else "old" for name in scenario.clients)
+    )
+    cause = engine.analyze(find_candidates(engine, scenario)[0], ()).cause
+    assert cause.locations[0].function == "clear_round"
