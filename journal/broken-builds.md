@@ -37,3 +37,23 @@ Two wrong guesses, found by running the true fixes of all 43 seeded bugs:
   proposal, which in those bugs comes before the vote. The check now compares votes and decisions directly.
 - "A finding whose client is unchanged cannot be fixed" failed for `self-transfer-overflow`, which two clients share, so
   that the correct one is named. The rule now applies to forks only.
+
+## A build that finishes can be the wrong one
+
+A build that accepts an invalid block, or half of the stake as a quorum, finishes where correct builds stall. With two builds,
+or with that bug in two of three, the reports named the correct one, and followed its digest after the fix.
+
+- A stall or deviation now names one build only against a majority, or if it halts without faults. A reference that breaks a
+  safety rule does not count.
+- A majority can still be wrong, so such a report stops applying once half of the builds have successors. Relying on the rerun
+  alone would let a timing shift clear a real deviation, so all new builds also get the old run's inputs, and must agree.
+- A report on the correct Go client beside a build with fewer snapshots did not recur: 0 of 908 stalls of the protocol, from 34
+  origins, were attributed. As a precaution, a stall without any deviation under shadows needs 120 more references to finish,
+  with other latencies and crash points.
+
+The exemption of differences in execution from "the suspect must change" was wrong too: with the correct builds removed, the
+buggy one took their roles and omitted their outputs, which counted as the fix. The omission must now be the suspect's, or all
+builds must remain and agree. That also makes the fix of a shared quorum bug `fixed`.
+
+raft-rs 0.6.0 does not write at the height at which 0.4.2 did, so a crash rule stopped firing and a true fix was
+`inconclusive`, for 1 of 5 seeds. Such a rule now gets a trigger up to two heights away, and the search runs around both forms.

@@ -8,11 +8,13 @@ from msgspec import structs
 
 import forkhunt
 from forkhunt.files.loading import load_scenario
+from forkhunt.fuzzer.scripts.execution import Executor, Placement
 from forkhunt.model import work
 from forkhunt.model.finding import ReportForm
 from forkhunt.model.grouping import compare_causes
 from forkhunt.model.scenario import Inject, Match, Scenario
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
+from forkhunt.model.scripts import LOOP, Item, Script
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.runtimes.wasm.probes import ProbedRuntime, Probes
 from forkhunt.simulator import publication
@@ -183,20 +185,32 @@ def test_every_task_of_the_engine_publishes_each_of_its_runs(diverging, load_pat
     assert [item.scenario for item in engine.take_observations().candidates] == [encoded]
 
 
-def test_only_the_simulator_creates_and_summarizes_runs():
-    """`simulator.py` publishes each result, and the scripts rerun there what a session showed.
+def test_discarded_script_with_another_value_reaches_the_result(load_patched):
+    simulator = load_patched("../../search/patches/late-reward").simulator
+    script = Script(Item("setup", {}), (Item(LOOP, {"count": 160}, (Item("decide", {}),)),))
+    with observe_task(simulator) as builder:
+        Executor(simulator).run_script(script, Placement("go", "rust", "rust"), 10**7)
+    ((report, _),) = builder.sink.reports
+    assert (report.kind, report.client) == ("value_difference", "c")
+    assert is_report_reproduced(simulator, decode_scenario(report.scenario, simulator.protocol), report)
 
-    Another caller of these could run builds unobserved.
-    """
+
+@pytest.mark.parametrize(
+    ("functions", "expected"),
+    [
+        (("Run", "summarize_run", "entries.run_kernel"), {"simulator/simulator.py", "simulator/session.py"}),
+        (("Session", "session.create_result"), {"fuzzer/scripts/execution.py"}),
+    ],
+)
+def test_only_code_that_publishes_its_results_runs_the_kernel(functions, expected):
     package = Path(forkhunt.__file__).parent
     callers = {
         path.relative_to(package).as_posix()
         for path in package.rglob("*.py")
         for node in ast.walk(ast.parse(path.read_text()))
-        if isinstance(node, ast.Call)
-        and ast.unparse(node.func) in ("Run", "summarize_run", "entries.run_kernel")
+        if isinstance(node, ast.Call) and ast.unparse(node.func) in functions
     }
-    assert callers == {"simulator/simulator.py", "simulator/session.py"}
+    assert callers == expected
 
 
 @pytest.mark.parametrize(("name", "expected_count"), [("defect-late", 0), ("defect-parent", 1)])

@@ -39,7 +39,7 @@ STARTUP_NOTE: Final = (
 )
 _REPORT_HEADINGS: Final = {
     True: "Reports that forbid `clean` until they are fixed or waived:",
-    False: "Stalls and lag that were not tied to one build, which do not block:",
+    False: "Reports that do not block:",
 }
 
 

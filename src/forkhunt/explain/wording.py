@@ -7,13 +7,12 @@ from typing import TYPE_CHECKING, Any, Final
 import msgspec
 from msgspec import structs
 
-from forkhunt.model.behavior import Behavior, BehaviorKind, Deviation
+from forkhunt.model.behavior import Behavior, BehaviorKind, Deviation, ValueDifference
 from forkhunt.model.evidence import CauseLocation
 from forkhunt.model.finding import Cause, Report
 from forkhunt.model.triggers import Trigger
 from forkhunt.model.violation import EQUIVOCATION, NO_HEIGHT, Violation
 from forkhunt.simulator.oracle import Finalization
-from forkhunt.simulator.publication import ValueDifference
 from forkhunt.simulator.result import ClientFailure, SelfDisagreement
 
 if TYPE_CHECKING:

@@ -69,3 +69,13 @@ class Deviation(NamedTuple):
     def is_minority(self) -> bool:
         """Whether fewer clients produce the output than do not."""
         return len(self.clients) < len(self.other_clients)
+
+
+class ValueDifference(NamedTuple):
+    """At `height` on `node`, `clients` finalize another value than `other_clients`."""
+
+    node: int
+    height: int
+    clients: tuple[str, ...]
+    other_clients: tuple[str, ...]
+    behavior: Behavior

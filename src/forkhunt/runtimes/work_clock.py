@@ -7,6 +7,7 @@ bounded by work remains a pure function of its request. Only one thread at a tim
 
 from collections.abc import Iterator
 from contextlib import contextmanager
+from contextvars import ContextVar
 from typing import Final
 
 import numpy as np
@@ -19,6 +20,7 @@ _STORAGE: Final = np.zeros(1, np.int64)
 _TICKS: Final = _STORAGE.data
 # Compiled code adds to the int64 at this address.
 TICKS_ADDRESS: Final = _STORAGE.ctypes.data
+_is_excluded: Final = ContextVar("is_work_excluded", default=False)
 
 
 def read_work() -> int:
@@ -42,11 +44,17 @@ def refund_ticks(tick_count: int) -> None:
 @contextmanager
 def exclude_work() -> Iterator[None]:
     """Stop the clock. Filling a cache that outlives a task needs this, since only one task pays for it."""
-    tick_count = _TICKS[0]
+    tick_count, token = _TICKS[0], _is_excluded.set(True)
     try:
         yield
     finally:
         _TICKS[0] = tick_count
+        _is_excluded.reset(token)
+
+
+def is_work_excluded() -> bool:
+    """Test whether the caller is within `exclude_work`."""
+    return _is_excluded.get()
 
 
 class WorkBudget:

@@ -8,7 +8,6 @@ from contextlib import contextmanager
 from contextvars import ContextVar
 from typing import Final, NamedTuple
 
-from forkhunt.model.behavior import Behavior
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario
 from forkhunt.runtimes.interface import Runtime
@@ -25,20 +24,16 @@ class PublishedRun(NamedTuple):
     has_shadows: bool = False
 
 
-class ValueDifference(NamedTuple):
-    """On the inputs of `node` in `scenario`, `clients` finalize another value than `other_clients`."""
+class PublishedSession(NamedTuple):
+    """A scripted run so far. It has a scenario only after an export, which is too slow to do for each."""
 
     protocol: Protocol
     runtimes: Mapping[str, Runtime]
-    scenario: Scenario
-    node: int
-    height: int
-    clients: tuple[str, ...]
-    other_clients: tuple[str, ...]
-    behavior: Behavior
+    export_scenario: Callable[[], Scenario]
+    result: RunResult
 
 
-Observation = PublishedRun | ValueDifference
+Observation = PublishedRun | PublishedSession
 # It is called while the simulator is busy, so it must not start a run.
 Listener = Callable[[Observation], None]
 

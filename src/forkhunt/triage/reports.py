@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Sequence
 from typing import Final, NamedTuple
 
-from forkhunt.model.behavior import Deviation
+from forkhunt.model.behavior import Deviation, ValueDifference
 from forkhunt.model.finding import KnownReport, Report, ReportKind
 from forkhunt.model.identity import encode_behavior
 from forkhunt.model.scenario import Scenario
@@ -12,7 +12,6 @@ from forkhunt.model.violation import EQUIVOCATION, Violation
 from forkhunt.observers.deviations import ALL_NODES, run_with_shadows
 from forkhunt.observers.leaders import observe_leaders
 from forkhunt.simulator.oracle import Finalization
-from forkhunt.simulator.publication import ValueDifference
 from forkhunt.simulator.result import ClientFailure, RunResult, SelfDisagreement
 from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator
 from forkhunt.triage.deviation_checks import get_minority_client, list_confirmed_deviations, list_suspects
@@ -74,6 +73,8 @@ def identify_deviation(deviation: Deviation) -> KnownReport:
 def identify_difference(difference: ValueDifference) -> KnownReport:
     """Return the identity of the report on `difference`."""
     suspects = list_suspects(difference.clients, difference.other_clients)
+    if difference.behavior.is_other_decision:
+        suspects = tuple(sorted({*difference.clients, *difference.other_clients}))
     # Either side can be the one that `behavior` describes.
     labels = sorted(filter(None, (difference.behavior.label, difference.behavior.expected_label)))
     return create_identity("value_difference", f"{' or '.join(suspects)}: {' / '.join(labels)}", suspects)

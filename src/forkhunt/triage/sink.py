@@ -5,20 +5,21 @@ each identity, and follows them up between runs. Those checks publish their own 
 """
 
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 
 from msgspec import structs
 
-from forkhunt.model.behavior import Behavior, Deviation
+from forkhunt.model.behavior import Behavior, Deviation, ValueDifference
 from forkhunt.model.finding import Cause, KnownReport
 from forkhunt.model.scenario import Scenario
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.observers.symptoms import list_symptoms
 from forkhunt.runtimes.interface import Runtime
 from forkhunt.runtimes.wasm.probes import ProbedRuntime
+from forkhunt.runtimes.work_clock import is_work_excluded
 from forkhunt.simulator.oracle import Divergence
-from forkhunt.simulator.publication import Observation, PublishedRun, ValueDifference, listen_to_runs
+from forkhunt.simulator.publication import Observation, PublishedRun, PublishedSession, listen_to_runs
 from forkhunt.simulator.result import ClientFailure, Hit, RunResult
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import reports, tuning
@@ -39,6 +40,11 @@ def _list_labels(behavior: Behavior) -> frozenset[str]:
     return frozenset((behavior.label, behavior.expected_label))
 
 
+def _convert_deviation(deviation: Deviation) -> ValueDifference:
+    sides = deviation.clients, deviation.other_clients
+    return ValueDifference(deviation.node, deviation.height, *sides, deviation.behavior)
+
+
 class ObservationSink:
     """Collects `reports`, one of each identity other than the `known_reports`, and unclaimed divergences."""
 
@@ -46,26 +52,36 @@ class ObservationSink:
         self,
         simulator: Simulator,
         known_reports: Iterable[KnownReport] = (),
+        known_causes: Sequence[Cause] = (),
         variant_policy: VariantPolicy = "none",
     ) -> None:
         self._simulator = simulator.origin
         self.reports: list[ObservedReport] = []
         # The trace digests of runs that an earlier task has observed, and this one only repeats.
         self.repeated_digests: set[str] = set()
-        self.filter = ReportFilter(known_reports, variant_policy)
+        self._known_causes = known_causes
+        # Variants limit waivers, and no waiver helps builds that have a finding.
+        self.filter = ReportFilter(known_reports, "none" if known_causes else variant_policy)
         self._checks: dict[KnownReport, Callable[[], None]] = {}
         self._attempt_counts: Counter[KnownReport] = Counter()
-        self._differences: dict[KnownReport, ValueDifference] = {}
+        self._differences: dict[KnownReport, tuple[PublishedRun, ValueDifference]] = {}
+        self._session: PublishedSession | None = None
         self._divergences: dict[_Symptom, tuple[PublishedRun, Divergence]] = {}
         self._claimed_symptoms: set[_Symptom] = set()
 
     def add_observation(self, observation: Observation) -> None:
         """The listener of a task. It only takes notes, whose number is bounded by that of the identities."""
-        if isinstance(observation, ValueDifference):
-            if self._are_task_builds(observation.runtimes):
-                self._note_difference(observation)
+        # Only the first task of a process fills a cache, so such runs count only if the verdict needs them.
+        if is_work_excluded() and self._has_hit():
             return
         result = observation.result
+        if isinstance(observation, PublishedSession):
+            has_difference = result.divergences or any(
+                deviation.is_execution for deviation in result.deviations
+            )
+            if has_difference and not self._session and self._are_task_builds(observation.runtimes):
+                self._session = observation
+            return
         evident_reports = list(reports.list_evident_reports(result))
         if (
             not (evident_reports or result.divergences or result.deviations)
@@ -138,6 +154,7 @@ class ObservationSink:
 
     def take_new_hits(self) -> Iterator[tuple[Simulator, Hit]]:
         """Yield and claim each divergence whose labels no claimed one has, as a run that a replay repeats."""
+        self._check_session()
         while True:
             self.run_checks()
             claimed_labels = {labels for labels, _ in self._claimed_symptoms}
@@ -153,20 +170,24 @@ class ObservationSink:
                 self.claim_divergence(repeated)
                 yield simulator, Hit(run.scenario, result, repeated)
             else:
-                self._report_divergence(run, divergence)
+                # In a replay, a node runs out of fuel first.
+                self._report_difference(run, self._convert_divergence(divergence))
                 del self._divergences[symptom]
 
-    def finish(self, known_causes: Iterable[Cause]) -> list[Scenario]:
+    def finish(self) -> list[Scenario]:
         """Report the differences that no hit shows. Return scenarios of the divergences that nobody took."""
         self.run_checks()
         shown = {*self._claimed_symptoms, *self._divergences}
-        shown.update((_list_labels(cause.behavior), cause.clients) for cause in known_causes)
-        for identity, difference in list(self._differences.items()):
+        shown.update((_list_labels(cause.behavior), cause.clients) for cause in self._known_causes)
+        for run, difference in list(self._differences.values()):
             sides = set(difference.clients), set(difference.other_clients)
             labels = _list_labels(difference.behavior)
             if not any(other == labels and set(clients) in sides for other, clients in shown):
-                self._add_report(self._get_simulator(difference), identity, difference.scenario, difference)
+                self._report_difference(run, difference)
         return [run.scenario for run, _ in self._divergences.values()]
+
+    def _has_hit(self) -> bool:
+        return bool(self._known_causes or self._claimed_symptoms)
 
     def _are_task_builds(self, runtimes: Mapping[str, Runtime]) -> bool:
         """Return False only on proof that a runtime is of another build, or has a switch set."""
@@ -180,7 +201,7 @@ class ObservationSink:
                 return False
         return True
 
-    def _get_simulator(self, observation: Observation) -> Simulator:
+    def _get_simulator(self, observation: PublishedRun) -> Simulator:
         """Return a simulator with the ordinary runtimes, and any recorded inputs of `observation`."""
         return self._simulator.copy_with_protocol(observation.protocol)
 
@@ -216,11 +237,7 @@ class ObservationSink:
     def _note_deviations(self, run: PublishedRun) -> None:
         for deviation in run.result.deviations:
             if deviation.is_execution:
-                sides = deviation.clients, deviation.other_clients
-                position = run.scenario, deviation.node, deviation.height
-                self._note_difference(
-                    ValueDifference(run.protocol, run.runtimes, *position, *sides, deviation.behavior)
-                )
+                self._note_difference(run, _convert_deviation(deviation))
         if run.result.failures or not has_exact_shadows(self._simulator):
             return
         # A node's later deviations are mostly effects of its first.
@@ -229,11 +246,11 @@ class ObservationSink:
             identity = reports.identify_deviation(deviation)
             self._schedule_check(identity, run, partial(self._check_deviation, deviation))
 
-    def _note_difference(self, difference: ValueDifference) -> None:
+    def _note_difference(self, run: PublishedRun, difference: ValueDifference) -> None:
         identity = reports.identify_difference(difference)
         # A stored report does not end the attempts: it can be waived, and a finding cannot.
         if self._attempt_counts[identity] < tuning.MAX_CONFIRMATION_ATTEMPTS:
-            self._checks[identity] = partial(self._lift_difference, identity, difference)
+            self._checks[identity] = partial(self._lift_difference, run, identity, difference)
 
     def _check_evident_report(self, run: PublishedRun, identity: KnownReport) -> None:
         simulator, result = self._repeat_plainly(run)
@@ -252,27 +269,40 @@ class ObservationSink:
         if confirmed := confirm_deviation(simulator, run.scenario, deviation):
             self._add_report(simulator, reports.identify_deviation(confirmed.deviation), *confirmed)
 
-    def _lift_difference(self, identity: KnownReport, difference: ValueDifference) -> None:
+    def _check_session(self) -> None:
+        """The script stages export only some sessions. Do so if the task would otherwise have no hit."""
+        session, self._session = self._session, None
+        if session is None or self._has_hit() or self._divergences:
+            return
+        run = PublishedRun(session.protocol, session.runtimes, session.export_scenario(), session.result)
+        for divergence in run.result.divergences[:1]:
+            self._note_difference(run, self._convert_divergence(divergence))
+        for deviation in run.result.deviations:
+            if deviation.is_execution:
+                self._note_difference(run, _convert_deviation(deviation))
+
+    def _lift_difference(self, run: PublishedRun, identity: KnownReport, difference: ValueDifference) -> None:
         """Put a build of each side on the node, so that the oracle compares it with the other nodes."""
         self._attempt_counts[identity] += 1
-        simulator = self._get_simulator(difference)
+        simulator = self._get_simulator(run)
         variants = (
-            replace_client(difference.scenario, (difference.node,), side[0])
+            replace_client(run.scenario, (difference.node,), side[0])
             for side in sorted((difference.clients, difference.other_clients), key=len)
         )
         if not any(simulator.run(variant).divergences for variant in variants):
-            self._differences.setdefault(identity, difference)
+            self._differences.setdefault(identity, (run, difference))
 
-    def _report_divergence(self, run: PublishedRun, divergence: Divergence) -> None:
-        """Report a divergence that a replay lacks, because a node then runs out of fuel first."""
+    def _convert_divergence(self, divergence: Divergence) -> ValueDifference:
         side, behavior = list_symptoms(self._simulator.protocol, divergence)[0]
-        others = tuple(
-            sorted({name for other in divergence.sides if other != side for name in other.clients})
+        others = {name for other in divergence.sides if other != side for name in other.clients}
+        return ValueDifference(
+            side.nodes[0], divergence.height, side.clients, tuple(sorted(others)), behavior
         )
-        position = run.scenario, side.nodes[0], divergence.height
-        difference = ValueDifference(run.protocol, run.runtimes, *position, side.clients, others, behavior)
-        identity = reports.identify_difference(difference)
-        self._add_report(self._get_simulator(run), identity, run.scenario, difference)
+
+    def _report_difference(self, run: PublishedRun, difference: ValueDifference) -> None:
+        self._add_report(
+            self._get_simulator(run), reports.identify_difference(difference), run.scenario, difference
+        )
 
     def _add_report(
         self, simulator: Simulator, identity: KnownReport, scenario: Scenario, evidence: Evidence
@@ -297,7 +327,7 @@ def collect_reports(simulator: Simulator, scenario: Scenario, result: RunResult)
             # A campaign only counts such runs, but `explain` needs a bundle.
             sink.add_stall(simulator, Stall("protocol", (), scenario, result))
         add_deviations(simulator, scenario, result)
-        sink.finish(())
+        sink.finish()
     return sorted(sink.reports, key=lambda observed: not observed.report.is_blocking)
 
 

@@ -3,6 +3,7 @@
 from bisect import bisect_right
 from collections.abc import Callable, Iterator
 from contextlib import closing, suppress
+from functools import partial
 from operator import itemgetter
 from typing import Literal, NamedTuple, cast
 
@@ -13,6 +14,7 @@ from forkhunt.model.scenario import Record, Scenario
 from forkhunt.model.scripts import LOOP, Item, NodeRoles, Script, Scripting
 from forkhunt.observers.deviations import choose_shadows, find_state_difference, list_symmetric_deviations
 from forkhunt.runtimes.work_clock import charge_work, read_work
+from forkhunt.simulator.publication import PublishedSession, publish_observation
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.session import Session, SessionEndedError
 from forkhunt.simulator.simulator import Simulator
@@ -74,10 +76,14 @@ class Execution(NamedTuple):
 
     def export_scenario(self) -> Scenario:
         """Return the scenario that repeats the execution, and ends with its fork or its last height."""
-        heights = [divergence.height for divergence in self.result.divergences]
-        return self.session.export_scenario(
-            min(heights, default=max(self.result.finalized_heights.values(), default=0) + 1)
-        )
+        return _export_scenario(self.session, self.result)
+
+
+def _export_scenario(session: Session, result: RunResult) -> Scenario:
+    heights = [divergence.height for divergence in result.divergences]
+    return session.export_scenario(
+        min(heights, default=max(result.finalized_heights.values(), default=0) + 1)
+    )
 
 
 def _apply_operation(session: Session, operation: Item) -> None:
@@ -169,7 +175,10 @@ def _observe_session(
     session: Session, script: Script, roles: NodeRoles
 ) -> tuple[RunResult, list[_TimedSymptom]]:
     charge_work(_OBSERVATION_WORK + session.run.memory["record_count"])
-    result = session.create_result()
+    deviations = tuple(list_symmetric_deviations(session.run, roles.target_node))
+    result = session.create_result()._replace(deviations=deviations)
+    export = partial(_export_scenario, session, result)
+    publish_observation(PublishedSession(session.run.protocol, session.run.runtimes, export, result))
     return result, sorted(_list_symptoms(session, result, script, roles), key=itemgetter(0))
 
 
@@ -179,7 +188,7 @@ def _list_symptoms(
     if difference := find_state_difference(session.run, roles.target_node):
         client, time_ms, height = difference
         yield time_ms, roles.target_node, height, Symptom(client, "state", "")
-    for deviation in list_symmetric_deviations(session.run, roles.target_node):
+    for deviation in result.deviations:
         is_alone = len(deviation.clients) <= len(deviation.other_clients)
         kind: SymptomKind = "vote" if is_alone and deviation.is_decisive else "minor"
         if is_alone and deviation.is_execution:
