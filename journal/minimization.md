@@ -8,7 +8,7 @@ times less than ddmin: for a late cause, about the price of one run. So the numb
 each costs.
 
 All times are core-seconds on a loaded machine, where one run varies by a factor of up to 2. Tuning used seeds 1 to 16
-and 101 to 103. The figures in docs/minimization.md use 201 to 205.
+and 101 to 103. The figures under "Measurements" use 201 to 205.
 
 ## What was tried, in order
 
@@ -85,3 +85,43 @@ The first run's own times were similar: 4.7 to 7.5 s to minimize, and 9.3 to 13.
   payloads in the trigger, and so risks a second finding for one cause. It was not tried.
 - Spread causes spend their time removing 1,500 transactions in chunks on 4 nodes, at up to 0.1 s a run. Slicing by the
   accounts that differ would be faster, but needs a new plug-in method.
+
+## Measurements
+
+Each trial is a 64-node run of 2.6 to 2.9 million events that diverges at height 256, with 3,000 atoms of transfers and
+faults as noise. Figures are core-seconds: the median and range of five seeds that were not used for tuning, on a shared
+32-core AMD EPYC VM with a load average of 10 to 25.
+
+```sh
+python benchmarks/minimize.py --seeds 201 202 203 204 205 --ddmin-cap 400 --jobs 5
+```
+
+| | Late cause | Causes spread over 205 heights | Schedule-dependent cause |
+|---|---|---|---|
+| Atoms of the result (of the witness) | 2 (2) | 2 (5) | 2 to 5 (6) |
+| Nodes of the result | 2 | 2 | 3 or 4 |
+| Peak memory | 740 MiB | 919 MiB | 788 MiB |
+| Minimization | 0.27 (0.19–0.47) | 5.8 (5.0–6.6) | 2.0 (0.7–3.7) |
+| ddmin without its assertion replays | 39 (36–51) | over 305 | 64 (54–83) |
+| **Speedup of minimization** | **147 (108–244)** | **over 53 (46–62)** | **32 (22–90)** |
+| Whole analysis: replay, minimization, signature | 6.9 (4.9–9.3) | 11.4 (10.7–14.6) | 7.0 (5.0–8.3) |
+| ddmin with its assertion replays | 65 (58–80) | over 400 | 87 (78–115) |
+| Speedup of the whole analysis | 9.5 (6.3–12.9) | over 35 (27–38) | 14.5 (12.5–16.1) |
+
+Every result kept its height and its faulty client, did not diverge on clean builds, and had no removable atom. ddmin is
+picire with its defaults, and removes atoms only. On the spread causes it was stopped at 400 core-seconds with 81 to 212
+atoms left, so those speedups are lower bounds.
+
+One replay of the original takes 3 to 7 core-seconds, and bounds the whole analysis. The 100 replays that confirm a
+finding are not included.
+
+Ordinary hits are far cheaper. With all [listed bugs](seeded-bugs.md#bugs) in one set of builds, `analyze_hit` took a
+median of 0.12 core-seconds on 91 generated execution differences (at most 2.4), and 0.73 on 54 forks. One fork, which
+kept its 48 nodes, took about 30; the other results had fewer than 16 nodes.
+
+## One work budget
+
+Three separate limits counted runs, events and injected messages, and none stopped atom removal. Four minimizations of about
+1,000 atoms then took 1,600 core-seconds of one campaign, and a looping build was not counted at all. One budget on the work
+clock replaced them: 40 times the slowest run, between 15 and 75 seconds. The price is that a minimization which spends it can
+leave a removable atom. Every other series of experiments in triage has a work limit too (`triage/budgets.py`).

@@ -92,3 +92,52 @@ analyses, on long runs or large blocks, took 36, 69 and 88 s and found nothing n
 cause is the next thing to try.
 
 Not tried: tracing values across builds, and splitting by which later builds fix which hits.
+
+## One rule, and forms that can change
+
+**Problem.** On the 30 bugs of set A, the search hit 27 and triage saved 20. For six of the other seven it had computed a form
+that diverges with that bug alone, and filed it under a finding that showed only its first form. Eight rules joined causes, by
+function, line and features as well as by interventions, and a join was permanent and transitive. One harmless order of writes
+also made 73% of a client's passing steps unusable. On Tendermint, an empty trigger matched every fork.
+
+**Design.** A signature is a function of one form's evidence, so no analysis inherits an id. `compare_causes` only decides
+merges, and whether a second bug has the same signature. A wrong merge therefore hides no form. Merges are recomputed from the
+shown forms, each of which is compared with the leaders of the groups only, so they do not depend on the order of arrival.
+
+Pairs of forms in one client, from a replay of labelled hits of sets A, B and the seeded bugs (same bug / different bugs). Rows
+after the first leave out the pairs that share an intervention.
+
+| Evidence | Neither exact | One exact | Both exact |
+|---|---|---|---|
+| A shared intervention | 26 / 0 | 2 / 0 | 58 / 0 |
+| All other pairs | 117 / 99 | 6 / 370 | 1 / 261 |
+| First function among the other's three | 63 / 2 | 6 / 4 | 1 / 8 |
+| Same broken rule and kind of difference | 53 / 0 | 0 / 0 | 0 / 1 |
+| One's repair removes the other's form | 0 / 0 | 0 / 0 | 0 / 0 |
+
+So functions and rules count only where neither cause is exact. The last row was implemented and removed: isolation already
+keeps a form from depending on a known repair.
+
+Each step, on 87 hits of set A and 106 of set B (bugs saved, ids, unmerged findings):
+
+| Step | Set A | Set B |
+|---|---|---|
+| Interventions in all builds, isolation, one digest for each file | 19, 23, 20; one group had two bugs | 19, 36, 36 |
+| The violating node's trace only, and the symptom of the masked run | 18, 20, 18 | 19, 34, 33 |
+| Functions and rules for inexact causes | Not run | 19, 37, 26 |
+
+What failed or was dropped:
+
+| Attempt | Result |
+|---|---|
+| No features at all | A rare bug was minimized into a frequent one that has no intervention (`amount & ~1`). Features remain for such causes only. |
+| Blame by the majority in a fork | With bugs in all three clients, 4 of 36 findings of set B named a client for a harmless difference. |
+| Replace a form whenever it survives twice as many masks | 82 confirmations for 50 ids, and two good forms gave way to ones that need two bugs. Masks now count only in forks, and after the number of clients and violations. |
+| Rank forms by how many seeds fork | No relation to needing one bug, on 44 Tendermint forms. One client only: 19 of 21 need one bug, against 12 of 23. |
+| Diagnose a client's first differing write | A harmless order hid a wrong snapshot. Files that differ on a quarter of all traces now come last. |
+| Sample duplicates inside a unit, with a falling probability | It lost a bug with two hits. The coordinator now keeps samples until their turn. |
+| Count every site on every passing trace | Too large for a 26 MB module. Only sites that run have a row. |
+
+**Two comparisons remain.** Shadows ignore timing, and find what a node does that others never would: the search, reports,
+summaries and `explain` use them. An intervention needs the first step that differs, about 2,000 times for each build, at 0.26 ms
+a replay. Those compare digests of input traces.
