@@ -2,7 +2,7 @@
 
 Usage: python benchmarks/cluster_fleet.py --agents 1000 [--hours 1] [--build-mb 100] [--directory DIR]
 
-DIR/storage-0 to storage-2 can hold copies of what `fleet_store.py` wrote.
+With --remote, DIR configures servers that already run on other machines, on what `fleet_store.py` wrote.
 """
 
 import argparse
@@ -16,6 +16,7 @@ import signal
 import tempfile
 import time
 from collections.abc import Sequence
+from contextlib import ExitStack
 from pathlib import Path
 
 import msgspec
@@ -102,12 +103,13 @@ def count_read_bytes(process_id: int) -> int:
     return int(Path(f"/proc/{process_id}/io").read_text().split()[1])
 
 
-def measure_steady_state(local: LocalCluster, campaign: str, arguments: argparse.Namespace) -> None:
-    servers = {node.name: local.get_process_id(node) for node in local.get_nodes()[:6]}
+def measure_steady_state(
+    cluster: Cluster, servers: dict[str, int], campaign: str, arguments: argparse.Namespace
+) -> None:
     cpu_before = {name: processes.get_cpu_seconds(pid) for name, pid in servers.items()}
     start = time.monotonic()
     for index in (2, 0):
-        latencies = uvloop.run(measure_gate(local.cluster, campaign, index, arguments.seconds / 2))
+        latencies = uvloop.run(measure_gate(cluster, campaign, index, arguments.seconds / 2))
         print(f"gate on coordinator-{index}: {latencies}")
     end = time.monotonic()
     for name, pid in servers.items():
@@ -117,7 +119,7 @@ def measure_steady_state(local: LocalCluster, campaign: str, arguments: argparse
             f"{name}: {cores:.2f} cores, {resident_pages * os.sysconf('SC_PAGESIZE') >> 20} MiB,",
             f"{count_read_bytes(pid) / 1e9:.1f} GB read since its start",
         )
-    parts = read_parts(local.cluster.directory)
+    parts = read_parts(cluster.directory)
     busy_s = sum(compute_overlap_s(part, start, end) for part in parts)
     print(f"busy executors: {busy_s / (end - start) / arguments.agents / EXECUTORS_PER_AGENT:.1%}")
     first_start = min(part.start for part in parts)
@@ -127,10 +129,10 @@ def measure_steady_state(local: LocalCluster, campaign: str, arguments: argparse
     print(f"new coverage is in use everywhere {format_coverage_delay(parts, start, end)}")
 
 
-def measure_recheck(local: LocalCluster, client: ClusterClient, old_campaign: str, seconds: float) -> None:
+def measure_recheck(cluster: Cluster, client: ClusterClient, old_campaign: str, seconds: float) -> None:
     """Time the recheck of a release without the bug, and then the regeneration of the omitted hits."""
     client.stop_campaign(old_campaign)
-    (directory := local.cluster.directory / "fixed").mkdir(exist_ok=True)
+    (directory := cluster.directory / "fixed").mkdir(exist_ok=True)
     builds = write_builds(directory, (FIXED_BUILD, *SMALL_BUILDS[1:]))
     spec = msgspec.structs.replace(create_spec([item.digest for item in builds.values()]), duration_s=seconds)
     started_at, campaign = time.monotonic(), client.start_campaign(spec, builds).id
@@ -139,58 +141,58 @@ def measure_recheck(local: LocalCluster, client: ClusterClient, old_campaign: st
     print(f"all findings are fixed on the next release after {time.monotonic() - started_at:.0f} s")
     while (status := client.get_campaign(campaign)).task_counts.keys() - {"rerun"} or not status.close_reason:
         time.sleep(1)
-    print(
-        f"gate during the regeneration: {uvloop.run(measure_gate(local.cluster, campaign, 2, 2 * seconds))}"
-    )
+    print(f"gate during the regeneration: {uvloop.run(measure_gate(cluster, campaign, 2, 2 * seconds))}")
     for verdict in (status.verdict, client.get_verdict(campaign)):
         print(verdict.verdict, [reason.message for reason in verdict.reasons])
 
 
-def run_benchmark(directory: Path, arguments: argparse.Namespace) -> None:
+def measure_start(cluster: Cluster, campaign: str, agent_count: int) -> None:
+    started_at, directory = time.monotonic(), cluster.directory
+    while (count := len({part.agent for part in read_parts(directory)})) < agent_count:
+        print(f"{count} agents search after {time.monotonic() - started_at:.0f} s")
+        print(f"gate on coordinator-2: {uvloop.run(measure_gate(cluster, campaign, 2, 10))}")
+    first_starts = {part.agent: part.start for part in reversed(read_parts(directory))}
+    print(f"every agent searches after {max(first_starts.values()) - started_at:.1f} s")
+    last_download_at = max(path.stat().st_mtime for path in directory.glob("agents/*/builds"))
+    download_s = last_download_at - time.time() + time.monotonic() - started_at
+    print(f"every agent has its builds after {download_s:.1f} s")
+
+
+def start_servers(directory: Path, arguments: argparse.Namespace, stack: ExitStack) -> LocalCluster:
     initialize_cluster(directory)
     # The preloaded records are of a campaign on the small builds.
-    if not arguments.build_mb and not (directory / "storage-0").exists():
+    if not arguments.build_mb:
         write_store(directory / "storage-0", arguments)
         for index in (1, 2):
             shutil.copytree(directory / "storage-0", directory / f"storage-{index}")
+    local = LocalCluster(directory, is_detached=False)
+    stack.callback(local.stop_nodes)
+    local.start_nodes()
+    print(f"all servers are ready after {wait_until_ready(local):.1f} s")
+    return local
+
+
+def run_benchmark(directory: Path, arguments: argparse.Namespace, stack: ExitStack) -> None:
+    local = None if arguments.remote else start_servers(directory, arguments, stack)
     large_builds = [random.randbytes(int(arguments.build_mb * 1e6)) for _ in range(LARGE_BUILD_COUNT)]
     builds = write_builds(directory, large_builds if arguments.build_mb else SMALL_BUILDS)
     del large_builds
     originals = {build.digest: build.path for build in builds.values()}
-    local = LocalCluster(directory, is_detached=False)
-    fleet = [
-        multiprocessing.Process(
-            target=run_agents, args=(directory, indexes, originals, arguments), daemon=True
-        )
-        for start in range(AGENT_PROCESS_COUNT)
-        for indexes in [range(start, arguments.agents, AGENT_PROCESS_COUNT)]
-    ]
-    try:
-        local.start_nodes()
-        print(f"all servers are ready after {wait_until_ready(local):.1f} s")
-        client = ClusterClient(local.cluster, "admin")
-        campaign = client.start_campaign(create_spec([item.digest for item in builds.values()]), builds).id
-        started_at = time.monotonic()
-        for process in fleet:
-            process.start()
-        while (count := len({part.agent for part in read_parts(directory)})) < arguments.agents:
-            print(f"{count} agents search after {time.monotonic() - started_at:.0f} s")
-            print(f"gate on coordinator-2: {uvloop.run(measure_gate(local.cluster, campaign, 2, 10))}")
-        first_starts = {part.agent: part.start for part in reversed(read_parts(directory))}
-        print(f"every agent searches after {max(first_starts.values()) - started_at:.1f} s")
-        last_download_at = max(path.stat().st_mtime for path in directory.glob("agents/*/builds"))
-        download_s = last_download_at - time.time() + time.monotonic() - started_at
-        print(f"every agent has its builds after {download_s:.1f} s")
-        time.sleep(arguments.seconds / 4)
-        measure_steady_state(local, campaign, arguments)
+    client = ClusterClient(cluster := Cluster(directory), "admin")
+    campaign = client.start_campaign(create_spec(list(originals)), builds).id
+    for start in range(AGENT_PROCESS_COUNT):
+        indexes = range(start, arguments.agents, AGENT_PROCESS_COUNT)
+        process = multiprocessing.Process(target=run_agents, args=(directory, indexes, originals, arguments))
+        process.start()
+        stack.callback(process.kill)
+    measure_start(cluster, campaign, arguments.agents)
+    time.sleep(arguments.seconds / 4)
+    servers = {node.name: local.get_process_id(node) for node in local.get_nodes()[:6]} if local else {}
+    measure_steady_state(cluster, servers, campaign, arguments)
+    if local:
         print(f"first verdict after a fault: {measure_failover(local, client, campaign)}")
-        if not arguments.build_mb:
-            measure_recheck(local, client, campaign, arguments.seconds)
-    finally:
-        for process in fleet:
-            if process.pid:
-                process.kill()
-        local.stop_nodes()
+    if not arguments.build_mb:
+        measure_recheck(cluster, client, campaign, arguments.seconds)
 
 
 if __name__ == "__main__":
@@ -201,7 +203,8 @@ if __name__ == "__main__":
     parser.add_argument("--transfer-seconds", type=float, default=0, help="add this to each download")
     parser.add_argument("--no-peers", action="store_true", help="no agent serves builds")
     parser.add_argument("--directory", type=Path, help="for the cluster; by default a temporary one")
+    parser.add_argument("--remote", action="store_true", help="start no servers")
     add_store_options(parser)
     arguments = parser.parse_args()
-    with tempfile.TemporaryDirectory() as temporary_directory:
-        run_benchmark(arguments.directory or Path(temporary_directory), arguments)
+    with tempfile.TemporaryDirectory() as temporary_directory, ExitStack() as stack:
+        run_benchmark(arguments.directory or Path(temporary_directory), arguments, stack)

@@ -11,7 +11,6 @@ import hashlib
 import itertools
 import multiprocessing
 import random
-from collections import deque
 from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
@@ -38,6 +37,7 @@ from forkhunt.cluster.worker.results import list_hits
 from forkhunt.model import work
 
 STREAM = 1
+TEMPLATE_ID = b"unit-%016d" % 0
 PART_COUNT = 8
 UNIT_EVENT_BUDGET = tuning.BASE_EVENT_BUDGET * tuning.MAX_BUDGET_FACTOR
 UNITS_PER_HOUR = 1000 * 3600 * EVENTS_PER_SECOND // UNIT_EVENT_BUDGET
@@ -53,6 +53,7 @@ STORED_SPEC = create_spec([hashlib.sha256(content).hexdigest() for content in SM
 
 
 def generate_records(arguments: argparse.Namespace) -> Iterator[records.LogRecord]:
+    """Yield the records that precede those of the units."""
     spec, generator = STORED_SPEC, random.Random(0)
     campaign, build_set = spec.get_id(), spec.build_set.get_id()
     builds = BuildState(build_set, spec.build_set, spec.build_set.get_digest_key())
@@ -76,14 +77,13 @@ def generate_records(arguments: argparse.Namespace) -> Iterator[records.LogRecor
         yield records.Payload(create_scenario(generator, HIT_SIZE))
         yield records.TaskAdded(audit)
         yield records.TaskCompleted(build_set, audit.id, "machine-0/0", 0.1)
-    yield from generate_units(int(arguments.hours * UNITS_PER_HOUR))
 
 
-def generate_units(unit_count: int) -> Iterator[records.LogRecord]:
-    """All have the same seeds, so that their digests are right without computing each."""
+def create_unit_records() -> tuple[records.UnitIssued, records.HitsOmitted, records.TaskCompleted]:
+    """The units differ only in their ids, so their digests are right without computing each."""
     spec, empty = STORED_SPEC, tasks.FeedSnapshot(api.compute_id("corpus"))
     unit = tasks.ExploreTask(
-        id="",
+        id=TEMPLATE_ID.decode(),
         build_set=spec.build_set.get_id(),
         campaign=spec.get_id(),
         seed=0,
@@ -100,33 +100,42 @@ def generate_units(unit_count: int) -> Iterator[records.LogRecord]:
     ]
     digests, hit_count = dict(enumerate(map(tasks.hash_hits, parts))), sum(map(len, parts))
     hit_counts = {api.compute_id("finding"): hit_count}
-    for index in range(unit_count):
-        task = msgspec.structs.replace(unit, id=f"unit-{index:016}")
-        yield records.UnitIssued(task, 0.0)
-        yield records.HitsOmitted(tasks.OmittedHits(task, digests, hit_count))
-        yield records.TaskCompleted(task.build_set, task.id, "machine-0/0", 1.0, STATISTICS, hit_counts)
+    return (
+        records.UnitIssued(unit, 0.0),
+        records.HitsOmitted(tasks.OmittedHits(unit, digests, hit_count)),
+        records.TaskCompleted(unit.build_set, unit.id, "machine-0/0", 1.0, STATISTICS, hit_counts),
+    )
+
+
+def generate_entries(arguments: argparse.Namespace) -> Iterator[bytes]:
+    yield from (records.encode_entry(record, {}) for record in generate_records(arguments))
+    templates = [records.encode_entry(record, {}) for record in create_unit_records()]
+    for index in range(int(arguments.hours * UNITS_PER_HOUR)):
+        yield from [template.replace(TEMPLATE_ID, b"unit-%016d" % index) for template in templates]
 
 
 def write_checkpoint(directory: Path, arguments: argparse.Namespace) -> None:
-    state, unapplied = CoordinatorState(), deque[records.LogRecord]()
-    for index, record in enumerate(generate_records(arguments), -checkpoint.RECORDS_PER_CHECKPOINT):
-        unapplied.append(record)
-        if index >= 0:
-            apply_record(state, (STREAM, index), unapplied.popleft())
-            state.applied[STREAM] = index + 1
-    if state.applied:
-        data = checkpoint.compress_checkpoint(msgspec.msgpack.encode(state))
-        (directory / CHECKPOINT_NAME).write_bytes(data)
+    """A unit's other records change only counters, and applying them would take most of an hour."""
+    state, unit_records = CoordinatorState(), create_unit_records()
+    unit_count = int(arguments.hours * UNITS_PER_HOUR) - checkpoint.RECORDS_PER_CHECKPOINT // len(
+        unit_records
+    )
+    if unit_count <= 0:
+        return
+    for index, record in enumerate(generate_records(arguments)):
+        apply_record(state, (STREAM, index), record)
+    state.applied[STREAM] = index + 1 + len(unit_records) * unit_count
+    for omitted_index in range(index + 2, state.applied[STREAM], len(unit_records)):
+        apply_record(state, (STREAM, omitted_index), unit_records[1])
+    state.campaigns[STORED_SPEC.get_id()].completed_unit_count = unit_count
+    (directory / CHECKPOINT_NAME).write_bytes(checkpoint.compress_checkpoint(msgspec.msgpack.encode(state)))
 
 
 def write_store(directory: Path, arguments: argparse.Namespace) -> None:
     directory.mkdir(parents=True)
     process = multiprocessing.Process(target=write_checkpoint, args=(directory, arguments))
     process.start()
-    entries = (
-        Entry(STREAM, index, records.encode_entry(record, {}))
-        for index, record in enumerate(generate_records(arguments))
-    )
+    entries = map(Entry, itertools.repeat(STREAM), itertools.count(), generate_entries(arguments))
     with closing(LogStore(directory)) as store:
         while batch := list(itertools.islice(entries, 20_000)):
             store.append_entries(batch)

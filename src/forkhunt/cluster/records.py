@@ -3,6 +3,7 @@
 from typing import Final, Literal
 
 import msgspec
+import zstandard
 
 from forkhunt.cluster.api import CampaignSpec, Decision
 from forkhunt.cluster.streams import Entry, Lengths, Position
@@ -16,6 +17,8 @@ from forkhunt.model.triggers import Trigger
 from forkhunt.model.work import CorpusEntry, Statistics
 
 RECORD_VERSION: Final = 1
+# A larger entry holds scenarios, and is stored as a Zstandard frame.
+MAX_PLAIN_ENTRY_SIZE: Final = 2048
 
 CloseReason = Literal["duration", "scenarios", "stopped", "failures"]
 
@@ -297,7 +300,7 @@ def encode_entry(record: LogRecord, dependencies: Lengths) -> bytes:
     """Return the data of a log entry. Raises `ValidationError` for one that no reader could decode."""
     data = msgspec.msgpack.encode(Envelope(RECORD_VERSION, dependencies, record))
     _decoder.decode(data)
-    return data
+    return zstandard.compress(data, 1) if len(data) > MAX_PLAIN_ENTRY_SIZE else data
 
 
 def get_payload_data(record: LogRecord) -> bytes:
@@ -310,8 +313,9 @@ def get_payload_data(record: LogRecord) -> bytes:
 def decode_entry(entry: Entry) -> Envelope:
     """Return the content of `entry`. An unknown record is never skipped: it could forbid `clean`."""
     try:
-        return decode_stored(entry.data, Envelope)
-    except msgspec.DecodeError as error:
+        is_compressed = entry.data.startswith(zstandard.FRAME_HEADER)
+        return decode_stored(zstandard.decompress(entry.data) if is_compressed else entry.data, Envelope)
+    except (msgspec.DecodeError, zstandard.ZstdError) as error:
         raise UnavailableError(
             f"entry {entry.index} of stream {entry.stream} needs a later release of forkhunt: {error}"
         ) from None
