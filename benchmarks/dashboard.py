@@ -72,5 +72,6 @@ def run_benchmark(directory: Path, arguments: argparse.Namespace) -> None:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     add_store_options(parser)
+    parser.set_defaults(findings=100_000)
     with tempfile.TemporaryDirectory() as temporary_directory:
         run_benchmark(Path(temporary_directory), parser.parse_args())

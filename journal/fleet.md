@@ -1,6 +1,7 @@
 # The fleet
 
-[docs/fleet-performance.md](../docs/fleet-performance.md) has the current figures. The simulated runs shared a 32-core
+[docs/benchmarks.md](../docs/benchmarks.md) has the current figures, and [hit-storage.md](hit-storage.md) the limits on results.
+The simulated runs shared a 32-core
 machine with other work, at load averages of 10 to 34. Each figure is from one run unless it says otherwise.
 
 ## Unit size
@@ -55,6 +56,30 @@ Its workers' logs gave 88% of the standalone rate, and the repeat gave 90.5%.
 On 993 workers, the executors searched for 97.1% of the time, and a search was 5% slower than standalone. That includes
 the benchmark's own hashing of every request. The killed workers ran standalone during and after the campaign, at 29.6 and
 29.4 scenarios a second, so the hosts' speed did not drift.
+
+### The first real campaigns
+
+Five bugs, one-core workers, and four-core servers. Steady state is from second 90 to the kills of the scheduling
+coordinator, a storage node and 10% of the workers. Efficiency is relative to the engine alone on the same machines.
+
+| Workers | 10 | 100 | 993 |
+|---|---|---|---|
+| Unique scenarios saved per second, steady state | 278 | 2,612 | 26,710 |
+| Efficiency, steady state | 93.7% | 90.5% | 92.3% |
+| Efficiency from the start to the kills | 80.3% | 83.2% | 76.2% |
+| New coverage in every search, after its first use | 6 s | 13 s | 35 s |
+| The same after it was found, an upper bound | 13 s | 25 s | 65 s |
+| Gate p50 and p99, steady state | 7.5, 13 ms | 12, 23 ms | 17, 36 ms |
+| Gate p99 of a client that uses only one coordinator, the slowest | 18 ms | 38 ms | 64 ms |
+| Slowest verdict after the kills; none was refused | 0.07 s | 0.10 s | 0.31 s |
+| Survivors' rate, the worst 5 s of the first 30 s after the kills | 86% | 95% | 94% |
+| History checker's violations, and `clean` replies | 0 in 15,982 | 0 in 14,423 | 0 in 16,796 |
+| Busiest coordinator process, steady state | 0.25 cores | 0.41 cores | 0.79 cores |
+| Busiest storage process, steady state | 0.22 cores | 0.25 cores | 0.38 cores |
+| Peak memory of a coordinator | 115 MiB | 226 MiB | 1,245 MiB |
+
+On 993 workers, gate p99 was 126 ms in the first 90 s, and 80 ms after the kills. The rarest bug was saved after 42, 18
+and 17 s. Five builds of 100 MB reached 97 real workers in 48 s with peers, and 1,000 simulated ones in 686 s without.
 
 ## Large builds
 

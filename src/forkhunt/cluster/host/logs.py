@@ -1,4 +1,4 @@
-"""The log of a node: one line for each message, on stderr (docs/monitoring.md)."""
+"""The log of a node: one line for each message, on stderr (docs/deployment.md)."""
 
 import json
 import logging

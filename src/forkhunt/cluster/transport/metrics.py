@@ -1,4 +1,4 @@
-"""Prometheus metrics (docs/monitoring.md). Values are read at each scrape, never on a request's path."""
+"""Prometheus metrics (docs/deployment.md). Values are read at each scrape, never on a request's path."""
 
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple

@@ -1,0 +1,60 @@
+# Traffic and storage that do not grow with hits
+
+## The problem
+
+The limit of 1,000,000 hits dropped only those that an experiment had tied to a cause. With
+`benchmarks/patches/frequent.patch`, 145 of 145 sampled hits were ambiguous, and a real cluster kept 1,148,153 and dropped
+none. A hit traveled as 20 kB of base64 and cost the scheduler 0.23 ms. At 17,900 hits per core-hour, that saturates a
+coordinator at 870 executors, and fills 100 GB in 4 hours (extrapolated). Dropped hits were also gone for good.
+
+The simulated fleet had not shown this, because its searches had no hits, and two small corpus entries a second in all.
+
+## What to store
+
+Only the last option was built. The others were rejected on estimates.
+
+| Option | Why not, or result |
+|---|---|
+| Compress on the worker, and keep everything | 1.5 kB a hit is still 15 TB for 8,000 cores. Kept hits now travel this way. |
+| Close a blocked campaign at the limit | The fleet reaches any limit within a minute, and would never find the second bug. |
+| Keep a sample, and count the rest | A later build could be `clean` with a divergence that was seen. |
+| A seed for each hit | A scenario depends on the corpus, and on the feedback of all earlier runs in its unit. |
+| The unit stands for its hits | One record of 400 bytes: the unit's inputs, a count, and a digest of each part's hits. |
+
+The digest replaces a version check. It accepts a later version whose search is unchanged, and it rejects a search that
+is not pure after all, which a version number would not. A mismatch is a task failure, so it is retried on other machines.
+After 16 quarantined units, the rest of that origin is not tried. Five real units, run again in reverse order in another
+process, gave equal hits and counters.
+
+Regeneration needs old generations of the corpus. The coordinator used to serve empty entries for those. It now keeps
+the positions of their records, and reads them from storage.
+
+## What a later release owes
+
+A frequent bug is in every unit, so regenerating its hits costs more than the old campaign, for every later release.
+No design avoids that and still reruns every hit. So the costs are separated:
+
+- `fixed` needs the recheck and the stored hits, about one core-hour.
+- Regeneration uses only executors that have nothing else to do, and stops once the builds are blocked.
+- `clean` needs it, or a waiver. That waiver holds for all builds, or each release would need one for each earlier bug.
+
+I considered letting one complete regeneration settle the hits for all later builds. That is wrong in a likely case: the
+next release rolls the faulty client back, and the one after it ships that client with only the frequent bug fixed.
+
+A chunk of reruns was a list of integers, at 42 MB for a million. The 21.6 million units of 72 hours take 5 bytes each in
+a `bytearray`.
+
+## The rest of a result
+
+A real unit of 3 s with that bug had 600 kB of hits and samples, 200 kB of corpus entries, and a 12 kB audit sample.
+
+| Part | Limit beyond 90 executors |
+|---|---|
+| Samples of duplicates | A worker sends one for the 1st, 4th, 16th and so on of its results with that class, at most two at once, rarest first. They are stored as hits too. |
+| Corpus entries | 1 MB a second for the whole fleet. Unlimited, a full corpus would be offered about 90 MB a second (extrapolated), and discard it. |
+| Audit samples | Only as many as the coordinator would store |
+
+Merging the parts of a unit kept one sample for each signature, and so lost the rare classes. It now keeps one for each class.
+
+Every worker reads the whole corpus, and each page was compressed for each reader. Blocks of 64 entries are now
+compressed once. Log entries above 2 KiB are compressed too, since audits and the corpus were 10 of the 36 GB of 72 hours (computed).
