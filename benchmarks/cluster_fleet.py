@@ -90,6 +90,7 @@ def wait_until_ready(local: LocalCluster) -> float:
 
 
 def write_builds(directory: Path, contents: Sequence[bytes]) -> dict[str, Build]:
+    directory.mkdir(exist_ok=True)
     builds = {}
     for index, content in enumerate(contents):
         build = Build(hashlib.sha256(content).hexdigest(), "wasm", directory / f"client{index}")
@@ -129,11 +130,10 @@ def measure_steady_state(
     print(f"new coverage is in use everywhere {format_coverage_delay(parts, start, end)}")
 
 
-def measure_recheck(cluster: Cluster, client: ClusterClient, old_campaign: str, seconds: float) -> None:
-    """Time the recheck of a release without the bug, and then the regeneration of the omitted hits."""
-    client.stop_campaign(old_campaign)
-    (directory := cluster.directory / "fixed").mkdir(exist_ok=True)
-    builds = write_builds(directory, (FIXED_BUILD, *SMALL_BUILDS[1:]))
+def measure_recheck(
+    cluster: Cluster, client: ClusterClient, builds: dict[str, Build], seconds: float
+) -> None:
+    """Time the recheck of `builds`, which lack the bug, and then the regeneration of the omitted hits."""
     spec = msgspec.structs.replace(create_spec([item.digest for item in builds.values()]), duration_s=seconds)
     started_at, campaign = time.monotonic(), client.start_campaign(spec, builds).id
     while any(finding.status != "fixed" for finding in client.list_findings(campaign)):
@@ -177,9 +177,10 @@ def run_benchmark(directory: Path, arguments: argparse.Namespace, stack: ExitSta
     large_builds = [random.randbytes(int(arguments.build_mb * 1e6)) for _ in range(LARGE_BUILD_COUNT)]
     builds = write_builds(directory, large_builds if arguments.build_mb else SMALL_BUILDS)
     del large_builds
-    originals = {build.digest: build.path for build in builds.values()}
+    fixed_builds = write_builds(directory / "fixed", (FIXED_BUILD, *SMALL_BUILDS[1:]))
+    originals = {build.digest: build.path for build in (*builds.values(), *fixed_builds.values())}
     client = ClusterClient(cluster := Cluster(directory), "admin")
-    campaign = client.start_campaign(create_spec(list(originals)), builds).id
+    campaign = client.start_campaign(create_spec([item.digest for item in builds.values()]), builds).id
     for start in range(AGENT_PROCESS_COUNT):
         indexes = range(start, arguments.agents, AGENT_PROCESS_COUNT)
         process = multiprocessing.Process(target=run_agents, args=(directory, indexes, originals, arguments))
@@ -192,7 +193,8 @@ def run_benchmark(directory: Path, arguments: argparse.Namespace, stack: ExitSta
     if local:
         print(f"first verdict after a fault: {measure_failover(local, client, campaign)}")
     if not arguments.build_mb:
-        measure_recheck(cluster, client, campaign, arguments.seconds)
+        client.stop_campaign(campaign)
+        measure_recheck(cluster, client, fixed_builds, arguments.seconds)
 
 
 if __name__ == "__main__":
