@@ -23,6 +23,7 @@ from forkhunt.protocols.nerova.plugin import Nerova
 from forkhunt.simulator.simulator import create_simulator
 from forkhunt.triage.fix_verification import FixVerifier
 from forkhunt.triage.opened_bundle import open_bundle
+from forkhunt.triage.unit_result import observe_task
 
 STORED_BUNDLES = Path(__file__).parents[1] / "formats" / "bundles" / "simulator-1"
 BUGS = ["lock-lost-on-restart", "expiry-signed", "catch-up-tip-unchecked"]
@@ -302,8 +303,10 @@ def test_stall_of_correct_builds_points_to_the_protocol(run_text, simulate, clea
 def test_fix_check_is_inconclusive_while_the_run_still_stalls(run_text, simulate, clean_builds):
     bundle_path = simulate(STALL_AT_A_VALIDATOR_CHANGE, clean_builds / "campaign.toml")
     opened = open_bundle(bundle_path, prefers_minimized=False)
-    verifier = FixVerifier(create_simulator(opened.protocol, opened.bundle.builds), opened.bundle.builds)
-    check = verifier.verify_report_fix(opened.bundle.report, RECHECK_EVENT_BUDGET)
+    simulator = create_simulator(opened.protocol, opened.bundle.builds)
+    verifier = FixVerifier(simulator, opened.bundle.builds)
+    with observe_task(simulator) as builder:
+        check = verifier.verify_report_fix(builder, opened.bundle.report, RECHECK_EVENT_BUDGET)
     assert format_fix_reasons(check) == ["the run does not finish on these builds either (stall)"]
 
 

@@ -275,6 +275,7 @@ class ReportSummary(Struct):
     """A deduplicated report. `is_blocking` says that it forbids `clean` unless it is waived.
 
     `merged_into` is the finding, or else the other report, that has the same cause.
+    `suspects` is as in `Report`.
     """
 
     id: str
@@ -285,6 +286,7 @@ class ReportSummary(Struct):
     is_blocking: bool = False
     merged_into: str | None = None
     locations: tuple[CauseLocation, ...] = ()
+    suspects: tuple[str, ...] = ()
 
 
 class ReportList(Struct):

@@ -16,6 +16,7 @@ from forkhunt.model.scenario import MAX_NODES, Scenario
 from forkhunt.observers.symptoms import compare_values
 from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.memory import Table, read_payload
+from forkhunt.simulator.oracle import Finalization
 from forkhunt.simulator.releases import get_comparable_group
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.run import NEVER, Run
@@ -151,8 +152,47 @@ def _find_unmatched_outputs(outputs: Table, shadows: Mapping[str, Table]) -> Ite
             yield index, names
 
 
-def _compare_node(run: Run, outputs: Table, shadows: Mapping[str, Table]) -> Iterator[Deviation]:
-    """Yield a node's deviations. A shadow is compared up to a differing proposal, vote or decision."""
+def _read_finalizations(outputs: Table) -> dict[int, Finalization]:
+    records = outputs[outputs["kind"] == abi.FINALIZE]
+    reports = (decode_finalization(0, "", read_payload(record)) for record in records[::-1])
+    return {report.height: report for report in reports}
+
+
+def _find_execution_difference(run: Run, outputs: Table, shadows: Mapping[str, Table]) -> Deviation | None:
+    """Return the first finalization in `outputs` for whose decision a shadow has another value."""
+    is_finalization = outputs["kind"] == abi.FINALIZE
+    finalizations = {name: table[table["kind"] == abi.FINALIZE] for name, table in shadows.items()}
+    records, counterparts = outputs[is_finalization], dict[str, dict[int, Finalization]]()
+    for index, names in _find_unmatched_outputs(records, finalizations):
+        counterparts = counterparts or {name: _read_finalizations(table) for name, table in shadows.items()}
+        actual = decode_finalization(0, "", read_payload(records[index]))
+        reports = {name: by_height.get(actual.height) for name, by_height in counterparts.items()}
+        differing = {
+            name: shadows[name]
+            for name in names
+            if (other := reports[name])
+            and other.value != actual.value
+            and not compare_values(run.protocol, other, actual).is_other_decision
+        }
+        if differing:
+            peers = [name for name, other in reports.items() if other and other.value == actual.value]
+            return _create_deviation(run, records[index], peers, differing)
+    return None
+
+
+def _compare_node(run: Run, outputs: Table, shadows: Mapping[str, Table]) -> list[Deviation]:
+    """Return a node's deviations. One decision has one value, whatever the builds have sent before."""
+    if next(_find_unmatched_outputs(outputs, shadows), None) is None:
+        return []
+    deviations = list(_compare_until_decisive(run, outputs, shadows))
+    if (execution := _find_execution_difference(run, outputs, shadows)) is None:
+        # Finalizations with equal values can differ in their details.
+        return [deviation for deviation in deviations if not deviation.is_execution]
+    return deviations if any(deviation.is_execution for deviation in deviations) else [*deviations, execution]
+
+
+def _compare_until_decisive(run: Run, outputs: Table, shadows: Mapping[str, Table]) -> Iterator[Deviation]:
+    """A shadow is compared up to a differing proposal, vote or decision."""
     protocol, digests = run.protocol, outputs["digest"].tolist()
     leading_types = [protocol.message_types[name] for name in protocol.round_steps[:1]]
     compared = list(shadows)

@@ -147,7 +147,8 @@ def list_reports(state: CoordinatorState, campaign: CampaignState, client: str |
             form = builds.report_forms.get(report.id)
             cause = form and form.cause
             fields = report.id, report.kind, report.key, name, report.message, is_blocking
-            summaries.append(ReportSummary(*fields, links.get(report.id), cause.locations if cause else ()))
+            locations = cause.locations if cause else ()
+            summaries.append(ReportSummary(*fields, links.get(report.id), locations, report.suspects))
     return summaries
 
 
