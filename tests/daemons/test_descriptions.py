@@ -192,6 +192,15 @@ def test_a_bundle_replays_without_the_campaign_file(cluster, tmp_path):
     assert (replayed["height"], replayed["trace_digest"]) == (1, simulated["trace_digest"])
 
 
+def test_the_verdict_of_a_campaign_counts_states(cluster, tmp_path):
+    search = "[search]\nnode_counts = [3]\nnode_count_weights = [1]\nheights = 2"
+    events = "log.events = { started = 'file: ', absent = 'no such line' }"
+    campaign_path = cluster.write_campaign("-chunk=10", daemon=f"{LOG_PATTERN}\n{events}", build=search)
+    command = [sys.executable, "-m", "forkhunt", "run", campaign_path, "--data-dir", tmp_path / "data"]
+    result = subprocess.run([*command, "--scenarios=3", "--jobs=1"], capture_output=True, check=False)
+    assert re.search(rb"scenarios by state reached: absent 0, .* started 3", result.stdout), result.stderr
+
+
 def test_a_digest_covers_the_description_and_no_spelling(cluster):
     def get_digests(**options):
         return [build.digest for build in load_campaign(cluster.write_campaign(**options))[1].values()]

@@ -55,7 +55,7 @@ def test_a_node_is_compared_after_it_catches_up(build_clients, target, expected_
     simulator = load_simulator(build_clients(protocol=target, runtime="native"))
     first, second, *_ = simulator.client_names
     scenario = create_scenario(simulator, Crash(at=Match(height=2), nodes=(0,), down_ms=3000), heights=12)
-    result = simulator.run(structs.replace(scenario, clients=(first, second, second, second)))
+    result = simulator.run(structs.replace(scenario, clients=(first, *[second] * 3), stakes=(10,) * 4))
     assert (result.ending, result.divergences, result.failures) == ("finished", (), ())
     assert expected_events <= {event.name for event in result.events}
     # CometBFT keeps every block, and etcd only the revisions since its last compaction.

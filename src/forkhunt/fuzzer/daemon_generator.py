@@ -48,7 +48,8 @@ class DaemonGenerator:
         scenario = create_cluster(random, protocol, node_count, height if has_plan else height + 2)
         scenario = structs.replace(scenario, genesis=protocol.generate_genesis(random, scenario))
         if random.random() < 0.7:
-            scenario = structs.replace(scenario, stakes=(1,) * node_count)
+            # A third of a small total rounds down, which changes whether a node waits for its peers.
+            scenario = structs.replace(scenario, stakes=(random.choice((1, 10)),) * node_count)
         if has_plan and random.random() < 0.85:
             scenario = choose_byzantine(random, protocol, scenario, len(generator.names))
         scenario = assign_clients(random, scenario, generator.names, random.choice(generator.names), 1.0)

@@ -187,8 +187,8 @@ def _normalize_duration(campaign: Campaign) -> str | None:
 def _validate_search(campaign: Campaign) -> None:
     search = campaign.search
     # Every generated scenario has a node of every build.
-    is_described = all(build.daemon for build in campaign.builds.values())
-    lowest = max(MIN_DAEMON_NODES if is_described else MIN_NODES, len(campaign.builds))
+    is_native = all(build.runtime == "native" for build in campaign.builds.values())
+    lowest = max(MIN_DAEMON_NODES if is_native else MIN_NODES, len(campaign.builds))
     if not search.node_counts or not all(lowest <= count <= MAX_NODES for count in search.node_counts):
         raise FieldError(("search", "node_counts"), f"expected counts from {lowest} to {MAX_NODES}")
     weights = search.node_count_weights

@@ -317,7 +317,10 @@ def _validate_spec(spec: api.CampaignSpec) -> None:
     document = {
         "version": CAMPAIGN_VERSION,
         "protocol": spec.build_set.protocol,
-        "builds": {name: {"path": build.digest} for name, build in spec.build_set.builds.items()},
+        "builds": {
+            name: {"path": build.digest, "runtime": build.runtime}
+            for name, build in spec.build_set.builds.items()
+        },
         "search": msgspec.json.decode(msgspec.json.encode(spec.search)),
     }
     convert_campaign(document)
