@@ -87,6 +87,7 @@ leaves holes in an append in only an eighth of its draws, and bbolt's failure to
 
 `tests/native/ext4_image.py` compares generated sequences. The first model could not give 6 of 4,000 real states. A truncation
 back to the size on disk is no reason for `fdatasync` to commit, and a rename does not flush pages in preallocated blocks.
+With both corrected, it gives 5,000 of 5,000. Of the 2,500 sequences without background activity, 2,368 left exactly the state of `lose`.
 
 A scenario's encoding without `crash_model` means `weak`, and a TOML file without it means `ext4`. So stored bytes and hashes are
 unchanged, and a file that a person writes gets the realistic model.

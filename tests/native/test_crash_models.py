@@ -12,7 +12,10 @@ WEAK = 'crash_model = "weak"\n'
 
 def test_only_the_weak_model_loses_a_rename_and_keeps_a_later_removal(tmp_path):
     assert DescribedRun(tmp_path, "move", format_crash()).result.divergences == ()
-    assert DescribedRun(tmp_path, "move", format_crash() + WEAK).result.get_divergence(1)
+    result = DescribedRun(tmp_path, "move", format_crash() + WEAK).result
+    assert result.get_divergence(1)
+    # From the release that had only this model. Its bundles depend on these records.
+    assert result.trace_digest == "c0cb925f79bf293d"
 
 
 def test_stored_scenario_without_the_key_keeps_the_weak_model_and_its_bytes(tmp_path):
