@@ -119,5 +119,5 @@ if __name__ == "__main__":
     arguments = parser.parse_args()
     for campaign_path in arguments.warm_up:
         warm_up(campaign_path)
-    if arguments.standalone_s:
+    if arguments.standalone_s and REQUEST_PATH.exists():  # A worker can have run only triage.
         run_standalone(arguments.standalone_s)

@@ -10,6 +10,7 @@ the campaign's start in `started.log`. Each of `--bugs` has the builds with one 
 """
 
 import argparse
+import math
 import os
 import statistics
 from collections import Counter
@@ -158,7 +159,7 @@ def print_report(directory: Path, warm_up_s: float, bug_paths: Sequence[Path]) -
     print(f"busy executors in steps of {RECOVERY_STEP_S} s at start-up:", *map(round, busy_shares))
     survivors = [call for path, calls in workers.items() if path not in kill_times for call in calls]
     steps = [end + offset for offset in range(0, RECOVERY_S, RECOVERY_STEP_S)]
-    before = compute_rate(survivors, start, end)
+    before = compute_rate(survivors, start, end) or math.nan
     shares = [f"{compute_rate(survivors, time, time + RECOVERY_STEP_S) / before:.0%}" for time in steps]
     print(f"the survivors' rate in steps of {RECOVERY_S // len(steps)} s after the kills: {' '.join(shares)}")
     units = select_events(events, UnitFinished)
