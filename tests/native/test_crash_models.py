@@ -1,11 +1,15 @@
 """The crash models of described daemons, through whole runs."""
 
+from random import Random
+
 import pytest
 from described_programs import DescribedRun, format_crash
 
 from forkhunt.files.loading import load_scenario
+from forkhunt.fuzzer.corpus import Corpus, Pool
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario, format_scenario
+from forkhunt.model.work import CorpusEntry
 
 WEAK = 'crash_model = "weak"\n'
 
@@ -27,6 +31,12 @@ def test_stored_scenario_without_the_key_keeps_the_weak_model_and_its_bytes(tmp_
     assert (scenario.crash_model, encode_scenario(scenario)) == ("weak", stored)
     run.scenario_path.write_text(format_scenario(scenario))
     assert load_scenario(run.scenario_path) == scenario
+
+
+def test_search_mutates_a_stored_weak_scenario_on_ext4(tmp_path):
+    run = DescribedRun(tmp_path, "move", WEAK)
+    corpus = Corpus(run.simulator, [CorpusEntry(encode_scenario(run.scenario), (1,))])
+    assert corpus.choose_parent(Random(0), Pool(0)).crash_model == "ext4"
 
 
 def test_protocol_without_a_file_system_rejects_a_crash_model(tmp_path):

@@ -9,6 +9,7 @@ from random import Random
 from typing import Any, Final, TypeVar
 
 import msgspec
+from msgspec import structs
 
 from forkhunt.model.scenario import Record, Scenario
 from forkhunt.model.scenario_codec import decode_clients, decode_scenario, encode_scenario
@@ -99,7 +100,10 @@ class Corpus:
         """Return a scenario of `pool`, if it has one. The later a feature was first seen, the rarer it is."""
         if not (parents := self._parents[pool, node_count]):
             return None
-        return decode_scenario(parents[max(random.randrange(len(parents)) for _ in range(3))], self._protocol)
+        index = max(random.randrange(len(parents)) for _ in range(3))
+        parent = decode_scenario(parents[index], self._protocol)
+        # A stored parent can have the weak model, under which its mutants would accuse correct software.
+        return structs.replace(parent, crash_model="ext4") if parent.crash_model else parent
 
     def list_records(self, record_type: type[RecordT], scope: object) -> list[RecordT]:
         """Return the records of `record_type` that earlier units added with an equal `repr(scope)`.
