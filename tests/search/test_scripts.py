@@ -165,18 +165,51 @@ def test_lifted_fork_needs_little_stake(load_bugs, seed):
     assert sum(stakes) / sum(scenario.stakes) == 0.01
 
 
-@pytest.mark.parametrize(
-    "bug",
-    [
-        "precommits-summed-across-rounds",
-        "precommit-for-abandoned-round",
-        "catch-up-batch-keeps-validator-set",
-        "recovered-log-not-synced",
-    ],
-)
-def test_bug_that_needs_several_nodes_forks(load_bugs, clean_simulator, bug):
-    hit = Search(load_bugs(patches=[BUG_SETS / "a" / bug / "bug.patch"])).find_fork(120)
+def test_search_finds_a_fork_that_needs_new_stakes_and_a_lagging_node(load_bugs, clean_simulator):
+    hit = Search(load_bugs(patches=[BUG_SETS / "a/catch-up-batch-keeps-validator-set/bug.patch"])).find_fork()
     assert not clean_simulator.run(hit.scenario).divergences
+
+
+SILENT_ROUND = item("next_round", lag=Lag.ALL_HEIGHTS)
+MIXED_COMMIT = item("commit", item("entries", wildcards=2), slot=1, share=Share.ALL)
+FORKING_SCRIPTS = {
+    "precommit-for-abandoned-round": (
+        item("proposal"),
+        item("next_round", round_end=1),
+        item("proposal", slot=2),
+        item("votes", round=-1),
+    ),
+    "precommits-summed-across-rounds": (
+        *(item("cast", node=1, step=1, voters=1), SILENT_ROUND),
+        *(item("cast", node=2, slot=2, is_quorum=1, voters=1), SILENT_ROUND),
+        *(item("cast", step=1, slot=1), item("catch_up", MIXED_COMMIT)),
+    ),
+    "recovered-log-not-synced": (
+        *(item("crash", output=4, disk=3), item("proposal")),
+        *(item("timer", is_all=1), item("crash"), item("proposal", slot=2)),
+    ),
+}
+
+
+@pytest.mark.parametrize("bug", FORKING_SCRIPTS)
+def test_completion_turns_a_violation_into_a_fork(load_bugs, clean_simulator, bug):
+    executor = Executor(simulator := load_bugs(patches=[BUG_SETS / "a" / bug / "bug.patch"]))
+    script = Script(item("setup", layout=1), FORKING_SCRIPTS[bug], is_within_budget=True)
+    placement = executor.run_script(script, Placement("go", "go", "go"), WORK_LIMIT).observations[0].placement
+    execution = executor.run_script(script, placement, WORK_LIMIT)
+    assert execution.result.violations
+    assert not execution.result.divergences
+    scenario = executor.run_script(script, placement, WORK_LIMIT, completes_fork=True).export_scenario()
+    assert simulator.run(scenario).divergences
+    assert not clean_simulator.run(scenario).divergences
+
+
+def test_state_that_differs_is_lifted_but_not_reported(load_bugs):
+    search = Search(load_bugs("lock-lost-on-restart"))
+    search.add_script(item("proposal"), item("votes"), item("crash"))
+    (state,) = search.list_states()
+    assert (state.group.symptom.kind, search.builder.sink.reports) == ("state", [])
+    assert search.run_until(lambda: search.lift_lead(state), lambda: search.builder.new_hits, 5)
 
 
 def test_rule_monitor_is_the_oracle_of_builds_without_shadows(load_bugs):
@@ -186,17 +219,21 @@ def test_rule_monitor_is_the_oracle_of_builds_without_shadows(load_bugs):
     assert (violation.client, violation.rule) == ("cometbft", "lock")
 
 
-def test_score_rises_with_the_quorums_of_a_violation(load_bugs):
-    executor = Executor(load_bugs("lock-round-zero"))
-    scores = []
-    # The second script lets a quorum follow the target node's first precommit.
-    for casts in ((), (item("cast", step=1, is_quorum=1),)):
-        # In this layout, the target node's vote completes no quorum, so neither script forks.
-        script = Script(item("setup", layout=2), (*LOCK_VIOLATION[:2], *casts, *LOCK_VIOLATION[2:]), True)
-        execution = executor.run_script(script, PLACEMENT, WORK_LIMIT)
-        scores.append(execution.session.interpreter.score_fork(1, execution.result.violations[0]))
-        assert execution.session.interpreter.score_fork(1, None) < 1
-    assert [int(score) for score in scores] == [4, 3]
+def test_score_counts_the_quorums_that_need_the_violating_node(load_bugs):
+    executor, scores = Executor(load_bugs("lock-round-zero")), []
+    second_quorum = (*LOCK_VIOLATION, item("cast", is_quorum=1, voters=2))
+    # In layout 2, no quorum needs the target node.
+    for layout, operations in (
+        (1, LOCK_VIOLATION[:2]),
+        (2, second_quorum),
+        (1, LOCK_VIOLATION),
+        (1, second_quorum),
+    ):
+        execution = executor.run_script(
+            Script(item("setup", layout=layout), operations, True), PLACEMENT, WORK_LIMIT
+        )
+        scores.append(execution.session.interpreter.score_fork(1, execution.result.get_violation(1)))
+    assert [int(score) for score in scores] == [0, 1, 2, 3]
 
 
 def test_stake_change_takes_effect_while_the_target_node_lags(clean_simulator):
@@ -280,9 +317,9 @@ def test_group_takes_another_lead_only_after_an_attempt(load_bugs):
 
 
 def test_leads_and_attempts_pass_through_the_corpus_of_an_equal_scope(clean_simulator):
-    group = LeadGroup(Symptom("c", "vote", "label"), "crash")
+    group = LeadGroup(Symptom("c", "vote", "label"), has_loop=False)
     lead, better = (
-        Lead(Script(item("setup"), (item("crash"),) * count), PLACEMENT, 1, 100) for count in (2, 1)
+        Lead(Script(item("setup"), (item("crash"),) * count), PLACEMENT, 1, 100, 1.0) for count in (2, 1)
     )
     store = LeadStore(corpus := Corpus(clean_simulator), "scope")
     state = store.add_lead(group, lead)
@@ -299,7 +336,7 @@ def test_pruning_removes_items_and_fields_and_lowers_counts(load_bugs):
     execution = executor.run_script(
         Script(item("setup", reward=7), (item("crash"), loop)), Placement("c", "go", "go"), WORK_LIMIT
     )
-    lead = Lead(execution.script, execution.placement, 1, execution.work)
+    lead = Lead(execution.script, execution.placement, 1, execution.work, 1.0)
     lifter = Lifter(
         executor,
         ItemSampler(Random(1), simulator.protocol.script_grammar),

@@ -99,7 +99,7 @@ class Session:
         self._started: frozenset[int] = frozenset()
         self._actions: list[tuple[int, Rule | _Delivery]] = []
         self._sent: set[bytes] = set()
-        self._rule_count = self._read_count = 1
+        self.rule_count = self._read_count = 1
 
     def limit_work(self, work_limit: int) -> None:
         """End the session once it has taken `work_limit` more."""
@@ -199,8 +199,8 @@ class Session:
 
     def _begin_action(self, node: int, action: Rule | _Delivery, rule_count: int) -> None:
         self._start_node(node)
-        self._rule_count += rule_count
-        if self._rule_count > MAX_RULES or self.time_ms >= _END_MS:
+        self.rule_count += rule_count
+        if self.rule_count > MAX_RULES or self.time_ms >= _END_MS:
             raise SessionEndedError
         # Isolated nodes do nothing between rules, so the clock can skip that time.
         self._memory["now"] = self.time_ms

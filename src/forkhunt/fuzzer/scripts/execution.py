@@ -21,10 +21,14 @@ from forkhunt.simulator.simulator import Simulator
 
 _OBSERVATION_WORK, _SETUP_WORK, _OPERATION_WORK = 300, 200, 15
 
-# "execution": another value for the same block. "vote": a vote for a block, or a decision, that breaks a rule
-# or that other builds omit. "state": another STATE report, which often leads to such a vote within a few
-# rounds. "minor": any other difference, which cannot cause a fork by itself.
-SymptomKind = Literal["failure", "execution", "vote", "state", "minor"]
+SymptomKind = Literal[
+    "failure",
+    "execution",  # Another value for the same block.
+    "violation",
+    "vote",  # A vote for a block, or a decision, that the other builds omit.
+    "state",  # Another STATE report, which often leads to such a vote within a few rounds.
+    "minor",  # Any other difference, which cannot cause a fork by itself.
+]
 
 
 class Symptom(Record):
@@ -45,6 +49,10 @@ class Placement(Record):
     target: str
     observer: str
     helper: str
+
+    def move_build(self, client: str) -> "Placement":
+        """Return a placement with `client` on the target node, and still another build on the observer."""
+        return Placement(client, self.target if self.observer == client else self.observer, self.helper)
 
 
 class Observation(NamedTuple):
@@ -130,7 +138,7 @@ class Executor:
                     _apply_operation(session, operation)
                 is_open = True
             result, symptoms = _observe_session(session, script, roles)
-            if is_open and symptoms and (completes_fork or script.is_within_budget):
+            if is_open and symptoms and completes_fork:
                 with suppress(SessionEndedError):
                     session.interpreter.complete_fork()
                 result, symptoms = _observe_session(session, script, roles)
@@ -138,10 +146,9 @@ class Executor:
                 restore_session = session.save_checkpoint()
         observations = []
         for time_ms, node, height, symptom in symptoms:
-            target = symptom.client if node == roles.target_node else placement.target
-            operation_count = first_index + bisect_right(start_times_ms, time_ms)
+            faulty = placement.move_build(symptom.client) if node == roles.target_node else placement
             observations.append(
-                Observation(operation_count, symptom, structs.replace(placement, target=target), height)
+                Observation(first_index + bisect_right(start_times_ms, time_ms), symptom, faulty, height)
             )
         self.execution_count += 1
         work = read_work() - start_work + (base.work if base else 0)
@@ -179,7 +186,13 @@ def _observe_session(
     result = session.create_result()._replace(deviations=deviations)
     export = partial(_export_scenario, session, result)
     publish_observation(PublishedSession(session.run.protocol, session.run.runtimes, export, result))
-    return result, sorted(_list_symptoms(session, result, script, roles), key=itemgetter(0))
+    symptoms = sorted(_list_symptoms(session, result, script, roles), key=itemgetter(0))
+    if result.divergences and not any(row[-1].kind in ("violation", "execution") for row in symptoms):
+        # No build is to blame, but the fork must not be lost.
+        symptoms.append(
+            (session.time_ms, roles.observer, result.divergences[0].height, Symptom("", "vote", ""))
+        )
+    return result, symptoms
 
 
 def _list_symptoms(
@@ -201,10 +214,8 @@ def _list_symptoms(
         )
         yield deviation.time_ms, deviation.node, deviation.height, Symptom(client, kind, label)
     for violation in result.violations:
-        symptom = Symptom(violation.client, "vote", f"{violation.rule} {violation.variant}")
+        symptom = Symptom(violation.client, "violation", f"{violation.rule} {violation.variant}")
         yield violation.time_ms, violation.node, violation.height, symptom
-    for divergence in result.divergences:
-        yield session.time_ms, roles.observer, divergence.height, Symptom("", "vote", "fork")
     failures = [
         *result.failures,
         *(item._replace(node=roles.target_node) for item in session.run.shadow_failures),

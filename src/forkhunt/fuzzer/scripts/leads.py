@@ -8,7 +8,7 @@ from msgspec import structs
 from forkhunt.fuzzer.corpus import Corpus
 from forkhunt.fuzzer.scripts.execution import Placement, Symptom
 from forkhunt.model.scenario import Record
-from forkhunt.model.scripts import Script
+from forkhunt.model.scripts import LOOP, Script
 
 # Later attempts on a lead are not stored, which bounds the corpus.
 _MAX_ATTEMPT_COUNT: Final = 64
@@ -18,10 +18,15 @@ Outcome = Literal["open", "forked", "explained"]
 
 
 class LeadGroup(Record):
-    """The leads that look like one bug. `trigger` is the kind of the operation that showed the symptom."""
+    """The leads that look like one bug."""
 
     symptom: Symptom
-    trigger: str
+    has_loop: bool
+
+
+def classify_lead(symptom: Symptom, script: Script) -> LeadGroup:
+    """Return the group of a `script` that shows `symptom`."""
+    return LeadGroup(symptom, any(operation.kind == LOOP for operation in script.operations))
 
 
 class Lead(Record):
@@ -31,7 +36,7 @@ class Lead(Record):
     placement: Placement
     height: int
     work: int
-    score: float = 2.0
+    score: float
 
 
 class LeadEvent(Record):

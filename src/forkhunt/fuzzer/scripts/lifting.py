@@ -31,6 +31,20 @@ class Trial(NamedTuple):
         )
 
 
+def score_execution(execution: Execution, symptom: Symptom) -> Trial:
+    """Score 1 for showing `symptom`, and 2 plus the interpreter's score for that within the fault budget."""
+    result, observation = execution.result, execution.find_observation(symptom)
+    # A fork that needs the bugs of two builds shows neither alone.
+    is_mixed = result.divergences and any(item.client != symptom.client for item in result.violations)
+    if observation is None or is_mixed:
+        return Trial(0.0, execution, 0)
+    if result.divergences or not execution.script.is_within_budget:
+        return Trial(FORK_SCORE if result.divergences else 1.0, execution, observation.height)
+    violation = next((item for item in result.violations if item.client == symptom.client), None)
+    height = violation.height if violation else observation.height
+    return Trial(2 + execution.session.interpreter.score_fork(height, violation), execution, height)
+
+
 class Lifter:
     """One attempt on one lead. `best` is the trial with the highest score."""
 
@@ -60,7 +74,9 @@ class Lifter:
             while parts and not budget.is_spent:
                 script, placement, *_ = self.best.execution
                 trial = self._run_trial(remove_parts(script, set(parts[-size:])), placement)
-                if is_kept := int(trial.score) >= int(self.best.score):
+                # Fewer operations can need more rounds, and so more rules.
+                is_smaller = trial.execution.session.rule_count <= self.best.execution.session.rule_count
+                if is_kept := is_smaller and int(trial.score) >= int(self.best.score):
                     self.best = trial
                     # A count that has only shrunk is tried again.
                     remaining = list_parts(grammar, trial.execution.script) if are_fields else ()
@@ -110,15 +126,10 @@ class Lifter:
         return script, placement
 
     def _run_trial(self, script: Script, placement: Placement) -> Trial:
-        execution = self._executor.run_script(script, placement, self._work_limit)
-        result, observation = execution.result, execution.find_observation(self._symptom)
-        if observation is None:
-            self.other_forks += [execution] if result.divergences else []
-            return Trial(0.0, execution, 0)
-        if result.divergences:
-            return Trial(FORK_SCORE, execution, observation.height)
-        if not script.is_within_budget:
-            return Trial(1.0, execution, observation.height)
-        violation = next((item for item in result.violations if item.client == self._symptom.client), None)
-        height = violation.height if violation else observation.height
-        return Trial(2 + execution.session.interpreter.score_fork(height, violation), execution, height)
+        execution = self._executor.run_script(
+            script, placement, self._work_limit, completes_fork=script.is_within_budget
+        )
+        trial = score_execution(execution, self._symptom)
+        if execution.result.divergences and not trial.score:
+            self.other_forks.append(execution)
+        return trial

@@ -4,7 +4,7 @@ from typing import Final
 
 from forkhunt.model.violation import Violation
 from forkhunt.protocols.bft.codec import Commit
-from forkhunt.protocols.bft.scripts.grammar import PRECOMMIT, PREVOTE
+from forkhunt.protocols.bft.scripts.grammar import PRECOMMIT, PREVOTE, Share
 from forkhunt.protocols.bft.scripts.voting import SEARCH_DISTANCE, Subject, Voting
 
 # How many of the last votes and blocks are followed up.
@@ -39,7 +39,11 @@ def _build_conflicting_commit(voting: Voting, height: int) -> dict[bytes | None,
     subjects = (subject._replace(step=PRECOMMIT) for signer, subject in votes if signer == voting.target_node)
     for subject in list(dict.fromkeys(subjects))[-_CANDIDATE_COUNT:]:
         if len(decisions) < 2 and subject.block_id not in decisions:
-            voting.collect_votes(subject)
+            voting.collect_votes(subject._replace(step=PREVOTE))
+            voting.request_vote(voting.target_node, subject)
+            # A certificate without the target node would leave no other node for a second one.
+            if voting.target_node in voting.find_votes(subject):
+                voting.collect_votes(subject)
             decisions = _find_decisions(voting, height)
     block_ids = list(dict.fromkeys(subject.block_id for _, subject in reversed(votes)))
     for block_id in (*block_ids[:_CANDIDATE_COUNT], None):
@@ -66,7 +70,7 @@ def complete_fork(voting: Voting) -> None:
 
 
 def score_fork(voting: Voting, height: int, violation: Violation | None) -> float:
-    """Count the violation, and the quorums for each side that the faulty node's votes are in.
+    """Count the violation, and the quorums for each side that need the faulty node's votes.
 
     Correct nodes reach a certificate next to another block's precommits, so only a violation gives a
     gradient. Among equals, fewer honest votes are better: a node that has voted cannot join another quorum.
@@ -75,13 +79,17 @@ def score_fork(voting: Voting, height: int, violation: Violation | None) -> floa
     score = 1 / (2 + len(votes))
     if violation is None:
         return score
-    # After a decision without a certificate, only the other side counts, and any node's quorums help it.
-    is_decided = (
-        height <= voting.finalized_height and voting.find_commit(height, voting.chain[height]) is None
-    )
-    quorums = {
-        (subject.step, subject.block_id == (voting.chain[height] if is_decided else violation.value))
-        for signer, subject in votes
-        if (is_decided or signer == violation.node) and voting.has_quorum(height, voting.find_votes(subject))
-    }
-    return score + 1 + len(quorums | ({(PREVOTE, True), (PRECOMMIT, True)} if is_decided else set()))
+    if height <= voting.finalized_height and voting.find_commit(height, voting.chain[height]) is None:
+        # One side is decided without a certificate, and any node's quorums help the other.
+        others = (subject for _, subject in votes if subject.block_id != voting.chain[height])
+        return (
+            score
+            + 3
+            + len({item.step for item in others if voting.has_quorum(height, voting.find_votes(item))})
+        )
+    sides = set()
+    for signer, subject in votes:
+        signers = voting.find_votes(subject, Share.ALL).keys() if signer == violation.node else set()
+        if voting.has_quorum(height, signers) and not voting.has_quorum(height, signers - {signer}):
+            sides.add((subject.step, subject.block_id == violation.value))
+    return score + 1 + len(sides)

@@ -17,6 +17,8 @@ _ENTRY_DEFECTS: Final = ("wildcards", "signature", "copies") * 2 + (
 )
 _MESSAGE_KINDS: Final = ("proposal", "votes", "catch_up")
 _SILENT_ROUND_CHANGE: Final = Item("next_round", {"lag": Lag.ALL_HEIGHTS})
+# This also makes a node send the votes that it has only logged.
+_ALL_TIMERS: Final = Item("timer", {"is_all": 1})
 _VOTING_KINDS: Final = (*_MESSAGE_KINDS, "cast", "next_round", "decide")
 
 
@@ -34,7 +36,11 @@ def _create_padded(sampler: Sampler, kind: str, **fields: int) -> Item:
     """Return votes that fall short of a quorum, with entries that must add nothing."""
     random = sampler.random
     entries = [_create_entries(sampler) for _ in range(random.choice((0, 1, 1, 2, 3, 4)))]
-    shares = (Share.NONE, *Share) if kind == "block" else (Share.COALITION, Share.BELOW_QUORUM)
+    shares = (
+        (Share.NONE, *Share)
+        if kind == "block"
+        else (Share.COALITION, Share.BELOW_QUORUM, Share.BELOW_QUORUM, Share.ALL)
+    )
     return sampler.create_item(kind, *entries, share=random.choice(shares), **fields)
 
 
@@ -104,10 +110,18 @@ def _generate_round_change(sampler: Sampler) -> list[Item]:
     """Return a timeout, or votes that make the node skip ahead."""
     random, create = sampler.random, sampler.create_item
     if random.random() < 0.75:
-        return [create("next_round")]
+        return [create("next_round", round_end=random.choice((0, 0, 0, 1, 2)))]
     share, step = random.choice((Share.THIRD, Share.ANY_VALUE)), random.choice((PREVOTE, PREVOTE, PRECOMMIT))
     slot = random.randrange(3)
-    votes = create("votes", lag=Lag.ROUNDS, share=share, step=step, slot=slot, is_nil=not slot)
+    votes = create(
+        "votes",
+        lag=Lag.ROUNDS,
+        share=share,
+        step=step,
+        slot=slot,
+        is_nil=not slot,
+        round_end=random.randrange(3),
+    )
     return [*[create("next_round", lag=Lag.ROUNDS)] * random.choice((1, 1, 2)), votes]
 
 
@@ -164,7 +178,18 @@ def _generate_lock_rounds(sampler: Sampler) -> list[Item]:
         )
         slot = 3 - slot if random.random() < 0.85 else slot
     if random.getrandbits(1):
-        return operations[:-1] + _generate_false_decision(sampler)
+        entries = Item(
+            "entries", {"wildcards": sampler.draw_value(ROUND_GRAMMAR["entries"].fields["wildcards"])}
+        )
+        commits = (
+            Item("commit", {"slot": slot, "share": Share.ALL}, (entries,))
+            for slot in random.sample((1, 2), 2)
+        )
+        return [
+            *operations[:-1],
+            *(Item("catch_up", {}, (commit,)) for commit in commits),
+            *_generate_false_decision(sampler),
+        ]
     return [
         *operations,
         *random.choice(([Item("cast", {"slot": slot})], _generate_round(sampler, round_count))),
@@ -199,8 +224,10 @@ def _insert_crashes(sampler: Sampler, operations: list[Item]) -> None:
     restart_count = random.choice((0, 1, 1)) if series else random.choice((1, 1, 2))
     series += operations[index : index + 1]
     for _ in range(restart_count):
-        series += [Item("timer", {"is_all": 1})] * random.getrandbits(1) + [sampler.create_item("crash")]
-    series += _generate_round(sampler, 1) if random.random() < 0.4 else []
+        series += [_ALL_TIMERS] * (random.random() < 0.8) + [sampler.create_item("crash")]
+    if (draw := random.random()) < 0.7:
+        other_vote = Item("cast").replace_fields(slot=random.choice((2, 3)), step=draw < 0.1)
+        series += [other_vote] if draw < 0.45 else _generate_round(sampler, 1)
     operations[index : index + 1] = series
 
 
@@ -307,7 +334,7 @@ def redraw_voters(sampler: Sampler, script: Script) -> Script:
     """Return `script` with other honest nodes asked first in some operations."""
     random, rate = sampler.random, sampler.random.choice((0.3, 1.0))
     operations = (
-        item.replace_fields(voters=random.randrange(6))
+        item.replace_fields(voters=random.randrange(6), round_end=random.choice((0, 0, 1, 2, 2)))
         if item.kind in _VOTING_KINDS and random.random() < rate
         else item
         for item in script.operations
@@ -326,6 +353,8 @@ def mutate_script(sampler: Sampler, script: Script, height: int) -> Script:
         setup = setup.replace_fields(
             **{name: random.getrandbits(30) for name in names if random.random() < 0.3}
         )
+        if not script.is_within_budget and random.getrandbits(1):
+            return redraw_voters(sampler, Script(setup, script.operations))
     elif draw < 0.35:
         return redraw_voters(sampler, script)
     elif draw < 0.6:
@@ -347,6 +376,6 @@ def mutate_script(sampler: Sampler, script: Script, height: int) -> Script:
         _insert_crashes(sampler, operations)
     else:
         operations[index:index] = random.choice(
-            (_generate_late_votes(sampler), [Item("timer", {"is_all": 1})], [Item("decide")])
+            (_generate_late_votes(sampler), [_ALL_TIMERS], [Item("decide")])
         )
     return Script(setup, tuple(operations), is_within_budget=True)

@@ -36,6 +36,15 @@ class Lag(IntEnum):
     ALL_HEIGHTS = 3
 
 
+class RoundEnd(IntEnum):
+    """Which precommits let the target node leave a round."""
+
+    OWN_VOTE = 0
+    OTHER_NODES = 1
+    # The other nodes precommit the round's block, if they can.
+    CERTIFICATE = 2
+
+
 _OFFSET, _FLAG = Field("offset"), Field("choice")
 _RARE_OFFSET: Final = Field("offset", weight=0.5)
 _EDIT: Final = Field("edit", weight=0.5)
@@ -47,6 +56,7 @@ _SLOT: Final = Field("index", 3)
 _NODE: Final = {
     "node": Field("index", 3, 0.5),
     "voters": Field("index", 5, 6),
+    "round_end": Field("choice", max(RoundEnd), 6),
     "lag": Field("choice", max(Lag)),
 }
 _POSITION: Final = _NODE | {"height": _OFFSET, "round": _OFFSET, "slot": _SLOT}

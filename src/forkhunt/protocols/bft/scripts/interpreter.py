@@ -24,7 +24,7 @@ from forkhunt.observers.headers import decode_header
 from forkhunt.protocols.bft.codec import Commit, Proposal
 from forkhunt.protocols.bft.scripts import completion
 from forkhunt.protocols.bft.scripts.entries import add_entries
-from forkhunt.protocols.bft.scripts.grammar import MAX_ROUND, PRECOMMIT, PREVOTE, Lag, Share
+from forkhunt.protocols.bft.scripts.grammar import MAX_ROUND, PRECOMMIT, PREVOTE, Lag, RoundEnd, Share
 from forkhunt.protocols.bft.scripts.layouts import Stakes
 from forkhunt.protocols.bft.scripts.voting import MAX_UINT32, VOTE_TYPES, Subject, Voting
 
@@ -78,6 +78,7 @@ class RoundInterpreter(Interpreter):
         voters = (target_node, *helpers) if is_target_first else (*helpers, target_node)
         # Asking a node for a vote would end its lag.
         self._voting.voters = tuple(node for node in voters if node != self._node or "lag" not in fields)
+        self._voting.round_end = fields.get("round_end", RoundEnd.OWN_VOTE)
         self._update_position()
         _HANDLERS[operation.kind](self, operation)
 

@@ -10,7 +10,7 @@ from forkhunt.protocols.bft.codec import BlockRequest, Commit, Proposal, Vote
 from forkhunt.protocols.bft.forgery import BlockChoice, VoteType
 from forkhunt.protocols.bft.interface import BftInterface
 from forkhunt.protocols.bft.scripts.blocks import BlockBuilder
-from forkhunt.protocols.bft.scripts.grammar import MAX_ROUND, PRECOMMIT, PREVOTE, Share
+from forkhunt.protocols.bft.scripts.grammar import MAX_ROUND, PRECOMMIT, PREVOTE, RoundEnd, Share
 from forkhunt.runtimes.work_clock import charge_work
 
 VOTE_TYPES: Final[tuple[VoteType, ...]] = ("prevote", "precommit")
@@ -53,6 +53,7 @@ class Voting:
         self.signers = tuple(dict.fromkeys((roles.target_node, *coalition, *roles.validators)))
         # The honest nodes, in the order in which they are asked for a missing vote.
         self.voters: Nodes = ()
+        self.round_end: int = RoundEnd.OWN_VOTE
         self.weights: dict[int, Nodes] = {1: tuple(protocol.get_initial_weights(roles.scenario))}
         self.finalized_height = 0
         self.blocks: dict[bytes, bytes] = {}
@@ -146,7 +147,7 @@ class Voting:
         """Return votes for `subject`, after leading as few honest nodes as possible to cast them."""
         candidates = [*dict.fromkeys((*first_voters, *self.voters))]
         while True:
-            votes, missing_weight, spare_weight = self._gather_votes(subject, share)
+            votes, missing_weight, spare_weight = self._gather_votes(subject, share, first_voters)
             if missing_weight <= 0:
                 break
             weights = self.get_weights(subject.height)
@@ -159,7 +160,14 @@ class Voting:
             needed_weight = missing_weight if spare_weight > missing_weight else 1
             if sum(weights[node] for node in candidates) < needed_weight:
                 break
-            self.request_vote(candidates.pop(0), subject)
+            node = candidates.pop(0)
+            prevotes = self.sent_votes.get((PREVOTE, *subject[1:3]), ()) if share == Share.ANY_VALUE else ()
+            # A prevote for the block that others prevoted locks nothing, and keeps its quorum possible.
+            if block_id := next((block_id for _, block_id in prevotes if block_id), None):
+                step = subject.step if self.round_end == RoundEnd.CERTIFICATE else PREVOTE
+                self.request_vote(node, subject._replace(step=step, block_id=block_id))
+            if share != Share.ANY_VALUE or not self._has_voted(node, subject):
+                self.request_vote(node, subject)
         if subject.step == PRECOMMIT and (missing_weight <= 0 or subject.block_id not in self.commit_rounds):
             self.commit_rounds[subject.block_id] = subject.round
         return votes
@@ -231,9 +239,11 @@ class Voting:
             return False
         if (timer := self.protocol.start_timer) is not None and timer in cluster.list_timers(node):
             cluster.expire_timer(node, timer)
+        # The node's own vote spares that of another node.
+        first_voters = () if self.round_end != RoundEnd.OWN_VOTE and node == self.target_node else (node,)
         while (position := cluster.get_position(node)) < (height, round_number):
             self.deliver_votes(
-                node, self.collect_votes(Subject(PRECOMMIT, *position), Share.ANY_VALUE, (node,))
+                node, self.collect_votes(Subject(PRECOMMIT, *position), Share.ANY_VALUE, first_voters)
             )
             if not self.wait_until(node, lambda: cluster.get_position(node) > position):
                 return False
@@ -256,12 +266,12 @@ class Voting:
         self.cluster.deliver_messages(node, proposals)
         if not block_id:
             self.wait_until(node, lambda: self._has_voted(node, prevote))
-        if step == PRECOMMIT:
-            self.deliver_votes(
-                node, self.collect_votes(prevote, Share.QUORUM if block_id else Share.ANY_VALUE)
-            )
-            if not block_id:
-                self.wait_until(node, lambda: self._has_voted(node, subject))
+        if step == PRECOMMIT and block_id:
+            self.deliver_votes(node, self.collect_votes(prevote))
+        elif step == PRECOMMIT:
+            # Any more prevotes than these could be a quorum for a block.
+            self.deliver_votes(node, self.collect_votes(prevote, Share.ANY_VALUE, (node,)))
+            self.wait_until(node, lambda: self._has_voted(node, subject))
 
     def list_proposals(self, prevote: Subject) -> list[bytes]:
         """Return the proposal, if there can be one, for the block of `prevote`, with its latest quorum."""
@@ -299,17 +309,17 @@ class Voting:
         is_open = (height, round_number) <= subject[1:3] and not self._has_voted(node, subject)
         return is_open or node == self.target_node
 
-    def _gather_votes(self, subject: Subject, share: int) -> tuple[Votes, int, int]:
+    def _gather_votes(self, subject: Subject, share: int, first_voters: Nodes = ()) -> tuple[Votes, int, int]:
         """Return the votes that exist, the weight that `share` still lacks, and the weight that it allows."""
         weights, sent = self.get_weights(subject.height), self.sent_votes.get(subject[:3], {})
         if share == Share.ANY_VALUE:
             sent = {(signer, subject.block_id): data for (signer, _), data in sent.items()}
         votes: Votes = {}
         missing, spare = self._get_bounds(sum(weights), share)
-        for node in self.coalition if share == Share.COALITION else self.signers:
+        for node in self.coalition if share == Share.COALITION else first_voters + self.signers:
             if missing <= 0 and share not in (Share.ALL, Share.COALITION):
                 break
-            if (weight := weights[node]) <= spare and (weight or share == Share.ALL):
+            if (weight := weights[node]) <= spare and (weight or share == Share.ALL) and node not in votes:
                 is_byzantine = node in self.byzantine
                 if (
                     data := self.sign_vote(subject, node, node)

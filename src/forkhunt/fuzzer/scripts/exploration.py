@@ -1,0 +1,110 @@
+"""Generates and executes new scripts."""
+
+from collections.abc import Iterator
+from itertools import chain
+from typing import Final
+
+from msgspec import structs
+
+from forkhunt.fuzzer.scripts.execution import Execution, Executor, Placement
+from forkhunt.fuzzer.scripts.sampling import ItemSampler, mutate_items
+from forkhunt.model.scripts import LOOP, Item, Script
+from forkhunt.runtimes.work_clock import WorkBudget
+from forkhunt.simulator.releases import group_releases
+
+# The work of one batch of short scripts, which share a genesis.
+BATCH_WORK: Final = 30_000
+# The shares of the single-node stage, by the work of one iteration: a batch, and then states that are up to
+# about 60, 300 and 1,500 heights deep.
+_DEPTH_SHARES: Final = {BATCH_WORK: 0.5, 60_000: 0.2, 300_000: 0.17, 1_500_000: 0.13}
+
+
+class Explorer:
+    """Each method is one iteration of a stage, and returns the executions that show a symptom."""
+
+    def __init__(self, executor: Executor, sampler: ItemSampler) -> None:
+        self._executor, self._scripting = executor, executor.scripting
+        self._sampler, self._random = sampler, sampler.random
+        self._names = list(group_releases(executor.simulator))
+
+    def explore_node(self) -> list[Execution]:
+        """Run single-node scripts: a batch of short ones, or one deep state and its continuations."""
+        work = self._random.choices(
+            [*_DEPTH_SHARES], [share / work for work, share in _DEPTH_SHARES.items()]
+        )[0]
+        executions = (
+            self._run_batch(is_within_budget=False) if work == BATCH_WORK else self._run_deep_scripts(work)
+        )
+        # Another run invalidates the checkpoint, so all continuations come first.
+        return [self._shorten_loops(execution) for execution in [*executions] if execution.observations]
+
+    def explore_cluster(self) -> list[Execution]:
+        """Run a batch of scripts within the fault budget."""
+        return [execution for execution in self._run_batch(is_within_budget=True) if execution.observations]
+
+    def _shorten_loops(self, execution: Execution) -> Execution:
+        """Return an execution that repeats each loop only twice, unless that loses a symptom."""
+        script, placement = execution.script, execution.placement
+        parts = (item.children * 2 if item.kind == LOOP else (item,) for item in script.operations)
+        if (operations := tuple(chain.from_iterable(parts))) == script.operations:
+            return execution
+        short = self._executor.run_script(Script(script.setup, operations), placement, execution.work)
+        return (
+            short
+            if all(short.find_observation(item.symptom) for item in execution.observations)
+            else execution
+        )
+
+    def _draw_start(self, *, is_within_budget: bool) -> tuple[Script, Placement]:
+        self._sampler.reset_swarm()
+        setup = self._scripting.generate_setup(self._sampler, is_within_budget=is_within_budget)
+        names = self._random.sample(self._names, len(self._names))
+        placement = Placement(target=names[0], observer=names[-1], helper=self._random.choice(names))
+        return Script(setup, (), is_within_budget), placement
+
+    def _extend_script(self, script: Script) -> Script:
+        # Most options make a round fail, and single-node scripts test them at a fraction of the work.
+        self._sampler.reset_swarm(0.2 if script.is_within_budget else 1.0)
+        operations = tuple(self._scripting.generate_operations(self._sampler, script))
+        while self._random.random() < 0.3:
+            operations = mutate_items(self._sampler, operations)
+        return structs.replace(script, operations=script.operations + operations)
+
+    def _run_batch(self, *, is_within_budget: bool) -> Iterator[Execution]:
+        budget = WorkBudget(BATCH_WORK)
+        script, placement = self._draw_start(is_within_budget=is_within_budget)
+        while not budget.is_spent:
+            yield self._executor.run_script(self._extend_script(script), placement, 4 * BATCH_WORK)
+
+    def _generate_loop(self, script: Script, placement: Placement, work: int) -> Item:
+        """Return a loop that takes at most about `work` after the operations of `script`."""
+        self._sampler.reset_swarm()
+        body = tuple(self._scripting.generate_loop_body(self._sampler))
+        short_work, long_work = (
+            self._executor.run_script(
+                Script(script.setup, script.operations + body * count), placement, work
+            ).work
+            for count in (1, 5)
+        )
+        # The highest count passes every limit of a client, and a drawn one can stop exactly at a limit.
+        field = self._scripting.script_grammar[LOOP].fields["count"]
+        count = self._random.choice((field.limit, self._sampler.draw_value(field)))
+        return Item(LOOP, {"count": max(2, min(count, 4 * work // max(1, long_work - short_work)))}, body)
+
+    def _run_deep_scripts(self, work: int) -> Iterator[Execution]:
+        """Spend up to half of `work` on a loop, and as much on scripts that continue from its end."""
+        script, placement = self._draw_start(is_within_budget=False)
+        prefix = self._extend_script(script).operations[: self._random.choice((0, 0, 3, 12))]
+        loop = self._generate_loop(Script(script.setup, prefix), placement, work // 2)
+        base = self._executor.run_script(
+            Script(script.setup, (*prefix, loop)), placement, work, saves_checkpoint=True
+        )
+        yield base
+        budget, faulty_clients = WorkBudget(base.work), {item.symptom.client for item in base.observations}
+        while base.restore_session and not budget.is_spent:
+            script, work_limit = self._extend_script(base.script), BATCH_WORK + base.work // 16
+            execution = self._executor.run_script(script, placement, work_limit, base=base)
+            observations = [
+                item for item in execution.observations if item.symptom.client not in faulty_clients
+            ]
+            yield execution._replace(observations=observations)
