@@ -148,3 +148,10 @@ def test_verdict_counts_forks_beyond_the_fault_budget(cluster, worker):
     assert "fault budget, which are no findings: 2" in cluster_text.format_verdict(
         cluster.admin.get_verdict(campaign)
     )
+
+
+def test_a_self_disagreement_cannot_be_waived(cluster, worker):
+    campaign = submit_reports(cluster, worker, Report("self_disagreement", "alpha", "alpha", "", b"scenario"))
+    (subject,) = (reason.subject for reason in cluster.admin.get_verdict(campaign).reasons if reason.subject)
+    with pytest.raises(RequestError, match="cannot be waived"):
+        cluster.admin.make_decision(api.DecisionRequest("request", "waive", subject, "a reason", campaign))

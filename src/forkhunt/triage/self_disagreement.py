@@ -1,5 +1,8 @@
 """Tells a divergence from a description whose values differ between equal, undisturbed nodes."""
 
+from itertools import cycle
+from typing import Final
+
 from msgspec import structs
 
 from forkhunt.model.scenario import Submit
@@ -7,18 +10,32 @@ from forkhunt.simulator.result import Hit, SelfDisagreement
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.substitution import create_uniform_scenario
 
+# A value that depends on local state differs only with some timings. Most hits with faults are real forks,
+# for which every trial is wasted.
+_TRIAL_COUNT: Final = 2
+_SUSPECT_TRIAL_COUNT: Final = 12
+_MIN_HEIGHTS: Final = 12
 
-def find_self_disagreement(simulator: Simulator, hit: Hit) -> SelfDisagreement | None:
-    """Repeat the workload of `hit` without faults, on each build of its smallest side alone.
 
-    Only a description can choose a value that is no function of the height. A plug-in's values are fixed.
+def find_self_disagreement(
+    simulator: Simulator, hit: Hit, *, is_suspected: bool = False
+) -> SelfDisagreement | None:
+    """Repeat the workload of `hit` without faults, on each of its builds alone.
+
+    There are more trials if a disagreement `is_suspected`, or `hit` has no faults itself. Only a description
+    can choose a value that is no function of the height, and a broken rule shows that the fork is real.
     """
-    if not simulator.protocol.has_connections:
+    if not simulator.protocol.has_connections or hit.result.violations:
         return None
     workload = tuple(rule for rule in hit.scenario.rules if isinstance(rule, Submit))
-    faultless = structs.replace(hit.scenario, rules=workload, byzantine=(), twins=())
-    for client in min(hit.divergence.sides, key=lambda side: len(side.nodes)).clients:
-        scenario = create_uniform_scenario(faultless, client)
+    heights = max(hit.scenario.heights, _MIN_HEIGHTS)
+    faultless = structs.replace(hit.scenario, rules=workload, byzantine=(), twins=(), heights=heights)
+    sides = sorted(hit.divergence.sides, key=lambda side: len(side.nodes))
+    clients = cycle(dict.fromkeys(client for side in sides for client in side.clients))
+    is_suspected |= workload == hit.scenario.rules
+    for trial in range(_SUSPECT_TRIAL_COUNT if is_suspected else _TRIAL_COUNT):
+        client = next(clients)
+        scenario = create_uniform_scenario(structs.replace(faultless, seed=faultless.seed ^ trial), client)
         if divergences := simulator.run(scenario).divergences:
             return SelfDisagreement(client, scenario, divergences)
     return None

@@ -144,7 +144,8 @@ class ObservationSink:
 
     def check_self_disagreement(self, simulator: Simulator, hit: Hit) -> bool:
         """Test whether a build of `hit` diverges alone and without faults. A report then replaces `hit`."""
-        if (evidence := find_self_disagreement(simulator, hit)) is None:
+        is_suspected = any(known.kind == "self_disagreement" for known in self.filter.list_identities())
+        if (evidence := find_self_disagreement(simulator, hit, is_suspected=is_suspected)) is None:
             return False
         for divergence in evidence.divergences:
             self.claim_divergence(divergence)
