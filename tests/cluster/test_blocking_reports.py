@@ -9,6 +9,7 @@ from fake_engine import Behavior
 from forkhunt.cluster import api, records, tasks
 from forkhunt.cluster.admin import text as cluster_text
 from forkhunt.cluster.admin.export import open_exporter
+from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.worker.executor import JobRunner
 from forkhunt.cluster.worker.jobs import FeedUpdate, Job
 from forkhunt.files.bundle import read_bundle

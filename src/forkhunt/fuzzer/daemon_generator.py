@@ -4,10 +4,11 @@ from collections.abc import Collection
 
 from msgspec import structs
 
-from forkhunt.fuzzer.event_faults import EventFaultGenerator
+from forkhunt.fuzzer import tuning
+from forkhunt.fuzzer.event_faults import ROUND_MS, EventFaultGenerator, take_minority
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.header import assign_clients, choose_byzantine, create_cluster
-from forkhunt.model.groups import shuffle_nodes, sort_nodes, take_within
+from forkhunt.model.groups import shuffle_nodes
 from forkhunt.model.scenario import Crash, Match, Partition, Scenario, add_rules
 from forkhunt.protocols.daemon.rounds import plan_rounds
 from forkhunt.simulator.result import RunResult
@@ -23,7 +24,7 @@ class DaemonGenerator:
         self._remaining_count = 0
 
     def add_run(self, scenario: Scenario, result: RunResult) -> None:
-        """Make `scenario` the next one to extend. After a run with a report, its parent stays that."""
+        """Make `scenario` the one to extend, unless it stalled, failed or forked: so would its extensions."""
         if result.events and result.ending == "finished" and not (result.divergences or result.failures):
             self._faults = EventFaultGenerator(self._random, self._protocol, scenario, result)
 
@@ -34,23 +35,24 @@ class DaemonGenerator:
             self._faults = None
             return self._start_series()
         self._remaining_count -= 1
-        if random.random() < (0.85 if self._has_rounds else 0.35):
+        # Planned rounds already change the quorum.
+        if random.randrange(6) < (5 if self._has_rounds else 2):
             return self._faults.add_crash()
         return self._faults.add_quorum_change()
 
     def _start_series(self) -> Scenario:
         random, generator, protocol = self._random, self._generator, self._protocol
-        has_plan = self._has_rounds and random.random() < 0.9
+        has_plan = self._has_rounds and random.randrange(10) > 0
         self._remaining_count = random.choice((0, 0, 0, 1, 2)) if has_plan else random.randint(3, 7)
         node_count = min(generator.choose_node_count() for _ in range(2))
         # At the first heights, nodes are still connecting.
         height = random.choices((1, 2, 3, 4), (1, 2, 5, 4))[0]
         scenario = create_cluster(random, protocol, node_count, height if has_plan else height + 2)
         scenario = structs.replace(scenario, genesis=protocol.generate_genesis(random, scenario))
-        if random.random() < 0.7:
+        if random.random() < tuning.USUAL_PROBABILITY:
             # A third of a small total rounds down, which changes whether a node waits for its peers.
             scenario = structs.replace(scenario, stakes=(random.choice((1, 10)),) * node_count)
-        if has_plan and random.random() < 0.85:
+        if has_plan and random.random() >= tuning.OCCASIONAL_PROBABILITY:
             scenario = choose_byzantine(random, protocol, scenario, len(generator.names))
         scenario = assign_clients(random, scenario, generator.names, random.choice(generator.names), 1.0)
         scenario = protocol.generate_transactions(random, scenario)
@@ -60,9 +62,9 @@ class DaemonGenerator:
 
     def _generate_outage(self, scenario: Scenario, height: int) -> Crash | Partition:
         """Leave only a quorum, for long enough that the others need a snapshot or block sync."""
-        random, weights = self._random, self._protocol.get_initial_weights(scenario)
-        order, total = shuffle_nodes(random, range(len(weights))), sum(weights)
-        nodes = sort_nodes(take_within(order, weights, total - self._protocol.get_quorum(total)) or order[:1])
-        if random.random() < 0.5:
-            return Crash(at=Match(height), nodes=nodes, down_ms=random.randint(1000, 2500))
-        return Partition(at=Match(height), nodes=nodes, duration_ms=random.randint(1000, 2500))
+        random = self._random
+        nodes = take_minority(self._protocol, scenario, shuffle_nodes(random, range(len(scenario.clients))))
+        duration_ms = random.randint(2 * ROUND_MS, 5 * ROUND_MS)
+        if random.random() < tuning.EVEN_PROBABILITY:
+            return Crash(at=Match(height), nodes=nodes, down_ms=duration_ms)
+        return Partition(at=Match(height), nodes=nodes, duration_ms=duration_ms)

@@ -24,7 +24,7 @@ from forkhunt.simulator.result import RunResult
 # Counters and random names, and the characters that a glob interprets.
 _VARIABLE_PART: Final = re.compile(r"[0-9a-f]{8,}|\d+|[*?[]")
 # `time_scale` makes an election or a round about this long.
-_ROUND_MS: Final = 500
+ROUND_MS: Final = 500
 
 
 def _get_kind(event: DaemonEvent) -> tuple[str, str]:
@@ -38,6 +38,14 @@ def _choose_group(
     for event in events:
         groups[get_key(event)].append(event)
     return random.choice(list(groups.values()))
+
+
+def take_minority(protocol: Protocol, scenario: Scenario, order: Sequence[int]) -> Nodes:
+    """Return as many early nodes of `order` as a quorum can spare, and at least one."""
+    weights = protocol.get_initial_weights(scenario)
+    return sort_nodes(
+        take_within(order, weights, sum(weights) - protocol.get_quorum(sum(weights))) or order[:1]
+    )
 
 
 def create_match(events: Sequence[DaemonEvent], event: DaemonEvent) -> Match:
@@ -77,7 +85,7 @@ class EventFaultGenerator:
             events = _choose_group(random, events, lambda event: posixpath.dirname(event.detail))
         events = _choose_group(random, events, _get_kind)
         # A burst of occurrences counts as one.
-        return random.choice(_choose_group(random, events, lambda event: 4 * event.time_ms // _ROUND_MS))
+        return random.choice(_choose_group(random, events, lambda event: 4 * event.time_ms // ROUND_MS))
 
     def _create_crash(self, at: Match, nodes: Nodes, down_ms: int) -> Crash:
         return generate_disk_fault(self._random, Crash(at=at, nodes=nodes, down_ms=down_ms))
@@ -92,7 +100,7 @@ class EventFaultGenerator:
         random = self._random
         start_ms = random.choices((0, self._fault_times[0], self._fault_times[-1]), (1, 7, 12))[0]
         event = self._choose_event(start_ms, float("inf"))
-        nodes, down_ms = (event.node,), random.choice((1, 1, 30, _ROUND_MS, 3 * _ROUND_MS))
+        nodes, down_ms = (event.node,), random.choice((1, 1, 30, ROUND_MS, 3 * ROUND_MS))
         crashes = [self._create_crash(create_match(self._events, event), nodes, down_ms)]
         while random.random() < 1 / 3:
             skip = random.randrange(random.choice((8, 40, 150)))
@@ -114,16 +122,14 @@ class EventFaultGenerator:
         return rules, absent_nodes
 
     def _choose_minority(self, event: DaemonEvent, absent_nodes: set[int]) -> Nodes:
-        """Return as many nodes as a quorum can spare: the leader or the node of `event`, then others."""
+        """Prefer the leader or the node of `event`, and avoid the `absent_nodes` of the previous quorum."""
         leaders = [
             item.node for item in self._events if item.name == "leader" and item.time_ms <= event.time_ms
         ]
         first = leaders[-1] if leaders and self._random.random() < 2 / 3 else event.node
-        weights = self._protocol.get_initial_weights(self._scenario)
-        order = shuffle_nodes(self._random, range(len(weights)))
+        order = shuffle_nodes(self._random, range(len(self._scenario.clients)))
         order.sort(key=lambda node: (node in absent_nodes, node != first, node == event.node))
-        total = sum(weights)
-        return sort_nodes(take_within(order, weights, total - self._protocol.get_quorum(total)) or order[:1])
+        return take_minority(self._protocol, self._scenario, order)
 
     def add_quorum_change(self) -> Scenario:
         """At an event, replace the quorum by one that shares few nodes with it, and often crash those.
@@ -131,14 +137,14 @@ class EventFaultGenerator:
         Safety then rests on what the shared nodes remember.
         """
         random, last_ms = self._random, self._fault_times[-1]
-        event = self._choose_event(last_ms + 1, last_ms + 5 * _ROUND_MS)
+        event = self._choose_event(last_ms + 1, last_ms + 5 * ROUND_MS)
         # A later time lets the messages that follow the event leave or arrive.
-        time_ms = event.time_ms + random.choice((0, 0, 1, random.randint(2, _ROUND_MS // 8)))
+        time_ms = event.time_ms + random.choice((0, 0, 1, random.randint(2, ROUND_MS // 8)))
         timed = Match(time_ms=max(time_ms, event.time_ms + 1))
         at = create_match(self._events, event) if time_ms == event.time_ms else timed
         rules, absent_nodes = self._end_faults(time_ms)
         minority = self._choose_minority(event, absent_nodes)
-        partition = Partition(at=at, nodes=minority, duration_ms=random.randint(3 * _ROUND_MS, 6 * _ROUND_MS))
+        partition = Partition(at=at, nodes=minority, duration_ms=random.randint(3 * ROUND_MS, 6 * ROUND_MS))
         rules.append(structs.replace(partition, direction=random.choice(("both", "outbound"))))
         # An isolated leader appends these, and cannot commit them.
         rules += [
