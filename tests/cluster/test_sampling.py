@@ -36,6 +36,12 @@ def test_hit_of_a_familiar_class_waits_until_analysis_is_within_its_share():
     assert [sample.hit_class for sample in sampler.take_samples(builds)] == ["familiar"]
 
 
+def test_costly_hit_waits_after_one_analysis_of_its_class():
+    duplicates = (create_duplicate(name, 10 * tuning.CHEAP_SAMPLE_COST) for name in ("analyzed", "new"))
+    sampler, builds = create_sampler(*duplicates, analyzed=1)
+    assert [sample.hit_class for sample in sampler.take_samples(builds)] == ["new"]
+
+
 def test_cheapest_hit_of_a_class_is_first():
     sampler, builds = create_sampler(*(create_duplicate("class", count) for count in (9, 2, 5)))
     assert [sample.reproduction.atom_count for sample in sampler.take_samples(builds)] == [2]

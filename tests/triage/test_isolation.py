@@ -60,6 +60,7 @@ def test_harmless_order_of_writes_does_not_hide_a_wrong_snapshot(engine):
 def test_fork_is_minimized_to_its_client_and_verifies_only_its_own_evidence(engine):
     analysis, other = (analyze_witness(engine, name) for name in GO_FORKS)
     assert set(analysis.minimized.clients) == {("go",)}
+    assert 0 < analysis.cause.stake_share < 0.5
     runner = MaskedRunner(get_inspectors(engine.simulator)["go"], engine.simulator)
     hit = run_witness(engine, GO_FORKS[0])
     assert runner.verify_evidence(hit, analysis.cause.evidence) == Verification.SUFFICIENT

@@ -4,13 +4,16 @@ from collections.abc import Callable
 from functools import cache
 from pathlib import Path
 from random import Random
+from unittest.mock import Mock
 
+import numpy as np
 import pytest
 from msgspec import structs
 
 from forkhunt.engine.local import LocalEngine
 from forkhunt.files.plugins import load_protocol
 from forkhunt.fuzzer.faults import FaultGenerator
+from forkhunt.model import abi
 from forkhunt.model.scenario import Crash, Drop, Forge, Match, Pause, Rule, Scenario, Submit
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.observers.leaders import observe_leaders
@@ -328,3 +331,15 @@ def test_rounded_stakes_keep_a_quorum_that_has_nothing_to_spare() -> None:
     stakes = [variant.stakes for variant in simplify_header(NEROVA, scenario)][1]
 
     assert stakes == (5, 2, 2, 1)
+
+
+def test_forged_round_beyond_the_scenario_format_pins_no_leader(clean_simulator: Simulator) -> None:
+    protocol = clean_simulator.protocol
+    fields = [(name, np.int64) for name in ("type", "kind", "node", "height", "round_number")]
+    rows = [
+        (protocol.message_types["proposal"], abi.SEND, 0, 1, round_number) for round_number in (0, 1 << 31)
+    ]
+    run = Mock(protocol=protocol, scenario=Mock(clients=("c",), twins=()))
+    run.memory.get_records.return_value = np.array(rows, fields)
+    scenario = Scenario(version=1, protocol="nerova", seed=0, heights=1, clients=("c",), stakes=(1,))
+    assert observe_leaders(run, clean_simulator.run(scenario)).leaders == {1: {0: 0}}

@@ -56,11 +56,13 @@ class HitSampler:
         for hit_class, pool in self._pools[builds.id].items():
             if pool.samples and hit_class not in running:
                 weight = 1 if pool.is_ambiguous else tuning.EXPLAINED_SAMPLE_WEIGHT
-                count = weight * (1 + builds.consecutive_duplicate_counts.get(hit_class, 0))
+                cost = _estimate_cost(pool.samples[0])
+                failed_count = builds.consecutive_duplicate_counts.get(hit_class, 0)
+                count = weight * (1 + failed_count * max(1, cost / tuning.CHEAP_SAMPLE_COST))
                 # A long campaign must not analyze a frequent class in proportion to its hits.
                 growth = 1 + math.sqrt(pool.offered_count) * is_within_share
                 if count <= tuning.MIN_SAMPLES_PER_CLASS * growth:
-                    ready.append((count, _estimate_cost(pool.samples[0]), hit_class))
+                    ready.append((count, cost, hit_class))
         chosen = sorted(ready)[: tuning.MAX_SAMPLES_PER_UNIT]
         return [self._pools[builds.id][hit_class].samples.pop(0) for *_, hit_class in chosen]
 

@@ -81,6 +81,8 @@ MIN_SAMPLES_PER_CLASS: Final = 3
 ANALYSIS_SHARE: Final = 0.1
 # An analysis counts this often if interventions had already explained its hit.
 EXPLAINED_SAMPLE_WEIGHT: Final = 12
+# In events times atoms. A costlier sample must wait proportionally longer.
+CHEAP_SAMPLE_COST: Final = 10_000_000
 MAX_SAMPLES_PER_UNIT: Final = 2
 MAX_WAITING_SAMPLES: Final = 16
 

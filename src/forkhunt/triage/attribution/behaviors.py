@@ -10,7 +10,6 @@ from msgspec import structs
 
 from forkhunt.model.behavior import Behavior, Deviation
 from forkhunt.model.evidence import BrokenRule, describe_violation
-from forkhunt.model.finding import Cause
 from forkhunt.model.scenario import Scenario, count_atoms
 from forkhunt.model.violation import Violation
 from forkhunt.observers.deviations import run_with_shadows
@@ -139,14 +138,3 @@ def find_behavior(simulator: Simulator, minimal: Hit, client: str) -> Behavior:
         if deviation and deviation.client == client and deviation.is_consensus:
             return deviation.behavior
     return Behavior("fork")
-
-
-def add_stake_share(simulator: Simulator, minimal: Hit, cause: Cause) -> Cause:
-    """Return `cause`, if it is a fork's, with the share of the initial stake that its honest nodes hold."""
-    if not cause.is_fork or not cause.clients:
-        return cause
-    scenario = minimal.scenario
-    weights = simulator.protocol.get_initial_weights(scenario)
-    honest = (node for node in range(len(weights)) if node not in scenario.byzantine)
-    stake = sum(weights[node] for node in honest if scenario.clients[node] in cause.clients)
-    return structs.replace(cause, stake_share=round(stake / max(1, sum(weights)), 4))

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from msgspec import structs
 
+from forkhunt.model.behavior import Behavior
 from forkhunt.model.evidence import CauseLocation, Evidence
 from forkhunt.model.finding import Cause
 from forkhunt.model.identity import hash_keys
@@ -29,7 +30,7 @@ from forkhunt.triage.attribution.interface import Classification
 from forkhunt.triage.causes.differences import Difference
 from forkhunt.triage.causes.inspector import Inspector
 from forkhunt.triage.causes.masks import MaskedRunner, Verification
-from forkhunt.triage.causes.matching import Matcher
+from forkhunt.triage.causes.matching import Matcher, Part
 from forkhunt.triage.minimize.goals import DivergenceGoal
 from forkhunt.triage.substitution import list_scenario_clients
 
@@ -67,6 +68,8 @@ class WhiteBoxAttribution:
 
     def classify_hit(self, simulator: Simulator, hit: Hit) -> Classification:
         differences = next(self._iterate_differences(simulator, hit), [])
+        if _is_aftereffect(simulator, hit, differences):
+            return Classification(None, {hash_keys("after a divergence"): None})
         if not differences:
             classes = list_outside_classes(simulator, hit)
             return Classification(None, {hash_keys(key, "no difference"): classes[key] for key in classes})
@@ -78,14 +81,10 @@ class WhiteBoxAttribution:
             behaviors = [symptom.difference for symptom in client_symptoms or symptoms]
             for part in self._matcher.split_difference(difference, behaviors):
                 cause = cause or part.cause
-                # A cause that is not known to break this rule can be harmless here.
-                has_other_rule = rule and part.cause and (part.cause.signature, rule) not in self._known_rules
-                if not part.is_certain or has_other_rule:
-                    key = part.cause.signature if part.cause else part.difference.get_class()
-                    has_new_symptom = difference.kind == "execution" and not (
-                        part.cause and part.cause.behavior in behaviors
-                    )
-                    unexplained[hash_keys(key, rule, behaviors[0].label if has_new_symptom else "")] = client
+                # A cause that is not known to break this rule can be harmless beside a wrong file.
+                is_new_rule = rule and part.cause and (part.cause.signature, rule) not in self._known_rules
+                if not part.is_certain or (is_new_rule and difference.trace.is_restart):
+                    unexplained[_compute_class(part, rule, behaviors)] = client
         return Classification(cause, unexplained)
 
     def create_goal(self, simulator: Simulator, hit: Hit, suspect: str | None) -> DivergenceGoal:
@@ -195,6 +194,26 @@ class WhiteBoxAttribution:
                     else:
                         yield part
         yield from harmless
+
+
+def _compute_class(part: Part, rule: tuple[str, str] | None, symptoms: Sequence[Behavior]) -> str:
+    """Return the class of an unexplained `part`. Those that resemble one cause mostly share a class."""
+    difference, cause, is_certain = part
+    has_new_symptom = difference.kind == "execution" and not (cause and cause.behavior in symptoms)
+    label = symptoms[0].label if has_new_symptom else ""
+    if cause is None:
+        return hash_keys(difference.get_class(), rule, label)
+    is_repaired = not is_certain and cause.evidence and cause.evidence.interventions
+    return hash_keys(cause.signature, None if is_repaired else rule, label)
+
+
+def _is_aftereffect(simulator: Simulator, hit: Hit, differences: Sequence[Difference]) -> bool:
+    """Once a client has diverged, it has no reference in execution, and its nodes can part again."""
+    return (
+        hit.divergence.height > hit.result.divergences[0].height
+        and not is_fork(simulator.protocol, hit.divergence)
+        and all(difference.kind != "execution" for difference in differences)
+    )
 
 
 def derive_signature(cause: Cause, difference: Difference) -> str:
