@@ -98,14 +98,14 @@ def list_violations(*steps, protocol="tendermint", **fields):
         (send_precommits(0, None, 0), []),
         ([*LOCK_ON_A, *send_precommits(0, A, 1), *send_precommits(1, A, 2), FINALIZE_A], ["finalize_quorum"]),
         ([*LOCK_ON_A, *send_precommits(0, A, 1), FINALIZE_A, *send_precommits(0, A, 2)], ["finalize_quorum"]),
-        ([*LOCK_ON_A, *send_prevotes(1, B, 0)], ["lock without a justification"]),
+        ([*LOCK_ON_A, *send_prevotes(1, B, 0)], ["lock"]),
         ([*LOCK_ON_A, RESTART, *send_prevotes(1, B, 0)], ["lock after a restart"]),
         ([*LOCK_ON_A, *send_prevotes(1, None, 0), *send_prevotes(2, A, 0)], []),
         ([*LOCK_ON_A, *send_prevotes(1, B, 1, 2, 3), *send_prevotes(2, B, 0)], []),
         ([*send_prevotes(1, B, 0), *LOCK_ON_A], ["round_order"]),
         # A crash can delay the first send of a logged precommit. Its lock still holds.
         ([*LOCK_ON_A[:3], RESTART, *send_prevotes(1, None, 0), LOCK_ON_A[3]], []),
-        ([*LOCK_ON_A[:3], RESTART, *send_prevotes(1, B, 0), LOCK_ON_A[3]], ["lock without a justification"]),
+        ([*LOCK_ON_A[:3], RESTART, *send_prevotes(1, B, 0), LOCK_ON_A[3]], ["lock"]),
         # A node counts its unsent votes, if it could have cast them.
         ([*send_prevotes(0, A, 1, 2), *send_precommits(0, A, 1, 2), FINALIZE_A], []),
         ([*send_precommits(0, A, 1, 2), FINALIZE_A], ["finalize_quorum"]),
@@ -176,7 +176,7 @@ def test_the_context_names_the_miscount():
     steps = [*send_prevotes(0, A, 0, 1), *send_prevotes(0, B, 2), *send_precommits(0, A, 0)]
     (violation,) = run_steps(steps, protocol="tendermint", node_count=4).violations
     assert (violation.height, violation.round, violation.value) == (1, 0, A)
-    assert dict(violation.context)["miscounts"] == "other_values"
+    assert violation.context[0] == "prevotes for other values"
     assert violation.detail.endswith("with prevotes of power 2 of 4, where a quorum is 3")
 
 
@@ -200,8 +200,12 @@ IDLE_STEP = 0, b""
         ([*LOGGED_LOCK, *log_precommits(0, b"", 1, 2, 3), FINALIZE_A], ["finalize_quorum"]),
         ([*LOGGED_LOCK, *log_prevotes(1, B, 0)], ["lock"]),
         ([*LOGGED_LOCK, *log_prevotes(1, b"", 1, 2, 3), *log_prevotes(2, B, 0)], []),
+        ([*LOGGED_LOCK, *log_prevotes(1, b"", 0, 1, 2), *log_prevotes(2, B, 0)], ["lock"]),
         ([*LOGGED_LOCK, IDLE_STEP, RESTART, *log_precommits(0, b"", 0), *log_prevotes(1, B, 0)], []),
-        ([*LOGGED_LOCK, IDLE_STEP, IDLE_STEP, RESTART, *log_precommits(0, b"", 0)], ["equivocation"]),
+        (
+            [*LOGGED_LOCK, IDLE_STEP, IDLE_STEP, RESTART, *log_precommits(0, b"", 0)],
+            ["equivocation after a restart"],
+        ),
         ([*log_votes(segment.LEADER_TYPE, 2, b"", 1), *log_votes(segment.LEADER_TYPE, 3, b"", 0, 0)], []),
         (log_votes(segment.LEADER_TYPE, 2, b"", 1, 0), ["single_leader"]),
     ],

@@ -6,7 +6,7 @@ from msgspec import structs
 from forkhunt.model.behavior import Behavior
 from forkhunt.model.evidence import BrokenRule, CauseLocation, Evidence, Intervention
 from forkhunt.model.finding import Cause
-from forkhunt.model.grouping import compare_causes
+from forkhunt.model.grouping import can_represent, compare_causes
 
 OUTSIDE = Cause("signature", "", ("go",), Behavior("different_value", "accounts"))
 OTHER_SYMPTOM = Behavior("different_value", "stakes")
@@ -25,7 +25,7 @@ def create_rule_cause(*rule):
 
 
 INSIDE = create_inside_cause({"go": (1, 2), "c": (7,)})
-LOCK = create_rule_cause("lock", "after_restart", (("lock", "first"),))
+LOCK = create_rule_cause("lock", "after_restart", ("restart",))
 PANIC = Cause("signature", "", ("go",), failure="cannot find validator N")
 CASES = {
     "shared repair": (INSIDE, create_inside_cause({"go": (2, 3)}, "g", behavior=OTHER_SYMPTOM), "same"),
@@ -49,6 +49,16 @@ CASES = {
         "different",
     ),
     "rule in another context": (LOCK, create_rule_cause("lock", "after_restart"), "same"),
+    "more conditions": (
+        create_rule_cause("lock", "", ("a",)),
+        create_rule_cause("lock", "", ("a", "b")),
+        "same",
+    ),
+    "other conditions": (
+        create_rule_cause("lock", "", ("a", "b")),
+        create_rule_cause("lock", "", ("a", "c")),
+        "different",
+    ),
     "other variant of the rule": (LOCK, create_rule_cause("lock", "no_justification"), "different"),
     "other rule": (LOCK, create_rule_cause("equivocation", "after_restart"), "different"),
     "equal failure": (PANIC, structs.replace(PANIC, signature="other"), "same"),
@@ -67,3 +77,8 @@ CASES = {
 @pytest.mark.parametrize(("left", "right", "expected"), CASES.values(), ids=CASES)
 def test_relation_is_symmetric_and_follows_the_evidence(left, right, expected):
     assert compare_causes(left, right) == compare_causes(right, left) == expected
+
+
+def test_a_form_with_the_conditions_of_two_bugs_represents_neither():
+    single, combined = create_rule_cause("lock", "", ("a",)), create_rule_cause("lock", "", ("a", "b"))
+    assert (can_represent(single, combined), can_represent(combined, single)) == (True, False)

@@ -182,8 +182,7 @@ def _format_fault(focus: Focus, decoder: RecordDecoder) -> Section:
             lines = [f"{format_violation(fault)}."]
             rule = decoder.protocol.rule_descriptions.get(fault.rule, fault.rule)
             if fault.context:
-                features = (f"{name}: {value}".replace("_", " ") for name, value in fault.context)
-                lines.append(f"Circumstances: {'; '.join(features)}.")
+                lines.append(f"Circumstances: {'; '.join(fault.context)}.")
         case Finalization():
             rule = "A node finalizes one value at each height."
             value = decoder.formatter.format_value(fault.value)

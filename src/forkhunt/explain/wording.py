@@ -62,7 +62,8 @@ def format_summary(cause: Cause) -> str:
         predicate = format_broken_rule(cause.broken_rule.rule, cause.broken_rule.variant)
     if cause.evidence and cause.evidence.kind == "storage":
         predicate = "writes its files differently, and diverges after a restart"
-    detail = cause.locations[0].function if cause.locations else "; ".join(format_trigger(cause.trigger))
+    conditions = cause.broken_rule.context if cause.broken_rule else format_trigger(cause.trigger)
+    detail = cause.locations[0].function if cause.locations else "; ".join(conditions)
     suffix = f" ({_shorten_text(detail, MAX_SUMMARY_LENGTH // 2)})" if detail else ""
     statement = f"{' and '.join(cause.clients) or 'every build'}: {predicate}"
     return _shorten_text(statement, MAX_SUMMARY_LENGTH - len(suffix)) + suffix
@@ -126,7 +127,7 @@ def format_violation(violation: Violation) -> str:
 
 def convert_violation(violation: Violation) -> dict[str, Any]:
     """Return the JSON object for `violation`."""
-    return structs.asdict(violation) | {"value": violation.value.hex(), "context": dict(violation.context)}
+    return structs.asdict(violation) | {"value": violation.value.hex()}
 
 
 def format_self_disagreement(evidence: SelfDisagreement) -> str:

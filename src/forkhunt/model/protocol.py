@@ -13,7 +13,7 @@ from forkhunt.model.daemon import Daemon
 from forkhunt.model.errors import InputError
 from forkhunt.model.formatter import Formatter
 from forkhunt.model.scenario import Match, Nodes, Rule, Scenario
-from forkhunt.model.violation import StepLog, Violation
+from forkhunt.model.violation import NodeReplay, StepLog, Violation
 
 GenesisT = TypeVar("GenesisT")
 TransactionT = TypeVar("TransactionT")
@@ -220,6 +220,12 @@ class SafetyRules:
         It is called after every run. A violation forbids `clean`, so a correct build must never have one.
         """
         return ()
+
+    def reduce_violation(
+        self, scenario: Scenario, violation: Violation, replay_node: NodeReplay
+    ) -> Violation:
+        """Return `violation` without the conditions that its node does not need in order to repeat it."""
+        return violation
 
 
 class Schedules:

@@ -1,7 +1,7 @@
 """A breach of a protocol's safety rules by an honest node, and the log in which a monitor finds it."""
 
 import typing
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Final, NamedTuple
 
 from msgspec import Struct
@@ -10,14 +10,17 @@ EQUIVOCATION: Final = "equivocation"
 # The height of a violation that can affect any height, such as one in an election.
 NO_HEIGHT: Final = 0
 
+# Replays a faulty node's inputs up to its violation. It takes a function that rewrites each message, and
+# whether to skip the restarts. It returns the sent messages, and the finalized (height, value) pairs.
+NodeReplay = Callable[[Callable[[bytes], bytes], bool], tuple[list[bytes], list[tuple[int, bytes]]]]
+
 
 class Violation(Struct, frozen=True):
     """In step `step_index` of a run, `node` voted for or finalized `value` against `rule`.
 
-    `variant` is a coarse label of the circumstances, and `context` has all of them as (name, value) pairs.
-    Neither names a node, height, round or value, so they can be equal in different scenarios. `detail` is
-    for people. The fault can also be in one of the `other_suspects`, such as a build that the node ran
-    before a restart.
+    `context` has the conditions in the node's history that a bug could depend on, and `variant` labels the
+    main one. Neither names a node, height, round or value. `detail` is for people. The fault can also be in
+    one of the `other_suspects`, such as a build that the node ran before a restart.
     """
 
     node: int
@@ -29,7 +32,7 @@ class Violation(Struct, frozen=True):
     time_ms: int
     value: bytes = b""
     variant: str = ""
-    context: tuple[tuple[str, str], ...] = ()
+    context: tuple[str, ...] = ()
     detail: str = ""
     other_suspects: tuple[str, ...] = ()
 

@@ -112,6 +112,10 @@ class VoteCodec(ABC):
         """Return `unsigned` with the signature of `node`."""
         return unsigned + self.compute_signature(unsigned, node)
 
+    def get_valid_round(self, message: bytes) -> int | None:
+        """Return the round whose prevotes a proposal cites. It helps to tell bugs of the lock apart."""
+        return None
+
     def get_decided_id(self, value: bytes) -> bytes:
         """Return the block id in a finalized `value`. By default, the value starts with it."""
         return value[: len(self.compute_block_id(value))]

@@ -8,12 +8,13 @@ from msgspec import structs
 from forkhunt.model.formatter import Formatter
 from forkhunt.model.protocol import Adversary, History, PayloadFeatures
 from forkhunt.model.scenario import Forge, Match, Nodes, Rule, Scenario, replace_rule
-from forkhunt.model.violation import StepLog, Violation
+from forkhunt.model.violation import NodeReplay, StepLog, Violation
 from forkhunt.protocols.bft import forgery_generation, schedule
 from forkhunt.protocols.bft.adversary import Coalition, has_forged_signature
 from forkhunt.protocols.bft.forgery import Forgery, list_forge_rules
 from forkhunt.protocols.bft.forgery_simplification import simplify_forgeries
 from forkhunt.protocols.bft.formatter import BftFormatter, describe_forgery
+from forkhunt.protocols.bft.monitor import ablation
 from forkhunt.protocols.bft.monitor.monitor import MonitorOptions, check_signed_votes
 from forkhunt.protocols.bft.monitor.state import RULE_DESCRIPTIONS
 from forkhunt.protocols.bft.scripts.role import RoundScripting
@@ -42,6 +43,11 @@ class BftProtocol(RoundScripting):
 
     def find_violations(self, scenario: Scenario, log: StepLog) -> Sequence[Violation]:
         return check_signed_votes(self, scenario, log, self.monitor_options, self.create_codec(scenario))
+
+    def reduce_violation(
+        self, scenario: Scenario, violation: Violation, replay_node: NodeReplay
+    ) -> Violation:
+        return ablation.reduce_violation(self, scenario, violation, replay_node)
 
     def create_formatter(self, scenario: Scenario) -> Formatter:
         return BftFormatter(self, scenario)

@@ -55,7 +55,6 @@ def find_violations(scenario: Scenario, log: StepLog) -> list[Violation]:
                 step_index=step_index,
                 time_ms=int(step["time"]),
                 variant="after a restart" * is_after_restart,
-                context=(("restart", "yes" if is_after_restart else "no"),),
                 detail=_DETAILS[rule].format(actual=actual, expected=expected),
                 other_suspects=kernel_log.list_earlier_clients(step_index) * is_after_restart,
             )

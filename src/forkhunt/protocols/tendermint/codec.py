@@ -62,6 +62,12 @@ class TendermintCodec(VoteCodec):
         is_complete = len(message) >= PROPOSAL_PREFIX.size + self.signature_size
         return message[HEADER.size :][: BLOCK.size] if is_complete else None
 
+    def get_valid_round(self, message: bytes) -> int | None:
+        valid_round = (
+            PROPOSAL_PREFIX.unpack_from(message)[-1] if self.get_proposed_block(message) else NO_ROUND
+        )
+        return None if valid_round == NO_ROUND else valid_round
+
     def compute_block_id(self, block: bytes) -> bytes:
         return block
 

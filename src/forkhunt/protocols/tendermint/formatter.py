@@ -4,8 +4,6 @@ from forkhunt.protocols.bft.formatter import BftFormatter
 from forkhunt.protocols.tendermint.codec import (
     BLOCK,
     MESSAGE_TYPES,
-    NO_ROUND,
-    PROPOSAL_PREFIX,
     TendermintCodec,
 )
 
@@ -28,7 +26,7 @@ class TendermintFormatter(BftFormatter):
             signer = f", in the name of node {vote.signer}" * (vote.signer != sender)
             return f"{vote.type} for {format_block(vote.block_id)}{signer}"
         if (block := codec.get_proposed_block(data)) and data[0] == MESSAGE_TYPES["proposal"]:
-            valid_round = PROPOSAL_PREFIX.unpack_from(data)[-1]
-            suffix = "" if valid_round == NO_ROUND else f", valid round {valid_round}"
+            valid_round = codec.get_valid_round(data)
+            suffix = "" if valid_round is None else f", valid round {valid_round}"
             return f"proposal of {format_block(block)}{suffix}"
         return super().format_message(sender, data)

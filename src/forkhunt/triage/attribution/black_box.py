@@ -1,15 +1,19 @@
 """Attribution from outside the builds: by a broken safety rule, by shadows, or by substituting clients."""
 
+from collections.abc import Sequence
+
 from msgspec import structs
 
 from forkhunt.model.behavior import Behavior
-from forkhunt.model.evidence import describe_violation
+from forkhunt.model.evidence import BrokenRule, describe_violation
 from forkhunt.model.finding import Cause
 from forkhunt.model.identity import compute_signature, hash_keys
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.triggers import Trigger, create_trigger, describe_scenario
+from forkhunt.model.violation import Violation
 from forkhunt.observers.deviations import run_with_shadows
+from forkhunt.observers.input_traces.variation import NodeVariation
 from forkhunt.observers.symptoms import Symptom, list_symptoms
 from forkhunt.simulator.oracle import Side
 from forkhunt.simulator.releases import are_all_comparable
@@ -42,14 +46,54 @@ def list_outside_classes(simulator: Simulator, hit: Hit) -> dict[str, str | None
     return {hash_keys(() if symptom.is_fork else symptom.side.clients, symptom.difference.label): None}
 
 
+def reduce_broken_rule(simulator: Simulator, scenario: Scenario, violation: Violation) -> BrokenRule:
+    """Return the rule of `violation`, without the conditions that experiments on its node rule out."""
+    variation = NodeVariation(simulator, scenario, violation.node, violation.time_ms)
+    return describe_violation(simulator.protocol.reduce_violation(scenario, violation, variation.replay_node))
+
+
+def find_reduced_rule(simulator: Simulator, hit: Hit, client: str | None) -> BrokenRule | None:
+    """Return `reduce_broken_rule` of the first violation of `client` in the fork `hit`."""
+    violations = (item for item in list_fork_violations(simulator, hit) if item.client == client)
+    return next((reduce_broken_rule(simulator, hit.scenario, violation) for violation in violations), None)
+
+
 class BlackBoxAttribution:
     """Implements `Attribution`. Its evidence explains no hit before minimization."""
 
+    def __init__(self, known_causes: Sequence[Cause] = ()) -> None:
+        self._known_causes = known_causes
+
     def classify_hit(self, simulator: Simulator, hit: Hit) -> Classification:
-        return Classification(None, list_outside_classes(simulator, hit))
+        violations = list_fork_violations(simulator, hit)
+        classes: dict[str, str | None] = {}
+        for client, violation in {item.client: item for item in reversed(violations)}.items():
+            rule = self._find_covering_rule(client, reduce_broken_rule(simulator, hit.scenario, violation))
+            # A hit with one violation is the likeliest to need no second bug.
+            classes[hash_keys(client, *rule.get_key(), rule.context, len(violations) == 1)] = client
+        return Classification(None, classes or list_outside_classes(simulator, hit))
 
     def create_goal(self, simulator: Simulator, hit: Hit, suspect: str | None) -> DivergenceGoal:
-        return DivergenceGoal(simulator, hit, suspect)
+        if (expected := find_reduced_rule(simulator, hit, suspect)) is None:
+            return DivergenceGoal(simulator, hit, suspect)
+        violation_count = len(list_fork_violations(simulator, hit))
+
+        def check_hit(smaller: Hit) -> Hit | None:
+            if len(list_fork_violations(simulator, smaller)) > violation_count:
+                return None
+            # Another run would discard the checkpoints of a large one.
+            if smaller.result.event_count >= tuning.LARGE_EVENT_COUNT:
+                return smaller
+            actual = find_reduced_rule(simulator, smaller, suspect)
+            return smaller if actual and actual.covers(expected) else None
+
+        return DivergenceGoal(simulator, hit, suspect, check_hit)
+
+    def _find_covering_rule(self, client: str, rule: BrokenRule) -> BrokenRule:
+        """Return the rule with the fewest conditions that covers `rule`: a known one, or else itself."""
+        known = (cause.broken_rule for cause in self._known_causes if client in cause.clients)
+        covering = (other for other in (*known, rule) if other and other.covers(rule))
+        return min(covering, key=lambda other: (len(other.context), other.context, other.get_key()))
 
     def diagnose_hit(self, simulator: Simulator, minimal: Hit, suspect: str | None) -> Cause:
         return derive_outside_cause(simulator, minimal, suspect)
@@ -134,14 +178,15 @@ def derive_outside_cause(simulator: Simulator, minimal: Hit, suspect: str | None
     if violations := list_fork_violations(simulator, minimal):
         first = min(violations, key=lambda violation: violation.client != suspect)
         clients = tuple(sorted({first.client, *first.other_suspects}))
+        rule = reduce_broken_rule(simulator, scenario, first)
         return Cause(
-            hash_keys(*clients, first.rule, first.variant, first.context),
+            hash_keys(*clients, *rule.get_key(), rule.context),
             "",
             clients,
             find_behavior(simulator, minimal, first.client),
             is_fork=True,
-            broken_rule=describe_violation(first),
-            isolation=measure_isolation(simulator, minimal),
+            broken_rule=rule,
+            isolation=measure_isolation(simulator, minimal, -len(rule.context)),
         )
     is_fork = list_symptoms(simulator.protocol, divergence)[0].is_fork
     if not is_fork:

@@ -7,13 +7,13 @@ from typing import Final, NamedTuple
 from msgspec import structs
 
 from forkhunt.model.behavior import Behavior
-from forkhunt.model.evidence import describe_violation
 from forkhunt.model.finding import Cause, Report
 from forkhunt.model.identity import hash_keys
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import decode_scenario
 from forkhunt.simulator.releases import group_releases
 from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage.attribution.black_box import reduce_broken_rule
 from forkhunt.triage.attribution.white_box import derive_signature
 from forkhunt.triage.causes.differences import Difference, find_first_difference
 from forkhunt.triage.causes.inspector import get_inspectors
@@ -43,7 +43,7 @@ def _observe_client(simulator: Simulator, scenario: Scenario, report: Report, cl
         (client,),
         deviation.behavior if deviation else Behavior("fork"),
         is_fork=True,
-        broken_rule=describe_violation(violation) if violation else None,
+        broken_rule=reduce_broken_rule(simulator, scenario, violation) if violation else None,
         failure=_VALUE_PATTERN.sub("N", failure.partition("\n")[0]),
     )
     if (inspector := get_inspectors(simulator).get(client)) is None:

@@ -1,14 +1,21 @@
-"""Describes a failed check by a few features, from the history of the faulty node only."""
+"""Describes a failed check by the conditions in the faulty node's history that a bug could depend on.
 
-from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+Every hit of a bug has the conditions that the bug needs, and some have more (journal/rule-monitor.md).
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import chain
 from operator import attrgetter
 from typing import NamedTuple
 
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.violation import EQUIVOCATION, LoggedStep, Violation
 from forkhunt.observers.headers import decode_header
+from forkhunt.protocols.bft.monitor import conditions
 from forkhunt.protocols.bft.monitor.vote_reader import ReceivedVote, VoteReader
+
+_VALID, _UNRELATED = "valid", "unrelated"
 
 
 class CastVote(NamedTuple):
@@ -53,19 +60,13 @@ class FailedCheck(NamedTuple):
 def describe_violation(
     protocol: Protocol, check: FailedCheck, reader: VoteReader | None, format_value: Callable[[CastVote], str]
 ) -> Violation:
-    """Return the violation of `check`. Without a `reader`, no feature depends on the received messages."""
+    """Return the violation of `check`. Without a `reader`, no condition depends on the received messages."""
     vote, step = check.vote, check.steps[-1]
     reference_step = max(check.get_reference_step(), check.steps[0].step_index)
     has_restarted = any(step.is_start and step.step_index > reference_step for step in check.steps)
-    context = {"restart": "yes" if has_restarted else "no"}
-    if check.rule == "lock":
-        context |= _describe_lock(check)
-        if reader is not None:
-            context |= _describe_justification(protocol, check, reader)
-    elif check.rule == EQUIVOCATION:
-        context["type"] = vote.type
-    elif check.other_vote is None and reader is not None:
-        context |= _describe_quorum(protocol, check, reader)
+    context = [conditions.RESTARTS[check.rule]] * has_restarted
+    if reader is not None and check.other_vote is None:
+        context += _ReceivedMessages(protocol, check, reader).list_conditions()
     clients = {logged.client for logged in check.steps if logged.step_index >= check.height_step}
     return Violation(
         node=step.node,
@@ -76,27 +77,11 @@ def describe_violation(
         step_index=step.step_index,
         time_ms=step.time_ms,
         value=vote.block_id or b"",
-        variant=_select_variant(context),
-        context=tuple(context.items()),
+        variant=conditions.select_variant(context),
+        context=tuple(context),
         detail=_format_detail(protocol, check, format_value),
         other_suspects=tuple(sorted(clients - {step.client})),
     )
-
-
-def _select_variant(context: dict[str, str]) -> str:
-    if "lock" not in context:
-        return "in catch-up" if context.get("source") == "catch_up" else ""
-    if context["restart"] == "yes":
-        return "after a restart"
-    match context.get("justification"):
-        case None:
-            return ""
-        case "none":
-            return "without a justification"
-        case "before_lock":
-            return f"with prevotes older than its {'first' if context['lock'] == 'first' else 'last'} lock"
-        case _:
-            return "with an invalid justification"
 
 
 def _format_detail(protocol: Protocol, check: FailedCheck, format_value: Callable[[CastVote], str]) -> str:
@@ -119,87 +104,160 @@ def _format_detail(protocol: Protocol, check: FailedCheck, format_value: Callabl
     )
 
 
-def _describe_lock(check: FailedCheck) -> dict[str, str]:
-    *earlier_locks, lock = check.list_locks()
-    history = "first"
-    if earlier_locks:
-        history = "renewed" if earlier_locks[-1].block_id == lock.block_id else "changed"
-    precommit_rounds = {vote.round for vote in check.cast_votes if vote.type == "precommit"}
-    is_sequential = precommit_rounds.issuperset(range(lock.round, check.vote.round))
-    return {"lock": history, "round_entry": "sequential" if is_sequential else "skip"}
+class _ReceivedMessages:
+    """Finds the conditions of `check` that depend on what the node received."""
+
+    def __init__(self, protocol: Protocol, check: FailedCheck, reader: VoteReader) -> None:
+        self._protocol, self._check, self._reader = protocol, check, reader
+        self._quorum = protocol.get_quorum(sum(check.weights))
+        received = [message for step in check.steps for message in step.received]
+        self._batches = self._filter_messages(received, "blocks")
+        messages = [message for message in received if message not in self._batches]
+        messages += (vote.message for vote in check.cast_votes)
+        self._vote_lists = list(map(reader.list_votes, messages))
+
+    def list_conditions(self) -> Iterator[str]:
+        """Yield the conditions of a check that lacked a quorum."""
+        if self._check.rule == "lock":
+            yield from self._list_proposal_conditions()
+            yield from self._list_lock_releases()
+        elif self._check.rule == "precommit_quorum":
+            yield from self._list_miscounts(self._check.vote._replace(type="prevote"), self._vote_lists)
+        elif (batch := self._find_batch()) is None:
+            yield from self._list_miscounts(self._check.vote, self._vote_lists)
+        else:
+            yield conditions.CATCH_UP
+            yield from self._list_miscounts(self._check.vote, [batch], "certificate entries")
+
+    def _find_batch(self) -> list[ReceivedVote] | None:
+        """Return the votes of the catch-up batch on which the node finalized, if it did."""
+        block_id = self._check.vote.block_id
+
+        def count_signers(*vote_lists: list[ReceivedVote]) -> int:
+            votes = (entry.vote for entries in vote_lists for entry in entries)
+            return len(
+                {vote.signer for vote in votes if (vote.type, vote.block_id) == ("precommit", block_id)}
+            )
+
+        # A node can also handle a batch in a later step than the one that delivers it.
+        last_batches = self._filter_messages(self._check.steps[-1].received, "blocks")
+        batch = max(
+            map(self._reader.list_votes, last_batches or self._batches), key=count_signers, default=[]
+        )
+        return batch if last_batches or count_signers(batch) > count_signers(*self._vote_lists) else None
+
+    def _list_proposal_conditions(self) -> Iterator[str]:
+        vote, locks, codec = self._check.vote, self._check.list_locks(), self._reader.codec
+        messages = (message for step in self._check.steps for message in (*step.received, *step.sent))
+        proposals = (
+            message
+            for message in self._filter_messages(messages, "proposal")
+            if decode_header(self._protocol.header_layout, message)[1:3] == (vote.height, vote.round)
+            and codec.compute_block_id(codec.get_proposed_block(message) or b"") == vote.block_id
+        )
+        proposal = max(proposals, key=lambda message: codec.get_valid_round(message) is not None, default=b"")
+        if (valid_round := codec.get_valid_round(proposal)) is None:
+            return
+        if codec.get_signer(proposal) == self._check.steps[-1].node:
+            yield conditions.OWN_PROPOSAL
+        if valid_round < locks[-1].round:
+            yield (
+                conditions.BEFORE_FIRST_LOCK if valid_round < locks[0].round else conditions.BEFORE_LAST_LOCK
+            )
+            return
+        yield conditions.UNPROVEN_VALID_ROUND
+        if valid_round >= vote.round:
+            yield "a valid round that is not earlier"
+            return
+        if self._list_quorum_values(valid_round):
+            yield "a quorum for another value in the valid round"
+        yield from self._list_miscounts(vote._replace(round=valid_round), [self._reader.list_votes(proposal)])
+
+    def _list_lock_releases(self) -> Iterator[str]:
+        check = self._check
+        *earlier_locks, lock = check.list_locks()
+        rounds = {vote.round for vote in check.cast_votes if lock.round < vote.round < check.vote.round}
+        nil_votes = [vote for vote in check.cast_votes if not vote.block_id and vote.round in rounds]
+        nil_rounds = [number for number in rounds if None in self._list_quorum_values(number)]
+        if any(earlier.block_id == check.vote.block_id for earlier in earlier_locks):
+            yield conditions.EARLIER_LOCK
+        if any(vote.type == "prevote" for vote in nil_votes):
+            yield conditions.NIL_PREVOTE
+        if nil_rounds:
+            yield conditions.NIL_QUORUM
+        if any(vote.type == "precommit" and vote.round not in nil_rounds for vote in nil_votes):
+            yield conditions.PREVOTE_TIMEOUT
+        has_gap = len(rounds) < check.vote.round - lock.round - 1
+        if has_gap or any(map(self._can_have_skipped, (*rounds, check.vote.round))):
+            yield conditions.ROUND_SKIP
+
+    def _can_have_skipped(self, round_number: int) -> bool:
+        """Test whether a third of the power had reached `round_number` before the node voted there."""
+        check = self._check
+        vote_steps = [vote.step_index for vote in check.cast_votes if vote.round == round_number]
+        steps = (step for step in check.steps if step.step_index <= min(vote_steps))
+        entries = (
+            entry for step in steps for data in step.received for entry in self._reader.list_votes(data)
+        )
+        position = check.vote.height, round_number
+        signers = (
+            entry.vote.signer for entry in entries if (entry.vote.height, entry.vote.round) == position
+        )
+        return not vote_steps or 3 * self._sum_power(set(signers)) > sum(check.weights)
+
+    def _list_quorum_values(self, round_number: int) -> list[bytes | None]:
+        signers: dict[bytes | None, set[int]] = {}
+        for vote, _, is_signed in chain(*self._vote_lists):
+            if is_signed and (vote.type, vote.height, vote.round) == (
+                "prevote",
+                self._check.vote.height,
+                round_number,
+            ):
+                signers.setdefault(vote.block_id, set()).add(vote.signer)
+        return [value for value, nodes in signers.items() if self._sum_power(nodes) >= self._quorum]
+
+    def _list_miscounts(
+        self, expected: CastVote, vote_lists: Sequence[list[ReceivedVote]], noun: str = ""
+    ) -> Iterator[str]:
+        """Yield how near the valid votes for `expected` are to a quorum, and each miscount that gives one."""
+        noun = noun or f"{expected.type}s"
+        signers: defaultdict[str, set[int]] = defaultdict(set)
+        repeated_power = 0
+        for entries in vote_lists:
+            classified = [(_classify_vote(entry, expected), entry.vote.signer) for entry in entries]
+            for defect, signer in classified:
+                signers[defect].add(signer)
+            listed = [signer for defect, signer in classified if defect == _VALID]
+            repeated_power = max(repeated_power, self._sum_power(listed) - self._sum_power(set(listed)))
+        valid = signers.pop(_VALID, set())
+        power = self._sum_power(valid)
+        for defect in sorted(signers.keys() - {_UNRELATED}):
+            if self._sum_power(valid | signers[defect]) >= self._quorum:
+                yield f"{noun} {defect}"
+        if repeated_power and power + repeated_power >= self._quorum:
+            yield f"repeated {noun}"
+        if 3 * power > sum(self._check.weights):
+            yield f"{noun} of over a third"
+        if power == self._quorum - 1:
+            yield f"{noun} one short of a quorum"
+
+    def _sum_power(self, signers: Iterable[int]) -> int:
+        weights = self._check.weights
+        return sum(weights[signer] for signer in signers if signer < len(weights))
+
+    def _filter_messages(self, messages: Iterable[bytes], type_name: str) -> list[bytes]:
+        code, offset = self._protocol.message_types.get(type_name), self._protocol.header_layout.type_offset
+        return [message for message in messages if len(message) > offset and message[offset] == code]
 
 
-def _describe_justification(protocol: Protocol, check: FailedCheck, reader: VoteReader) -> dict[str, str]:
-    vote, codec = check.vote, reader.codec
-    messages = (message for step in check.steps for message in (*step.received, *step.sent))
-    justifications = [
-        [entry for entry in reader.list_votes(message) if entry.vote.height == vote.height]
-        for message in _filter_messages(protocol, messages, "proposal")
-        if decode_header(protocol.header_layout, message)[1:3] == (vote.height, vote.round)
-        and codec.compute_block_id(codec.get_proposed_block(message) or b"") == vote.block_id
-    ]
-    entries = max(justifications, key=len, default=[])
-    # A codec does not decode a proposal's valid round, so it is inferred from the attached votes.
-    rounds = Counter(entry.vote.round for entry in entries if entry.vote.block_id == vote.block_id)
-    if not rounds:
-        return {"justification": "none"}
-    valid_round = rounds.most_common(1)[0][0]
-    if valid_round < check.list_locks()[-1].round:
-        return {"justification": "before_lock"}
-    if valid_round >= vote.round:
-        return {"justification": "future"}
-    expected = vote._replace(round=valid_round)
-    return {"justification": "no_quorum"} | _describe_tally(protocol, check, expected, entries)
-
-
-def _describe_quorum(protocol: Protocol, check: FailedCheck, reader: VoteReader) -> dict[str, str]:
-    vote, messages = check.vote, [message for step in check.steps for message in step.received]
-    batches = _filter_messages(protocol, messages, "blocks")
-    messages += (cast_vote.message for cast_vote in check.cast_votes)
-    entries = [
-        entry for message in messages if message not in batches for entry in reader.list_votes(message)
-    ]
-    if check.rule != "finalize_quorum":
-        return _describe_tally(protocol, check, vote._replace(type="prevote"), entries)
-
-    def count_signers(candidates: list[ReceivedVote]) -> int:
-        precommits = (entry.vote for entry in candidates if entry.vote.type == "precommit")
-        return len({precommit.signer for precommit in precommits if precommit.block_id == vote.block_id})
-
-    # A node can also handle a batch in a later step than the one that delivers it.
-    last_batches = _filter_messages(protocol, check.steps[-1].received, "blocks")
-    batch = max(map(reader.list_votes, last_batches or batches), key=count_signers, default=[])
-    if last_batches or count_signers(batch) > count_signers(entries):
-        return {"source": "catch_up"} | _describe_tally(protocol, check, vote, batch)
-    return {"source": "votes"} | _describe_tally(protocol, check, vote, entries)
-
-
-def _describe_tally(
-    protocol: Protocol, check: FailedCheck, expected: CastVote, entries: Iterable[ReceivedVote]
-) -> dict[str, str]:
-    """Return the level of the valid power for `expected`, and each miscount that makes it a quorum."""
-    weights = check.weights
-    signers: dict[str, list[int]] = {"valid": []}
-    for vote, _, is_signed in entries:
-        differences = {
-            "bad_signatures": not is_signed,
-            "other_types": vote.type != expected.type,
-            "other_heights": vote.height != expected.height,
-            "other_rounds": vote.round != expected.round,
-            "other_values": vote.block_id != expected.block_id,
-        }
-        names = [name for name, differs in differences.items() if differs] or ["valid"]
-        if len(names) == 1 and vote.signer < len(weights):
-            signers.setdefault(names[0], []).append(vote.signer)
-    valid, quorum = signers.pop("valid"), protocol.get_quorum(sum(weights))
-    counted: dict[str, Iterable[int]] = {name: {*valid, *extra} for name, extra in signers.items()}
-    counted["duplicates"] = valid
-    miscounts = [name for name, nodes in counted.items() if sum(weights[node] for node in nodes) >= quorum]
-    power = sum(weights[node] for node in set(valid))
-    level = "boundary" if power == quorum - 1 else "over_third" if 3 * power > sum(weights) else "low"
-    return {"miscounts": "+".join(sorted(miscounts)) or "none", "power": level}
-
-
-def _filter_messages(protocol: Protocol, messages: Iterable[bytes], type_name: str) -> list[bytes]:
-    code, offset = protocol.message_types.get(type_name), protocol.header_layout.type_offset
-    return [message for message in messages if len(message) > offset and message[offset] == code]
+def _classify_vote(entry: ReceivedVote, expected: CastVote) -> str:
+    """Return `_VALID`, the one way in which `entry` differs from `expected`, or `_UNRELATED`."""
+    differences = {
+        "with bad signatures": not entry.is_signed,
+        "of the other type": entry.vote.type != expected.type,
+        "of other heights": entry.vote.height != expected.height,
+        "of other rounds": entry.vote.round != expected.round,
+        "for other values": entry.vote.block_id != expected.block_id,
+    }
+    defects = [name for name, differs in differences.items() if differs] or [_VALID]
+    return defects[0] if len(defects) == 1 else _UNRELATED

@@ -184,9 +184,26 @@ def _find_lock(monitor: MonitorState, node: int, height: int, end_round: int) ->
 
 
 @compile_function
+def _find_first_nil_prevote(monitor: MonitorState, node: int, height: int, lock_round: int) -> int:
+    """Return the lowest round after `lock_round` in which `node` prevoted nil, or `_MAX_ROUND`."""
+    index, first_round = int(monitor.heights[height].first_tally), _MAX_ROUND
+    while index:
+        tally = monitor.tallies[index]
+        is_nil_prevote = tally.type == monitor.prevote_type and tally.value == monitor.nil_value
+        if is_nil_prevote and tally.round_number > lock_round and get_vote(monitor, index, node).is_cast:
+            first_round = min(first_round, tally.round_number)
+        index = int(tally.next_tally)
+    return first_round
+
+
+@compile_function
 def _is_unlocked(monitor: MonitorState, node: int, lock_index: int, last_round: int) -> bool:
-    """Test for a quorum of prevotes for nil or any other block, after the lock and up to `last_round`."""
+    """Test for a quorum of prevotes for nil or any other block, after the lock and up to `last_round`.
+
+    A client that unlocks in this way never prevotes nil while it is locked, so the quorum must come first.
+    """
     lock = monitor.tallies[lock_index]
+    last_round = min(last_round, _find_first_nil_prevote(monitor, node, lock.height, lock.round_number))
     view, index = get_view(monitor, lock.height, node), int(monitor.heights[lock.height].first_tally)
     while index:
         tally = monitor.tallies[index]
@@ -194,7 +211,7 @@ def _is_unlocked(monitor: MonitorState, node: int, lock_index: int, last_round: 
             tally.type == monitor.prevote_type
             and tally.value != lock.value
             and lock.round_number < tally.round_number <= last_round
-            and _has_quorum(view, get_vote(monitor, index, node).signers)
+            and _has_quorum(view, get_vote(monitor, index, node).signers & ~get_bit(node))
         ):
             return True
         index = int(tally.next_tally)

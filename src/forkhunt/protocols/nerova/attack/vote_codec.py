@@ -86,6 +86,12 @@ class NerovaCodec(VoteCodec):
             return codec.decode_proposal(message).block
         return None
 
+    def get_valid_round(self, message: bytes) -> int | None:
+        with suppress(codec.MalformedError):
+            valid_round = codec.decode_proposal(message).valid_round
+            return None if valid_round == codec.NO_ROUND else valid_round
+        return None
+
     def compute_block_id(self, block: bytes) -> bytes:
         return codec.compute_block_id(block)
 

@@ -1,0 +1,51 @@
+"""`release_of` makes builds one client, for shadows and for the generator."""
+
+from collections import Counter
+from random import Random
+
+import pytest
+
+from forkhunt.files.loading import load_campaign
+from forkhunt.files.plugins import load_protocol
+from forkhunt.fuzzer.generator import Generator
+from forkhunt.model.errors import InputError
+from forkhunt.model.work import SearchOptions
+from forkhunt.simulator.releases import group_releases, list_comparable_groups
+from forkhunt.simulator.simulator import Simulator
+
+
+@pytest.fixture
+def load_releases(tmp_path):
+    def load_simulator(protocol, **main_names):
+        lines = ["version = 1", f'protocol = "{protocol}"']
+        for name in ("go", "old", "rust"):
+            (tmp_path / name).write_bytes(b"\0asm" + name.encode())
+            lines += [f"[builds.{name}]", f'path = "{name}"']
+            lines += [f'release_of = "{main_names[name]}"'] if name in main_names else []
+        (tmp_path / "campaign.toml").write_text("\n".join(lines))
+        _, builds = load_campaign(tmp_path / "campaign.toml")
+        return Simulator(load_protocol(protocol), dict.fromkeys(builds), builds)
+
+    return load_simulator
+
+
+@pytest.mark.parametrize(
+    ("protocol", "expected"), [("raft", [("go", "old")]), ("nerova", [("go", "old", "rust")]), ("daemon", [])]
+)
+def test_comparable_groups(load_releases, protocol, expected):
+    assert list_comparable_groups(load_releases(protocol, old="Go")) == expected
+
+
+@pytest.mark.parametrize("main_names", [{"old": "java"}, {"old": "old"}, {"old": "go", "go": "rust"}])
+def test_release_of_must_name_a_main_build(load_releases, main_names):
+    with pytest.raises(InputError, match=r"builds\.old\.release_of: expected the name of another build"):
+        load_releases("raft", **main_names)
+
+
+def test_other_releases_have_nodes_in_some_scenarios(load_releases):
+    simulator = load_releases("tendermint", old="go")
+    releases = group_releases(simulator)
+    generator = Generator(Random(0), simulator.protocol, tuple(releases), SearchOptions(), releases)
+    counts = Counter(name for _ in range(200) for name in set(generator.generate_scenario(4).clients))
+    assert counts["rust"] == 200
+    assert 10 < counts["old"] < 100 < counts["go"]
