@@ -16,7 +16,7 @@ from forkhunt.model import abi
 from forkhunt.model.scenario import Submit
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.model.scripts import LOOP, Item, Script
-from forkhunt.protocols.bft.scripts.grammar import Lag, Share
+from forkhunt.protocols.bft.scripts.grammar import Lag, RoundEnd, Share
 from forkhunt.runtimes.work_clock import WORK_PER_SECOND, WorkBudget
 from forkhunt.simulator.memory import read_payload
 from forkhunt.simulator.state import NONE
@@ -175,7 +175,7 @@ MIXED_COMMIT = item("commit", item("entries", wildcards=2), slot=1, share=Share.
 FORKING_SCRIPTS = {
     "precommit-for-abandoned-round": (
         item("proposal"),
-        item("next_round", round_end=1),
+        item("next_round", round_end=RoundEnd.ONE_LOCK),
         item("proposal", slot=2),
         item("votes", round=-1),
     ),

@@ -188,8 +188,8 @@ class Scripting(ABC):
         """Return a variant of `script` that is within the fault budget, and may fork at `height`."""
 
     @abstractmethod
-    def list_low_stake_variants(self, sampler: Sampler, script: Script) -> list[Script]:
-        """Return variants of `script` whose target node has little stake, or none if it has little."""
+    def lower_stake(self, script: Script) -> Script:
+        """Return `script` with stakes in which its target node has little, unless it has already."""
 
     @abstractmethod
     def create_roles(self, script: Script) -> NodeRoles:

@@ -1,5 +1,6 @@
 """Lifting: a hill climb from a script that shows a symptom to a short one that forks."""
 
+from collections.abc import Callable
 from typing import Final, NamedTuple
 
 from msgspec import structs
@@ -87,27 +88,31 @@ class Lifter:
 
     def search_fork(self) -> None:
         """Mutate the best scripts, until one forks or the attempt is over."""
-        random, parents, budget = self._random, [self.best], WorkBudget(_ATTEMPT_WORK + self._work_limit)
-        while self.best.score < FORK_SCORE and not budget.is_spent:
-            trial = self._run_trial(*self._draw_variant(random.choice(parents)))
-            if trial.score:
-                parents = sorted([trial, *parents], key=lambda parent: -int(parent.score))[:_PARENT_COUNT]
-                self.best = max(self.best, trial, key=lambda candidate: candidate.score)
+        self.best = self._climb_from(self.best, self._run_trial)
 
-    def reduce_stake(self) -> None:
-        """Look for a variant of the fork in which the suspect's nodes hold less of the stake."""
-        execution = self.best.execution
-        placement = structs.replace(execution.placement, helper=execution.placement.observer)
-        for script in (
-            execution.script,
-            *self._executor.scripting.list_low_stake_variants(self._sampler, execution.script),
-        ):
-            if (script, placement) != execution[:2] and (
-                trial := self._run_trial(script, placement)
-            ).score == FORK_SCORE:
-                self.best = trial
-                if script != execution.script:
-                    return
+    def reduce_stake(self) -> bool:
+        """Adopt a fork with the faulty build on one node of little stake. Return whether there was one."""
+
+        def run_lowered(script: Script, placement: Placement) -> Trial:
+            script = self._executor.scripting.lower_stake(script)
+            return self._run_trial(script, structs.replace(placement, helper=placement.observer))
+
+        trial = self._climb_from(
+            run_lowered(self.best.execution.script, self.best.execution.placement), run_lowered
+        )
+        if trial.score == FORK_SCORE:
+            self.best = trial
+        return self.best is trial
+
+    def _climb_from(self, best: Trial, run_trial: Callable[[Script, Placement], Trial]) -> Trial:
+        parents, budget = [best], WorkBudget(_ATTEMPT_WORK + self._work_limit)
+        while best.score < FORK_SCORE and not budget.is_spent:
+            trial = run_trial(*self._draw_variant(self._random.choice(parents)))
+            if trial.score:
+                # A new variant displaces an equal one, since most gains take several mutations.
+                parents = sorted([trial, *parents], key=lambda parent: -int(parent.score))[:_PARENT_COUNT]
+                best = max(best, trial, key=lambda candidate: candidate.score)
+        return best
 
     def _draw_variant(self, parent: Trial) -> tuple[Script, Placement]:
         random, sampler, (script, placement, *_) = self._random, self._sampler, parent.execution
@@ -122,7 +127,9 @@ class Lifter:
             if script.is_within_budget and random.random() < 0.3:
                 script = structs.replace(script, operations=mutate_items(sampler, script.operations))
             else:
-                script = self._executor.scripting.mutate_script(sampler, script, parent.height)
+                script = self._executor.scripting.mutate_script(
+                    sampler, script, parent.height or self.best.height
+                )
         return script, placement
 
     def _run_trial(self, script: Script, placement: Placement) -> Trial:

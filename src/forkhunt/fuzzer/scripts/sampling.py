@@ -62,7 +62,11 @@ class ItemSampler:
             case "offset":
                 if random.random() < 0.85:
                     return random.choice((1, 1, 1, 1, -1, -1, -1, 2, 2, -2, 3, -3))
-                return self._draw_integer() if random.random() < 0.5 else self._draw_count(1 << 11)
+                return (
+                    self._draw_integer()
+                    if random.random() < 0.5
+                    else random.choice((1, -1)) * self._draw_count(1 << 11)
+                )
             case "integer":
                 return self._draw_integer()
         return random.getrandbits(32)

@@ -171,8 +171,11 @@ class ScriptSearch:
 
     def _report_fork(self, lifter: Lifter) -> bool:
         original = lifter.best.execution
-        lifter.reduce_stake()
+        is_reduced = lifter.reduce_stake()
         lifter.prune_best()
+        # A lower stake can need operations that pruning removes, or be prevented by them.
+        if not is_reduced:
+            lifter.reduce_stake()
         # A bug that is switched off in the scripts can disturb either on the unchanged builds.
         return any(
             self._report_scenario(item.export_scenario()) for item in (lifter.best.execution, original)

@@ -72,6 +72,11 @@ def _create_cast(sampler: Sampler, **fields: int) -> Item:
 def _create_disturbance(sampler: Sampler) -> Item:
     """Return one operation that can come at any moment."""
     random, create = sampler.random, sampler.create_item
+    if random.random() < 0.06:
+        # Enough messages to fill a buffer or a table.
+        name = random.choice(("copies", "copies", "rounds"))
+        fields = {name: ROUND_GRAMMAR["votes"].fields[name].limit, random.choice(("height", "round")): 1}
+        return create("votes", share=Share.COALITION, step=random.getrandbits(1), **fields)
     kind = random.choice(
         ("submit", "timer", "timer", "sleep", "skew", "status", "replay", "votes", *_MESSAGE_KINDS)
     )
@@ -80,20 +85,30 @@ def _create_disturbance(sampler: Sampler) -> Item:
     return sampler.mutate_item(create(kind, step=random.getrandbits(1) * (kind == "votes")))
 
 
+def _create_proposal(sampler: Sampler, index: int, slot: int) -> Item:
+    random = sampler.random
+    if not index or (draw := random.random()) > 0.5:
+        return sampler.create_item("proposal", slot=slot)
+    # After a loop, more rounds than `index` have passed.
+    valid_round = -random.randrange(index if random.random() < 0.85 else 1 << random.randint(1, 10))
+    fields = {"slot": slot * (random.random() < 0.4), "is_justified": 1, "valid_round": valid_round}
+    return (
+        _create_padded(sampler, "proposal", **fields)
+        if draw < 0.17
+        else sampler.create_item("proposal", **fields)
+    )
+
+
 def _generate_round(sampler: Sampler, index: int) -> list[Item]:
     """Return the messages of a round that does not decide. `index` rounds came before it."""
     random, create = sampler.random, sampler.create_item
-    slot, draw = random.choice((1, 1, 2, 2, 3) if index else (1, 1, 1, 2)), random.random()
-    if index and draw < 0.45:
-        slot *= random.random() < 0.4
-        fields = {"slot": slot, "is_justified": 1, "valid_round": -random.randrange(index)}
-        operations = [
-            _create_padded(sampler, "proposal", **fields) if draw < 0.15 else create("proposal", **fields)
-        ]
-    else:
-        operations = [create("proposal", slot=slot) if draw < 0.9 else create("cast", is_nil=1)]
-    if random.random() < 0.12:
-        operations.insert(random.randrange(2), create("proposal", slot=slot % 3 + 1))
+    slot = random.choice((1, 1, 2, 2, 3) if index else (1, 1, 1, 2))
+    operations = [
+        _create_proposal(sampler, index, slot) if random.random() < 0.9 else create("cast", is_nil=1)
+    ]
+    if random.random() < 0.15:
+        operations.insert(random.randrange(2), _create_proposal(sampler, index, slot % 3 + 1))
+    slot = random.choice(operations).fields.get("slot", 0)
     for step, thresholds in enumerate(((0.55, 0.65, 0.8), (0.0, 0.1, 0.25))):
         draw = random.random()
         if draw < thresholds[1]:
@@ -123,6 +138,16 @@ def _generate_round_change(sampler: Sampler) -> list[Item]:
         round_end=random.randrange(3),
     )
     return [*[create("next_round", lag=Lag.ROUNDS)] * random.choice((1, 1, 2)), votes]
+
+
+def _generate_later_round(sampler: Sampler, index: int) -> list[Item]:
+    """Return a round change and a round. Its messages can arrive in any order, and before the change."""
+    random, operations = sampler.random, _generate_round(sampler, index)
+    if random.random() < 0.15:
+        random.shuffle(operations)
+    if random.random() < 0.8:
+        return _generate_round_change(sampler) + operations
+    return [_SILENT_ROUND_CHANGE, *(item.replace_fields(lag=Lag.ROUNDS) for item in operations), Item("cast")]
 
 
 def _generate_late_votes(sampler: Sampler) -> list[Item]:
@@ -207,8 +232,7 @@ def _generate_height(sampler: Sampler, *, has_helpers: bool) -> list[Item]:
             operations += [_SILENT_ROUND_CHANGE] * (index > 0)
             operations.append(_create_cast(sampler, slot=random.choice((1, 2, index % 2 + 1))))
         else:
-            operations += _generate_round_change(sampler) if index else []
-            operations += _generate_round(sampler, index)
+            operations += _generate_later_round(sampler, index) if index else _generate_round(sampler, 0)
         while has_helpers and random.random() < 0.35:
             operations.append(_create_cast(sampler))
         if index and random.random() < 0.2:
@@ -267,7 +291,8 @@ def _generate_cluster_operations(sampler: Sampler, height: int) -> list[Item]:
     if random.random() < 0.6:
         # Whatever the target node has locked must survive these.
         operations += [sampler.create_item("crash")] * random.getrandbits(1)
-        operations += *_generate_round_change(sampler), Item("proposal", {"slot": random.choice((2, 3, 3))})
+        probe = [*_generate_round_change(sampler), Item("proposal", {"slot": random.choice((2, 3, 3))})]
+        operations += probe if random.random() < 0.7 else _generate_later_round(sampler, 3)
     # A fault in an earlier height mostly keeps the script from reaching `height`.
     if random.random() < 0.15:
         return _insert_faults(sampler, decisions + operations)

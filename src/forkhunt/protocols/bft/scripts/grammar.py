@@ -41,8 +41,8 @@ class RoundEnd(IntEnum):
 
     OWN_VOTE = 0
     OTHER_NODES = 1
-    # The other nodes precommit the round's block, if they can.
-    CERTIFICATE = 2
+    # The first of the other nodes precommits the round's block, if it can.
+    ONE_LOCK = 2
 
 
 _OFFSET, _FLAG = Field("offset"), Field("choice")

@@ -17,8 +17,9 @@ _PERCENTAGES: Final = (
     (33, 33, 34, 0, 0),  # The target node just misses a quorum.
 )
 SMALL_TOTAL_LAYOUT: Final = len(_PERCENTAGES) + 1
-LOW_STAKE_LAYOUTS: Final = (1, 2, 3)
-LAYOUTS: Final = (0, 1, 1, 1, 1, 1, 2, 2, 3, 4, 5, SMALL_TOTAL_LAYOUT)
+# A repeated layout is drawn more often.
+LOW_STAKE_LAYOUTS: Final = (1, 1, 1, 1, 1, 2, 2, 3)
+LAYOUTS: Final = (0, *LOW_STAKE_LAYOUTS, 4, 5, SMALL_TOTAL_LAYOUT)
 _VALIDATOR_COUNT: Final = len(_PERCENTAGES[0])
 SETUP_FIELDS: Final = {
     "seed": Field("index", 1 << 30, 0),

@@ -16,7 +16,6 @@ from forkhunt.protocols.bft.scripts.voting import Voting
 
 # One proposer seed in 3 meets each choice.
 _STEERED_ROUND_COUNT: Final = 6
-_VOTER_VARIANT_COUNT: Final = 8
 
 
 class RoundScripting(BftInterface, Scripting):
@@ -48,14 +47,10 @@ class RoundScripting(BftInterface, Scripting):
     def mutate_script(self, sampler: Sampler, script: Script, height: int) -> Script:
         return generation.mutate_script(sampler, script, height)
 
-    def list_low_stake_variants(self, sampler: Sampler, script: Script) -> list[Script]:
+    def lower_stake(self, script: Script) -> Script:
         if script.setup.fields.get("layout") in LOW_STAKE_LAYOUTS:
-            return []
-        scripts = [
-            structs.replace(script, setup=script.setup.replace_fields(layout=layout))
-            for layout in LOW_STAKE_LAYOUTS
-        ]
-        return scripts + [generation.redraw_voters(sampler, scripts[0]) for _ in range(_VOTER_VARIANT_COUNT)]
+            return script
+        return structs.replace(script, setup=script.setup.replace_fields(layout=LOW_STAKE_LAYOUTS[0]))
 
     def create_roles(self, script: Script) -> NodeRoles:
         fields, stakes = script.setup.fields, assign_stakes(script.setup.fields)

@@ -164,7 +164,8 @@ class Voting:
             prevotes = self.sent_votes.get((PREVOTE, *subject[1:3]), ()) if share == Share.ANY_VALUE else ()
             # A prevote for the block that others prevoted locks nothing, and keeps its quorum possible.
             if block_id := next((block_id for _, block_id in prevotes if block_id), None):
-                step = subject.step if self.round_end == RoundEnd.CERTIFICATE else PREVOTE
+                is_locking = self.round_end == RoundEnd.ONE_LOCK and subject[:3] not in self.sent_votes
+                step = subject.step if is_locking else PREVOTE
                 self.request_vote(node, subject._replace(step=step, block_id=block_id))
             if share != Share.ANY_VALUE or not self._has_voted(node, subject):
                 self.request_vote(node, subject)
