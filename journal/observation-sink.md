@@ -26,6 +26,13 @@ A minimization has thousands of diverging runs. The sink keeps the shortest for 
 smaller side) that no hit of the task has. One with new labels gets the duplicate test. At most 4 others are kept for reruns,
 without analysis. Analyzing by client split too was rejected: every substitution experiment makes a new split.
 
+## What a shadow shows
+
+The sink sees only what the comparison yields, and that had two gaps. A shadow left the comparison at its first different
+proposal, which hid later differences in execution. And only a node's outputs were looked up in its shadows, so a shadow that
+finalized another block first was dropped silently: an audit showed that for 5 of 12 seeded witnesses. Both directions are
+compared now. `shadow_deviations` is a field of its own, because attribution must not blame an output that was never sent.
+
 ## Fuel
 
 Dismissing every step that ends with 32 times the fuel hid a build that lost all its nodes at height 2. Blocking on all of them

@@ -18,7 +18,7 @@ _close_run = Run.close
 
 
 def has_different_values(run):
-    """Test for a divergence, or for two executions of one decision by any nodes or shadows."""
+    """Test for a divergence, or for two values of any nodes or shadows that no faulty node explains."""
     records = run.memory.get_records()
     by_height = {}
     for record in records[records["kind"] == abi.FINALIZE]:
@@ -26,7 +26,9 @@ def has_different_values(run):
         by_height.setdefault(report.height, {})[report.value] = report.detail
     pairs = (pair for values in by_height.values() for pair in combinations(values.items(), 2))
     labels = (run.protocol.describe_value_difference(*pair) for pair in pairs)
-    return any(label != OTHER_DECISION for label in labels) or bool(judge_run(run).divergences)
+    return any(label != OTHER_DECISION or not run.faulty_nodes for label in labels) or bool(
+        judge_run(run).divergences
+    )
 
 
 def close_watched_run(run):

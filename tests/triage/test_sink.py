@@ -7,6 +7,7 @@ import pytest
 from msgspec import structs
 
 import forkhunt
+from forkhunt.builder.recipes import CLIENTS_DIRECTORY
 from forkhunt.files.loading import load_scenario
 from forkhunt.fuzzer.scripts.execution import Executor, Placement
 from forkhunt.model import work
@@ -22,6 +23,7 @@ from forkhunt.simulator.run import Run
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
 from forkhunt.triage.reports import is_report_reproduced
+from forkhunt.triage.substitution import substitute_client
 from forkhunt.triage.unit_result import observe_task
 
 DIRECTORY = Path(__file__).parent
@@ -235,3 +237,20 @@ def test_step_over_its_fuel_does_not_block_if_it_has_many_inputs(load_patched):
         load_patched("slow-messages"), structs.replace(PLAIN, rules=tuple(flood))
     ).reports
     assert (report.kind, report.client, report.is_blocking) == ("slow_step", "c", False)
+
+
+@pytest.mark.parametrize(
+    "bug", ["catch-up-tip-unchecked", "finalize-on-prevote-quorum", "justification-any-value"]
+)
+def test_vote_or_decision_that_only_a_shadow_makes_is_followed_up(
+    build_clients, load_engine, clean_simulator, bug
+):
+    engine = load_engine(build_clients([bug]))
+    digests = engine.simulator.digests
+    faulty, correct, _ = sorted(digests, key=lambda name: digests[name] == clean_simulator.digests[name])
+    scenario = substitute_client(
+        load_scenario(CLIENTS_DIRECTORY / "bugs" / bug / "witness.toml"), faulty, correct
+    )
+    result = run_with_shadows(engine.simulator, scenario)
+    assert (result.divergences, bool(result.shadow_deviations)) == ((), True)
+    assert submit_scenario(engine, scenario).candidates

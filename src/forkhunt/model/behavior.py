@@ -72,10 +72,14 @@ class Deviation(NamedTuple):
 
 
 class ValueDifference(NamedTuple):
-    """At `height` on `node`, `clients` finalize another value than `other_clients`."""
+    """At `height` on `node`, `clients` finalize another value than `other_clients`.
+
+    Unless they had equal inputs, the smaller side is no more suspect than the larger.
+    """
 
     node: int
     height: int
     clients: tuple[str, ...]
     other_clients: tuple[str, ...]
     behavior: Behavior
+    has_equal_inputs: bool = True

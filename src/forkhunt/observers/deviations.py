@@ -5,6 +5,7 @@ A harmless early vote then does not mask the later, harmful one.
 """
 
 from collections.abc import Callable, Container, Iterator, Mapping, Sequence
+from itertools import islice
 from typing import Final
 
 import numpy as np
@@ -63,16 +64,38 @@ def run_with_shadows(
 
 
 def observe_deviations(run: Run, result: RunResult) -> RunResult:
-    """Add the `deviations` of every node to `result`, in time order."""
-    is_honest = run.memory.nodes["is_honest"]
-    deviations = (
-        deviation
-        for outputs, shadows in _list_node_outputs(run)
-        for deviation in _compare_node(run, outputs, shadows)
+    """Add the `deviations` of every node to `result`, in time order, and the `shadow_deviations`."""
+    deviations: list[Deviation] = []
+    shadow_deviations: list[Deviation] = []
+    for node, (outputs, shadows) in enumerate(_list_node_outputs(run)):
+        digests = set(outputs["digest"].tolist())
+        if all(set(table["digest"].tolist()) == digests for table in shadows.values()):
+            continue
         # A faulty node can receive messages that were forged with its own key, so only its execution counts.
-        if is_honest[deviation.node] or (deviation.behavior.is_finalization and not deviation.is_decisive)
-    )
-    return result._replace(deviations=tuple(sorted(deviations, key=lambda deviation: deviation.time_ms)))
+        is_honest = run.memory.nodes["is_honest"][node]
+        deviations += (
+            deviation
+            for deviation in _compare_node(run, outputs, shadows)
+            if is_honest or (deviation.behavior.is_finalization and not deviation.is_decisive)
+        )
+        shadow_deviations += _compare_shadows(run, node, outputs, shadows) if is_honest else ()
+    deviations.sort(key=lambda deviation: deviation.time_ms)
+    return result._replace(deviations=tuple(deviations), shadow_deviations=tuple(shadow_deviations))
+
+
+def _compare_shadows(
+    run: Run, node: int, outputs: Table, shadows: Mapping[str, Table]
+) -> Iterator[Deviation]:
+    """Yield a height at which shadows decide otherwise than `node`, and each one's first decisive output."""
+    if decision := _find_value_difference(run, outputs, shadows, is_other_decision=True):
+        yield decision
+    tables = {**shadows, run.client_names[run.memory.nodes["client"][node]]: outputs}
+    for name, table in shadows.items():
+        peers = {other: tables[other] for other in sorted(tables) if other != name}
+        decisive = (
+            deviation for deviation in _compare_until_decisive(run, table, peers) if deviation.is_decisive
+        )
+        yield from (deviation._replace(node=node) for deviation in islice(decisive, 1))
 
 
 def list_symmetric_deviations(run: Run, node: int) -> list[Deviation]:
@@ -158,8 +181,10 @@ def _read_finalizations(outputs: Table) -> dict[int, Finalization]:
     return {report.height: report for report in reports}
 
 
-def _find_execution_difference(run: Run, outputs: Table, shadows: Mapping[str, Table]) -> Deviation | None:
-    """Return the first finalization in `outputs` for whose decision a shadow has another value."""
+def _find_value_difference(
+    run: Run, outputs: Table, shadows: Mapping[str, Table], *, is_other_decision: bool
+) -> Deviation | None:
+    """Return the first finalization in `outputs` at whose height a shadow has another value, of that kind."""
     is_finalization = outputs["kind"] == abi.FINALIZE
     finalizations = {name: table[table["kind"] == abi.FINALIZE] for name, table in shadows.items()}
     records, counterparts = outputs[is_finalization], dict[str, dict[int, Finalization]]()
@@ -168,24 +193,27 @@ def _find_execution_difference(run: Run, outputs: Table, shadows: Mapping[str, T
         actual = decode_finalization(0, "", read_payload(records[index]))
         reports = {name: by_height.get(actual.height) for name, by_height in counterparts.items()}
         differing = {
-            name: shadows[name]
+            name: other
             for name in names
             if (other := reports[name])
             and other.value != actual.value
-            and not compare_values(run.protocol, other, actual).is_other_decision
+            and compare_values(run.protocol, other, actual).is_other_decision == is_other_decision
         }
         if differing:
             peers = [name for name, other in reports.items() if other and other.value == actual.value]
-            return _create_deviation(run, records[index], peers, differing)
+            deviation = _create_deviation(
+                run, records[index], peers, {name: shadows[name] for name in differing}
+            )
+            return deviation._replace(
+                behavior=compare_values(run.protocol, next(iter(differing.values())), actual)
+            )
     return None
 
 
 def _compare_node(run: Run, outputs: Table, shadows: Mapping[str, Table]) -> list[Deviation]:
     """Return a node's deviations. One decision has one value, whatever the builds have sent before."""
-    if next(_find_unmatched_outputs(outputs, shadows), None) is None:
-        return []
     deviations = list(_compare_until_decisive(run, outputs, shadows))
-    if (execution := _find_execution_difference(run, outputs, shadows)) is None:
+    if (execution := _find_value_difference(run, outputs, shadows, is_other_decision=False)) is None:
         # Finalizations with equal values can differ in their details.
         return [deviation for deviation in deviations if not deviation.is_execution]
     return deviations if any(deviation.is_execution for deviation in deviations) else [*deviations, execution]

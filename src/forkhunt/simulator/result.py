@@ -58,6 +58,8 @@ class RunResult(NamedTuple):
     rule_start_times: Mapping[int, int] = MappingProxyType({})
     # Only observers (forkhunt.observers) set the fields below. `leaders` is by height, then by round.
     deviations: tuple[Deviation, ...] = ()
+    # What only shadows voted for or decided. It had no effect on the run.
+    shadow_deviations: tuple[Deviation, ...] = ()
     leaders: Mapping[int, Mapping[int, int]] | None = None
 
     def get_divergence(self, height: int) -> Divergence | None:

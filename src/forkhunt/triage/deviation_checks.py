@@ -14,6 +14,7 @@ from forkhunt.model.scenario import Crash, Match, Rule, Scenario
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.rule_table import is_timed
+from forkhunt.simulator.run import get_faulty_nodes
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.simulator.trace import TraceStep
 from forkhunt.triage.substitution import replace_client
@@ -28,6 +29,12 @@ class ConfirmedDeviation(NamedTuple):
 
 def _is_crash_within_step(rule: Rule, node: int) -> bool:
     return isinstance(rule, Crash) and node in rule.nodes and not is_timed(rule)
+
+
+def is_decision_comparable(scenario: Scenario, deviation: Deviation) -> bool:
+    """Builds that recover different states can decide differently, but only if other nodes are faulty."""
+    has_crash = any(_is_crash_within_step(rule, deviation.node) for rule in scenario.rules)
+    return not has_crash or not get_faulty_nodes(scenario)
 
 
 def list_confirmed_deviations(scenario: Scenario, result: RunResult) -> Iterator[Deviation]:
@@ -83,13 +90,17 @@ def confirm_deviation(
 
     Two builds tie when a third has stopped being compared, so a deviation with a majority is preferred.
     """
+    restarts = (rule for rule in scenario.rules if isinstance(rule, Crash) and deviation.node in rule.nodes)
+    node_clients = {scenario.clients[deviation.node], *(rule.client for rule in restarts)}
     first, tie = get_minority_client(deviation), None
     has_absent_build = (
         len(deviation.clients) == len(deviation.other_clients) < len(simulator.client_names) / 2
     )
     for client in (first, deviation.other_clients[0]) if has_absent_build else (first,):
         variant = (
-            scenario if client == deviation.client else replace_client(scenario, (deviation.node,), client)
+            scenario
+            if client == deviation.client and client in node_clients
+            else replace_client(scenario, (deviation.node,), client)
         )
         variant = _move_crashes_between_steps(simulator, variant, deviation.node)
         for confirmed in list_confirmed_deviations(variant, run_with_shadows(simulator, variant)):

@@ -73,7 +73,7 @@ def identify_deviation(deviation: Deviation) -> KnownReport:
 def identify_difference(difference: ValueDifference) -> KnownReport:
     """Return the identity of the report on `difference`."""
     suspects = list_suspects(difference.clients, difference.other_clients)
-    if difference.behavior.is_other_decision:
+    if not difference.has_equal_inputs:
         suspects = tuple(sorted({*difference.clients, *difference.other_clients}))
     # Either side can be the one that `behavior` describes.
     labels = sorted(filter(None, (difference.behavior.label, difference.behavior.expected_label)))
@@ -160,9 +160,9 @@ def is_report_shown(scenario: Scenario, result: RunResult, report: Report) -> bo
         return find_reported_deviation(scenario, result, report) is not None
     if report.kind == "value_difference":
         return bool(result.divergences) or any(
-            deviation.is_execution
+            deviation.behavior.kind == "different_value"
             and list_suspects(deviation.clients, deviation.other_clients) == report.named_clients
-            for deviation in result.deviations
+            for deviation in (*result.deviations, *result.shadow_deviations)
         )
     if report.kind == "self_disagreement":
         return bool(result.divergences) and len(set(scenario.clients)) == 1

@@ -23,7 +23,7 @@ from forkhunt.simulator.publication import Observation, PublishedRun, PublishedS
 from forkhunt.simulator.result import ClientFailure, Hit, RunResult
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import reports, tuning
-from forkhunt.triage.deviation_checks import confirm_deviation
+from forkhunt.triage.deviation_checks import confirm_deviation, is_decision_comparable
 from forkhunt.triage.failure_checks import is_failure_blocking
 from forkhunt.triage.reports import Evidence, ObservedReport
 from forkhunt.triage.reproduction import attach_report_inputs
@@ -84,7 +84,7 @@ class ObservationSink:
             return
         evident_reports = list(reports.list_evident_reports(result))
         if (
-            not (evident_reports or result.divergences or result.deviations)
+            not (evident_reports or result.divergences or result.deviations or result.shadow_deviations)
             or result.trace_digest in self.repeated_digests
             or not self._are_task_builds(observation.runtimes)
         ):
@@ -236,14 +236,21 @@ class ObservationSink:
                 self._divergences[symptom] = run, divergence
 
     def _note_deviations(self, run: PublishedRun) -> None:
-        for deviation in run.result.deviations:
-            if deviation.is_execution:
-                self._note_difference(run, _convert_deviation(deviation))
+        executions = [deviation for deviation in run.result.deviations if deviation.is_execution]
+        decisions = [item for item in run.result.shadow_deviations if item.behavior.is_other_decision]
+        for deviation in executions + [
+            item for item in decisions if is_decision_comparable(run.scenario, item)
+        ]:
+            self._note_difference(run, _convert_deviation(deviation))
         if run.result.failures or not has_exact_shadows(self._simulator):
             return
         # A node's later deviations are mostly effects of its first.
         consensus = (deviation for deviation in reversed(run.result.deviations) if deviation.is_consensus)
-        for deviation in {deviation.node: deviation for deviation in consensus}.values():
+        first_deviations = {deviation.node: deviation for deviation in consensus}
+        for deviation in run.result.shadow_deviations:
+            if deviation not in decisions:
+                first_deviations.setdefault(deviation.node, deviation)
+        for deviation in first_deviations.values():
             identity = reports.identify_deviation(deviation)
             self._schedule_check(identity, run, partial(self._check_deviation, deviation))
 
@@ -297,7 +304,12 @@ class ObservationSink:
         side, behavior = list_symptoms(self._simulator.protocol, divergence)[0]
         others = {name for other in divergence.sides if other != side for name in other.clients}
         return ValueDifference(
-            side.nodes[0], divergence.height, side.clients, tuple(sorted(others)), behavior
+            side.nodes[0],
+            divergence.height,
+            side.clients,
+            tuple(sorted(others)),
+            behavior,
+            not behavior.is_other_decision,
         )
 
     def _report_difference(self, run: PublishedRun, difference: ValueDifference) -> None:
