@@ -136,6 +136,8 @@ What failed or was dropped:
 | Rank forms by how many seeds fork | No relation to needing one bug, on 44 Tendermint forms. One client only: 19 of 21 need one bug, against 12 of 23. |
 | Diagnose a client's first differing write | A harmless order hid a wrong snapshot. Files that differ on a quarter of all traces now come last. |
 | Sample duplicates inside a unit, with a falling probability | It lost a bug with two hits. The coordinator now keeps samples until their turn. |
+| Call an intervention inexact if it breaks a simpler variant of the form | 26 unmerged findings on set B with and without it |
+| A class for each cause and rule, and a full analysis of every sample | 33% of the CPU with nine bugs, 98 of 108 analyses for known findings |
 | Count every site on every passing trace | Too large for a 26 MB module. Only sites that run have a row. |
 
 **Two comparisons remain.** Shadows ignore timing, and find what a node does that others never would: the search, reports,

@@ -93,18 +93,23 @@ def test_finding_shows_its_most_isolated_form_once_that_is_replayed(cluster, wor
 
 
 def test_report_is_linked_to_the_finding_of_its_bug(cluster, worker, analyze):
-    for key, switch in (("same bug", 1), ("other bug", 2)):
+    inexact = structs.replace(create_cause("c", 3), evidence=Evidence("builds", "alpha", "consensus"))
+    for key, cause in (
+        ("same bug", create_cause("a", 1)),
+        ("other bug", create_cause("b", 2)),
+        ("inexact", inexact),
+    ):
         report = Report("deviation", key, "alpha", key, key.encode())
         cluster.admin.submit_scenarios(analyze.campaign, [key.encode()])
         result = ExploreResult(Statistics(), reports=(report,))
         worker.submit_outcome(worker.take_task(tasks.ScenarioTask), tasks.Explored(result))
-        minimized = structs.replace(report, cause=create_cause(key, switch))
+        minimized = structs.replace(report, cause=cause)
         worker.submit_outcome(worker.take_task(tasks.MinimizeTask), tasks.Minimized(minimized))
 
-    (finding,) = analyze(create_cause("a", 1))
+    (finding,) = analyze(structs.replace(create_cause("a", 1), is_fork=True))
 
     links = {report.key: report.merged_into for report in cluster.admin.list_reports(analyze.campaign)}
-    assert links == {"same bug": finding.id, "other bug": None}
+    assert links == {"same bug": finding.id, "other bug": None, "inexact": finding.id}
 
 
 def test_new_bug_in_the_same_function_does_not_take_over_a_finding_of_other_builds(analyze):

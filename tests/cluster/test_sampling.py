@@ -9,7 +9,7 @@ from forkhunt.cluster.coordinator.sampling import HitSampler
 from forkhunt.cluster.coordinator.state import BuildState
 from forkhunt.model.work import Analysis, DuplicateHits, ExploreResult, Statistics
 
-OVER_SHARE = {"analyze": 50.0, "explore": 50.0}
+OVER_SHARE = {"analyze": 15.0, "explore": 85.0}
 WITHIN_SHARE = {"analyze": 1.0, "explore": 99.0}
 
 
@@ -34,6 +34,14 @@ def test_hit_of_a_familiar_class_waits_until_analysis_is_within_its_share():
     assert sampler.take_samples(builds) == []
     builds.cpu_seconds = WITHIN_SHARE
     assert [sample.hit_class for sample in sampler.take_samples(builds)] == ["familiar"]
+
+
+def test_samples_leave_the_search_most_of_the_cpu():
+    sampler, builds = create_sampler(create_duplicate("analyzed"), create_duplicate("new"), analyzed=1)
+    builds.cpu_seconds = {"analyze": 50.0, "explore": 50.0}
+    assert [sample.hit_class for sample in sampler.take_samples(builds)] == ["new"]
+    builds.cpu_seconds = OVER_SHARE
+    assert [sample.hit_class for sample in sampler.take_samples(builds)] == ["analyzed"]
 
 
 def test_costly_hit_waits_after_one_analysis_of_its_class():

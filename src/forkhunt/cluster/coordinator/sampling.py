@@ -49,7 +49,7 @@ class HitSampler:
         """Remove and return the samples to analyze now, first of the classes that most recently paid."""
         seconds = builds.cpu_seconds
         triage_seconds = sum(seconds.get(get_kind(kind), 0) for kind in (AnalyzeTask, ConfirmTask))
-        is_within_share = triage_seconds < tuning.ANALYSIS_SHARE * sum(seconds.values())
+        load = triage_seconds / (tuning.ANALYSIS_SHARE * sum(seconds.values()) or 1)
         tasks = builds.get_tasks(AnalyzeTask).values()
         running = {task.split for task in tasks if isinstance(task, AnalyzeTask)}
         ready = []
@@ -59,12 +59,18 @@ class HitSampler:
                 cost = _estimate_cost(pool.samples[0])
                 failed_count = builds.consecutive_duplicate_counts.get(hit_class, 0)
                 count = weight * (1 + failed_count * max(1, cost / tuning.CHEAP_SAMPLE_COST))
-                # A long campaign must not analyze a frequent class in proportion to its hits.
-                growth = 1 + math.sqrt(pool.offered_count) * is_within_share
-                if count <= tuning.MIN_SAMPLES_PER_CLASS * growth:
+                if count <= _compute_sample_limit(load, pool.offered_count):
                     ready.append((count, cost, hit_class))
         chosen = sorted(ready)[: tuning.MAX_SAMPLES_PER_UNIT]
         return [self._pools[builds.id][hit_class].samples.pop(0) for *_, hit_class in chosen]
+
+
+def _compute_sample_limit(load: float, offered_count: int) -> float:
+    """Return how many analyses in a row may find nothing, while triage has `load` times its share."""
+    if load >= tuning.MAX_ANALYSIS_LOAD:
+        return 1
+    # A long campaign must not analyze a frequent class in proportion to its hits.
+    return tuning.MIN_SAMPLES_PER_CLASS * (1 + (math.sqrt(offered_count) if load < 1 else 0))
 
 
 def _estimate_cost(sample: Sample) -> int:

@@ -79,6 +79,8 @@ AUDIT_BURST: Final = 100
 # analysis and confirmation to be below their share of the CPU.
 MIN_SAMPLES_PER_CLASS: Final = 3
 ANALYSIS_SHARE: Final = 0.1
+# From this multiple of that share, samples wait after one such analysis, so that the search goes on.
+MAX_ANALYSIS_LOAD: Final = 2
 # An analysis counts this often if interventions had already explained its hit.
 EXPLAINED_SAMPLE_WEIGHT: Final = 12
 # In events times atoms. A costlier sample must wait proportionally longer.
