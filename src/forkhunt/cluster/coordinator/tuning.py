@@ -69,8 +69,9 @@ MIN_QUARANTINED_UNITS_TO_CLOSE: Final = 4
 MAX_CORPUS_SIZE: Final = 64 << 20
 # A full corpus starts anew at most once in each such interval, which bounds what the storage nodes keep.
 CORPUS_GENERATION_INTERVAL_S: Final = 3600
-# What a large fleet offers to the corpus. Its concurrent units mostly find the same features.
-CORPUS_BYTES_PER_SECOND: Final = 1_000_000
+# What a large fleet offers to the corpus. Concurrent units mostly find the same features, and every
+# worker downloads whatever is accepted.
+CORPUS_BYTES_PER_SECOND: Final = 250_000
 # Audits are stored, so their rate must not grow with the fleet.
 AUDITS_PER_SECOND: Final = 1.0
 AUDIT_BURST: Final = 100

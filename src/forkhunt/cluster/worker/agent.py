@@ -195,10 +195,12 @@ class Agent:
         if isinstance(outcome, Explored):
             outcome = pack_part(outcome, part, assignment.limits)
         if _count_parts(task) > 1 and isinstance(outcome, Explored):
-            outcome = await self._submit_discoveries(task, outcome)
+            outcome = await self._submit_discoveries(assignment, outcome)
         if self._demands[task.id] > 1:
             self._demands[task.id] -= 1
-            self._has_capacity.set()
+            # The parts of the next unit usually take this executor, and a poll would bring nothing.
+            if self._count_free_executors():
+                self._has_capacity.set()
         return _PartResult(outcome, cpu_seconds, work_seconds)
 
     async def _run_job(self, assignment: Assignment, part: int) -> tuple[Outcome, float]:
@@ -240,16 +242,19 @@ class Agent:
             hits += part_hits
         return hits, total_seconds
 
-    async def _submit_discoveries(self, task: tasks.Task, outcome: Explored) -> Outcome:
+    async def _submit_discoveries(self, assignment: Assignment, outcome: Explored) -> Outcome:
         """Save a part's candidates, corpus and bulky hits without waiting for its unit. Return the rest."""
-        result = outcome.result
+        task, result = assignment.task, outcome.result
         hit_size = sum(len(batch.data) for batch in outcome.hit_batches)
         batches = outcome.hit_batches if hit_size * _count_parts(task) > MAX_MERGED_HIT_SIZE else ()
-        if result.candidates or result.corpus or batches:
-            discoveries = ExploreResult(tasks.add_statistics([]), result.corpus, result.candidates)
-            submitted = await self._submit(task, Explored(discoveries, is_final=False, hit_batches=batches))
-            if isinstance(submitted, Failed):
-                return submitted
+        # In a large fleet, a request for each part's entries would cost more than their delay does.
+        has_urgent_entries = result.corpus and assignment.limits.corpus_size is None
+        if not (result.candidates or has_urgent_entries or batches):
+            return outcome
+        discoveries = ExploreResult(tasks.add_statistics([]), result.corpus, result.candidates)
+        submitted = await self._submit(task, Explored(discoveries, is_final=False, hit_batches=batches))
+        if isinstance(submitted, Failed):
+            return submitted
         rest = structs.replace(result, candidates=(), corpus=())
         return structs.replace(outcome, result=rest, hit_batches=() if batches else outcome.hit_batches)
 

@@ -71,6 +71,7 @@ def merge_parts(outcomes: Sequence[Explored]) -> Explored:
     return Explored(
         ExploreResult(
             statistics=tasks.add_statistics(result.statistics for result in results),
+            corpus=tuple(entry for result in results for entry in result.corpus),
             duplicates=_merge_duplicates(item for result in results for item in result.duplicates),
             reports=tuple(reports.values()),
             audit_samples=results[0].audit_samples if results else (),
