@@ -40,6 +40,7 @@ STREAM = 1
 TEMPLATE_ID = b"unit-%016d" % 0
 PART_COUNT = 8
 UNIT_EVENT_BUDGET = tuning.BASE_EVENT_BUDGET * tuning.MAX_BUDGET_FACTOR
+UNIT_CPU_SECONDS = PART_COUNT * UNIT_EVENT_BUDGET / EVENTS_PER_SECOND
 UNITS_PER_HOUR = 1000 * 3600 * EVENTS_PER_SECOND // UNIT_EVENT_BUDGET
 
 
@@ -103,7 +104,9 @@ def create_unit_records() -> tuple[records.UnitIssued, records.HitsOmitted, reco
     return (
         records.UnitIssued(unit, 0.0),
         records.HitsOmitted(tasks.OmittedHits(unit, digests, hit_count)),
-        records.TaskCompleted(unit.build_set, unit.id, "machine-0/0", 1.0, STATISTICS, hit_counts),
+        records.TaskCompleted(
+            unit.build_set, unit.id, "machine-0/0", UNIT_CPU_SECONDS, STATISTICS, hit_counts
+        ),
     )
 
 
@@ -127,7 +130,9 @@ def write_checkpoint(directory: Path, arguments: argparse.Namespace) -> None:
     state.applied[STREAM] = index + 1 + len(unit_records) * unit_count
     for omitted_index in range(index + 2, state.applied[STREAM], len(unit_records)):
         apply_record(state, (STREAM, omitted_index), unit_records[1])
-    state.campaigns[STORED_SPEC.get_id()].completed_unit_count = unit_count
+    campaign = state.campaigns[STORED_SPEC.get_id()]
+    campaign.completed_unit_count = unit_count
+    campaign.unit_cpu_seconds = unit_count * unit_records[2].cpu_seconds
     (directory / CHECKPOINT_NAME).write_bytes(checkpoint.compress_checkpoint(msgspec.msgpack.encode(state)))
 
 

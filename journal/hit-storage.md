@@ -35,7 +35,8 @@ A frequent bug is in every unit, so regenerating its hits costs more than the ol
 No design avoids that and still reruns every hit. So the costs are separated:
 
 - `fixed` needs the recheck and the stored hits, about one core-hour.
-- Regeneration uses only executors that have nothing else to do, and stops once the builds are blocked.
+- Regeneration follows those, on half of a busy fleet, and stops once the builds are blocked. At first it waited for the
+  end of the search. The total time is the same, but an unregenerable unit then showed only after 72 hours.
 - `clean` needs it, or a waiver. That waiver holds for all builds, or each release would need one for each earlier bug.
 
 I considered letting one complete regeneration settle the hits for all later builds. That is wrong in a likely case: the
@@ -51,7 +52,7 @@ A real unit of 3 s with that bug had 600 kB of hits and samples, 200 kB of corpu
 | Part | Limit beyond 90 executors |
 |---|---|
 | Samples of duplicates | A worker sends one for the 1st, 4th, 16th and so on of its results with that class, at most two at once, rarest first. They are stored as hits too. |
-| Corpus entries | 1 MB a second for the whole fleet. Unlimited, a full corpus would be offered about 90 MB a second (extrapolated), and discard it. |
+| Corpus entries | 250 kB a second for the whole fleet. Unlimited, a full corpus would be offered about 90 MB a second (extrapolated), and discard it. |
 | Audit samples | Only as many as the coordinator would store |
 
 Merging the parts of a unit kept one sample for each signature, and so lost the rare classes. It now keeps one for each class.

@@ -3,7 +3,7 @@
 import fake_engine
 import msgspec
 import pytest
-from cluster_harness import ScriptedWorker, ThreadCluster, create_spec, get_codes
+from cluster_harness import ScriptedWorker, ThreadCluster, create_spec
 from fake_engine import Behavior
 
 from forkhunt.cluster import api, records, tasks
@@ -84,21 +84,27 @@ def test_hits_that_cannot_be_regenerated_need_a_waiver_that_later_verdicts_show(
         assert f"not kept for reruns` | {count}" in gate_reports.format_markdown(report)
 
 
-def test_regeneration_follows_the_search_and_forbids_clean_until_it_ends(cluster, omitted):
+def test_regeneration_gets_half_of_a_busy_fleet_and_forbids_clean_until_it_ends(cluster, omitted):
     cluster.stop_nodes("worker-0")
-    worker, campaign = ScriptedWorker(cluster), cluster.start_campaign(scenario_limit=4)
+    worker, campaign = ScriptedWorker(cluster, coordinator="coordinator-1"), cluster.start_campaign()
     worker.submit_outcome(
         worker.take_task(tasks.RecheckTask), tasks.Rechecked(tasks.RecheckResult(Statistics()))
     )
     unit = worker.take_task(tasks.ExploreTask)
-    while assigned := worker.poll_tasks():
-        assert assigned[0].batch_kind != "unit"
-        worker.submit_outcome(assigned[0], create_outcome())
     assert [item.status for item in cluster.admin.list_findings(campaign)] == ["fixed"]
-    worker.complete_unit(unit)
-    for _ in omitted:
-        assert "omitted_hits" in get_codes(cluster.admin.get_verdict(campaign))
-        worker.submit_outcome(worker.take_task(tasks.RerunTask), create_outcome())
+    assigned = worker.poll_tasks(4)
+    assert [getattr(task, "batch_kind", None) for task in assigned[:3]] == ["unit", "unit", None]
+    for task in assigned[:2]:
+        worker.submit_outcome(task, create_outcome(), cpu_seconds=3600.0)
+    for task in (unit, *assigned[2:]):
+        worker.complete_unit(task)
+    cluster.admin.stop_campaign(campaign)
+    for count in range(len(omitted) - 2, 0, -1):
+        messages = {reason.code: reason.message for reason in cluster.admin.get_verdict(campaign).reasons}
+        assert messages["omitted_hits"].endswith(
+            f"units left: {count}, about {count}.0 core-hours, or {count / 4:.1f} hours on 4 executors"
+        )
+        worker.submit_outcome(worker.take_task(tasks.RerunTask), create_outcome(), cpu_seconds=3600.0)
     assert cluster.admin.get_verdict(campaign).verdict == "clean"
 
 
@@ -141,9 +147,7 @@ def test_corpus_traffic_does_not_grow_with_the_fleet(tmp_path, worker_count):
     unit = planner.UnitPlanner(state, fleet, state.campaigns["campaign"], 1).create_unit(poll)
     limits = planner.choose_result_limits(state, fleet, unit)
     record = CorpusEntry(b"", (1,), b"record")
-    outcome = tasks.Explored(ExploreResult(Statistics(), (record, *[CorpusEntry(bytes(10), (2,))] * 10_000)))
+    outcome = tasks.Explored(ExploreResult(Statistics(), (record, *[CorpusEntry(bytes(1), (2,))] * 10_000)))
     first, *entries = results.pack_part(outcome, 0, limits).result.corpus
-    rate = (
-        10 * len(entries) * unit.part_count * worker_count * tuning.EVENTS_PER_CORE_SECOND / unit.event_budget
-    )
+    rate = len(entries) * unit.part_count * worker_count * tuning.EVENTS_PER_CORE_SECOND / unit.event_budget
     assert first == record and rate == pytest.approx(tuning.CORPUS_BYTES_PER_SECOND, rel=0.05)

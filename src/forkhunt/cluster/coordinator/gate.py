@@ -83,7 +83,7 @@ def find_blocking_reasons(state: CoordinatorState, campaign: CampaignState) -> I
         yield Reason("restored", message, restore.id)
     for builds in state.get_equivalent_builds(campaign.build_set):
         yield from _find_unfinished_work(state, builds)
-        yield from _find_omitted_hits(state, builds)
+        yield from _find_omitted_hits(state, builds, campaign.peak_fleet[1])
         yield from _find_unresolved_divergences(builds)
         yield from _find_inconclusive_rechecks(builds)
     for report, client, is_blocking in find_reports(state, campaign):
@@ -158,12 +158,15 @@ def _find_unfinished_work(state: CoordinatorState, builds: BuildState) -> Iterat
         yield Reason("quarantined", message, subject)
 
 
-def _find_omitted_hits(state: CoordinatorState, builds: BuildState) -> Iterator[Reason]:
+def _find_omitted_hits(state: CoordinatorState, builds: BuildState, executor_count: int) -> Iterator[Reason]:
     for origin, open_count, failed_ids, subject, _ in reruns.list_regenerations(state, builds):
+        hours = open_count * reruns.estimate_regeneration_seconds(state, builds, origin) / 3600
         message = (
-            f"{origin.count_hits('unit'):,} hits of other builds were not stored; "
-            f"units that have yet to regenerate them for these builds: {open_count:,}"
+            f"{origin.count_hits('unit'):,} hits of other builds must be regenerated and rerun; "
+            f"units left: {open_count:,}, about {hours:,.1f} core-hours"
         )
+        if executor_count:
+            message += f", or {hours / executor_count:,.1f} hours on {executor_count:,} executors"
         if failed_ids:
             message += f"; {len(failed_ids)} failed: {builds.failures[failed_ids[0]][-1].failure.message}"
         yield Reason("omitted_hits", message, subject)

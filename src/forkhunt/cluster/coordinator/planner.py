@@ -41,6 +41,7 @@ def find_urgent_tasks(state: CoordinatorState, fleet: Fleet) -> Iterator[Task]:
     old_limit = max(1, fleet.executor_count // tuning.EXECUTORS_PER_OLD_RERUN)
     limit = max(tuning.MIN_URGENT_RERUN_COUNT, fleet.executor_count // 2)
     yield from _find_reruns(state, fleet, limit, old_limit)
+    yield from _find_regenerations(state, fleet, fleet.executor_count // 2)
 
 
 def find_spare_tasks(state: CoordinatorState, fleet: Fleet) -> Iterator[Task]:
@@ -50,7 +51,7 @@ def find_spare_tasks(state: CoordinatorState, fleet: Fleet) -> Iterator[Task]:
     for builds in state.builds.values():
         yield from _find_unleased(builds, RecheckTask, fleet)
     yield from _find_reruns(state, fleet, None, fleet.executor_count)
-    yield from _find_regenerations(state, fleet)
+    yield from _find_regenerations(state, fleet, None)
 
 
 def choose_result_limits(state: CoordinatorState, fleet: Fleet, task: Task) -> ResultLimits:
@@ -187,17 +188,22 @@ def _find_reruns(state: CoordinatorState, fleet: Fleet, limit: int | None, old_l
     return (task for task in islice(ordered, limit) if task.id not in fleet.leases)
 
 
-def _find_regenerations(state: CoordinatorState, fleet: Fleet) -> Iterator[Task]:
-    """They cost as much as the original campaign, so whatever else can block the builds runs first."""
+def _find_regenerations(state: CoordinatorState, fleet: Fleet, limit: int | None) -> Iterator[Task]:
+    """Yield unleased reruns of omitted hits. With a `limit` on running reruns, only for current builds."""
+    if not any(builds.count_hits("unit") for builds in state.builds.values()):
+        return iter(())
     campaign_filters = {poll.campaign for poll in fleet.workers.values()}
     current_keys = reruns.find_current_keys(state)
-    for builds in sorted(state.builds.values(), key=lambda item: item.digest_key not in current_keys):
-        if (
-            any(_is_served(state, campaign_id, builds) for campaign_id in campaign_filters)
-            and not any(builds.tasks.values())
-            and next(reruns.find_reruns(state, builds), None) is None
-        ):
-            yield from reruns.find_regeneration_tasks(state, builds, fleet.leases)
+    tasks = chain.from_iterable(
+        reruns.find_regeneration_tasks(state, builds, fleet.leases)
+        for builds in sorted(state.builds.values(), key=lambda item: item.digest_key not in current_keys)
+        if (limit is None or builds.digest_key in current_keys)
+        and any(_is_served(state, campaign_id, builds) for campaign_id in campaign_filters)
+        # Cheaper work that can block the builds comes first.
+        and not any(map(builds.get_tasks, (RecheckTask, *TRIAGE_TASK_TYPES)))
+        and next(reruns.find_reruns(state, builds), None) is None
+    )
+    return islice(tasks, limit and max(0, limit - sum(map(reruns.is_rerun_id, fleet.leases))))
 
 
 def _find_unleased(builds: BuildState, task_type: type[Task], fleet: Fleet) -> Iterator[Task]:

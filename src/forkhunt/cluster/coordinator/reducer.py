@@ -225,7 +225,8 @@ def _complete_task(state: CoordinatorState, record: records.TaskCompleted) -> No
     if task is None:
         return
     own_seconds = max(0.0, record.cpu_seconds - sum(record.stage_cpu_seconds.values()))
-    for kind, seconds in {get_kind(task): own_seconds, **record.stage_cpu_seconds}.items():
+    task_kind = reruns.REGENERATION_KIND if reruns.is_regeneration(task) else get_kind(task)
+    for kind, seconds in {task_kind: own_seconds, **record.stage_cpu_seconds}.items():
         builds.cpu_seconds[kind] = builds.cpu_seconds.get(kind, 0.0) + seconds
     builds.over_budget_fork_count += record.statistics.over_budget_fork_count
     builds.dropped_hit_count += record.dropped_hit_count

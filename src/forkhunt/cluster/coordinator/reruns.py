@@ -14,6 +14,8 @@ from forkhunt.cluster.coordinator.state import BuildState, CoordinatorState, Rer
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import MAX_BATCH_LENGTH, REPORT_KINDS, BatchKind, RerunTask, Task
 
+# The key of `BuildState.cpu_seconds` for reruns of omitted hits.
+REGENERATION_KIND: Final = "regenerate"
 _STORED_KINDS: Final = frozenset(get_args(BatchKind)) - {"unit"}
 # How many plain runs a scenario counts as. Each report gets a search, and so a task, of its own.
 _WEIGHTS: Final[dict[BatchKind, int]] = {
@@ -102,6 +104,15 @@ def list_regenerations(state: CoordinatorState, builds: BuildState) -> list[Rege
     return regenerations
 
 
+def estimate_regeneration_seconds(state: CoordinatorState, builds: BuildState, origin: BuildState) -> float:
+    """Return the CPU seconds of one rerun of a unit of `origin`: as measured, or else those of the unit."""
+    if builds.completed_regeneration_count:
+        return builds.cpu_seconds[REGENERATION_KIND] / builds.completed_regeneration_count
+    campaigns = [campaign for campaign in state.campaigns.values() if campaign.build_set == origin.id]
+    unit_count = sum(campaign.completed_unit_count for campaign in campaigns)
+    return sum(campaign.unit_cpu_seconds for campaign in campaigns) / max(1, unit_count)
+
+
 def find_regeneration_tasks(
     state: CoordinatorState, builds: BuildState, skipped_ids: Container[str]
 ) -> Iterator[RerunTask]:
@@ -110,6 +121,11 @@ def find_regeneration_tasks(
         for series_id, series in regeneration.origin.series.items():
             if series.kind == "unit" and not regeneration.is_abandoned:
                 yield from _find_open_tasks(builds, regeneration.origin, series_id, skipped_ids)
+
+
+def is_rerun_id(task_id: str) -> bool:
+    """Return whether `task_id` is that of a rerun."""
+    return task_id.startswith("rerun-")
 
 
 def is_regeneration(task: Task) -> TypeGuard[RerunTask]:
@@ -143,7 +159,7 @@ def count_open_chunks(builds: BuildState, origin: BuildState, kinds: Collection[
 
 def find_task(state: CoordinatorState, builds: BuildState, task_id: str) -> Task | None:
     """Return the unfinished task `task_id` of any kind, even if it is quarantined."""
-    if not (task_id.startswith("rerun-") and task_id.endswith(builds.id)):
+    if not (is_rerun_id(task_id) and task_id.endswith(builds.id)):
         return builds.find_task(task_id)
     index, _, series_id = task_id.removeprefix("rerun-").removesuffix(f"-{builds.id}").partition("-")
     for origin in find_origins(state, builds):
@@ -161,6 +177,7 @@ def complete_rerun(state: CoordinatorState, builds: BuildState, task: RerunTask,
     cursor.next_chunk = max(cursor.next_chunk, task.chunk + 1)
     if task.batch_kind == "unit":
         del cursor.offsets[task.chunk]
+        builds.completed_regeneration_count += 1
         return True
     end = max(task.start, min(end, len(chunks[task.chunk])))
     cursor.offsets[task.chunk] = end

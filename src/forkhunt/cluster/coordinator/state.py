@@ -152,6 +152,7 @@ class BuildState(Struct):
     kept_batch_count: int = 0
     rerun_batch_count: int = 0
     completed_rerun_count: int = 0
+    completed_regeneration_count: int = 0
     # By the id of the analysis: the origin of each divergence in a rerun that has no cause yet.
     unexplained_reruns: dict[str, str] = {}
     # The id and end of each rerun that skipped scenarios which the plug-in rejects.
