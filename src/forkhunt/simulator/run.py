@@ -345,7 +345,9 @@ class Run:
             messages = [(int(self.memory.records[record_index]["node"]), b"")]
         else:
             messages = [self._create_raw_message(rule, record_index)]
-        charge_work(_INJECTION_WORK + sum(len(data) for _, data in messages) / _INJECTED_BYTES_PER_WORK)
+        # The work of its rule covers an `Inject`, which builds nothing.
+        charge_work(0 if isinstance(rule, Inject) else _INJECTION_WORK)
+        charge_work(sum(len(data) for _, data in messages) / _INJECTED_BYTES_PER_WORK)
         for sender, whole in messages:
             data = whole[: self.memory["message_size"]]
             # The adversary has checked its own messages, but not their prefixes.

@@ -13,10 +13,8 @@ from forkhunt.runtimes.work_clock import WorkBudget
 
 # Above every score of an interpreter.
 FORK_SCORE: Final = 1000.0
-_ATTEMPT_WORK, _PRUNING_WORK = 200_000, 500_000
+_ATTEMPT_WORK: Final = 250_000
 _PARENT_COUNT: Final = 4
-# Honest nodes must really go through the rounds that a single-node script only signs for.
-_WORK_FACTOR: Final = 20
 
 
 class Trial(NamedTuple):
@@ -56,14 +54,15 @@ class Lifter:
             sampler.random,
             symptom,
         )
-        self._work_limit = min(_WORK_FACTOR * lead.work, _ATTEMPT_WORK + 4 * lead.work)
+        # Honest nodes must really go through the rounds that a single-node script only signs for.
+        self._work_limit = _ATTEMPT_WORK // 4 + 5 * lead.work
         # Variants that fork, but show other symptoms.
         self.other_forks: list[Execution] = []
-        self.best = self._run_trial(lead.script, lead.placement)
+        self._lead, self.best = lead, self._run_trial(lead.script, lead.placement)
 
     def prune_best(self) -> None:
         """Remove the items, and then the fields, without which the best script keeps its score."""
-        budget, grammar = WorkBudget(_PRUNING_WORK), self._executor.scripting.script_grammar
+        budget, grammar = WorkBudget(2 * _ATTEMPT_WORK), self._executor.scripting.script_grammar
         for are_fields in (False, True):
             parts = [
                 part
@@ -88,7 +87,7 @@ class Lifter:
 
     def search_fork(self) -> None:
         """Mutate the best scripts, until one forks or the attempt is over."""
-        self.best = self._climb_from(self.best, self._run_trial)
+        self.best = self._climb_from([self.best], self._run_trial)
 
     def reduce_stake(self) -> bool:
         """Adopt a fork with the faulty build on one node of little stake. Return whether there was one."""
@@ -97,15 +96,16 @@ class Lifter:
             script = self._executor.scripting.lower_stake(script)
             return self._run_trial(script, structs.replace(placement, helper=placement.observer))
 
-        trial = self._climb_from(
-            run_lowered(self.best.execution.script, self.best.execution.placement), run_lowered
-        )
+        starts = (self.best.execution, self._lead)
+        trials = (run_lowered(start.script, start.placement) for start in starts)
+        trial = self._climb_from([*trials], run_lowered)
         if trial.score == FORK_SCORE:
             self.best = trial
         return self.best is trial
 
-    def _climb_from(self, best: Trial, run_trial: Callable[[Script, Placement], Trial]) -> Trial:
-        parents, budget = [best], WorkBudget(_ATTEMPT_WORK + self._work_limit)
+    def _climb_from(self, parents: list[Trial], run_trial: Callable[[Script, Placement], Trial]) -> Trial:
+        best = max(parents, key=lambda parent: parent.score)
+        budget = WorkBudget(_ATTEMPT_WORK + self._work_limit)
         while best.score < FORK_SCORE and not budget.is_spent:
             trial = run_trial(*self._draw_variant(self._random.choice(parents)))
             if trial.score:

@@ -14,11 +14,10 @@ from forkhunt.model.scripts import Field, Grammar, Item, Script
 _DENSITY_RANGE: Final = (0.01, 0.3)
 # The shares of its items on which a script sets an enabled field.
 _RATES: Final = (0.15, 0.4, 0.4, 1.0)
-# A field that most scripts enable is set on at least this share of the items.
-_COMMON_WEIGHT, _COMMON_RATE = 20, 0.6
 # A capacity limit is often the product of several counts, so some scripts raise many of them at once.
-_BULK_PROBABILITY, _BULK_WEIGHT = 0.1, 5
-_MAX_CHILD_COUNT: Final = 6
+_BULK_PROBABILITY: Final = 0.1
+# A field with this weight is set on at least half of the items.
+_COMMON_WEIGHT: Final = 20
 _BOUNDARY_BITS: Final = (*range(7, 64, 7), 8, 15, 16, 24, 31, 32, 32, 53, 62, 63, 63, 64, 64)
 
 Path = tuple[int, ...]
@@ -46,7 +45,7 @@ class ItemSampler:
             if draw() < rate and (value := self.draw_value(field)):
                 values[name] = value
         for child_kind, rate in enabled_children:
-            while draw() < rate and len(children) < _MAX_CHILD_COUNT:
+            while draw() < rate:
                 children, rate = (*children, self.create_item(child_kind)), min(rate, 0.4)
         return Item(kind, values, children)
 
@@ -90,13 +89,12 @@ class ItemSampler:
         random, (fields, children) = self.random, self._grammar[kind]
 
         def is_enabled(weight: float, domain: str = "") -> bool:
-            return random.random() < self._density * weight * (
-                _BULK_WEIGHT if self._is_bulk and domain == "count" else 1
-            )
+            is_raised = self._is_bulk and domain == "count"
+            return random.random() < weight * (max(_DENSITY_RANGE) if is_raised else self._density)
 
         self._enabled[kind] = (
             [
-                (name, field, max(random.choice(_RATES), _COMMON_RATE * (field.weight >= _COMMON_WEIGHT)))
+                (name, field, max(random.choice(_RATES), field.weight / (field.weight + _COMMON_WEIGHT)))
                 for name, field in fields.items()
                 if is_enabled(field.weight, field.domain)
             ],

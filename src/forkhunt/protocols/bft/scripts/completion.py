@@ -13,21 +13,15 @@ _CANDIDATE_COUNT: Final = 3
 _FRESH_SLOT: Final = 1 << 20
 
 
-def _list_honest_votes(voting: Voting, height: int) -> list[tuple[int, Subject]]:
-    """Return each honest (signer, vote for a block) at `height`, by ascending round and step."""
-    return [
-        (signer, Subject(step, height, round_number, block_id))
-        for round_number in range(voting.last_rounds.get(height, 0) + 1)
-        for step in (PREVOTE, PRECOMMIT)
-        for signer, block_id in voting.sent_votes.get((step, height, round_number), ())
-        if block_id in voting.blocks
-    ]
+def _list_block_votes(voting: Voting, height: int) -> list[tuple[int, Subject]]:
+    votes = voting.list_honest_votes(height)
+    return [(signer, subject) for signer, subject, _ in votes if subject.block_id in voting.blocks]
 
 
 def _find_decisions(voting: Voting, height: int) -> dict[bytes | None, Commit | None]:
     """Return the certificates at `height` by block id. The finalized block has None, as it needs none."""
     decisions: dict[bytes | None, Commit | None] = {}
-    for subject in dict.fromkeys(subject for _, subject in _list_honest_votes(voting, height)):
+    for subject in dict.fromkeys(subject for _, subject in _list_block_votes(voting, height)):
         if subject.step == PRECOMMIT and voting.has_quorum(height, votes := voting.find_votes(subject)):
             decisions[subject.block_id] = voting.create_commit(subject, votes.values())
     return decisions | ({voting.chain[height]: None} if height <= voting.finalized_height else {})
@@ -35,7 +29,7 @@ def _find_decisions(voting: Voting, height: int) -> dict[bytes | None, Commit | 
 
 def _build_conflicting_commit(voting: Voting, height: int) -> dict[bytes | None, Commit | None]:
     """Finish the rounds in which the target node has voted, then offer other blocks. Return the decisions."""
-    votes, decisions = _list_honest_votes(voting, height), _find_decisions(voting, height)
+    votes, decisions = _list_block_votes(voting, height), _find_decisions(voting, height)
     subjects = (subject._replace(step=PRECOMMIT) for signer, subject in votes if signer == voting.target_node)
     for subject in list(dict.fromkeys(subjects))[-_CANDIDATE_COUNT:]:
         if len(decisions) < 2 and subject.block_id not in decisions:
@@ -75,7 +69,7 @@ def score_fork(voting: Voting, height: int, violation: Violation | None) -> floa
     Correct nodes reach a certificate next to another block's precommits, so only a violation gives a
     gradient. Among equals, fewer honest votes are better: a node that has voted cannot join another quorum.
     """
-    votes = _list_honest_votes(voting, height)
+    votes = _list_block_votes(voting, height)
     score = 1 / (2 + len(votes))
     if violation is None:
         return score

@@ -1,11 +1,11 @@
 """Extra entries of a vote list, which differ from supporting votes in ways that a client must notice."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from typing import Final
 
 from forkhunt.model.scripts import Item
-from forkhunt.protocols.bft.scripts.grammar import PRECOMMIT, PREVOTE, Share
-from forkhunt.protocols.bft.scripts.voting import SEARCH_DISTANCE, Subject, Votes, Voting
+from forkhunt.protocols.bft.scripts.grammar import PREVOTE, Share
+from forkhunt.protocols.bft.scripts.voting import Subject, Votes, Voting
 from forkhunt.runtimes.work_clock import charge_work
 
 # Values of the fields "signers", "signature" and "value". The other signers are all nodes, or by default
@@ -33,18 +33,15 @@ def _list_similar_votes(voting: Voting, subject: Subject, wildcards: int) -> lis
     The bits of `wildcards` allow another step, round and block.
     """
     candidates = []
-    for round_number in range(voting.last_rounds.get(subject.height, 0) + 1)[-SEARCH_DISTANCE:]:
-        for step in (PREVOTE, PRECOMMIT):
-            for (signer, block_id), data in voting.sent_votes.get(
-                (step, subject.height, round_number), {}
-            ).items():
-                mismatches = (
-                    (step != subject.step)
-                    | (round_number != subject.round) << 1
-                    | (block_id != subject.block_id) << 2
-                )
-                if mismatches and not mismatches & ~wildcards:
-                    candidates.append((-mismatches.bit_count(), signer, data))
+    for signer, other, data in voting.list_honest_votes(subject.height):
+        differences = (
+            other.step != subject.step,
+            other.round != subject.round,
+            other.block_id != subject.block_id,
+        )
+        mismatches = sum(differs << bit for bit, differs in enumerate(differences))
+        if mismatches and not mismatches & ~wildcards:
+            candidates.append((-sum(differences), signer, data))
     return list({signer: data for _, signer, data in sorted(candidates)}.values())
 
 
@@ -78,12 +75,10 @@ def _list_entries(
         yield from [entry] * fields.get("copies", 1) if entry else ()
 
 
-def add_entries(
-    voting: Voting, children: Sequence[Item], subject: Subject, votes: Votes
-) -> tuple[bytes, ...]:
-    """Return `votes` with the entries that the "entries" items among `children` describe."""
+def add_entries(voting: Voting, parent: Item, subject: Subject, votes: Votes) -> tuple[bytes, ...]:
+    """Return `votes` with the entries that the "entries" children of `parent` describe."""
     result, limit = list(votes.values()), voting.codec.max_vote_count
-    for item in children:
+    for item in parent.children:
         if item.kind == "entries":
             entries = list(_list_entries(voting, item.fields, subject, votes))
             charge_work(len(entries))

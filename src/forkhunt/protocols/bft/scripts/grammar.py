@@ -9,6 +9,7 @@ from forkhunt.protocols.bft.scripts.layouts import SETUP_FIELDS
 
 PREVOTE, PRECOMMIT = 0, 1
 MAX_ROUND: Final = 1030
+VOTER_ORDER_COUNT: Final = 6
 
 
 class Share(IntEnum):
@@ -55,7 +56,7 @@ _SLOT: Final = Field("index", 3)
 # "node" indexes the honest validators, and "voters" the orders in which they are asked for missing votes.
 _NODE: Final = {
     "node": Field("index", 3, 0.5),
-    "voters": Field("index", 5, 6),
+    "voters": Field("index", VOTER_ORDER_COUNT - 1, 6),
     "round_end": Field("choice", max(RoundEnd), 6),
     "lag": Field("choice", max(Lag)),
 }

@@ -7,7 +7,7 @@ from msgspec import structs
 from forkhunt.model.scenario import MAX_HEIGHTS, SCENARIO_VERSION, Nodes, Scenario
 from forkhunt.model.scripts import Cluster, Grammar, Interpreter, Item, NodeRoles, Sampler, Script, Scripting
 from forkhunt.protocols.bft.interface import BftInterface, ProposerChoice
-from forkhunt.protocols.bft.scripts import generation
+from forkhunt.protocols.bft.scripts import generation, mutation
 from forkhunt.protocols.bft.scripts.blocks import BlockBuilder
 from forkhunt.protocols.bft.scripts.grammar import ROUND_GRAMMAR
 from forkhunt.protocols.bft.scripts.interpreter import RoundInterpreter
@@ -45,7 +45,7 @@ class RoundScripting(BftInterface, Scripting):
         return generation.generate_loop_body(sampler)
 
     def mutate_script(self, sampler: Sampler, script: Script, height: int) -> Script:
-        return generation.mutate_script(sampler, script, height)
+        return mutation.mutate_script(sampler, script, height)
 
     def lower_stake(self, script: Script) -> Script:
         if script.setup.fields.get("layout") in LOW_STAKE_LAYOUTS:

@@ -35,6 +35,13 @@ class Subject(NamedTuple):
     block_id: bytes | None = None
 
 
+class SentProposal(NamedTuple):
+    """A proposal of an honest node."""
+
+    block_id: bytes
+    message: bytes
+
+
 class Voting:
     """The blocks and votes of one execution. Values in its dictionaries are replaced, never changed."""
 
@@ -62,8 +69,8 @@ class Voting:
         self.chain: dict[int, bytes] = {}
         # By (step, height, round): the vote of each honest (signer, block id).
         self.sent_votes: dict[tuple[int, int, int], dict[tuple[int, bytes | None], bytes]] = {}
-        # By (height, round): the block id and the message of an honest proposer.
-        self.sent_proposals: dict[tuple[int, int], tuple[bytes, bytes]] = {}
+        # By (height, round).
+        self.sent_proposals: dict[tuple[int, int], SentProposal] = {}
         # By height: the highest round with an honest vote.
         self.last_rounds: dict[int, int] = {}
         # By block id: the round in which it last got precommits.
@@ -82,7 +89,10 @@ class Voting:
 
     def get_proposer(self, height: int, round_number: int) -> int:
         """Return the node that proposes."""
-        position = height & MAX_UINT64, round_number & MAX_UINT32
+        # A client that truncates a far height or round takes it for a near one.
+        if not 0 < height <= self.finalized_height + SEARCH_DISTANCE:
+            height = self.finalized_height + 1
+        position = height, round_number & 0xFFFF
         return self.protocol.get_proposer(self.roles.scenario, self.get_weights(height), *position)
 
     def find_byzantine_round(self, height: int, first_round: int) -> int:
@@ -138,6 +148,15 @@ class Voting:
             return None
         votes = self.find_votes(subject).values() if votes is None else votes
         return Commit(self.blocks[subject.block_id], subject.round & MAX_UINT32, tuple(votes))
+
+    def list_honest_votes(self, height: int) -> list[tuple[int, Subject, bytes]]:
+        """Return each (signer, subject, message) at `height`, by round and step."""
+        return [
+            (signer, Subject(step, height, round_number, block_id), data)
+            for round_number in range(self.last_rounds.get(height, 0) + 1)
+            for step in (PREVOTE, PRECOMMIT)
+            for (signer, block_id), data in self.sent_votes.get((step, height, round_number), {}).items()
+        ]
 
     def find_votes(self, subject: Subject, share: int = Share.QUORUM) -> Votes:
         """Return votes for `subject` that need no honest node to act."""
@@ -274,15 +293,21 @@ class Voting:
             self.deliver_votes(node, self.collect_votes(prevote, Share.ANY_VALUE, (node,)))
             self.wait_until(node, lambda: self._has_voted(node, subject))
 
+    def request_honest_proposal(self, height: int, round_number: int) -> SentProposal | None:
+        """Lead the round's proposer to it, if that node is honest. Return its proposal."""
+        proposer = self.get_proposer(height, round_number)
+        if proposer in self.voters and self.is_reachable(height, round_number):
+            self.enter_round(proposer, height, round_number)
+        return self.sent_proposals.get((height, round_number))
+
     def list_proposals(self, prevote: Subject) -> list[bytes]:
         """Return the proposal, if there can be one, for the block of `prevote`, with its latest quorum."""
         _, height, round_number, block_id = prevote
         if block_id is None or block_id not in self.blocks:
             return []
         if (proposer := self.get_proposer(height, round_number)) not in self.byzantine:
-            self.enter_round(proposer, height, round_number)
-            sent = self.sent_proposals.get((height, round_number))
-            return [sent[1]] if sent and sent[0] == block_id else []
+            sent = self.request_honest_proposal(height, round_number)
+            return [sent.message] if sent and sent.block_id == block_id else []
         rounds = (
             number
             for number in range(round_number - 1, -1, -1)[:SEARCH_DISTANCE]

@@ -1,0 +1,101 @@
+"""Draws single operations."""
+
+from typing import Final
+
+from forkhunt.model.scripts import Item, Sampler
+from forkhunt.protocols.bft.scripts.grammar import ROUND_GRAMMAR, VOTER_ORDER_COUNT, Lag, Share
+
+MESSAGE_KINDS: Final = ("proposal", "votes", "catch_up")
+# Moves the script to the next round, but no node.
+SILENT_ROUND_CHANGE: Final = Item("next_round", {"lag": Lag.ALL_HEIGHTS})
+# This also makes a node send the votes that it has only logged.
+ALL_TIMERS: Final = Item("timer", {"is_all": 1})
+
+# In these tuples, a repeated value is drawn more often.
+_ENTRY_DEFECTS: Final = (
+    *("wildcards", "signature", "copies") * 2,
+    "height",
+    "round",
+    "value",
+    "flips_step",
+    "alias",
+)
+_SHORT_SHARES: Final = (Share.COALITION, Share.BELOW_QUORUM, Share.BELOW_QUORUM, Share.ALL)
+_DISTURBANCES: Final = (
+    *MESSAGE_KINDS,
+    "votes",
+    "submit",
+    "timer",
+    "timer",
+    "sleep",
+    "skew",
+    "status",
+    "replay",
+)
+# A transaction costs far less than a height, so many blocks have many.
+_BLOCK_SIZES: Final = (1, 1, 2, 3, 5, 8, 16)
+
+
+def _create_entries(sampler: Sampler) -> Item:
+    """Return entries of a vote list with one or two defects."""
+    random, domains = sampler.random, ROUND_GRAMMAR["entries"].fields
+    names = random.sample(_ENTRY_DEFECTS, random.choice((1, 1, 1, 2)))
+    fields = {name: sampler.draw_value(domains[name]) for name in names}
+    fields |= {"signers": random.choice((0, 0, 1, 2)), "is_first": random.random() < 0.3}
+    return sampler.create_item("entries", **fields)
+
+
+def create_padded(sampler: Sampler, kind: str, **fields: int) -> Item:
+    """Return an item whose votes mostly fall short of a quorum, with entries that must add nothing."""
+    entries = [_create_entries(sampler) for _ in range(sampler.random.choice((0, 1, 1, 2, 3, 4)))]
+    share = sampler.random.choice((Share.NONE, *Share) if kind == "block" else _SHORT_SHARES)
+    return sampler.create_item(kind, *entries, share=share, **fields)
+
+
+def create_proposal(sampler: Sampler, round_index: int, slot: int) -> Item:
+    """Return a proposal, which can name one of the `round_index` earlier rounds as its justification."""
+    random = sampler.random
+    if not round_index or random.getrandbits(1):
+        return sampler.create_item("proposal", slot=slot)
+    # After a loop, more rounds than `round_index` have passed.
+    valid_round = -random.randrange(round_index if random.random() < 0.85 else 1 << random.randint(1, 10))
+    fields = {"slot": slot * (random.random() < 0.4), "is_justified": 1, "valid_round": valid_round}
+    if random.random() < 0.34:
+        return create_padded(sampler, "proposal", **fields)
+    return sampler.create_item("proposal", **fields)
+
+
+def create_cast(sampler: Sampler, **fields: int) -> Item:
+    """Return a vote of any node or quorum, which the target node does not receive."""
+    random = sampler.random
+    fields |= {"node": random.randrange(3), "voters": random.randrange(VOTER_ORDER_COUNT)}
+    return sampler.create_item("cast", step=random.getrandbits(1), is_quorum=random.getrandbits(1), **fields)
+
+
+def create_full_decision(sampler: Sampler) -> Item:
+    """Return the decision of a block with transactions, or with a padded parent certificate."""
+    if sampler.random.random() < 0.12:
+        return sampler.create_item("decide", create_padded(sampler, "block"))
+    transactions = [sampler.create_item("transaction") for _ in range(sampler.random.choice(_BLOCK_SIZES))]
+    return sampler.create_item("decide", sampler.create_item("block", *transactions))
+
+
+def create_step_crash(sampler: Sampler, **fields: int) -> Item:
+    """Return a crash within one of the next steps, mostly at the first write or sync."""
+    choose = sampler.random.choice
+    fields |= {"output": choose((1, 2, 3, 3, 4, 4, 4)), "skip": choose((0, 0, 0, 0, 1, 1, 2, 3))}
+    return sampler.create_item("crash", disk=choose((0, 1, 2, 3, 3)), **fields)
+
+
+def create_disturbance(sampler: Sampler) -> Item:
+    """Return one operation that can come at any moment."""
+    random, create = sampler.random, sampler.create_item
+    if random.random() < 0.06:
+        # Enough messages to fill a buffer or a table.
+        name = random.choice(("copies", "copies", "rounds"))
+        fields = {name: ROUND_GRAMMAR["votes"].fields[name].limit, random.choice(("height", "round")): 1}
+        return create("votes", share=Share.COALITION, step=random.getrandbits(1), **fields)
+    kind = random.choice(_DISTURBANCES)
+    if kind in ("submit", "catch_up"):
+        return create(kind, create("transaction" if kind == "submit" else "commit"))
+    return sampler.mutate_item(create(kind, step=random.getrandbits(1) * (kind == "votes")))
