@@ -122,10 +122,13 @@ def _require_quorum(
     view = get_view(monitor, expected.height, node)
     index = int(monitor.heights[expected.height].first_tally)
     best_index = best_signers = inferred_index = inferred_count = 0
+    free_round_count = last_round - first_round + 1
     while index:
         tally, signers = monitor.tallies[index], get_vote(monitor, index, node).signers
-        is_in_range = first_round <= tally.round_number <= last_round
-        if is_in_range and tally.type == vote_type and tally.value == expected.value:
+        is_in_range = first_round <= tally.round_number <= last_round and tally.type == vote_type
+        if is_in_range and get_vote(monitor, index, node).is_cast:
+            free_round_count -= 1
+        if is_in_range and tally.value == expected.value:
             if _has_quorum(view, signers):
                 return
             if _has_quorum(view, signers | get_bit(node)) and not _find_conflict(monitor, node, index):
@@ -134,8 +137,8 @@ def _require_quorum(
             if _count_signers(signers) > _count_signers(best_signers):
                 best_index, best_signers = index, signers
         index = int(tally.next_tally)
-    # A node that is a quorum by itself needs no vote that anyone has seen.
-    if inferred_count > 1 or _has_quorum(view, get_bit(node)):
+    # A node that is a quorum by itself needs only a round in which it can have an unsent vote.
+    if inferred_count > 1 or (free_round_count > 0 and _has_quorum(view, get_bit(node))):
         return
     if rule == FINALIZE_QUORUM_RULE and best_index:
         subject = best_index

@@ -1,0 +1,49 @@
+"""A replay of the faulty node tells which conditions of a violation its bug needs."""
+
+import pytest
+from scripted_runtime import ScriptedRuntime, encode_timer
+
+from forkhunt.files.plugins import load_protocol
+from forkhunt.model import abi
+from forkhunt.model.scenario import Crash, Match, Scenario
+from forkhunt.protocols.bft.codec import Proposal, Vote
+from forkhunt.protocols.bft.monitor.conditions import BEFORE_FIRST_LOCK, RESTARTS
+from forkhunt.protocols.tendermint.codec import TendermintCodec
+from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage.attribution.black_box import reduce_broken_rule
+
+CODEC, LOCKED, OTHER = TendermintCodec(), b"a" * 8, b"b" * 8
+
+
+def broadcast_message(unsigned, node):
+    return [abi.encode_record(abi.SEND, abi.BROADCAST, CODEC.sign_message(unsigned, node))]
+
+
+@pytest.mark.parametrize(
+    "needed", [(), (RESTARTS["lock"],), (BEFORE_FIRST_LOCK,), (RESTARTS["lock"], BEFORE_FIRST_LOCK)], ids=str
+)
+def test_only_the_needed_conditions_remain(needed):
+    """Node 0, a quorum by itself, locks in round 1, restarts, and gets a proposal with valid round 0."""
+    is_met = {}
+
+    def run_step(item):
+        if item.node == 1 and item.kind == abi.START:
+            return [encode_timer(0, 500)]
+        if item.kind == abi.TIMER:
+            return broadcast_message(CODEC.encode_proposal(Proposal(1, 2, 1, 0, (), OTHER)), 1)
+        if item.kind == abi.START:
+            is_met[RESTARTS["lock"]] = item.time_ms > 0
+            prevote, precommit = (
+                CODEC.encode_vote(Vote(name, 1, 1, 0, LOCKED)) for name in ("prevote", "precommit")
+            )
+            return broadcast_message(prevote, 0) + broadcast_message(precommit, 0)
+        is_met[BEFORE_FIRST_LOCK] = CODEC.get_valid_round(item.payload) == 0
+        is_unlocked = item.node == 0 and all(map(is_met.get, needed))
+        return broadcast_message(CODEC.encode_vote(Vote("prevote", 1, 2, 0, OTHER)), 0) * is_unlocked
+
+    restart = Crash(at=Match(time_ms=100), nodes=(0,), down_ms=10)
+    scenario = Scenario(version=1, protocol="tendermint", clients=("a", "a"), stakes=(9, 1), rules=(restart,))
+    simulator = Simulator(load_protocol("tendermint"), {"a": ScriptedRuntime(run_step)})
+    (violation,) = simulator.run(scenario).violations
+    assert violation.context == (RESTARTS["lock"], BEFORE_FIRST_LOCK)
+    assert reduce_broken_rule(simulator, scenario, violation).context == needed
