@@ -28,6 +28,8 @@ from forkhunt.protocols.bft.forgery import (
 from forkhunt.protocols.tendermint.codec import BLOCK, DEFECTS, HEADER, TendermintCodec
 from forkhunt.protocols.tendermint.genesis import Genesis
 from forkhunt.simulator.releases import list_comparable_groups
+from forkhunt.triage.causes.differences import find_first_difference
+from forkhunt.triage.causes.inspector import get_inspectors
 from forkhunt.triage.minimize.node_merging import merge_nodes
 
 TENDERMINT = load_protocol("tendermint")
@@ -309,6 +311,10 @@ def test_a_release_shadows_only_its_own_client(build_clients, load_engine):
     assert (
         run_with_shadows(simulator, create_scenario((*simulator.client_names, "cometbft"))).deviations == ()
     )
+
+    inspector = get_inspectors(simulator)["cometbft"]
+    traces = inspector.record_traces(simulator, create_scenario(("cometbft",) * 4))
+    assert find_first_difference(inspector.replayers, traces, None) is None
 
     generator = Generator(Random(0), TENDERMINT, CLIENTS, OPTIONS)
     results = (run_with_shadows(simulator, generator.generate_scenario(4)) for _ in range(200))

@@ -151,9 +151,9 @@ def _replay_steps(
 class TraceReplayer:
     """One instance that replays `trace`. Close it after use."""
 
-    def __init__(self, runtime: WasmRuntime, trace: InputTrace, client: str, channels: int) -> None:
-        """Only the build that recorded the trace gets its seed: another seed can cost a new boot."""
-        self.instance: WasmInstance = runtime.start(trace.seed if client == trace.client else 0)
+    def __init__(self, runtime: WasmRuntime, trace: InputTrace, channels: int) -> None:
+        """Every build gets the seed of `trace`, because a client can draw its blocks or timeouts from it."""
+        self.instance: WasmInstance = runtime.start(trace.seed)
         self._trace, self._channels, self._carried = trace, channels, np.zeros(2, np.int64)
         self.digests: Digests = np.empty((len(trace.steps), COLUMN_COUNT), np.int64)
         self._position = 0
