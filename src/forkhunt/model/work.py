@@ -129,7 +129,8 @@ class ExploreRequest(Record):
 
     `event_budget` is in units of the work clock (runtimes/work_clock.py). The scheduler can exceed it.
     `known` must hold only causes that reproduce on these builds. The result's `coverage` is measured in
-    `coverage_share` of the nodes of its runs. The share changes nothing else.
+    `coverage_share` of the nodes of its runs. Unless a node runs out of fuel or a run is stopped, the share
+    changes nothing else.
     """
 
     seed: int

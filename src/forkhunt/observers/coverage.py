@@ -19,7 +19,7 @@ from forkhunt.runtimes.interface import Instance, Runtime
 from forkhunt.runtimes.wasm.block_lines import BlockLines, load_block_lines
 from forkhunt.runtimes.wasm.probes import ProbedRuntime, Probes
 from forkhunt.runtimes.wasm.runtime import WasmRuntime
-from forkhunt.runtimes.work_clock import charge_work, read_work, refund_ticks
+from forkhunt.runtimes.work_clock import refund_ticks
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator
 
@@ -133,8 +133,8 @@ class SamplingSimulator(Simulator):
     def run(self, scenario: Scenario, **options: Any) -> RunResult:
         # A probed run may have to be repeated, and a trace cannot be streamed twice.
         if not options.get("on_step") and (node_share := self._get_node_share()):
-            start_work = read_work()
             if result := self._collector.run_with_probes(self, node_share, scenario, **options):
                 return result
-            charge_work(start_work - read_work())  # The discarded run costs the unit no budget.
+            # A build that loops would make every further run count twice.
+            self._get_node_share = lambda: 0.0
         return super().run(scenario, **options)

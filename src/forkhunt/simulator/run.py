@@ -378,6 +378,8 @@ class Run:
         return messages
 
     def _report_failure(self, node: int, reason: int) -> None:
+        if reason == state.STEP_FAILURE and node not in self.instances:
+            return  # A shadow whose node crashed during the step, possibly before the point of failure.
         self.add_failure(node, _FAILURE_MESSAGES.get(reason) or self.instances[node].get_failure())
         if node < self.memory["instance_count"]:
             self._announce_exit(node, _FAILED_DOWN_MS)
