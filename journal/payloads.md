@@ -61,3 +61,18 @@ fewer pieces and skipping the evaluation of defaults removed 18% of the function
 were not timed alternately, so only the call count compares them. Features add 0.15 to 0.3 ms. The target of well under
 0.7 ms is not met. A 16-node run takes 7.6 ms. The profile is flat, so the next step would be fewer transactions or a
 compiled model.
+
+## Histories
+
+A history has up to three phases of up to 1,100 transactions, spread over many heights, in full blocks, or all at once.
+Before the first phase and after each, a few transactions use the same addresses again, or repeat earlier transactions.
+A history enables few other features, so that a frequent bug does not end the comparison early.
+
+| Phase | Fills or ages |
+|---|---|
+| Traffic | Caches of transactions, and counters |
+| Creations | The account table, up to 8,188 new accounts. Some phases roll every creation back. |
+| Sweep | Caches of accounts: each in turn sends, receives or closes. |
+| Cycle | Nonces, and the closings of one address |
+| Stake changes | The queue, and the history of validator sets |
+| Large transactions | Blocks, log records and catch-up batches |

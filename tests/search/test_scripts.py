@@ -7,11 +7,12 @@ import pytest
 from msgspec import structs
 
 from forkhunt.fuzzer.corpus import Corpus
-from forkhunt.fuzzer.scripts.execution import Executor, Placement, Symptom
+from forkhunt.fuzzer.scripts.execution import Executor, Placement
 from forkhunt.fuzzer.scripts.leads import Lead, LeadGroup, LeadStore
 from forkhunt.fuzzer.scripts.lifting import Lifter
 from forkhunt.fuzzer.scripts.sampling import ItemSampler, list_paths
 from forkhunt.fuzzer.scripts.search import ScriptSearch
+from forkhunt.fuzzer.scripts.symptoms import Symptom
 from forkhunt.model import abi
 from forkhunt.model.scenario import Submit
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario

@@ -1,18 +1,17 @@
 """Executes scripts, and names what each build did wrong in them."""
 
 from bisect import bisect_right
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from contextlib import closing, suppress
 from functools import partial
-from operator import itemgetter
-from typing import Literal, NamedTuple, cast
+from typing import NamedTuple, cast
 
 from msgspec import structs
 
-from forkhunt.model.identity import encode_behavior
+from forkhunt.fuzzer.scripts.symptoms import Occurrence, Symptom, list_occurrences
 from forkhunt.model.scenario import Record, Scenario
 from forkhunt.model.scripts import LOOP, Item, NodeRoles, Script, Scripting
-from forkhunt.observers.deviations import choose_shadows, find_state_difference, list_symmetric_deviations
+from forkhunt.observers.deviations import choose_shadows, list_symmetric_deviations
 from forkhunt.runtimes.work_clock import charge_work, read_work
 from forkhunt.simulator.publication import PublishedSession, publish_observation
 from forkhunt.simulator.result import RunResult
@@ -20,27 +19,6 @@ from forkhunt.simulator.session import Session, SessionEndedError
 from forkhunt.simulator.simulator import Simulator
 
 _OBSERVATION_WORK, _SETUP_WORK, _OPERATION_WORK = 300, 200, 15
-
-SymptomKind = Literal[
-    "failure",
-    "execution",  # Another value for the same block.
-    "violation",
-    "vote",  # A vote for a block, or a decision, that the other builds omit.
-    "state",  # Another STATE report, which often leads to such a vote within a few rounds.
-    "minor",  # Any other difference, which cannot cause a fork by itself.
-]
-
-
-class Symptom(Record):
-    """How `client` misbehaves. `label` names no node, height, round or value."""
-
-    client: str
-    kind: SymptomKind
-    label: str
-
-
-# The time, the node, the height and the symptom.
-_TimedSymptom = tuple[int, int, int, Symptom]
 
 
 class Placement(Record):
@@ -78,9 +56,7 @@ class Execution(NamedTuple):
 
     def find_observation(self, symptom: Symptom) -> Observation | None:
         """Return the first observation of `symptom`."""
-        return next(
-            (observation for observation in self.observations if observation.symptom == symptom), None
-        )
+        return next((item for item in self.observations if item.symptom == symptom), None)
 
     def export_scenario(self) -> Scenario:
         """Return the scenario that repeats the execution, and ends with its fork or its last height."""
@@ -121,14 +97,14 @@ class Executor:
         saves_checkpoint: bool = False,
         completes_fork: bool = False,
     ) -> Execution:
-        """Execute `script`, or with `base` only the operations that it has beyond the script of that."""
+        """Execute `script`, or with `base` only the operations that it has beyond the script of that.
+
+        With `completes_fork`, an execution that shows a symptom goes on toward a fork.
+        """
         start_work, first_index = read_work(), len(base.script.operations) if base else 0
         roles = self.get_roles(script)
-        session = (
-            base.restore_session()
-            if base and base.restore_session
-            else self._open_session(script, roles, placement)
-        )
+        restore_base = base and base.restore_session
+        session = restore_base() if restore_base else self._open_session(script, roles, placement)
         session.limit_work(work_limit)
         start_times_ms, restore_session, is_open = [], None, False
         with closing(session.run):
@@ -137,15 +113,15 @@ class Executor:
                     start_times_ms.append(session.time_ms)
                     _apply_operation(session, operation)
                 is_open = True
-            result, symptoms = _observe_session(session, script, roles)
-            if is_open and symptoms and completes_fork:
+            result, occurrences = _observe_session(session, script, roles)
+            if is_open and occurrences and completes_fork:
                 with suppress(SessionEndedError):
                     session.interpreter.complete_fork()
-                result, symptoms = _observe_session(session, script, roles)
+                result, occurrences = _observe_session(session, script, roles)
             if is_open and saves_checkpoint:
                 restore_session = session.save_checkpoint()
         observations = []
-        for time_ms, node, height, symptom in symptoms:
+        for time_ms, node, height, symptom in occurrences:
             faulty = placement.move_build(symptom.client) if node == roles.target_node else placement
             observations.append(
                 Observation(first_index + bisect_right(start_times_ms, time_ms), symptom, faulty, height)
@@ -180,47 +156,13 @@ def place_builds(scenario: Scenario, roles: NodeRoles, placement: Placement) -> 
 
 def _observe_session(
     session: Session, script: Script, roles: NodeRoles
-) -> tuple[RunResult, list[_TimedSymptom]]:
+) -> tuple[RunResult, list[Occurrence]]:
     charge_work(_OBSERVATION_WORK + session.run.memory["record_count"])
     deviations = tuple(list_symmetric_deviations(session.run, roles.target_node))
     result = session.create_result()._replace(deviations=deviations)
     export = partial(_export_scenario, session, result)
     publish_observation(PublishedSession(session.run.protocol, session.run.runtimes, export, result))
-    symptoms = sorted(_list_symptoms(session, result, script, roles), key=itemgetter(0))
-    if result.divergences and not any(row[-1].kind in ("violation", "execution") for row in symptoms):
-        # No build is to blame, but the fork must not be lost.
-        symptoms.append(
-            (session.time_ms, roles.observer, result.divergences[0].height, Symptom("", "vote", ""))
-        )
-    return result, symptoms
-
-
-def _list_symptoms(
-    session: Session, result: RunResult, script: Script, roles: NodeRoles
-) -> Iterator[_TimedSymptom]:
-    if difference := find_state_difference(session.run, roles.target_node):
-        client, time_ms, height = difference
-        yield time_ms, roles.target_node, height, Symptom(client, "state", "")
-    for deviation in result.deviations:
-        is_alone = len(deviation.clients) <= len(deviation.other_clients)
-        kind: SymptomKind = "vote" if is_alone and deviation.is_decisive else "minor"
-        if is_alone and deviation.is_execution:
-            kind = "execution"
-        client = deviation.client if is_alone else deviation.other_clients[0]
-        label = (
-            encode_behavior(deviation.behavior.clear_restart())
-            if kind != "minor"
-            else deviation.behavior.kind
-        )
-        yield deviation.time_ms, deviation.node, deviation.height, Symptom(client, kind, label)
-    for violation in result.violations:
-        symptom = Symptom(violation.client, "violation", f"{violation.rule} {violation.variant}")
-        yield violation.time_ms, violation.node, violation.height, symptom
-    failures = [
-        *result.failures,
-        *(item._replace(node=roles.target_node) for item in session.run.shadow_failures),
-    ]
-    # Beyond the fault budget, a correct client may stop. It is a fault only if another build goes on.
-    if script.is_within_budget or len(failures) <= len(session.run.get_shadows(roles.target_node)):
-        for node, client, time_ms, message in failures:
-            yield time_ms, node, 0, Symptom(client, "failure", message.partition("\n")[0])
+    occurrences = list_occurrences(
+        session.run, result, roles.target_node, is_within_budget=script.is_within_budget
+    )
+    return result, sorted(occurrences, key=lambda occurrence: occurrence.time_ms)

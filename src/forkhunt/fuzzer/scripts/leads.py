@@ -6,7 +6,8 @@ from typing import Final, Literal
 from msgspec import structs
 
 from forkhunt.fuzzer.corpus import Corpus
-from forkhunt.fuzzer.scripts.execution import Placement, Symptom
+from forkhunt.fuzzer.scripts.execution import Placement
+from forkhunt.fuzzer.scripts.symptoms import Symptom
 from forkhunt.model.scenario import Record
 from forkhunt.model.scripts import LOOP, Script
 

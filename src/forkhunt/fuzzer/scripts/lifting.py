@@ -5,9 +5,10 @@ from typing import Final, NamedTuple
 
 from msgspec import structs
 
-from forkhunt.fuzzer.scripts.execution import Execution, Executor, Placement, Symptom
+from forkhunt.fuzzer.scripts.execution import Execution, Executor, Placement
 from forkhunt.fuzzer.scripts.leads import Lead
 from forkhunt.fuzzer.scripts.sampling import ItemSampler, list_parts, mutate_items, remove_parts
+from forkhunt.fuzzer.scripts.symptoms import Symptom
 from forkhunt.model.scripts import Script
 from forkhunt.runtimes.work_clock import WorkBudget
 
@@ -30,12 +31,16 @@ class Trial(NamedTuple):
         )
 
 
+def is_fork_of(execution: Execution, client: str) -> bool:
+    """Test for a fork in which no other build breaks a rule. One that needs two bugs shows neither alone."""
+    result = execution.result
+    return bool(result.divergences) and all(violation.client == client for violation in result.violations)
+
+
 def score_execution(execution: Execution, symptom: Symptom) -> Trial:
     """Score 1 for showing `symptom`, and 2 plus the interpreter's score for that within the fault budget."""
     result, observation = execution.result, execution.find_observation(symptom)
-    # A fork that needs the bugs of two builds shows neither alone.
-    is_mixed = result.divergences and any(item.client != symptom.client for item in result.violations)
-    if observation is None or is_mixed:
+    if observation is None or (result.divergences and not is_fork_of(execution, symptom.client)):
         return Trial(0.0, execution, 0)
     if result.divergences or not execution.script.is_within_budget:
         return Trial(FORK_SCORE if result.divergences else 1.0, execution, observation.height)
@@ -48,12 +53,8 @@ class Lifter:
     """One attempt on one lead. `best` is the trial with the highest score."""
 
     def __init__(self, executor: Executor, sampler: ItemSampler, symptom: Symptom, lead: Lead) -> None:
-        self._executor, self._sampler, self._random, self._symptom = (
-            executor,
-            sampler,
-            sampler.random,
-            symptom,
-        )
+        self._executor, self._scripting, self._symptom = executor, executor.scripting, symptom
+        self._sampler, self._random = sampler, sampler.random
         # Honest nodes must really go through the rounds that a single-node script only signs for.
         self._work_limit = _ATTEMPT_WORK // 4 + 5 * lead.work
         # Variants that fork, but show other symptoms.
@@ -62,7 +63,7 @@ class Lifter:
 
     def prune_best(self) -> None:
         """Remove the items, and then the fields, without which the best script keeps its score."""
-        budget, grammar = WorkBudget(2 * _ATTEMPT_WORK), self._executor.scripting.script_grammar
+        budget, grammar = WorkBudget(2 * _ATTEMPT_WORK), self._scripting.script_grammar
         for are_fields in (False, True):
             parts = [
                 part
@@ -93,7 +94,7 @@ class Lifter:
         """Adopt a fork with the faulty build on one node of little stake. Return whether there was one."""
 
         def run_lowered(script: Script, placement: Placement) -> Trial:
-            script = self._executor.scripting.lower_stake(script)
+            script = self._scripting.lower_stake(script)
             return self._run_trial(script, structs.replace(placement, helper=placement.observer))
 
         starts = (self.best.execution, self._lead)
@@ -127,9 +128,7 @@ class Lifter:
             if script.is_within_budget and random.random() < 0.3:
                 script = structs.replace(script, operations=mutate_items(sampler, script.operations))
             else:
-                script = self._executor.scripting.mutate_script(
-                    sampler, script, parent.height or self.best.height
-                )
+                script = self._scripting.mutate_script(sampler, script, parent.height or self.best.height)
         return script, placement
 
     def _run_trial(self, script: Script, placement: Placement) -> Trial:

@@ -11,7 +11,7 @@ from forkhunt.fuzzer.run_counter import RunCounter
 from forkhunt.fuzzer.scripts.execution import Execution, Executor, Observation, Placement, place_builds
 from forkhunt.fuzzer.scripts.exploration import BATCH_WORK, Explorer
 from forkhunt.fuzzer.scripts.leads import LeadGroup, LeadState, LeadStore, classify_lead
-from forkhunt.fuzzer.scripts.lifting import FORK_SCORE, Lifter, score_execution
+from forkhunt.fuzzer.scripts.lifting import FORK_SCORE, Lifter, is_fork_of, score_execution
 from forkhunt.fuzzer.scripts.sampling import ItemSampler
 from forkhunt.model.scenario import Scenario
 from forkhunt.observers.deviations import run_with_shadows
@@ -131,7 +131,7 @@ class ScriptSearch:
     def _add_observation(self, original: Execution, observation: Observation) -> None:
         """Repeat the script up to `observation`, with the faulty build on the node, for a new lead."""
         symptom, placement = observation.symptom, observation.placement
-        if original.result.divergences and placement == original.placement:
+        if placement == original.placement and is_fork_of(original, symptom.client):
             self._add_lead(original, observation)
             return
         script = structs.replace(
