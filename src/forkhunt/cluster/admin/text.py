@@ -36,7 +36,7 @@ def format_report(report: ReportSummary) -> str:
 
 def format_coverage(summary: CoverageSummary) -> str:
     """Return one line on a build's coverage. A share is rounded down, so that 100% means all."""
-    if not summary.function_count:
+    if not summary.function_count and not summary.line_count:
         return "no probes: all of the build's code was taken for its language's library"
     counts = {
         "lines": (summary.executed_line_count, summary.line_count),
