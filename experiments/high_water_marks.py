@@ -14,10 +14,10 @@ from msgspec import structs
 
 from forkhunt.fuzzer import stages
 from forkhunt.fuzzer.cluster_stages import DeepStage
+from forkhunt.fuzzer.unit import Trial
 from forkhunt.model.scenario import Scenario
 from forkhunt.observers.probing import ProbedSimulator, has_no_reports
 from forkhunt.runtimes.wasm.probes import Probes
-from forkhunt.simulator.result import RunResult
 
 MUTATION_PROBABILITY = 0.05
 PROBE_PROBABILITY = 0.3
@@ -49,7 +49,7 @@ class HighWaterStage(DeepStage):
         self._parent_seeds.add(parent.seed)
         return repeat_heights(parent)
 
-    def _run_scenario(self, scenario: Scenario, *, has_shadows: bool) -> RunResult:
+    def _run_scenario(self, scenario: Scenario, *, has_shadows: bool) -> Trial:
         is_probed = scenario.seed in self._parent_seeds or self._random.random() < PROBE_PROBABILITY
         if has_shadows or scenario.byzantine or not (self._is_small and is_probed):
             return super()._run_scenario(scenario, has_shadows=has_shadows)
@@ -60,7 +60,7 @@ class HighWaterStage(DeepStage):
             for block, level in enumerate(levels.astype(int).tolist()):
                 if level > self.marks.get((client, block), (0,))[0]:
                     self.marks[client, block] = level, scenario
-        return result
+        return Trial(scenario, result)
 
 
 stages.DeepStage = HighWaterStage

@@ -11,11 +11,12 @@ from search_units import SHORT_RUNS, create_unit
 from forkhunt.fuzzer import tuning
 from forkhunt.fuzzer.cluster_stages import DeepStage, OrdinaryStage
 from forkhunt.fuzzer.scheduler import Scheduler, Stage
-from forkhunt.model.scenario import SCENARIO_VERSION, Scenario
+from forkhunt.model.scenario import SCENARIO_VERSION, Crash, Match, Scenario
 from forkhunt.model.work import ExploreRequest, SearchOptions, StageWeights
 from forkhunt.runtimes.work_clock import WORK_PER_SECOND, WorkBudget, charge_work
 
 SLOW_PATCH = Path(__file__).parent / "patches" / "slow-messages.patch"
+LIVELOCK_PATCH = SLOW_PATCH.with_name("livelock-after-restart.patch")
 
 
 def schedule_fixed_stages(simulator, budget, iteration_work, idle_stage=None, **weights):
@@ -78,15 +79,28 @@ def test_slow_build_gets_bounded_runs_and_shorter_histories(
     scenario = Scenario(
         version=SCENARIO_VERSION, protocol="nerova", heights=400, clients=("c",) * 7, stakes=(1,) * 7
     )
-    endings, max_heights = [], []
+    trials, max_heights = [], []
     for simulator in (clean_simulator, load_engine(build_clients(patches=[SLOW_PATCH])).simulator):
-        unit, budget = create_unit(simulator), WorkBudget(WORK_PER_SECOND)
-        endings.append(unit.run_scenario(scenario).ending)
+        unit, budget = create_unit(simulator), WorkBudget(3 * tuning.MAX_RUN_WORK)
+        trials.append(unit.run_scenario(scenario))
         assert not budget.is_spent
         stage = DeepStage(unit, unit.create_generator("large_deep", SHORT_RUNS))
         max_heights.append(max(stage.draw_scenario().heights for _ in range(30)))
-    assert endings == ["finished", "stopped"]
+    assert [trial.result.ending for trial in trials] == ["finished", "finished"]
+    assert trials[1].scenario.heights < trials[0].scenario.heights == scenario.heights
     assert max_heights[0] > 5 * max_heights[1]
+
+
+def test_livelock_beyond_the_work_limit_is_lag(build_clients, load_engine, monkeypatch):
+    monkeypatch.setattr(tuning, "MAX_RUN_WORK", WORK_PER_SECOND // 20)
+    simulator = load_engine(build_clients(patches=[LIVELOCK_PATCH])).simulator
+    crash = Crash(at=Match(1, type="finalize"), nodes=(0,), down_ms=1)
+    clients = ("c", "go", "go", "go")
+    scenario = Scenario(
+        version=SCENARIO_VERSION, protocol="nerova", clients=clients, stakes=(1,) * 4, rules=(crash,)
+    )
+    assert simulator.run(scenario, work_limit=tuning.MAX_RUN_WORK).ending == "stopped"
+    assert create_unit(simulator).run_scenario(scenario).result.ending == "lag"
 
 
 def test_unit_ends_at_its_candidate_limit(build_clients, load_engine):

@@ -16,7 +16,7 @@ from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.header import assign_clients
 from forkhunt.fuzzer.mutators import Mutator
 from forkhunt.fuzzer.steering import choose_retry
-from forkhunt.fuzzer.unit import SearchUnit
+from forkhunt.fuzzer.unit import SearchUnit, Trial
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.work import AuditSample
@@ -51,38 +51,19 @@ class ClusterStage(ABC):
             and unit.audit_sample is not None
             and self._random.random() < self._get_shadow_probability(scenario)
         )
-        result = self._run_scenario(scenario, has_shadows=has_shadows)
+        ran_scenario, result = self._run_scenario(scenario, has_shadows=has_shadows)
         if unit.audit_sample is None and result.ending != "stopped":
             unit.audit_sample = AuditSample(
-                encode_scenario(scenario), result.trace_digest, result.step_digests
+                encode_scenario(ran_scenario), result.trace_digest, result.step_digests
             )
-        hit_scenario, hit_result = self._shorten_hit(scenario, result)
         causes = unit.counter.add_run(
-            hit_scenario,
-            hit_result,
-            is_unique=scenario.seed not in self._parent_seeds,
-            is_small=self._is_small,
+            ran_scenario, result, is_unique=scenario.seed not in self._parent_seeds, is_small=self._is_small
         )
         self._retry = (
             choose_retry(self._random, scenario, causes[0], result.divergences[0].height) if causes else None
         )
         if self._on_run:
-            self._on_run(scenario, result)
-
-    def _shorten_hit(self, scenario: Scenario, result: RunResult) -> tuple[Scenario, RunResult]:
-        """Cut a long run off after its last divergence, since triage repeats a hit hundreds of times."""
-        heights = [divergence.height for divergence in result.divergences]
-        if (
-            not heights
-            or 2 * max(heights) > scenario.heights
-            or scenario.heights <= self._generator.options.heights
-        ):
-            return scenario, result
-        rules = tuple(rule for rule in scenario.rules if (rule.at.height or 0) <= max(heights) + 1)
-        prefix = structs.replace(scenario, heights=max(heights), rules=rules)
-        prefix_result = self._unit.run_scenario(prefix)
-        is_equivalent = [divergence.height for divergence in prefix_result.divergences] == heights
-        return (prefix, prefix_result) if is_equivalent else (scenario, result)
+            self._on_run(ran_scenario, result)
 
     @abstractmethod
     def draw_scenario(self) -> Scenario:
@@ -91,7 +72,7 @@ class ClusterStage(ABC):
     @abstractmethod
     def _get_shadow_probability(self, scenario: Scenario) -> float: ...
 
-    def _run_scenario(self, scenario: Scenario, *, has_shadows: bool) -> RunResult:
+    def _run_scenario(self, scenario: Scenario, *, has_shadows: bool) -> Trial:
         return self._unit.run_scenario(scenario, has_shadows=has_shadows)
 
 
@@ -121,12 +102,12 @@ class OrdinaryStage(ClusterStage):
         # Shadows double the cost of a run.
         return tuning.USUAL_PROBABILITY * is_cheap
 
-    def _run_scenario(self, scenario: Scenario, *, has_shadows: bool) -> RunResult:
+    def _run_scenario(self, scenario: Scenario, *, has_shadows: bool) -> Trial:
         # A mutant of a larger scenario could only lose rules.
         can_be_parent = self._unit.feedback.protocol_states and len(scenario.rules) < tuning.MUTANT_RULE_LIMIT
-        result = self._unit.run_scenario(scenario, has_shadows=has_shadows, collects_features=can_be_parent)
-        self._unit.corpus.add_scenario(scenario, self._pool.tag_features(result.features))
-        return result
+        trial = self._unit.run_scenario(scenario, has_shadows=has_shadows, collects_features=can_be_parent)
+        self._unit.corpus.add_scenario(trial.scenario, self._pool.tag_features(trial.result.features))
+        return trial
 
 
 class DeepStage(ClusterStage):
@@ -168,7 +149,7 @@ class SanitizerStage:
         result = simulator.run(sanitized, work_limit=tuning.MAX_RUN_WORK)
         # Triage needs the code of the builds themselves. The observation sink has seen any trap.
         if result.divergences or (result.ending != "finished" and not result.failures):
-            unit.counter.add_run(scenario, unit.run_scenario(scenario), is_unique=False, is_small=True)
+            unit.counter.add_run(*unit.run_scenario(scenario), is_unique=False, is_small=True)
         else:
             unit.counter.add_run(sanitized, result, is_unique=False, is_small=True)
 
@@ -186,7 +167,7 @@ class DaemonStage(ClusterStage):
     def _get_shadow_probability(self, scenario: Scenario) -> float:
         return 0
 
-    def _run_scenario(self, scenario: Scenario, *, has_shadows: bool) -> RunResult:
-        result = super()._run_scenario(scenario, has_shadows=has_shadows)
-        self._series.add_run(scenario, result)
-        return result
+    def _run_scenario(self, scenario: Scenario, *, has_shadows: bool) -> Trial:
+        trial = super()._run_scenario(scenario, has_shadows=has_shadows)
+        self._series.add_run(*trial)
+        return trial

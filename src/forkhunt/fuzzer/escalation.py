@@ -126,8 +126,7 @@ class EscalationStage:
         unit = self._unit
         self._count_bursts(target.suspicion, 1)
         for scenario in generate_burst(self._generator, target):
-            result = unit.run_scenario(scenario)
-            causes = unit.counter.add_run(scenario, result, is_unique=False, is_small=True)
+            causes = unit.counter.add_run(*unit.run_scenario(scenario), is_unique=False, is_small=True)
             if any(
                 cause is None or (cause.is_fork and target.suspicion.client in cause.clients)
                 for cause in causes

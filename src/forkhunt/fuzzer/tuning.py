@@ -19,7 +19,7 @@ MIN_LARGE_SHARE: Final = 0.54
 MIN_ITERATION_COUNT: Final = 30
 # These keep a campaign on slow or looping builds within two minutes of its duration.
 MAX_OVERRUN_WORK: Final = 15 * WORK_PER_SECOND
-MAX_RUN_WORK: Final = 10 * WORK_PER_SECOND
+MAX_RUN_WORK: Final = 8 * WORK_PER_SECOND
 # Deep stages wait for this share of a unit. While shallow bugs are unknown, their candidates end it earlier.
 CHEAP_HIT_SHARE: Final = 0.3
 # A height of 5 nodes has a tenth of the messages of one of 16.

@@ -1,5 +1,7 @@
 """What the stages of one work unit share."""
 
+from typing import NamedTuple
+
 from msgspec import structs
 
 from forkhunt.fuzzer import tuning
@@ -15,6 +17,13 @@ from forkhunt.observers.probing import has_no_reports
 from forkhunt.runtimes.work_clock import WorkBudget
 from forkhunt.simulator.releases import group_releases
 from forkhunt.simulator.result import RunResult
+
+
+class Trial(NamedTuple):
+    """A scenario that ran, and its result."""
+
+    scenario: Scenario
+    result: RunResult
 
 
 class SearchUnit:
@@ -43,8 +52,8 @@ class SearchUnit:
 
     def run_scenario(
         self, scenario: Scenario, *, has_shadows: bool = False, collects_features: bool = False
-    ) -> RunResult:
-        """Run `scenario` for at most `MAX_RUN_WORK`, unless it has diverged by then.
+    ) -> Trial:
+        """Run `scenario`, or the prefix of it that `MAX_RUN_WORK` allows or that has all its divergences.
 
         A result with anything to report is that of a replay, plus the deviations that shadows showed.
         """
@@ -56,8 +65,33 @@ class SearchUnit:
         work_per_event = budget.spent / max(1, result.event_count)
         self.work_per_event = min(work_per_event, self.work_per_event or work_per_event)
         is_stopped = result.ending == "stopped"
-        if result.divergences if is_stopped else has_shadows and not has_no_reports(result):
-            return self.simulator.run(scenario)._replace(
+        if result.divergences and (hit := self._shorten_hit(scenario, result)):
+            return hit
+        if is_stopped and not result.divergences:
+            # Each further node of a looping build would use up its fuel, and show nothing new.
+            return Trial(scenario, result) if result.failures else self._finish_prefix(scenario, result)
+        if is_stopped or (has_shadows and not has_no_reports(result)):
+            result = self.simulator.run(scenario)._replace(
                 deviations=result.deviations, features=result.features
             )
-        return result
+        return Trial(scenario, result)
+
+    def _shorten_hit(self, scenario: Scenario, result: RunResult) -> Trial | None:
+        """Cut a long run off after its last divergence, since triage repeats a hit hundreds of times."""
+        heights = [divergence.height for divergence in result.divergences]
+        if result.ending != "stopped" and scenario.heights <= max(
+            2 * max(heights), self.request.options.heights
+        ):
+            return None
+        rules = tuple(rule for rule in scenario.rules if (rule.at.height or 0) <= max(heights) + 1)
+        prefix = structs.replace(scenario, heights=max(heights), rules=rules)
+        prefix_result = self.simulator.run(prefix)
+        is_equivalent = [divergence.height for divergence in prefix_result.divergences] == heights
+        return Trial(prefix, prefix_result) if is_equivalent else None
+
+    def _finish_prefix(self, scenario: Scenario, stopped: RunResult) -> Trial:
+        """Run the rules that fired for one more height, to the end, which tells slowness from a livelock."""
+        heights = min(scenario.heights, 1 + max(stopped.finalized_heights.values(), default=0))
+        rules = tuple(scenario.rules[index] for index in sorted(stopped.fired_rules))
+        prefix = structs.replace(scenario, heights=heights, rules=rules)
+        return Trial(prefix, self.simulator.run(prefix))

@@ -132,9 +132,7 @@ class SamplingSimulator(Simulator):
 
     def run(self, scenario: Scenario, **options: Any) -> RunResult:
         # A probed run may have to be repeated, and a trace cannot be streamed twice.
-        if not options.get("on_step") and (node_share := self._get_node_share()):
-            if result := self._collector.run_with_probes(self, node_share, scenario, **options):
-                return result
-            # A build that loops would make every further run count twice.
-            self._get_node_share = lambda: 0.0
+        node_share = 0.0 if options.get("on_step") else self._get_node_share()
+        if node_share and (result := self._collector.run_with_probes(self, node_share, scenario, **options)):
+            return result
         return super().run(scenario, **options)
