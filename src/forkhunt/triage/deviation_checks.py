@@ -14,7 +14,6 @@ from forkhunt.model.scenario import Crash, Match, Rule, Scenario
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.rule_table import is_timed
-from forkhunt.simulator.run import get_faulty_nodes
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.simulator.trace import TraceStep
 from forkhunt.triage.substitution import replace_client
@@ -31,18 +30,16 @@ def _is_crash_within_step(rule: Rule, node: int) -> bool:
     return isinstance(rule, Crash) and node in rule.nodes and not is_timed(rule)
 
 
-def is_decision_comparable(scenario: Scenario, deviation: Deviation) -> bool:
-    """Builds that recover different states can decide differently, but only if other nodes are faulty."""
-    has_crash = any(_is_crash_within_step(rule, deviation.node) for rule in scenario.rules)
-    return not has_crash or not get_faulty_nodes(scenario)
+def has_equal_inputs(scenario: Scenario, deviation: Deviation) -> bool:
+    """Test whether the node of `deviation` crashes only between steps."""
+    return not any(_is_crash_within_step(rule, deviation.node) for rule in scenario.rules)
 
 
 def list_confirmed_deviations(scenario: Scenario, result: RunResult) -> Iterator[Deviation]:
     """Yield each node's first vote or decision, if any, that at most half of the builds would make."""
     first_deviations = {each.node: each for each in reversed(result.deviations) if each.is_consensus}
     for deviation in reversed(first_deviations.values()):
-        is_comparable = not any(_is_crash_within_step(rule, deviation.node) for rule in scenario.rules)
-        if len(deviation.clients) <= len(deviation.other_clients) and is_comparable:
+        if len(deviation.clients) <= len(deviation.other_clients) and has_equal_inputs(scenario, deviation):
             yield deviation
 
 

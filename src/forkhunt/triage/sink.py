@@ -23,7 +23,7 @@ from forkhunt.simulator.publication import Observation, PublishedRun, PublishedS
 from forkhunt.simulator.result import ClientFailure, Hit, RunResult
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import reports, tuning
-from forkhunt.triage.deviation_checks import confirm_deviation, is_decision_comparable
+from forkhunt.triage.deviation_checks import confirm_deviation, has_equal_inputs
 from forkhunt.triage.failure_checks import is_failure_blocking
 from forkhunt.triage.reports import Evidence, ObservedReport
 from forkhunt.triage.reproduction import attach_report_inputs
@@ -238,9 +238,7 @@ class ObservationSink:
     def _note_deviations(self, run: PublishedRun) -> None:
         executions = [deviation for deviation in run.result.deviations if deviation.is_execution]
         decisions = [item for item in run.result.shadow_deviations if item.behavior.is_other_decision]
-        for deviation in executions + [
-            item for item in decisions if is_decision_comparable(run.scenario, item)
-        ]:
+        for deviation in executions + [item for item in decisions if has_equal_inputs(run.scenario, item)]:
             self._note_difference(run, _convert_deviation(deviation))
         if run.result.failures or not has_exact_shadows(self._simulator):
             return
