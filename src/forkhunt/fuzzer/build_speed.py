@@ -9,10 +9,12 @@ from forkhunt.runtimes.work_clock import WorkBudget
 
 # About five times what an event takes with fast builds.
 _SLOW_EVENT_WORK: Final = 15
+# About 1% of a slow unit, and enough that the starts of the nodes do not dominate.
+_SAMPLE_WORK: Final = 150_000
 
 
 def measure_builds(counter: RunCounter) -> None:
-    """Set `counter.build_work`, from a fault-free run of each build for up to 1% of the unit."""
+    """Set `counter.build_work`, from a fault-free run of each build."""
     simulator, unit_work = counter.simulator.origin, counter.compute_cost()
     if unit_work <= _SLOW_EVENT_WORK * (counter.counts["event_count"] + counter.counts["small_event_count"]):
         return
@@ -23,6 +25,6 @@ def measure_builds(counter: RunCounter) -> None:
             clients=(name,) * MIN_NODES,
             stakes=(1,) * MIN_NODES,
         )
-        budget = WorkBudget(unit_work // 100)
+        budget = WorkBudget(_SAMPLE_WORK)
         event_count = simulator.run(scenario, work_limit=budget.limit).event_count
         counter.build_work[name] = 1000 * budget.spent // max(1, event_count)
