@@ -83,6 +83,9 @@ class EventFaultGenerator:
         events = _choose_group(random, events, lambda event: event.is_file_operation)
         if events[0].is_file_operation:
             events = _choose_group(random, events, lambda event: posixpath.dirname(event.detail))
+            # Just before a sync, a node has sent the most that a power loss can still take back.
+            if random.randrange(3) == 0:
+                events = [event for event in events if event.name == "before_sync"] or events
         events = _choose_group(random, events, _get_kind)
         # A burst of occurrences counts as one.
         return random.choice(_choose_group(random, events, lambda event: 4 * event.time_ms // ROUND_MS))
@@ -126,7 +129,7 @@ class EventFaultGenerator:
         leaders = [
             item.node for item in self._events if item.name == "leader" and item.time_ms <= event.time_ms
         ]
-        first = leaders[-1] if leaders and self._random.random() < 2 / 3 else event.node
+        first = leaders[-1] if leaders and self._random.random() < 5 / 6 else event.node
         order = shuffle_nodes(self._random, range(len(self._scenario.clients)))
         order.sort(key=lambda node: (node in absent_nodes, node != first, node == event.node))
         return take_minority(self._protocol, self._scenario, order)
@@ -139,19 +142,21 @@ class EventFaultGenerator:
         random, last_ms = self._random, self._fault_times[-1]
         event = self._choose_event(last_ms + 1, last_ms + 5 * ROUND_MS)
         # A later time lets the messages that follow the event leave or arrive.
-        time_ms = event.time_ms + random.choice((0, 0, 1, random.randint(2, ROUND_MS // 8)))
+        is_before_sync = event.name == "before_sync"
+        delay_ms = 0 if is_before_sync else random.choice((0, 0, 1, random.randint(2, ROUND_MS // 8)))
+        time_ms = event.time_ms + delay_ms
         timed = Match(time_ms=max(time_ms, event.time_ms + 1))
-        at = create_match(self._events, event) if time_ms == event.time_ms else timed
+        at = create_match(self._events, event) if not delay_ms else timed
         rules, absent_nodes = self._end_faults(time_ms)
         minority = self._choose_minority(event, absent_nodes)
         partition = Partition(at=at, nodes=minority, duration_ms=random.randint(3 * ROUND_MS, 6 * ROUND_MS))
-        rules.append(structs.replace(partition, direction=random.choice(("both", "outbound"))))
+        rules.append(structs.replace(partition, direction=random.choice(("both", "outbound", "outbound"))))
         # An isolated leader appends these, and cannot commit them.
         rules += [
             Submit(at=timed, node=random.choice(minority), transaction=f"t{time_ms}={index}")
-            for index in range(random.choice((0, 1, 1, 4)))
+            for index in range(random.choice((0, 1, 1, 3, 8)))
         ]
         shared_nodes = sort_nodes(set(range(len(self._scenario.clients))) - absent_nodes - set(minority))
-        if shared_nodes and random.random() < 2 / 3:
+        if shared_nodes and (is_before_sync or random.random() < 2 / 3):
             rules.append(self._create_crash(at if shared_nodes == (event.node,) else timed, shared_nodes, 1))
         return self._finish(event._replace(height=event.height + 1), rules)
