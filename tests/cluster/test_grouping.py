@@ -45,6 +45,11 @@ def test_concurrent_analyses_of_one_bug_share_an_id(analyze):
     assert (finding.signature, finding.hit_count, finding.locations[0].function) == ("a", 2, "function_1")
 
 
+def test_identical_evidence_with_another_first_function_gets_no_other_id(analyze):
+    analyze(create_cause("a", 1, 2))
+    assert [finding.signature for finding in analyze(create_cause("b", 1, 2))] == ["a"]
+
+
 def test_second_bug_with_the_same_signature_gets_its_own_id(analyze):
     analyze(create_cause("a", 1))
     assert [finding.merged_into for finding in analyze(create_cause("a", 2))] == [None, None]

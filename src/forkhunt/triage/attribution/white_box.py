@@ -95,16 +95,26 @@ class WhiteBoxAttribution:
         violators = [violation.client for violation in list_fork_violations(simulator, isolated)]
         if violators and suspect not in violators:
             suspect = violators[0]
+        differences = [] if violators else next(self._iterate_differences(simulator, hit), [])
+        original = next(
+            (item for item in differences if (item.client, item.kind) == (suspect, "execution")), None
+        )
         # The simplest inputs often have a frequent bug, which may have no mask.
-        original = None if violators else self._find_execution_difference(simulator, hit, suspect)
         forbidden = self._matcher.list_unreached_features(original) if original else []
+
+        def is_suspect_wrong(smaller: Hit) -> bool:
+            # With two clients left, the symptom alone does not tell which one is wrong.
+            return any(
+                difference.client == suspect
+                and not (forbidden and self._inspector.count_executions(difference)[forbidden].any())
+                for difference in next(self._iterate_differences(simulator, smaller), [])
+            )
 
         def isolate_hit(smaller: Hit) -> Hit | None:
             # Another run would discard the checkpoints of a large one.
             if smaller.result.event_count >= tuning.LARGE_EVENT_COUNT and not has_known_bug:
                 return smaller
-            difference = self._find_execution_difference(simulator, smaller, suspect) if forbidden else None
-            if difference and self._inspector.count_executions(difference)[forbidden].any():
+            if original and not is_suspect_wrong(smaller):
                 return None
             return runner.repeat_hit(smaller, interventions) if interventions else smaller
 
@@ -148,12 +158,6 @@ class WhiteBoxAttribution:
             self._recorded = simulator, hit.scenario, self._inspector.record_traces(simulator, hit.scenario)
         nodes = {violation.node for violation in list_fork_violations(simulator, hit)}
         return self._inspector.iterate_differences(simulator, hit, self._recorded[2], nodes)
-
-    def _find_execution_difference(
-        self, simulator: Simulator, hit: Hit, client: str | None
-    ) -> Difference | None:
-        differences = next(self._iterate_differences(simulator, hit), [])
-        return next((item for item in differences if (item.client, item.kind) == (client, "execution")), None)
 
     def _iterate_causal_parts(
         self, simulator: Simulator, minimal: Hit, suspect: str | None

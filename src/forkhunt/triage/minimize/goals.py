@@ -80,12 +80,16 @@ class DivergenceGoal(Goal):
         # The last, and so the smallest, divergence of each other kind that a rejected scenario had.
         self.other_hits: dict[tuple[bool, tuple[str, ...]], Hit] = {}
 
-    def _keep_other_hits(self, scenario: Scenario, result: RunResult) -> None:
+    def _keep_other_hits(self, scenario: Scenario, result: RunResult, *, has_other_fault: bool) -> None:
         expected = self._symptom
         for divergence in result.divergences:
             symptom = list_symptoms(self.simulator.protocol, divergence)[0]
             has_same_client = not set(symptom.side.clients).isdisjoint(expected.side.clients)
-            if symptom.is_fork != expected.is_fork or not (expected.is_fork or has_same_client):
+            if (
+                has_other_fault
+                or symptom.is_fork != expected.is_fork
+                or not (expected.is_fork or has_same_client)
+            ):
                 kind = symptom.is_fork, () if symptom.is_fork else symptom.side.clients
                 self.other_hits[kind] = Hit(scenario, result, divergence)
 
@@ -113,7 +117,7 @@ class DivergenceGoal(Goal):
         divergence = find_similar_divergence(simulator.protocol, result, expected)
         isolated = self._isolate_hit(Hit(scenario, result, divergence)) if divergence else None
         if divergence is None or isolated is None or not self._has_same_fault(isolated):
-            self._keep_other_hits(scenario, result)
+            self._keep_other_hits(scenario, result, has_other_fault=divergence is not None)
             return False
         if self._deviation and not find_same_deviation(
             run_with_shadows(simulator, scenario), self._deviation
