@@ -47,9 +47,11 @@ or with that bug in two of three, the reports named the correct one, and followe
   safety rule does not count.
 - A majority can still be wrong, so such a report stops applying once half of the builds have successors. Relying on the rerun
   alone would let a timing shift clear a real deviation, so all new builds also get the old run's inputs, and must agree.
-- A report on the correct Go client beside a build with fewer snapshots did not recur: 0 of 908 stalls of the protocol, from 34
-  origins, were attributed. As a precaution, a stall without any deviation under shadows needs 120 more references to finish,
-  with other latencies and crash points.
+- A conforming build with deferred snapshots got the others named for a lag of the protocol: a crash at a file operation falls
+  elsewhere in it, on every seed. My first guard, more trials unless shadows show a deviation, passed 908 stalls of the protocol
+  and then failed in the first real campaign, since that crash also causes deviations. Now, after any such crash, 120 more
+  references must finish, with the crash at other writes, syncs and finalizations, and with other latencies.
+- Releases of one client count as one vote.
 
 The exemption of differences in execution from "the suspect must change" was wrong too: with the correct builds removed, the
 buggy one took their roles and omitted their outputs, which counted as the fix. The omission must now be the suspect's, or all

@@ -39,3 +39,13 @@ def test_waiver_uncovers_another_bug_that_was_seen_before_it(gate, workspace):
         assert len(gate.list_blocking_reports(campaign)) == 1
         waive_reports(gate, campaign)
     gate.assert_verdict(campaign, "clean")
+
+
+def test_waiver_does_not_cover_another_bug_in_the_reruns_of_submitted_scenarios(gate, workspace):
+    path = workspace.write_campaign(workspace.build_clients(), "scenarios = 5")
+    gate.complete_campaign(path, INPUTS / "transfer.toml", INPUTS / "bond.toml")
+    campaign = gate.complete_campaign(
+        workspace.write_campaign(workspace.build_clients("two-halts"), "scenarios = 5")
+    )
+    waive_reports(gate, campaign)
+    gate.assert_verdict(campaign, "incomplete")

@@ -189,3 +189,41 @@ def test_deviation_that_no_rerun_reaches_is_tested_on_its_old_inputs(
         RerunRequest((), old.simulator.digests, reports=tuple(reports[:1]), old_builds=old.simulator.builds)
     )
     assert len(new.take_observations().inconclusive_reasons) == (0 if is_fixed else 1)
+
+
+def test_build_whose_file_operations_happen_to_avoid_a_lag_names_nobody(load_patched):
+    engine = load_patched("deferred-snapshots")
+    path = PATCHES.parent / "scenarios" / "lag-after-file-crashes.json"
+    (report,) = engine.run_scenarios([path.read_bytes()], ()).reports
+    assert (report.kind, report.is_blocking) == ("lag", False)
+
+
+def test_halt_of_every_build_without_faults_blocks(load_patched):
+    build = load_patched("halt-at-height-5").simulator.builds["c"]
+    engine = create_engine("nerova", {"c": build, "c-next": build})
+    (report,) = submit_scenarios(engine, structs.replace(PLAIN, heights=8, clients=("c", "c-next") * 4))
+    assert (report.key, report.is_blocking) == ("halt of c", True)
+    assert engine.minimize_report(report).minimized_scenario != report.scenario
+
+
+def test_failure_does_not_hide_a_deviation_in_its_run(build_clients, load_engine):
+    patches = [PATCHES / "parent-unchecked.patch", PATCHES.parents[1] / "gate/inputs/two-traps.patch"]
+    trap = Submit(at=Match(5), node=2, transaction=Transaction(steps=(Step(amount=9173),)))
+    scenario = structs.replace(WRONG_PARENT, heights=8, rules=(*WRONG_PARENT.rules, trap))
+    reports = submit_scenarios(load_engine(build_clients(patches=patches)), scenario)
+    assert {(report.kind, report.client) for report in reports} == {
+        ("client_failure", "c"),
+        ("deviation", "c"),
+    }
+
+
+def test_two_releases_of_one_client_do_not_outvote_another(load_patched, tmp_path, load_engine):
+    builds = load_patched("parent-unchecked").simulator.builds
+    (tmp_path / "campaign.toml").write_text(
+        f'version = 1\nprotocol = "nerova"\nbuilds.go.path = "{builds["go"].path}"\n'
+        f'builds.c.path = "{builds["c"].path}"\n'
+        f'builds.c-previous = {{ path = "previous.wasm", release_of = "c" }}\n'
+    )
+    (tmp_path / "previous.wasm").write_bytes(builds["c"].path.read_bytes() + b"\0\2\1x")
+    reports = submit_scenarios(load_engine(tmp_path), substitute_client(WRONG_PARENT, "rust", "go"))
+    assert {report.named_clients for report in reports} == {("c", "c-previous", "go")}

@@ -32,6 +32,7 @@ _PREDICATES: Final[dict[BehaviorKind, str]] = {
 _STALL_REASONS: Final[dict[StallReason, str]] = {
     "protocol": "",
     "specific": "whether the cluster finishes depends on its builds: ",
+    "halt": "every build halts without any fault: ",
     "incompatible": "each build finishes alone, but together they halt without any fault: ",
     "data_loss": "the cluster never recovers from a power loss, unless unsynced writes survive it: ",
 }

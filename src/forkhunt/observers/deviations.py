@@ -67,7 +67,7 @@ def observe_deviations(run: Run, result: RunResult) -> RunResult:
     """Add the `deviations` of every node to `result`, in time order, and the `shadow_deviations`."""
     deviations: list[Deviation] = []
     shadow_deviations: list[Deviation] = []
-    for node, (outputs, shadows) in enumerate(_list_node_outputs(run)):
+    for node, (outputs, shadows) in enumerate(_list_node_outputs(run, skips_failed=bool(result.failures))):
         digests = set(outputs["digest"].tolist())
         if all(set(table["digest"].tolist()) == digests for table in shadows.values()):
             continue
@@ -78,7 +78,8 @@ def observe_deviations(run: Run, result: RunResult) -> RunResult:
             for deviation in _compare_node(run, outputs, shadows)
             if is_honest or (deviation.behavior.is_finalization and not deviation.is_decisive)
         )
-        shadow_deviations += _compare_shadows(run, node, outputs, shadows) if is_honest else ()
+        if is_honest and run.memory.statuses[node] != FAILED:
+            shadow_deviations += _compare_shadows(run, node, outputs, shadows)
     deviations.sort(key=lambda deviation: deviation.time_ms)
     return result._replace(deviations=tuple(deviations), shadow_deviations=tuple(shadow_deviations))
 

@@ -1,5 +1,6 @@
 """Which builds are releases of one client, and which must act alike on equal inputs."""
 
+from collections.abc import Collection
 from functools import lru_cache
 
 from forkhunt.files.build_settings import read_settings
@@ -21,6 +22,11 @@ def group_releases(simulator: Simulator) -> dict[str, tuple[str, ...]]:
         for name in names
         if main_names.get(name) == name or main_names.get(name) not in names
     }
+
+
+def count_clients(simulator: Simulator, names: Collection[str]) -> int:
+    """Return how many clients the builds `names` are releases of. Releases of one client share most bugs."""
+    return sum(not {main, *others}.isdisjoint(names) for main, others in group_releases(simulator).items())
 
 
 def list_comparable_groups(simulator: Simulator) -> list[tuple[str, ...]]:

@@ -12,6 +12,7 @@ from forkhunt.model.violation import EQUIVOCATION, Violation
 from forkhunt.observers.deviations import ALL_NODES, run_with_shadows
 from forkhunt.observers.leaders import observe_leaders
 from forkhunt.simulator.oracle import Finalization
+from forkhunt.simulator.releases import count_clients
 from forkhunt.simulator.result import ClientFailure, RunResult, SelfDisagreement
 from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator
 from forkhunt.triage.deviation_checks import get_minority_client, list_confirmed_deviations, list_suspects
@@ -23,6 +24,7 @@ STALL_KINDS: Final = ("stall", "lag")
 _STALL_KEYS: Final[dict[StallReason, str]] = {
     "protocol": "protocol",
     "specific": "specific to {}",
+    "halt": "halt of {}",
     "incompatible": "incompatibility of {}",
     "data_loss": "data loss in {}",
 }
@@ -42,6 +44,16 @@ def create_identity(kind: ReportKind, key: str, suspects: Sequence[str]) -> Know
     if len(suspects) == 1:
         return KnownReport(kind, key, suspects[0])
     return KnownReport(kind, key, None, tuple(sorted(suspects)))
+
+
+def widen_suspects(simulator: Simulator, identity: KnownReport, evidence: Evidence) -> KnownReport:
+    """Return `identity` with both sides as suspects, if its majority consists of releases of one client."""
+    if not isinstance(evidence, Deviation | ValueDifference):
+        return identity
+    minority, majority = sorted((evidence.clients, evidence.other_clients), key=len)
+    if count_clients(simulator, minority) < count_clients(simulator, majority):
+        return identity
+    return create_identity(identity.kind, identity.key, sorted({*minority, *majority}))
 
 
 def create_report(identity: KnownReport, scenario: Scenario) -> Report:
@@ -97,8 +109,10 @@ def identify_stall(stall: Stall) -> KnownReport:
 
 
 def list_stall_references(simulator: Simulator, scenario: Scenario, report: Report) -> list[Scenario]:
-    """Return variants of `scenario`, of which one finishes if it stalls for the reason of `report`."""
+    """Return variants of `scenario`. If there are any, one finishes when it stalls as `report` says."""
     names = simulator.client_names
+    if report.key.startswith(_STALL_KEYS["halt"].format("")):
+        return []
     if report.key.startswith(_STALL_KEYS["data_loss"].format("")):
         return [keep_unsynced_writes(scenario)]
     uniform = [create_uniform_scenario(scenario, name) for name in names if name != report.client]
@@ -161,7 +175,7 @@ def is_report_shown(scenario: Scenario, result: RunResult, report: Report) -> bo
     if report.kind == "value_difference":
         return bool(result.divergences) or any(
             deviation.behavior.kind == "different_value"
-            and list_suspects(deviation.clients, deviation.other_clients) == report.named_clients
+            and set(list_suspects(deviation.clients, deviation.other_clients)) <= set(report.named_clients)
             for deviation in (*result.deviations, *result.shadow_deviations)
         )
     if report.kind == "self_disagreement":

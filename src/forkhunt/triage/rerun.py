@@ -73,6 +73,8 @@ def rerun_scenarios(builder: UnitResultBuilder, request: RerunRequest) -> None:
     # A dictionary for its order.
     parents: dict[Scenario, None] = {}
     for encoded in request.scenarios:
+        if request.has_shadows:
+            builder.sink.start_submitted_scenario()
         try:
             scenario = decode_scenario(encoded, simulator.protocol)
             variants = dict.fromkeys(bind_scenario(scenario, binding) for binding in bindings)

@@ -114,16 +114,18 @@ class ObservationSink:
     def start_submitted_scenario(self) -> None:
         """Report what the next runs show even if earlier ones had the same symptom."""
         self.run_checks()
-        self.filter.allow_repetitions()
+        if not self._known_causes:
+            self.filter.allow_repetitions()
         self._attempt_counts.clear()
 
     def check_stall(self, simulator: Simulator, scenario: Scenario, result: RunResult) -> None:
         """Attribute a stall in `result`. Only the caller knows that the nodes had a chance to finish."""
-        if not is_stalled(result):
+        if not is_stalled(result._replace(failures=())):
             return
         known_stalls = [known for known in self.filter.list_identities() if known.kind in reports.STALL_KINDS]
         stalling = {name for known in known_stalls for name in (known.client, *known.suspects[1:]) if name}
-        # A build that is known to stall must not hide the stall of another, and is no reference.
+        stalling.update(failure.client for failure in result.failures)
+        # A build that fails, or is known to stall, must not hide the stall of another, and is no reference.
         if others := [name for name in simulator.client_names if name not in stalling]:
             variant = scenario
             for name in sorted(stalling):
@@ -131,9 +133,9 @@ class ObservationSink:
             if is_stalled(variant_result := result if variant == scenario else simulator.run(variant)):
                 self.add_stall(simulator, attribute_stall(simulator, variant, variant_result, others))
                 return
-        similar = (known for known in known_stalls if known.kind == result.ending)
-        identity = min(filter(self.filter.is_stored, similar), key=lambda known: known.key, default=None)
-        if identity and self.filter.needs_check(identity, scenario):
+        stored = filter(self.filter.is_stored, known_stalls)
+        identity = min(stored, key=lambda known: (known.kind != result.ending, known.key), default=None)
+        if identity and not result.failures and self.filter.needs_check(identity, scenario):
             with self.filter.charge_check(identity):
                 if not self.filter.is_explained(simulator, reports.create_report(identity, scenario)):
                     self.add_stall(simulator, attribute_stall(simulator, scenario, result))
@@ -240,7 +242,7 @@ class ObservationSink:
         decisions = [item for item in run.result.shadow_deviations if item.behavior.is_other_decision]
         for deviation in executions + [item for item in decisions if has_equal_inputs(run.scenario, item)]:
             self._note_difference(run, _convert_deviation(deviation))
-        if run.result.failures or not has_exact_shadows(self._simulator):
+        if not has_exact_shadows(self._simulator):
             return
         # A node's later deviations are mostly effects of its first.
         consensus = (deviation for deviation in reversed(run.result.deviations) if deviation.is_consensus)
@@ -249,7 +251,9 @@ class ObservationSink:
             if deviation not in decisions:
                 first_deviations.setdefault(deviation.node, deviation)
         for deviation in first_deviations.values():
-            identity = reports.identify_deviation(deviation)
+            identity = reports.widen_suspects(
+                self._simulator, reports.identify_deviation(deviation), deviation
+            )
             self._schedule_check(identity, run, partial(self._check_deviation, deviation))
 
     def _note_difference(self, run: PublishedRun, difference: ValueDifference) -> None:
@@ -318,6 +322,7 @@ class ObservationSink:
     def _add_report(
         self, simulator: Simulator, identity: KnownReport, scenario: Scenario, evidence: Evidence
     ) -> None:
+        identity = reports.widen_suspects(simulator, identity, evidence)
         if not self.filter.needs_check(identity, scenario):
             return
         report = reports.create_report(identity, scenario)

@@ -8,13 +8,15 @@ A build that finishes is not thereby correct: it can accept a block that the oth
 
 from collections.abc import Sequence
 from itertools import count, takewhile
+from random import Random
 from typing import Literal, NamedTuple
 
 from msgspec import structs
 
-from forkhunt.model.scenario import Crash, Scenario, Submit
+from forkhunt.model.scenario import Crash, Rule, Scenario, Submit
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.runtimes.work_clock import WorkBudget
+from forkhunt.simulator.releases import count_clients
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
@@ -22,7 +24,8 @@ from forkhunt.triage.substitution import create_uniform_scenario, has_exact_shad
 
 # "specific": the scenario finishes without the suspects. "incompatible": without any rule, they halt together
 # but not alone. "data_loss": they never recover from a power loss, unless unsynced writes survive it.
-StallReason = Literal["protocol", "specific", "incompatible", "data_loss"]
+# "halt": every build halts, also alone and without any fault.
+StallReason = Literal["protocol", "specific", "halt", "incompatible", "data_loss"]
 
 
 class Stall(NamedTuple):
@@ -73,10 +76,30 @@ def _remove_unreached_rules(scenario: Scenario, result: RunResult) -> Scenario:
     return structs.replace(scenario, rules=tuple(rules))
 
 
+def _is_file_crash(rule: Rule) -> bool:
+    return isinstance(rule, Crash) and rule.at.type in ("write", "sync")
+
+
+def _vary_widely(scenario: Scenario, trial: int) -> Scenario:
+    random = Random(trial)
+
+    def move_crash(rule: Rule) -> Rule:
+        output_type = random.choice(("write", "sync", "finalize"))
+        skip = 0 if output_type == "finalize" else random.randrange(tuning.FILE_OPERATION_COUNT)
+        # A file operation after a finalization belongs to the next height.
+        height = rule.at.height and max(1, rule.at.height - random.randrange(2))
+        return structs.replace(rule, at=structs.replace(rule.at, height=height, type=output_type, skip=skip))
+
+    rules = tuple(move_crash(rule) if _is_file_crash(rule) else rule for rule in scenario.rules)
+    latency_ms = max(1, round(scenario.network.latency_ms * random.choice(tuning.WIDE_LATENCY_FACTORS)))
+    network = structs.replace(scenario.network, latency_ms=latency_ms)
+    return structs.replace(scenario, seed=scenario.seed ^ trial, rules=rules, network=network)
+
+
 def _vary_timing(scenario: Scenario, trial: int) -> Scenario:
     rules = tuple(
         structs.replace(rule, at=structs.replace(rule.at, skip=trial // 2 % tuning.FILE_OPERATION_COUNT))
-        if trial % 2 and isinstance(rule, Crash) and rule.at.type in ("write", "sync")
+        if trial % 2 and _is_file_crash(rule)
         else rule
         for rule in scenario.rules
     )
@@ -127,7 +150,7 @@ class _StallTest:
             return ()
         suspects = [name for name in names if self._is_necessary(name)]
         finishing = [name for name in names if name not in stalling]
-        if len(suspects) == 1 and len(names) > 2:
+        if len(suspects) == 1 and count_clients(self._simulator, set(names).difference(suspects)) > 1:
             return tuple(suspects)
         # If several builds stall, replacing one of them is not enough.
         if not suspects and not (
@@ -135,7 +158,8 @@ class _StallTest:
             and self._is_confirmed([create_uniform_scenario(scenario, name) for name in finishing])
         ):
             return ()
-        if stalling and (len(stalling) < len(finishing) or self._are_stalling_without_faults(stalling)):
+        is_minority = count_clients(self._simulator, stalling) < count_clients(self._simulator, finishing)
+        if stalling and (is_minority or self._are_stalling_without_faults(stalling)):
             return (min(stalling, key=lambda name: name not in scenario.clients),)
         return tuple(suspects if len(suspects) > 1 else names)
 
@@ -148,15 +172,14 @@ class _StallTest:
         simulator = self._simulator
         if not self.is_specific(references, tuning.REQUIRED_STALL_COUNT):
             return False
-        if not has_exact_shadows(simulator) or run_with_shadows(simulator, self._scenario).deviations:
+        if not any(map(_is_file_crash, self._scenario.rules)) and (
+            not has_exact_shadows(simulator) or run_with_shadows(simulator, self._scenario).deviations
+        ):
             return True
-        # All builds send the same on the same inputs. Either one omits a timer, or its file operations
-        # and timeouts only happen to meet a stall of the protocol, which other timing shows in the others.
+        # A build's file operations and timeouts can just happen to meet a stall of the protocol, which
+        # other crash points and latencies then show in the references.
         for trial in takewhile(lambda _: not self._budget.is_spent, range(tuning.WIDE_TRIAL_COUNT)):
-            variant = _vary_timing(references[trial % len(references)], trial // len(references) * 2 + 1)
-            latency_ms = tuning.WIDE_TRIAL_LATENCIES_MS[trial % len(tuning.WIDE_TRIAL_LATENCIES_MS)]
-            network = structs.replace(variant.network, latency_ms=latency_ms)
-            if not self.is_finishing(structs.replace(variant, network=network)):
+            if not self.is_finishing(_vary_widely(references[trial % len(references)], trial)):
                 return False
         return True
 
@@ -165,14 +188,31 @@ class _StallTest:
         return self.list_stalling_alone(_select_rules(self._scenario, Submit)) == names
 
 
-def _find_incompatibility(simulator: Simulator, scenario: Scenario) -> Stall | None:
+def _is_halting_everywhere(simulator: Simulator, scenario: Scenario) -> bool:
+    """A protocol can need transactions to advance, and an odd genesis can leave it without validators."""
+    default = Scenario(
+        version=scenario.version,
+        protocol=scenario.protocol,
+        heights=scenario.heights,
+        clients=scenario.clients,
+        stakes=(1,) * len(scenario.clients),
+    )
+    uniform = (create_uniform_scenario(default, name) for name in simulator.client_names)
+    return all(is_stalled(simulator.run(variant)) for variant in (_select_rules(scenario, Submit), *uniform))
+
+
+def _find_fault_free_halt(simulator: Simulator, scenario: Scenario) -> Stall | None:
     plain, clients = _select_rules(scenario), sorted(set(scenario.clients))
     is_slow = plain.network.latency_ms + plain.network.jitter_ms > tuning.MAX_FAULT_FREE_LATENCY_MS
-    if len(clients) < 2 or is_slow or not is_stalled(result := simulator.run(plain)):
+    if is_slow or not is_stalled(result := simulator.run(plain)):
         return None
     test = _StallTest(simulator, plain, clients)
-    if test.list_stalling_alone(plain):
-        return None
+    if stalling := test.list_stalling_alone(plain):
+        return (
+            Stall("halt", (stalling[0],), plain, result)
+            if _is_halting_everywhere(simulator, scenario)
+            else None
+        )
     suspects = test.find_suspects() if len(clients) > 2 else ()
     return Stall("incompatible", suspects or tuple(clients), plain, result)
 
@@ -194,7 +234,7 @@ def attribute_stall(
 ) -> Stall:
     """Return the reason for the stall or lag in `result`. `names`, if any, are the only builds to try."""
     reached = _remove_unreached_rules(scenario, result)
-    if stall := _find_incompatibility(simulator, reached):
+    if stall := _find_fault_free_halt(simulator, reached):
         return stall
     if suspects := _StallTest(simulator, reached, names or simulator.client_names).find_suspects():
         return Stall("specific", suspects, reached, result)

@@ -74,6 +74,7 @@ class ReportFilter:
 
     def allow_repetitions(self) -> None:
         """Let each identity be added once more, up to a limit."""
+        self._variant_work = 0
         self._added = {
             item for item in self._added if self._added_counts[item] >= tuning.MAX_TASK_VARIANT_COUNT
         }

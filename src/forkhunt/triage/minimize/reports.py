@@ -39,10 +39,9 @@ class _ReportGoal(Goal):
                 return False
             self._needs_majority = deviation.is_minority
         if report.is_attributed:
-            endings = (
-                simulator.run(other).ending for other in list_stall_references(simulator, scenario, report)
-            )
-            if not is_stalled(result) or "finished" not in endings:
+            references = list_stall_references(simulator, scenario, report)
+            endings = (simulator.run(reference).ending for reference in references)
+            if not is_stalled(result) or (references and "finished" not in endings):
                 return False
         self.scenario, self.result = scenario, result
         self.adopted.append((scenario, result))
