@@ -35,9 +35,12 @@ A frequent bug is in every unit, so regenerating its hits costs more than the ol
 No design avoids that and still reruns every hit. So the costs are separated:
 
 - `fixed` needs the recheck and the stored hits, about one core-hour.
-- Regeneration follows those, on half of a busy fleet, and stops once the builds are blocked. At first it waited for the
+- Regeneration comes next, on half of a busy fleet, and stops once the builds are blocked. At first it waited for the
   end of the search. The total time is the same, but an unregenerable unit then showed only after 72 hours.
 - `clean` needs it, or a waiver. That waiver holds for all builds, or each release would need one for each earlier bug.
+
+The history test with every hit omitted found a starved release: builds without the latest campaign got only idle
+executors, oldest first. Those that follow the hits now get a quarter of the fleet, latest first.
 
 I considered letting one complete regeneration settle the hits for all later builds. That is wrong in a likely case: the
 next release rolls the faulty client back, and the one after it ships that client with only the frequent bug fixed.

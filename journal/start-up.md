@@ -84,3 +84,21 @@ at minute 5, 929 at minute 25 and 989 at minute 28, so it is not shown to be fla
 anonymous and image-backed mappings that hold the instances, at a steady number of slots. Its kernel went from 218 to
 256 MiB in steps, as its runs are longer, which prompted the fourth change.
 That change has a unit test only. **No run of two hours was made.** The corpus still grows to its limit.
+
+### After the new stages
+
+Executors of the next release held 1.9 to 3.4 GiB after 72 minutes. That run was not repeated with instrumentation. On
+later code, the same logging showed these causes:
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Cyclic garbage | On correct builds, the size between tasks moved between 749 and 1,112 MiB within 14 CPU minutes. A full collection ran every 5 CPU minutes, and with 20 bugs none ran in 8. Each simulator is in a cycle. | The young generations are collected after each task, and all every 30 CPU seconds. |
+| Pools of rarely used runtimes | Up to 15 runtimes each kept up to 96 instances, because only their own starts trimmed them. | All starts count for all pools. |
+| Bounded caches and the corpus | The caches were full after 10 CPU minutes, at about 70 MiB. | None. The corpus limit is now 64 MiB instead of 256. |
+
+The two changes were not measured apart. An executor also keeps data for each build that it has loaded, so one above
+1.5 GiB is replaced between tasks.
+
+With 4 MB of probed code in one build, the peak of a search and one analysis was 2,464 MiB, and 1,657 stayed. About 900 MiB
+were the baseline's dense table of sites and traces. With a sparse one, the peak is 1,649 MiB, and 1,137 stay. The
+remaining peak is Cranelift, in the one executor of a machine that fills the cache. Memory still grows with the code.

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 
-from forkhunt.cluster.coordinator import gate, log, quorum, reruns
+from forkhunt.cluster.coordinator import gate, log, quorum, reruns, tuning
 from forkhunt.cluster.storage import log_store, node
 from forkhunt.cluster.transport import blobs
 from forkhunt.cluster.transport.peers import call_hedged
@@ -64,6 +64,17 @@ def skip_hit_reruns() -> None:
     _skip_reruns("hits", "reproduction")
 
 
+def omit_all_hits() -> None:
+    """This one alone is no defect."""
+    tuning.MAX_KEPT_HITS = 0
+
+
+def skip_regeneration() -> None:
+    omit_all_hits()
+    # Until its cause is known, the hit is a candidate.
+    _skip_reruns("unit", "reproduction")
+
+
 def skip_submitted_reruns() -> None:
     _skip_reruns("submitted")
 
@@ -85,6 +96,8 @@ VARIANTS = {
         skip_fsync,
         skip_build_verification,
         skip_hit_reruns,
+        omit_all_hits,
+        skip_regeneration,
         skip_submitted_reruns,
         ignore_reports,
         ignore_stops,

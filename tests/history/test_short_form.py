@@ -5,8 +5,8 @@ from pathlib import Path
 
 import pytest
 
-from history.checker import check_history
-from history.events import Event, load_history
+from history.checker import check_history, select_events
+from history.events import Event, UnfinishedCycle, load_history
 from history.figures import compute_figures, find_coverage_gaps
 from history.load import CYCLES, LoadOptions
 from history.local_run import run_locally
@@ -46,6 +46,11 @@ def test_cluster_keeps_its_promises(tmp_path: Path) -> None:
     assert find_coverage_gaps(compute_figures(events)) == []
 
 
+def test_cluster_that_omits_hits_keeps_its_promises(tmp_path: Path) -> None:
+    events = record_history(tmp_path, ("kill", "worker_kill", "power_loss"), "omit_all_hits", ["hidden"])
+    assert check_history(events) == select_events(events, UnfinishedCycle) == []
+
+
 @pytest.mark.parametrize(
     ("variant", "fault_kind", "expected_violation"),
     [
@@ -67,6 +72,7 @@ def test_broken_variant_is_caught(
     ("variant", "cycle", "expected_violations"),
     [
         ("skip_hit_reruns", "hidden", {"known_divergence"}),
+        ("skip_regeneration", "hidden", {"known_divergence"}),
         ("skip_submitted_reruns", "hidden", {"known_divergence"}),
         ("ignore_reports", "failing", {"unwaived_report", "known_failure"}),
         ("ignore_stops", "stopped", {"unwaived_stop"}),

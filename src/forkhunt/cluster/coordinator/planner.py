@@ -4,7 +4,7 @@ import math
 import random
 from collections import Counter
 from collections.abc import Iterator
-from itertools import chain, islice
+from itertools import chain, dropwhile, islice
 
 from forkhunt.cluster.api import compute_id
 from forkhunt.cluster.coordinator import reruns, tuning
@@ -41,7 +41,7 @@ def find_urgent_tasks(state: CoordinatorState, fleet: Fleet) -> Iterator[Task]:
     old_limit = max(1, fleet.executor_count // tuning.EXECUTORS_PER_OLD_RERUN)
     limit = max(tuning.MIN_URGENT_RERUN_COUNT, fleet.executor_count // 2)
     yield from _find_reruns(state, fleet, limit, old_limit)
-    yield from _find_regenerations(state, fleet, fleet.executor_count // 2)
+    yield from _find_regenerations(state, fleet, is_urgent=True)
 
 
 def find_spare_tasks(state: CoordinatorState, fleet: Fleet) -> Iterator[Task]:
@@ -51,7 +51,7 @@ def find_spare_tasks(state: CoordinatorState, fleet: Fleet) -> Iterator[Task]:
     for builds in state.builds.values():
         yield from _find_unleased(builds, RecheckTask, fleet)
     yield from _find_reruns(state, fleet, None, fleet.executor_count)
-    yield from _find_regenerations(state, fleet, None)
+    yield from _find_regenerations(state, fleet, is_urgent=False)
 
 
 def choose_result_limits(state: CoordinatorState, fleet: Fleet, task: Task) -> ResultLimits:
@@ -188,22 +188,33 @@ def _find_reruns(state: CoordinatorState, fleet: Fleet, limit: int | None, old_l
     return (task for task in islice(ordered, limit) if task.id not in fleet.leases)
 
 
-def _find_regenerations(state: CoordinatorState, fleet: Fleet, limit: int | None) -> Iterator[Task]:
-    """Yield unleased reruns of omitted hits. With a `limit` on running reruns, only for current builds."""
-    if not any(builds.count_hits("unit") for builds in state.builds.values()):
-        return iter(())
+def _find_regenerations(state: CoordinatorState, fleet: Fleet, *, is_urgent: bool) -> Iterator[Task]:
+    """Yield unleased reruns of omitted hits, for the current builds first, and then for the latest."""
+    # The releases before the first omitted hit must not slow the campaign that has those hits.
+    recent = {
+        builds.id for builds in dropwhile(lambda item: not item.count_hits("unit"), state.builds.values())
+    }
+    if not recent:
+        return
     campaign_filters = {poll.campaign for poll in fleet.workers.values()}
     current_keys = reruns.find_current_keys(state)
-    tasks = chain.from_iterable(
-        reruns.find_regeneration_tasks(state, builds, fleet.leases)
-        for builds in sorted(state.builds.values(), key=lambda item: item.digest_key not in current_keys)
-        if (limit is None or builds.digest_key in current_keys)
-        and any(_is_served(state, campaign_id, builds) for campaign_id in campaign_filters)
-        # Cheaper work that can block the builds comes first.
-        and not any(map(builds.get_tasks, (RecheckTask, *TRIAGE_TASK_TYPES)))
-        and next(reruns.find_reruns(state, builds), None) is None
-    )
-    return islice(tasks, limit and max(0, limit - sum(map(reruns.is_rerun_id, fleet.leases))))
+    for builds in sorted(state.builds.values(), key=lambda item: item.digest_key in current_keys)[::-1]:
+        if not is_urgent:
+            limit = fleet.executor_count
+        elif builds.digest_key in current_keys:
+            limit = fleet.executor_count // 2
+        else:
+            limit = max(1, fleet.executor_count // tuning.EXECUTORS_PER_OLD_RERUN) * (builds.id in recent)
+        if (
+            limit
+            and any(_is_served(state, campaign_id, builds) for campaign_id in campaign_filters)
+            # This work is cheaper, and can block the builds.
+            and not any(map(builds.get_tasks, (RecheckTask, *TRIAGE_TASK_TYPES)))
+            and reruns.list_regenerations(state, builds)
+        ):
+            limit = min(limit, tuning.INITIAL_UNIT_WINDOW + builds.completed_rerun_count)
+            free_count = max(0, limit - sum(map(reruns.is_rerun_id, fleet.leases)))
+            yield from islice(reruns.find_regeneration_tasks(state, builds, fleet.leases), free_count)
 
 
 def _find_unleased(builds: BuildState, task_type: type[Task], fleet: Fleet) -> Iterator[Task]:
