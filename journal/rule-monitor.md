@@ -20,9 +20,9 @@ the trace digest. A resumed run is checked from its start; an incremental check 
 | `python -m benchmarks.rule_monitor`, correct builds | Share of the CPU |
 |---|---|
 | Nerova, default stages | 4.6% |
-| Nerova, about 70% scripts | 11.0% |
+| Nerova, both script stages at weight 100 | 11.0% |
 | Tendermint, cluster stages only | 0.7% |
-| Tendermint, about 80% scripts | 6.6% |
+| Tendermint, both script stages at weight 100 | 6.6% |
 
 Compiled code cannot call a plug-in's signature function. It trusts a client's own votes, Python verifies the injected ones, and a
 relayed vote must equal one of those. Every message of a script is injected, which is why scripts cost most.

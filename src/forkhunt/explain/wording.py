@@ -60,7 +60,9 @@ def format_summary(cause: Cause) -> str:
         format_behavior(cause.behavior) if cause.is_fork else f"computes {format_labels(cause.behavior)}"
     )
     if cause.broken_rule and cause.behavior.kind == "fork":
-        predicate = format_broken_rule(cause.broken_rule.rule, cause.broken_rule.variant)
+        rule = cause.broken_rule
+        # The conditions in the suffix include that of the variant.
+        predicate = format_broken_rule(rule.rule, rule.variant * bool(cause.locations or not rule.context))
     if cause.evidence and cause.evidence.kind == "storage":
         predicate = "writes its files differently, and diverges after a restart"
     conditions = cause.broken_rule.context if cause.broken_rule else format_trigger(cause.trigger)

@@ -135,7 +135,7 @@ def _log_step(state: KernelState, node_index: int, first_record: int) -> None:
     if state.logged_step_count < STEP_CAPACITY and state.input_count < INPUT_CAPACITY:
         step = state.steps[state.logged_step_count]
         step.time, step.node, step.client = state.now, node_index, state.nodes[node_index].client
-        step.input_end = state.input_count
+        step.input_end, step.has_crashed = state.input_count, state.nodes[node_index].status != RUNNING
         step.first_record, step.record_end = first_record, state.record_count
         state.logged_step_count += 1
 

@@ -129,7 +129,8 @@ class Step:
     first_record: Annotated[int, np.int32]
     record_end: Annotated[int, np.int32]
     node: Annotated[int, np.int16]
-    client: Annotated[int, np.int16]
+    client: Annotated[int, np.int8]
+    has_crashed: Annotated[int, np.int8]
 
 
 class Row:

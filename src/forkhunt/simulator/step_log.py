@@ -98,7 +98,7 @@ class KernelStepLog:
 
     def _read_step(self, index: int) -> LoggedStep:
         memory = self.memory
-        time_ms, input_end, first_record, record_end, node, client_index = memory.steps[index].tolist()
+        time_ms, input_end, first_record, record_end, node, client_index, _ = memory.steps[index].tolist()
         client = self.client_names[client_index]
         first_input = memory.steps["input_end"][index - 1] if index else 0
         inputs = _read_records(memory.records[memory.inputs[first_input:input_end]])

@@ -61,7 +61,8 @@ def reduce_violation(
         is_testable = proposal_conditions and conditions.OWN_PROPOSAL not in context
         if is_testable and is_repeated(remove_valid_round, skips_restarts):
             context -= proposal_conditions
-        # Most rounds have an event that could release a lock, so it counts only if nothing else is needed.
-        context = (context - conditions.LOCK_RELEASES or context) - {conditions.OWN_PROPOSAL}
+        elif proposal_conditions:
+            # The node rejects the block without its valid round, so nothing had released the lock.
+            context -= conditions.LOCK_RELEASES | {conditions.OWN_PROPOSAL}
     needed = tuple(condition for condition in violation.context if condition in context)
     return structs.replace(violation, variant=conditions.select_variant(needed), context=needed)

@@ -12,6 +12,7 @@ from typing import NamedTuple
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.violation import EQUIVOCATION, LoggedStep, Violation
 from forkhunt.observers.headers import decode_header
+from forkhunt.protocols.bft.codec import Vote
 from forkhunt.protocols.bft.monitor import conditions
 from forkhunt.protocols.bft.monitor.vote_reader import ReceivedVote, VoteReader
 
@@ -123,28 +124,42 @@ class _ReceivedMessages:
             yield from self._list_lock_releases()
         elif self._check.rule == "precommit_quorum":
             yield from self._list_miscounts(self._check.vote._replace(type="prevote"), self._vote_lists)
-        elif (batch := self._find_batch()) is None:
-            yield from self._list_miscounts(self._check.vote, self._vote_lists)
-        else:
+        elif batches := self._select_batches():
             yield conditions.CATCH_UP
-            yield from self._list_miscounts(self._check.vote, [batch], "certificate entries")
+            yield from self._list_miscounts(self._select_commit_round(batches), batches, is_certificate=True)
+        else:
+            yield from self._list_miscounts(self._select_commit_round(self._vote_lists), self._vote_lists)
 
-    def _find_batch(self) -> list[ReceivedVote] | None:
-        """Return the votes of the catch-up batch on which the node finalized, if it did."""
-        block_id = self._check.vote.block_id
+    def _list_precommits(self, vote_lists: Iterable[list[ReceivedVote]]) -> list[Vote]:
+        """Return the precommits for the finalized block, also those with a bad signature."""
+        votes = (entry.vote for entry in chain(*vote_lists))
+        return [
+            vote for vote in votes if (vote.type, vote.block_id) == ("precommit", self._check.vote.block_id)
+        ]
 
-        def count_signers(*vote_lists: list[ReceivedVote]) -> int:
-            votes = (entry.vote for entries in vote_lists for entry in entries)
-            return len(
-                {vote.signer for vote in votes if (vote.type, vote.block_id) == ("precommit", block_id)}
-            )
+    def _select_commit_round(self, vote_lists: Iterable[list[ReceivedVote]]) -> CastVote:
+        precommits = set(self._list_precommits(vote_lists))
 
-        # A node can also handle a batch in a later step than the one that delivers it.
-        last_batches = self._filter_messages(self._check.steps[-1].received, "blocks")
-        batch = max(
-            map(self._reader.list_votes, last_batches or self._batches), key=count_signers, default=[]
+        def sum_round_power(round_number: int) -> int:
+            return self._sum_power({vote.signer for vote in precommits if vote.round == round_number})
+
+        rounds = sorted({vote.round for vote in precommits}) if not self._check.signers else []
+        return self._check.vote._replace(
+            round=max(rounds, key=sum_round_power, default=self._check.vote.round)
         )
-        return batch if last_batches or count_signers(batch) > count_signers(*self._vote_lists) else None
+
+    def _select_batches(self) -> list[list[ReceivedVote]]:
+        """Return the votes of the catch-up batches on which the node can have finalized, if it did."""
+        last_batches = self._filter_messages(self._check.steps[-1].received, "blocks")
+        signer_count = len({vote.signer for vote in self._list_precommits(self._vote_lists)})
+        selected = []
+        for batch in dict.fromkeys(self._batches):
+            entries = self._reader.list_votes(batch)
+            count = len({vote.signer for vote in self._list_precommits([entries])})
+            # A node can also handle a batch in a later step than the one that delivers it.
+            if count > signer_count or (batch in last_batches and (count or not signer_count)):
+                selected.append(entries)
+        return selected
 
     def _list_proposal_conditions(self) -> Iterator[str]:
         vote, locks, codec = self._check.vote, self._check.list_locks(), self._reader.codec
@@ -217,10 +232,10 @@ class _ReceivedMessages:
         return [value for value, nodes in signers.items() if self._sum_power(nodes) >= self._quorum]
 
     def _list_miscounts(
-        self, expected: CastVote, vote_lists: Sequence[list[ReceivedVote]], noun: str = ""
+        self, expected: CastVote, vote_lists: Sequence[list[ReceivedVote]], *, is_certificate: bool = False
     ) -> Iterator[str]:
         """Yield how near the valid votes for `expected` are to a quorum, and each miscount that gives one."""
-        noun = noun or f"{expected.type}s"
+        noun = "certificate entries" if is_certificate else f"{expected.type}s"
         signers: defaultdict[str, set[int]] = defaultdict(set)
         repeated_power = 0
         for entries in vote_lists:
@@ -231,13 +246,20 @@ class _ReceivedMessages:
             repeated_power = max(repeated_power, self._sum_power(listed) - self._sum_power(set(listed)))
         valid = signers.pop(_VALID, set())
         power = self._sum_power(valid)
-        for defect in sorted(signers.keys() - {_UNRELATED}):
-            if self._sum_power(valid | signers[defect]) >= self._quorum:
-                yield f"{noun} {defect}"
-        if repeated_power and power + repeated_power >= self._quorum:
-            yield f"repeated {noun}"
+        defects = {f"{noun} {defect}": signers[defect] for defect in sorted(signers.keys() - {_UNRELATED})}
+        if is_certificate:
+            # A client can read only the signer and the signature of an entry, so all defects are alike.
+            defects = {f"invalid {noun}": set().union(*signers.values())}
+        powers = {name: self._sum_power(valid | nodes) for name, nodes in defects.items()}
+        powers[f"repeated {noun}"] = power + repeated_power
+        # A second bug can lower the quorum by one.
+        miscounts = [name for name, total in powers.items() if total >= max(power + 1, self._quorum - 1)]
+        yield from miscounts
         if 3 * power > sum(self._check.weights):
             yield f"{noun} of over a third"
+        elif not miscounts and self._check.rule != "lock":
+            # Without any condition, this hit would cover those of every miscount.
+            yield f"{noun} of at most a third"
         if power == self._quorum - 1:
             yield f"{noun} one short of a quorum"
 

@@ -96,7 +96,7 @@ def cast_vote(
 ) -> None:
     """Queue a vote of `node` for `check_votes`: one that it sent, or else one that a check inferred."""
     vote = get_vote(monitor, tally_index, node)
-    if not vote.is_cast or vote.check:
+    if not vote.is_cast or not vote.record:
         vote.record, vote.check = record_index, check_index
     if not vote.is_cast:
         restart_step = monitor.nodes[node].restart_step
@@ -115,7 +115,7 @@ def _require_quorum(
     """Check that `node` has a quorum for the value of tally `subject`, in one of those rounds.
 
     A crash can prevent the send of a logged vote. If the quorum needs the node's own vote, that vote is
-    inferred, and has to follow the rules too.
+    inferred, and has to follow the rules too. Unless this step ends in a crash, its failure is this check's.
     """
     expected = monitor.tallies[subject]
     vote_type = monitor.precommit_type if rule == FINALIZE_QUORUM_RULE else monitor.prevote_type
@@ -139,6 +139,9 @@ def _require_quorum(
         index = int(tally.next_tally)
     # A node that is a quorum by itself needs only a round in which it can have an unsent vote.
     if inferred_count > 1 or (free_round_count > 0 and _has_quorum(view, get_bit(node))):
+        return
+    if inferred_count and monitor.has_step_crashed:
+        cast_vote(monitor, node, inferred_index, 0, 0)
         return
     if rule == FINALIZE_QUORUM_RULE and best_index:
         subject = best_index
@@ -237,7 +240,7 @@ def _check_lock(monitor: MonitorState, node: int, subject: int) -> None:
 def _check_round_order(monitor: MonitorState, node: int, subject: int) -> None:
     """A node does not precommit a block once it has prevoted in a later round."""
     precommit = monitor.tallies[subject]
-    is_inferred = get_vote(monitor, subject, node).check != 0
+    is_inferred = not get_vote(monitor, subject, node).record
     index = int(monitor.heights[precommit.height].first_tally)
     while index:
         tally, vote = monitor.tallies[index], get_vote(monitor, index, node)

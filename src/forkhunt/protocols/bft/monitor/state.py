@@ -49,7 +49,7 @@ class Tally:
 class NodeVote:
     """One node's part in one tally: the signers that it has received, and its own vote.
 
-    `check` is that of the output from which the vote was inferred, as long as the node has not sent it.
+    Until the node sends the vote, `record` is 0, and `check` can be that of the output which implies it.
     """
 
     signers: int
@@ -129,6 +129,7 @@ class MonitorState:
     pending_count: int
     is_full: int
     step_index: int
+    has_step_crashed: int
     initial_weights: Annotated[list[Annotated[int, np.uint64]], MAX_NODES]
     initial_weights_address: int
     nodes: Annotated[list[NodeState], MAX_NODES]

@@ -107,7 +107,7 @@ def check_steps(states: KernelStates, monitors: MonitorStates, nil_address: int)
     first_input = 0
     for step_index in range(state.logged_step_count):
         step = state.steps[step_index]
-        node, monitor.step_index = int(step.node), step_index
+        node, monitor.step_index, monitor.has_step_crashed = int(step.node), step_index, step.has_crashed
         index_records(state, monitor, step.record_end)
         if monitor.is_full:
             break
