@@ -353,3 +353,12 @@ def test_pruning_removes_items_and_fields_and_lowers_counts(load_bugs):
         ("decide",),
     ]
     assert 150 <= script.operations[0].fields["count"] < 225
+
+
+def test_fork_at_a_later_height_moves_to_the_first(load_bugs):
+    search = Search(load_bugs("lock-round-zero"))
+    search.add_script(
+        item("decide"), item("decide"), *LOCK_VIOLATION, is_within_budget=True, layout=1, height=3
+    )
+    assert search.builder.new_hits[0].divergence.height == 1
+    assert "height" not in search.list_states()[0].lead.script.setup.fields

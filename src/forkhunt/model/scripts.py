@@ -188,6 +188,10 @@ class Scripting(ABC):
         """Return a variant of `script` that is within the fault budget, and may fork at `height`."""
 
     @abstractmethod
+    def remove_earlier_heights(self, script: Script) -> Script:
+        """Return `script` without the decisions that its setup expects before the other operations."""
+
+    @abstractmethod
     def lower_stake(self, script: Script) -> Script:
         """Return `script` with stakes in which its target node has little, unless it has already."""
 

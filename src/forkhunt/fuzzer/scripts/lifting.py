@@ -63,28 +63,23 @@ class Lifter:
 
     def prune_best(self) -> None:
         """Remove the items, and then the fields, without which the best script keeps its score."""
-        budget, grammar = WorkBudget(2 * _ATTEMPT_WORK), self._scripting.script_grammar
+        grammar = self._scripting.script_grammar
+        # Triage runs the scenario of a fork hundreds of times, and can remove few of its rules.
+        budget = WorkBudget(_ATTEMPT_WORK * (8 if self.best.score == FORK_SCORE else 2))
+        self._adopt_script(self._scripting.remove_earlier_heights(self.best.execution.script))
         for are_fields in (False, True):
-            parts = [
-                part
-                for part in list_parts(grammar, self.best.execution.script)
-                if bool(part[1]) == are_fields
-            ]
-            size = 1
+            parts, size = list_parts(grammar, self.best.execution.script, are_fields=are_fields), 1
             # The last parts go first, so that a removal moves none of the others.
             while parts and not budget.is_spent:
-                script, placement, *_ = self.best.execution
-                trial = self._run_trial(remove_parts(script, set(parts[-size:])), placement)
-                # Fewer operations can need more rounds, and so more rules.
-                is_smaller = trial.execution.session.rule_count <= self.best.execution.session.rule_count
-                if is_kept := is_smaller and int(trial.score) >= int(self.best.score):
-                    self.best = trial
+                script = remove_parts(self.best.execution.script, set(parts[-size:]))
+                if self._adopt_script(script):
                     # A count that has only shrunk is tried again.
-                    remaining = list_parts(grammar, trial.execution.script) if are_fields else ()
-                    parts[-size:] = [part for part in parts[-size:] if part in remaining]
-                elif size == 1:
+                    remaining = list_parts(grammar, script, are_fields=True)
+                    parts[-size:], size = [part for part in parts[-size:] if part in remaining], 2 * size
+                elif size > 1:
+                    size //= 2
+                else:
                     parts.pop()
-                size = 2 * size if is_kept else max(1, size // 2)
 
     def search_fork(self) -> None:
         """Mutate the best scripts, until one forks or the attempt is over."""
@@ -101,6 +96,14 @@ class Lifter:
         trials = (run_lowered(start.script, start.placement) for start in starts)
         trial = self._climb_from([*trials], run_lowered)
         if trial.score == FORK_SCORE:
+            self.best = trial
+        return self.best is trial
+
+    def _adopt_script(self, script: Script) -> bool:
+        trial = self._run_trial(script, self.best.execution.placement)
+        # Fewer operations can need more rounds, and so more rules.
+        is_smaller = trial.execution.session.rule_count <= self.best.execution.session.rule_count
+        if is_smaller and int(trial.score) >= int(self.best.score):
             self.best = trial
         return self.best is trial
 
@@ -128,7 +131,7 @@ class Lifter:
             if script.is_within_budget and random.random() < 0.3:
                 script = structs.replace(script, operations=mutate_items(sampler, script.operations))
             else:
-                script = self._scripting.mutate_script(sampler, script, parent.height or self.best.height)
+                script = self._scripting.mutate_script(sampler, script, parent.height or self._lead.height)
         return script, placement
 
     def _run_trial(self, script: Script, placement: Placement) -> Trial:

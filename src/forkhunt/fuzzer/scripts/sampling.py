@@ -161,14 +161,14 @@ def mutate_items(sampler: ItemSampler, items: tuple[Item, ...]) -> tuple[Item, .
     return tuple(remaining)
 
 
-def list_parts(grammar: Grammar, script: Script) -> list[tuple[Path, str]]:
-    """Return the (path, field name) of all that `script` can do without. The empty name is a whole item."""
+def list_parts(grammar: Grammar, script: Script, *, are_fields: bool) -> list[tuple[Path, str]]:
+    """Return the (path, field name) of each removable field, or else item. An item has the empty name."""
     # The setup stays, with the fields that only a generator sets.
     fixed = {"", *(name for name, field in grammar[script.setup.kind].fields.items() if not field.weight)}
     return [
         (path, name)
         for path, item in list_paths((script.setup, *script.operations))
-        for name in ("", *item.fields)
+        for name in (item.fields if are_fields else ("",))
         if path != (0,) or name not in fixed
     ]
 

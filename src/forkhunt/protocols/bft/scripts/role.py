@@ -47,6 +47,13 @@ class RoundScripting(BftInterface, Scripting):
     def mutate_script(self, sampler: Sampler, script: Script, height: int) -> Script:
         return mutation.mutate_script(sampler, script, height)
 
+    def remove_earlier_heights(self, script: Script) -> Script:
+        decisions = [index for index, item in enumerate(script.operations) if item.kind == "decide"]
+        removed = decisions[: script.setup.fields.get("height", 1) - 1]
+        operations = tuple(item for index, item in enumerate(script.operations) if index not in removed)
+        setup = script.setup.replace_fields(height=0, genesis_seed=0, has_honest_proposers=0)
+        return structs.replace(script, setup=setup, operations=operations)
+
     def lower_stake(self, script: Script) -> Script:
         if script.setup.fields.get("layout") in LOW_STAKE_LAYOUTS:
             return script
