@@ -83,3 +83,30 @@ or turning the power loss into a process crash. It then halts instead, unable to
 A unit had 200,000 events, or about 100 s of CometBFT. At 7,500 events, audits took 40% of a campaign, so it has 25,000.
 A clean 60 s campaign took 66 s. One of 120 s with seven blocking reports took 353 s, nearly all of it minimization, whose
 optional runs are now limited to 60.
+
+## One interface, two transports
+
+The runtime tested for a described daemon in three places, and that class kept per-node state against the contract of `Daemon`.
+A description is now one stateless implementation of `Daemon`, and `Launch` carries what differs between nodes.
+
+Describing Nerova's daemon too would have removed `frames.py`, 104 lines. It was rejected without a trial. With whole messages in the
+kernel, native and WebAssembly builds share a cluster, and rules and forgeries select single votes. Segments allow neither, and every
+stored native Nerova bundle would get another digest.
+
+## What is compared
+
+| Target | Before | Fault | Now |
+|---|---|---|---|
+| etcd | `HashKV` at a revision | The hash depends on the member's compaction revision: a divergence without faults. | All keys at that revision. Compacted revisions are skipped. |
+| CometBFT | A log line of the consensus routine | Blocks from block sync, and execution results, were never compared. | `/block` and `/block_results`, sent at the `committed state` line. |
+
+- A default value for a response without the field would have covered etcd's empty revision 1. It would also turn a mistyped field
+  into a false `clean`, so that revision is skipped instead.
+- A node can skip the scenario's last height, so a query with `skip` goes on beyond it.
+- One faultless rerun did not expose the old etcd description: the hashes differ only with some timings. A hit without faults now
+  gets 12 trials, and one with faults 2. The report replaces the hit, so it cannot be waived.
+- The first `block_sync` pattern matched 122 of 206 scenarios, and a test passed with it. It matched every restart. With four stakes
+  of 1, CometBFT never uses block sync: a third of 4 rounds down to 1, so each node believes that it blocks the chain.
+- kvstore panics on a twin's evidence, so blocks now have no room for evidence.
+- "The debug line after the save" was wrong on ext4: the rename is durable only with the WAL's next sync, and the line comes before that.
+  No later line has a precommit's value. A vote from the last two steps before a crash therefore does not bind its node.

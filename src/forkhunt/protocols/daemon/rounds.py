@@ -16,7 +16,6 @@ from forkhunt.model.scenario import (
     Delay,
     DiskFault,
     Drop,
-    Hold,
     Match,
     Nodes,
     Partition,
@@ -28,11 +27,10 @@ from forkhunt.model.scenario import (
 from forkhunt.protocols.daemon.plugin import DescribedProtocol
 
 # `time_scale` makes the timeout of a proposal about 500 ms. A group that is cut off this long prevotes nil.
-_PROPOSAL_CUT_MS: Final = (700, 1100)
-_PRECOMMIT_CUT_MS: Final = (0, 250)
+_PROPOSAL_CUT_MS: Final = (700, 900)
 # Long enough for the others to reach the next round's votes, and for them to decide, after a restart too.
 _ROUND_CUT_MS: Final = (1200, 3000)
-_DECISION_CUT_MS: Final = (4000, 6000)
+_DECISION_CUT_MS: Final = (4000, 7000)
 # Daemons batch their sends. With this delay, a node's vote has left before it can cast the next one.
 _STEP_DELAY_MS: Final = (40, 80)
 # A daemon keeps one connection for each identity, so the first one decides which twin it hears.
@@ -63,12 +61,17 @@ def _choose_groups(random: Random, protocol: Protocol, scenario: Scenario, round
     """Prefer groups in which the side that has the pivots also has the proposer, round after round."""
     proposers = []
     if isinstance(protocol, DescribedProtocol):
-        proposers = protocol.list_proposers(scenario, scenario.heights, round_count + 1)
+        proposers = protocol.list_proposers(scenario, scenario.heights, round_count + 2)
 
     def match_proposers(groups: _Groups) -> list[bool]:
         # After round 0, a pivot would propose the block that it is locked on.
         return [
-            node in (*groups.sides[index % 2], *scenario.twins, *(() if index else groups.pivots))
+            node
+            in (
+                *groups.sides[min(index, round_count) % 2],
+                *scenario.twins,
+                *(() if index else groups.pivots),
+            )
             for index, node in enumerate(proposers)
         ]
 
@@ -115,18 +118,15 @@ def _cut_off(random: Random, at: Match, side: Nodes, pivots: Nodes, duration_ms:
 def _exclude_from_round(random: Random, at: Match, groups: _Groups, duration_ms: int) -> list[Rule]:
     """Return rules that make the second side prevote and precommit nil in the round that `at` starts.
 
-    It gets the pivots' prevotes after its timeout, and the quorum that they saw only after the round.
+    It gets the pivots' messages after its timeout, so the votes that it asks for come after the round.
     """
     (side, excluded), pivots = groups
-    hold_ms, precommit = (
-        random.randint(*_PROPOSAL_CUT_MS),
-        structs.replace(at, event="precommit", senders=pivots),
-    )
+    delay_ms = random.randint(*_PROPOSAL_CUT_MS)
     # A node can relay the first proposal before it starts round 0 itself.
     start = at if at.round else Match(at.height)
+    delay = Delay(at=structs.replace(start, senders=pivots), receivers=excluded, delay_ms=delay_ms)
     return [
-        Hold(at=structs.replace(start, senders=pivots), receivers=excluded, duration_ms=hold_ms),
-        Hold(at=precommit, receivers=excluded, duration_ms=hold_ms + random.randint(*_PRECOMMIT_CUT_MS)),
+        structs.replace(delay, duration_ms=delay_ms),
         Drop(at=structs.replace(start, senders=side), receivers=excluded, duration_ms=duration_ms),
     ]
 
