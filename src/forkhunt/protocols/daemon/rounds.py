@@ -155,7 +155,8 @@ def plan_rounds(random: Random, protocol: Protocol, scenario: Scenario) -> Scena
     for round_number in range(round_count):
         is_last = round_number == round_count - 1
         at = Match(height, round_number, event="round")
-        vote = structs.replace(at, event="precommit" if is_last else random.choice(("prevote", "precommit")))
+        # A cut at the precommit lets `side` decide, which leaves little to later rounds.
+        vote = structs.replace(at, event="precommit" if is_last or not random.randrange(5) else "prevote")
         duration_ms = random.randint(*_DECISION_CUT_MS if is_last else _ROUND_CUT_MS)
         rules.append(Delay(at=at, delay_ms=random.randint(*_STEP_DELAY_MS), duration_ms=_PROPOSAL_CUT_MS[0]))
         if side:
