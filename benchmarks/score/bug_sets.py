@@ -80,4 +80,4 @@ def load_bug_set(name: str, seed: int) -> BugSet:
     if not bugs:
         raise SystemExit(f"{name!r} is none of {', '.join(SET_NAMES)}, and has no NAME/bug.patch")
     protocol = "tendermint" if "+++ b/clients/tendermint/" in bugs[0].patch.read_text() else "nerova"
-    return BugSet(directory.name, protocol, bugs)
+    return BugSet(Path(name).name, protocol, bugs)
