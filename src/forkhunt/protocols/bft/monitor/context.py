@@ -260,7 +260,7 @@ class _ReceivedMessages:
         elif not miscounts and self._check.rule != "lock":
             # Without any condition, this hit would cover those of every miscount.
             yield f"{noun} of at most a third"
-        if power == self._quorum - 1:
+        if self._quorum - 1 in (power, max(powers.values())):
             yield f"{noun} one short of a quorum"
 
     def _sum_power(self, signers: Iterable[int]) -> int:
