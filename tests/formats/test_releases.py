@@ -5,10 +5,13 @@ from random import Random
 
 import pytest
 
+from forkhunt.files.build_settings import read_settings
+from forkhunt.files.bundle import Bundle, read_bundle, write_bundle
 from forkhunt.files.loading import load_campaign
 from forkhunt.files.plugins import load_protocol
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.model.errors import InputError
+from forkhunt.model.finding import Report
 from forkhunt.model.work import SearchOptions
 from forkhunt.simulator.releases import group_releases, list_comparable_groups
 from forkhunt.simulator.simulator import Simulator
@@ -49,3 +52,13 @@ def test_other_releases_have_nodes_in_some_scenarios(load_releases):
     counts = Counter(name for _ in range(200) for name in set(generator.generate_scenario(4).clients))
     assert counts["rust"] == 200
     assert 10 < counts["old"] < 100 < counts["go"]
+
+
+def test_bundle_opens_on_the_machine_that_loaded_the_campaign(load_releases, tmp_path, monkeypatch):
+    monkeypatch.setenv("FORKHUNT_CACHE_DIR", str(tmp_path / "cache"))
+    builds = load_releases("raft", old="go").builds
+    report = Report("stall", "protocol", None, "", b"{}")
+    write_bundle(
+        tmp_path / "a.bundle", Bundle(protocol="raft", protocol_version=1, builds=builds, report=report)
+    )
+    assert read_settings(read_bundle(tmp_path / "a.bundle").builds["old"]).release_of == "go"

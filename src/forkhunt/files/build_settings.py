@@ -4,7 +4,7 @@ import hashlib
 
 from forkhunt.files.atomic_file import write_atomically
 from forkhunt.files.cache import get_cache_directory, trim_cache
-from forkhunt.model.build import Build, compute_file_digest
+from forkhunt.model.build import Build, RuntimeName, compute_file_digest
 from forkhunt.model.errors import InputError
 from forkhunt.model.settings import TRAILER_NAME, BuildSettings, encode_trailer, split_trailer
 
@@ -14,13 +14,18 @@ def apply_settings(build: Build, settings: BuildSettings) -> Build:
     if not (trailer := encode_trailer(settings)):
         return build
     content = split_trailer(build.path.read_bytes(), f"build {build.path}")[0] + trailer
-    digest = hashlib.sha256(content).hexdigest()
     # Errors name a build by its path, so the copy keeps the file name.
-    path = get_cache_directory("builds", digest) / build.path.name
+    return cache_derived_build(content, build.runtime, build.path.name)
+
+
+def cache_derived_build(content: bytes, runtime: RuntimeName, file_name: str) -> Build:
+    """Return a build with `content`, in the cache. A bundle's copy of it is the file named by its digest."""
+    digest = hashlib.sha256(content).hexdigest()
+    path = get_cache_directory("builds", f"{digest}.derived") / file_name
     if not path.is_file() or compute_file_digest(path) != digest:
         trim_cache()
         write_atomically(path, content)
-    return Build(digest, build.runtime, path)
+    return Build(digest, runtime, path)
 
 
 def read_settings(build: Build) -> BuildSettings:

@@ -3,12 +3,10 @@
 The build carries it in a custom section, so its digest and every bundle cover it (docs/adding-a-client.md).
 """
 
-import hashlib
 from functools import lru_cache
 from typing import Final
 
-from forkhunt.files.atomic_file import write_atomically
-from forkhunt.files.cache import get_cache_directory
+from forkhunt.files.build_settings import cache_derived_build
 from forkhunt.model.build import Build
 from forkhunt.runtimes.interface import Runtime
 from forkhunt.runtimes.wasm import layout
@@ -35,10 +33,7 @@ class SanitizedRuntime(WasmRuntime):
 def _load_variant(build: Build) -> SanitizedRuntime | None:
     if (content := read_custom_sections(read_build(build)).get(SECTION_NAME)) is None:
         return None
-    digest = hashlib.sha256(content).hexdigest()
-    path = get_cache_directory("builds", digest) / f"{SECTION_NAME}.wasm"
-    write_atomically(path, content)
-    return SanitizedRuntime(build, module=Build(digest, "wasm", path))
+    return SanitizedRuntime(build, module=cache_derived_build(content, "wasm", f"{SECTION_NAME}.wasm"))
 
 
 def select_sanitized_runtime(runtime: Runtime) -> Runtime:
