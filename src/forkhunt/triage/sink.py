@@ -28,8 +28,9 @@ from forkhunt.triage.failure_checks import is_failure_blocking
 from forkhunt.triage.reports import Evidence, ObservedReport
 from forkhunt.triage.reproduction import attach_report_inputs
 from forkhunt.triage.self_disagreement import find_self_disagreement
-from forkhunt.triage.stalls import Stall, attribute_stall, is_stalled
-from forkhunt.triage.substitution import has_exact_shadows, replace_client, substitute_client
+from forkhunt.triage.stall_checks import examine_stall
+from forkhunt.triage.stalls import Stall
+from forkhunt.triage.substitution import has_exact_shadows, replace_client
 from forkhunt.triage.variants import ReportFilter, VariantPolicy
 
 # The plug-in's labels for how the values differ, and the clients of the smallest side.
@@ -61,7 +62,7 @@ class ObservationSink:
         self.repeated_digests: set[str] = set()
         self._known_causes = known_causes
         # Variants limit waivers, and no waiver helps builds that have a finding.
-        self.filter = ReportFilter(known_reports, "none" if known_causes else variant_policy)
+        self._filter = ReportFilter(known_reports, "none" if known_causes else variant_policy)
         self._checks: dict[KnownReport, Callable[[], None]] = {}
         self._attempt_counts: Counter[KnownReport] = Counter()
         self._differences: dict[KnownReport, tuple[PublishedRun, ValueDifference]] = {}
@@ -115,30 +116,13 @@ class ObservationSink:
         """Report what the next runs show even if earlier ones had the same symptom."""
         self.run_checks()
         if not self._known_causes:
-            self.filter.allow_repetitions()
+            self._filter.allow_repetitions()
         self._attempt_counts.clear()
 
     def check_stall(self, simulator: Simulator, scenario: Scenario, result: RunResult) -> None:
         """Attribute a stall in `result`. Only the caller knows that the nodes had a chance to finish."""
-        if not is_stalled(result._replace(failures=())):
-            return
-        known_stalls = [known for known in self.filter.list_identities() if known.kind in reports.STALL_KINDS]
-        stalling = {name for known in known_stalls for name in (known.client, *known.suspects[1:]) if name}
-        stalling.update(failure.client for failure in result.failures)
-        # A build that fails, or is known to stall, must not hide the stall of another, and is no reference.
-        if others := [name for name in simulator.client_names if name not in stalling]:
-            variant = scenario
-            for name in sorted(stalling):
-                variant = substitute_client(variant, name, others[0])
-            if is_stalled(variant_result := result if variant == scenario else simulator.run(variant)):
-                self.add_stall(simulator, attribute_stall(simulator, variant, variant_result, others))
-                return
-        stored = filter(self.filter.is_stored, known_stalls)
-        identity = min(stored, key=lambda known: (known.kind != result.ending, known.key), default=None)
-        if identity and not result.failures and self.filter.needs_check(identity, scenario):
-            with self.filter.charge_check(identity):
-                if not self.filter.is_explained(simulator, reports.create_report(identity, scenario)):
-                    self.add_stall(simulator, attribute_stall(simulator, scenario, result))
+        if stall := examine_stall(simulator, scenario, result, self._filter):
+            self.add_stall(simulator, stall)
 
     def add_stall(self, simulator: Simulator, stall: Stall) -> None:
         """Report `stall`."""
@@ -146,7 +130,7 @@ class ObservationSink:
 
     def check_self_disagreement(self, simulator: Simulator, hit: Hit) -> bool:
         """Test whether a build of `hit` diverges alone and without faults. A report then replaces `hit`."""
-        is_suspected = any(known.kind == "self_disagreement" for known in self.filter.list_identities())
+        is_suspected = any(known.kind == "self_disagreement" for known in self._filter.list_identities())
         if (evidence := find_self_disagreement(simulator, hit, is_suspected=is_suspected)) is None:
             return False
         for divergence in evidence.divergences:
@@ -223,8 +207,8 @@ class ObservationSink:
         self, identity: KnownReport, run: PublishedRun, check: Callable[[PublishedRun, KnownReport], None]
     ) -> None:
         def run_check() -> None:
-            if self.filter.needs_check(identity, run.scenario):
-                with self.filter.charge_check(identity):
+            if self._filter.needs_check(identity, run.scenario):
+                with self._filter.charge_check(identity):
                     check(run, identity)
 
         if self._attempt_counts[identity] < tuning.MAX_CONFIRMATION_ATTEMPTS:
@@ -323,12 +307,12 @@ class ObservationSink:
         self, simulator: Simulator, identity: KnownReport, scenario: Scenario, evidence: Evidence
     ) -> None:
         identity = reports.widen_suspects(simulator, identity, evidence)
-        if not self.filter.needs_check(identity, scenario):
+        if not self._filter.needs_check(identity, scenario):
             return
         report = reports.create_report(identity, scenario)
-        if not self.filter.is_explained(simulator, report):
-            self.filter.add_identity(identity)
-            report = structs.replace(report, is_variant=self.filter.is_stored(identity))
+        if not self._filter.is_explained(simulator, report):
+            self._filter.add_identity(identity)
+            report = structs.replace(report, is_variant=self._filter.is_stored(identity))
             self.reports.append(ObservedReport(attach_report_inputs(simulator, report), evidence))
 
 

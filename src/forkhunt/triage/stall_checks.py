@@ -1,0 +1,36 @@
+"""Decides which stalls of a task are worth the experiments of `stalls.py`."""
+
+from forkhunt.model.scenario import Scenario
+from forkhunt.simulator.result import RunResult
+from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage.reports import STALL_KINDS, create_report
+from forkhunt.triage.stalls import Stall, attribute_stall, is_stalled
+from forkhunt.triage.substitution import substitute_client
+from forkhunt.triage.variants import ReportFilter
+
+
+def examine_stall(
+    simulator: Simulator, scenario: Scenario, result: RunResult, report_filter: ReportFilter
+) -> Stall | None:
+    """Return the stall in `result`, unless a failure or an earlier report explains it."""
+    if not is_stalled(result._replace(failures=())):
+        return None
+    known_stalls = [known for known in report_filter.list_identities() if known.kind in STALL_KINDS]
+    halting = {name for known in known_stalls for name in (known.client, *known.suspects[1:]) if name}
+    halting.update(failure.client for failure in result.failures)
+    # A build that fails, or is known to stall, must not hide the stall of another, and is no reference.
+    if others := [name for name in simulator.client_names if name not in halting]:
+        substituted = scenario
+        for name in sorted(halting):
+            substituted = substitute_client(substituted, name, others[0])
+        substituted_result = result if substituted == scenario else simulator.run(substituted)
+        if is_stalled(substituted_result):
+            return attribute_stall(simulator, substituted, substituted_result, others)
+    # It is a stall of such a build, but can have another cause.
+    stored = filter(report_filter.is_stored, known_stalls)
+    identity = min(stored, key=lambda known: (known.kind != result.ending, known.key), default=None)
+    if identity is None or result.failures or not report_filter.needs_check(identity, scenario):
+        return None
+    with report_filter.charge_check(identity):
+        is_explained = report_filter.is_explained(simulator, create_report(identity, scenario))
+        return None if is_explained else attribute_stall(simulator, scenario, result)
