@@ -47,13 +47,19 @@ def create_store(*, syncs, needs_file=True):
     return run_step
 
 
-def report_stalls(scripts, clients, *rules):
+def report_stalls(scripts, clients, *rules, byzantine=()):
     runtimes = {name: ScriptedRuntime(script) for name, script in scripts.items()}
     for runtime in runtimes.values():
         runtime.has_protocol_timers = False
     engine = LocalEngine(Simulator(load_protocol("nerova"), runtimes))
     scenario = Scenario(
-        version=1, protocol="nerova", heights=1, clients=clients, stakes=(1,) * 3, rules=rules
+        version=1,
+        protocol="nerova",
+        heights=1,
+        clients=clients,
+        stakes=(1,) * 3,
+        rules=rules,
+        byzantine=byzantine,
     )
     return engine, engine.run_scenarios([encode_scenario(scenario)], ()).reports
 
@@ -73,6 +79,13 @@ def test_halt_after_the_loss_of_unsynced_data_blocks_although_every_build_has_it
     assert (report.key, report.client, report.is_blocking) == ("data loss in a", "a", True)
     minimized = decode_scenario(engine.minimize_report(report).minimized_scenario, engine.simulator.protocol)
     assert [type(rule) for rule in minimized.rules] == [Crash]
+
+
+def test_stall_beyond_the_fault_budget_names_no_build():
+    scripts = {name: create_store(syncs=True, needs_file=name == "a") for name in "abc"}
+    wipe = Crash(at=CRASH.at, nodes=CRASH.nodes, disk="wipe")
+    _, (report,) = report_stalls(scripts, ("a", "a", "b"), wipe, byzantine=(1, 2))
+    assert (report.named_clients, report.is_blocking) == ((), False)
 
 
 def test_halt_after_a_wipe_does_not_block():

@@ -13,6 +13,7 @@ from typing import Literal, NamedTuple
 
 from msgspec import structs
 
+from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Crash, Rule, Scenario, Submit
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.runtimes.work_clock import WorkBudget
@@ -41,6 +42,13 @@ def is_stalled(result: RunResult) -> bool:
     """Test whether honest nodes stopped, and no fork or client failure in `result` is the reason."""
     has_reason = result.divergences or result.over_budget_forks or result.failures
     return result.ending in ("lag", "stall") and not has_reason
+
+
+def exceeds_fault_budget(protocol: Protocol, scenario: Scenario) -> bool:
+    """Test whether the Byzantine nodes start with more weight than `protocol` tolerates."""
+    weights = protocol.get_initial_weights(scenario)
+    byzantine_weight = sum(weight for node, weight in enumerate(weights) if node in scenario.byzantine)
+    return byzantine_weight > max(0, protocol.get_fault_limit(sum(weights)))
 
 
 def keep_unsynced_writes(scenario: Scenario) -> Scenario:
@@ -236,6 +244,8 @@ def attribute_stall(
     reached = _remove_unreached_rules(scenario, result)
     if stall := _find_fault_free_halt(simulator, reached):
         return stall
-    if suspects := _StallTest(simulator, reached, names or simulator.client_names).find_suspects():
+    test = _StallTest(simulator, reached, names or simulator.client_names)
+    # Beyond the fault budget, no build owes progress. The other two tests have no Byzantine nodes.
+    if not exceeds_fault_budget(simulator.protocol, scenario) and (suspects := test.find_suspects()):
         return Stall("specific", suspects, reached, result)
     return _find_data_loss(simulator, reached) or Stall("protocol", (), scenario, result)

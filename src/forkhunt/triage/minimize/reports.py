@@ -18,7 +18,7 @@ from forkhunt.triage.reports import (
     list_stall_references,
     run_report_scenario,
 )
-from forkhunt.triage.stalls import attribute_stall, is_stalled
+from forkhunt.triage.stalls import attribute_stall, exceeds_fault_budget, is_stalled
 
 
 class _ReportGoal(Goal):
@@ -41,7 +41,8 @@ class _ReportGoal(Goal):
         if report.is_attributed:
             references = list_stall_references(simulator, scenario, report)
             endings = (simulator.run(reference).ending for reference in references)
-            if not is_stalled(result) or (references and "finished" not in endings):
+            is_excused = not is_stalled(result) or exceeds_fault_budget(simulator.protocol, scenario)
+            if is_excused or (references and "finished" not in endings):
                 return False
         self.scenario, self.result = scenario, result
         self.adopted.append((scenario, result))
