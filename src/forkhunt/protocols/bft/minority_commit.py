@@ -14,7 +14,7 @@ from forkhunt.model.groups import get_honest_nodes, shuffle_nodes, sort_nodes, t
 from forkhunt.model.scenario import Drop, Match, Nodes, Scenario, add_rules
 from forkhunt.protocols.bft import tuning
 from forkhunt.protocols.bft.forgery import BlockChoice, ForgedBlocks
-from forkhunt.protocols.bft.forgery_generation import generate_batches, generate_late_entry
+from forkhunt.protocols.bft.forgery_generation import choose_weighted, generate_batches, generate_late_entry
 from forkhunt.protocols.bft.interface import BftInterface
 from forkhunt.protocols.bft.round_rules import RoundRules
 
@@ -35,12 +35,16 @@ def _order_lockers(
 def _add_observations(random: Random, protocol: BftInterface, output: RoundRules, observers: Nodes) -> None:
     """Choose how `observers` enter the height, and send them the short certificate in the next round."""
     height, has_batches = output.height, "blocks" in protocol.message_types
-    lag = min(height - 1, random.choice(tuning.EARLIER_COMMIT_COUNTS)) if has_batches else 0
-    if lag:
+    entry, lag = choose_weighted(random, tuning.OBSERVER_ENTRY_WEIGHTS) if height > 1 else "on_time", 0
+    if entry == "by_batch" and has_batches:
+        lag = min(height - 1, max(1, random.choice(tuning.EARLIER_COMMIT_COUNTS)))
         missed = (Match(earlier) for earlier in range(height - lag, height + 1))
         duration_ms = (1 + lag) * protocol.round_ms
         output.rules += [Drop(at=at, receivers=observers, duration_ms=duration_ms) for at in missed]
-    elif height > 1 and random.random() < tuning.LATE_OBSERVER_PROBABILITY:
+    elif entry == "after_round":
+        at = Match(height - 1, type="precommit")
+        output.rules.append(Drop(at=at, receivers=observers, duration_ms=tuning.FIRST_ROUND_MS))
+    elif entry == "during_round":
         output.rules.append(generate_late_entry(random, height, observers))
     if has_batches:
         batch = ForgedBlocks(round=0, block=_BLOCK, earlier_count=lag)

@@ -79,7 +79,8 @@ FIRST_ROUND_MS: Final = 500
 NODE_BUDGET: Final = 48
 # The other schedules test more, but only this one needs no stake on the faulty client.
 MINORITY_COMMIT_PROBABILITY: Final = 0.25
-LATE_OBSERVER_PROBABILITY: Final = 0.7
+# How its observers enter the height. After the round, they read all of it from their buffers.
+OBSERVER_ENTRY_WEIGHTS: Final = {"on_time": 1, "during_round": 2, "after_round": 3, "by_batch": 4}
 # Powers that changed just before a height test which set a client uses.
 STAKE_SHIFT_PROBABILITY: Final = 0.4
 STAKE_SHIFT_DELAYS: Final = (1, 2, 2, 2, 2, 3)
