@@ -9,7 +9,7 @@ from msgspec import structs
 from forkhunt.fuzzer.corpus import Corpus
 from forkhunt.fuzzer.scripts.execution import Executor, Placement
 from forkhunt.fuzzer.scripts.leads import Lead, LeadGroup, LeadStore
-from forkhunt.fuzzer.scripts.lifting import Lifter
+from forkhunt.fuzzer.scripts.lifting import Lifter, is_fork_of
 from forkhunt.fuzzer.scripts.sampling import ItemSampler, list_paths
 from forkhunt.fuzzer.scripts.search import ScriptSearch
 from forkhunt.fuzzer.scripts.symptoms import Symptom
@@ -362,3 +362,29 @@ def test_fork_at_a_later_height_moves_to_the_first(load_bugs):
     )
     assert search.builder.new_hits[0].divergence.height == 1
     assert "height" not in search.list_states()[0].lead.script.setup.fields
+
+
+def test_completion_offers_a_second_block_after_a_restart(load_bugs):
+    executor = Executor(load_bugs(patches=[BUG_SETS / "a/recovered-log-not-synced/bug.patch"]))
+    script = Script(item("setup", layout=1), FORKING_SCRIPTS["recovered-log-not-synced"][:-1], True)
+    assert executor.run_script(
+        script, Placement("c", "go", "go"), WORK_LIMIT, completes_fork=True
+    ).result.divergences
+
+
+def test_fork_with_a_second_violation_is_not_attributed_at_first(load_bugs):
+    script = Script(item("setup", layout=1), LOCK_VIOLATION, is_within_budget=True)
+    execution = Executor(load_bugs("lock-round-zero")).run_script(
+        script, PLACEMENT, WORK_LIMIT, completes_fork=True
+    )
+    (violation,) = execution.result.violations
+
+    def add_violation(**changes):
+        return execution._replace(
+            result=execution.result._replace(violations=(violation, structs.replace(violation, **changes)))
+        )
+
+    assert is_fork_of(execution, "go")
+    assert not is_fork_of(add_violation(rule="round_order"), "go")
+    assert is_fork_of(add_violation(rule="round_order"), "go", allows_several_rules=True)
+    assert not is_fork_of(add_violation(client="c"), "go", allows_several_rules=True)

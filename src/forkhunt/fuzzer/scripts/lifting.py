@@ -31,19 +31,23 @@ class Trial(NamedTuple):
         )
 
 
-def is_fork_of(execution: Execution, client: str) -> bool:
-    """Test for a fork in which no other build breaks a rule. One that needs two bugs shows neither alone."""
-    result = execution.result
-    return bool(result.divergences) and all(violation.client == client for violation in result.violations)
+def is_fork_of(execution: Execution, client: str, *, allows_several_rules: bool = False) -> bool:
+    """Test for a fork with at most one violation, by `client`. Others mostly need two bugs at once."""
+    violations = execution.result.violations
+    has_one_cause = (allows_several_rules or len(violations) < 2) and all(
+        item.client == client for item in violations
+    )
+    return bool(execution.result.divergences) and has_one_cause
 
 
-def score_execution(execution: Execution, symptom: Symptom) -> Trial:
+def score_execution(execution: Execution, symptom: Symptom, *, allows_several_rules: bool = False) -> Trial:
     """Score 1 for showing `symptom`, and 2 plus the interpreter's score for that within the fault budget."""
     result, observation = execution.result, execution.find_observation(symptom)
-    if observation is None or (result.divergences and not is_fork_of(execution, symptom.client)):
+    is_fork = is_fork_of(execution, symptom.client, allows_several_rules=allows_several_rules)
+    if observation is None or (result.divergences and not is_fork):
         return Trial(0.0, execution, 0)
-    if result.divergences or not execution.script.is_within_budget:
-        return Trial(FORK_SCORE if result.divergences else 1.0, execution, observation.height)
+    if is_fork or not execution.script.is_within_budget:
+        return Trial(FORK_SCORE if is_fork else 1.0, execution, observation.height)
     violation = next((item for item in result.violations if item.client == symptom.client), None)
     height = violation.height if violation else observation.height
     return Trial(2 + execution.session.interpreter.score_fork(height, violation), execution, height)
@@ -52,9 +56,18 @@ def score_execution(execution: Execution, symptom: Symptom) -> Trial:
 class Lifter:
     """One attempt on one lead. `best` is the trial with the highest score."""
 
-    def __init__(self, executor: Executor, sampler: ItemSampler, symptom: Symptom, lead: Lead) -> None:
+    def __init__(
+        self,
+        executor: Executor,
+        sampler: ItemSampler,
+        symptom: Symptom,
+        lead: Lead,
+        *,
+        allows_several_rules: bool = True,
+    ) -> None:
         self._executor, self._scripting, self._symptom = executor, executor.scripting, symptom
         self._sampler, self._random = sampler, sampler.random
+        self._allows_several_rules = allows_several_rules
         # Honest nodes must really go through the rounds that a single-node script only signs for.
         self._work_limit = _ATTEMPT_WORK // 4 + 5 * lead.work
         # Variants that fork, but show other symptoms.
@@ -138,7 +151,7 @@ class Lifter:
         execution = self._executor.run_script(
             script, placement, self._work_limit, completes_fork=script.is_within_budget
         )
-        trial = score_execution(execution, self._symptom)
-        if execution.result.divergences and not trial.score:
+        trial = score_execution(execution, self._symptom, allows_several_rules=self._allows_several_rules)
+        if execution.result.divergences and not execution.find_observation(self._symptom):
             self.other_forks.append(execution)
         return trial

@@ -86,7 +86,14 @@ class ScriptSearch:
 
     def lift_lead(self, state: LeadState) -> None:
         """Make one attempt to turn a lead into a hit."""
-        lifter = Lifter(self._executor, self._sampler, state.group.symptom, state.lead)
+        leads = self.store.list_leads(state.group)
+        # Some bugs fork only by breaking several rules.
+        is_stuck = (
+            sum(lead.attempt_count for lead in leads if lead.outcome == "open") >= _FORK_ATTEMPT_COUNT // 2
+        )
+        lifter = Lifter(
+            self._executor, self._sampler, state.group.symptom, state.lead, allows_several_rules=is_stuck
+        )
         if not (first_score := lifter.best.score):
             self.store.add_attempt(state, "explained")
             return

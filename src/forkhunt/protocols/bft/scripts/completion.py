@@ -27,6 +27,16 @@ def _find_decisions(voting: Voting, height: int) -> dict[bytes | None, Commit | 
     return decisions | ({voting.chain[height]: None} if height <= voting.finalized_height else {})
 
 
+def _offer_second_block(voting: Voting, height: int) -> None:
+    """Propose a new block in the last round that the target node voted in. A correct node ignores it."""
+    rounds = [
+        vote.round for signer, vote, _ in voting.list_honest_votes(height) if signer == voting.target_node
+    ]
+    if rounds:
+        block_id = voting.get_block_id(height, _FRESH_SLOT)
+        voting.request_vote(voting.target_node, Subject(PREVOTE, height, rounds[-1], block_id))
+
+
 def _build_conflicting_commit(voting: Voting, height: int) -> dict[bytes | None, Commit | None]:
     """Finish the rounds in which the target node has voted, then offer other blocks. Return the decisions."""
     votes, decisions = _list_block_votes(voting, height), _find_decisions(voting, height)
@@ -55,6 +65,7 @@ def complete_fork(voting: Voting) -> None:
     # Votes at a height that the target node has left can still complete a second certificate.
     contested = uncertified[:1] or [*heights[-1:], *[last_height] * (last_height in voting.last_rounds)]
     for height in contested:
+        _offer_second_block(voting, height)
         if len(decisions := _build_conflicting_commit(voting, height)) > 1:
             for node, commit in zip(
                 (observer, voting.target_node), filter(None, decisions.values()), strict=False
