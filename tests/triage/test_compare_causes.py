@@ -12,11 +12,11 @@ OUTSIDE = Cause("signature", "", ("go",), Behavior("different_value", "accounts"
 OTHER_SYMPTOM = Behavior("different_value", "stakes")
 
 
-def create_inside_cause(switches, functions="f", builds_key="old", **fields):
+def create_inside_cause(switches, functions="f", builds_key="old", features=(), **fields):
     """`switches` is by client, and each letter of `functions` is a location."""
     interventions = tuple(Intervention(client, indexes, 0) for client, indexes in switches.items())
     locations = tuple(CauseLocation("go", function, None, None, "high") for function in functions)
-    evidence = Evidence(builds_key, "go", "execution", interventions)
+    evidence = Evidence(builds_key, "go", "execution", interventions, features)
     return structs.replace(OUTSIDE, evidence=evidence, locations=locations, **fields)
 
 
@@ -39,6 +39,16 @@ CASES = {
     "both lack them, shared rule": (
         create_inside_cause({}, "f", broken_rule=LOCK.broken_rule),
         create_inside_cause({}, "g", broken_rule=LOCK.broken_rule),
+        "unknown",
+    ),
+    "both lack them, other symptom": (
+        create_inside_cause({}),
+        create_inside_cause({}, behavior=OTHER_SYMPTOM),
+        "unknown",
+    ),
+    "both lack them, shared features": (
+        create_inside_cause({}, "f", features=((1, 9), (2, 9))),
+        create_inside_cause({}, "g", features=((2, 9),)),
         "same",
     ),
     "rebuilt": (INSIDE, create_inside_cause({"go": (9,)}, "gf", "new"), "same"),

@@ -2,7 +2,7 @@
 
 import pytest
 from msgspec import structs
-from test_causes import analyze_witness, create_submissions, find_candidates, load_witness
+from test_causes import analyze_witness, create_submissions, find_candidates, load_witness, match_scenario
 
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
 from forkhunt.engine.local import create_engine
@@ -85,3 +85,10 @@ def test_changed_function_is_first_between_two_releases(build_clients, load_engi
     )
     cause = engine.analyze(find_candidates(engine, scenario)[0], ()).cause
     assert cause.locations[0].function == "clear_round"
+
+
+def test_plain_hit_is_analyzed_while_its_finding_has_only_a_form_with_several_faults(engine):
+    scenario, cause = load_witness(GO_FORKS[0]), analyze_witness(engine, GO_FORKS[0]).cause
+    assert not match_scenario(engine, scenario, [cause]).is_ambiguous
+    for fault_count in (2, None):
+        assert match_scenario(engine, scenario, [structs.replace(cause, fault_count=fault_count)]) is None

@@ -36,6 +36,10 @@ class Behavior(Record):
         """Whether two values come from different decisions, and not from two executions of one."""
         return self.kind == "different_value" and self.label == OTHER_DECISION
 
+    def is_related(self, other: Self) -> bool:
+        """Test whether the two share their actual or their expected label."""
+        return self.label == other.label or self.expected_label == other.expected_label != ""
+
     def clear_restart(self) -> Self:
         """Return this behavior without `is_after_restart`, which is often incidental."""
         return structs.replace(self, is_after_restart=False)

@@ -43,7 +43,9 @@ class Cause(Record):
     decision differently. One signature can have several causes, each with the `evidence` of one analysis.
     `locations` has the best first. `summary` is only for display, and is empty until the engine adds it.
 
-    A finding shows its form with the highest `isolation` from other bugs. The analyzed hit, which `hit_key`
+    A finding shows its form with the highest `isolation` from other bugs. If its evidence is verified,
+    `fault_count` estimates how many bugs the form can need.
+    The analyzed hit, which `hit_key`
     identifies, remained in `hit_classes` although this cause was known. The cause of a report can have
     the message of a client's `failure`, without its numbers.
     """
@@ -60,6 +62,7 @@ class Cause(Record):
     broken_rule: BrokenRule | None = None
     failure: str = ""
     isolation: tuple[int, ...] = ()
+    fault_count: int | None = None
     hit_classes: tuple[str, ...] = ()
     hit_key: str = ""
 

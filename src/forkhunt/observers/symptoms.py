@@ -54,11 +54,6 @@ def find_similar_divergence(protocol: Protocol, result: RunResult, expected: Div
     return None
 
 
-def are_related(left: Behavior, right: Behavior) -> bool:
-    """Test whether two differences share their actual or their expected label."""
-    return left.label == right.label or left.expected_label == right.expected_label != ""
-
-
 def find_symptom(protocol: Protocol, result: RunResult, height: int, symptom: Symptom) -> Divergence | None:
     """Return a divergence at `height` that is also a fork, or has a related difference and client."""
     for divergence in result.divergences:
@@ -66,6 +61,6 @@ def find_symptom(protocol: Protocol, result: RunResult, height: int, symptom: Sy
             continue
         for other in list_symptoms(protocol, divergence):
             has_client = other.is_fork or not set(other.side.clients).isdisjoint(symptom.side.clients)
-            if has_client and are_related(other.difference, symptom.difference):
+            if has_client and other.difference.is_related(symptom.difference):
                 return divergence
     return None

@@ -6,7 +6,6 @@ from typing import NamedTuple
 
 from msgspec import structs
 
-from forkhunt.model.behavior import Behavior
 from forkhunt.model.evidence import CauseLocation, Evidence
 from forkhunt.model.finding import Cause
 from forkhunt.model.identity import hash_keys
@@ -21,16 +20,16 @@ from forkhunt.triage.attribution.behaviors import (
     find_behavior,
     find_broken_rule,
     find_correct_clients,
-    find_rule_key,
     list_fork_violations,
     measure_isolation,
 )
 from forkhunt.triage.attribution.black_box import derive_outside_cause, list_outside_classes
+from forkhunt.triage.attribution.hit_classes import PartClassifier, is_aftereffect
 from forkhunt.triage.attribution.interface import Classification
 from forkhunt.triage.causes.differences import Difference
 from forkhunt.triage.causes.inspector import Inspector
 from forkhunt.triage.causes.masks import MaskedRunner, Verification
-from forkhunt.triage.causes.matching import Matcher, Part
+from forkhunt.triage.causes.matching import Matcher
 from forkhunt.triage.minimize.goals import DivergenceGoal
 from forkhunt.triage.substitution import list_scenario_clients
 
@@ -60,31 +59,24 @@ class WhiteBoxAttribution:
 
     def __init__(self, inspector: Inspector, known_causes: Sequence[Cause]) -> None:
         self._inspector, self._matcher = inspector, Matcher(inspector, known_causes)
-        self._known_rules = {
-            (cause.signature, cause.broken_rule.get_key()) for cause in known_causes if cause.broken_rule
-        }
+        self._classifier = PartClassifier(known_causes)
         # The divergences of one run share its traces.
         self._recorded: tuple[Simulator, Scenario, list[InputTrace]] | None = None
 
     def classify_hit(self, simulator: Simulator, hit: Hit) -> Classification:
         differences = next(self._iterate_differences(simulator, hit), [])
-        if _is_aftereffect(simulator, hit, differences):
+        if is_aftereffect(simulator, hit, differences):
             return Classification(None, {hash_keys("after a divergence"): None})
         if not differences:
             classes = list_outside_classes(simulator, hit)
             return Classification(None, {hash_keys(key, "no difference"): classes[key] for key in classes})
-        symptoms = list_symptoms(simulator.protocol, hit.divergence)
+        symptoms = [symptom.difference for symptom in list_symptoms(simulator.protocol, hit.divergence)]
         cause, unexplained = None, {}
         for difference in differences:
-            client, rule = difference.client, find_rule_key(simulator, hit, difference.client)
-            client_symptoms = [symptom for symptom in symptoms if client in symptom.side.clients]
-            behaviors = [symptom.difference for symptom in client_symptoms or symptoms]
-            for part in self._matcher.split_difference(difference, behaviors):
+            for part in self._matcher.split_difference(difference, symptoms):
                 cause = cause or part.cause
-                # A cause that is not known to break this rule can be harmless beside a wrong file.
-                is_new_rule = rule and part.cause and (part.cause.signature, rule) not in self._known_rules
-                if not part.is_certain or (is_new_rule and difference.trace.is_restart):
-                    unexplained[_compute_class(part, rule, behaviors)] = client
+                if hit_class := self._classifier.classify_part(simulator, hit, part):
+                    unexplained[hit_class] = difference.client
         return Classification(cause, unexplained)
 
     def create_goal(self, simulator: Simulator, hit: Hit, suspect: str | None) -> DivergenceGoal:
@@ -139,7 +131,7 @@ class WhiteBoxAttribution:
             # The timing of a fork often depends on bugs that are known only later.
             mask_count = len(runner.select_masks(minimal, self._matcher.list_cluster_masks(minimal.scenario)))
         is_proven = evidence.is_exact and verification > Verification.NONE
-        ranks = int(verification), mask_count.bit_length() // 2
+        fault_count = len(list_fork_violations(simulator, minimal)) + len(set(minimal.scenario.clients)) - 1
         cause = Cause(
             "",
             "",
@@ -149,7 +141,12 @@ class WhiteBoxAttribution:
             evidence=evidence,
             locations=locations,
             broken_rule=find_broken_rule(simulator, minimal, difference.client),
-            isolation=(int(is_proven), *measure_isolation(simulator, minimal, *ranks)),
+            fault_count=(max(1, fault_count) if is_forking else 1) if is_proven else None,
+            isolation=(
+                int(is_proven),
+                *measure_isolation(simulator, minimal, int(verification)),
+                mask_count.bit_length() // 2,
+            ),
         )
         return structs.replace(cause, signature=derive_signature(cause, difference))
 
@@ -194,30 +191,24 @@ class WhiteBoxAttribution:
                     if evidence and evidence.client != part.client and evidence.client in possible:
                         harmless.append(part.attribute_to(evidence.client))
                     elif evidence and runner.verify_evidence(minimal, evidence) == Verification.NONE:
-                        harmless.append(part)
+                        # Otherwise the form has another bug, which that finding would hide.
+                        if cause and _can_be_form_of(simulator, minimal, cause, evidence):
+                            harmless.append(part)
                     else:
                         yield part
         yield from harmless
 
 
-def _compute_class(part: Part, rule: tuple[str, str] | None, symptoms: Sequence[Behavior]) -> str:
-    """Return the class of an unexplained `part`. Those that resemble one cause mostly share a class."""
-    difference, cause, is_certain = part
-    has_new_symptom = difference.kind == "execution" and not (cause and cause.behavior in symptoms)
-    label = symptoms[0].label if has_new_symptom else ""
-    if cause is None:
-        return hash_keys(difference.get_class(), rule, label)
-    is_repaired = not is_certain and cause.evidence and cause.evidence.interventions
-    return hash_keys(cause.signature, None if is_repaired else rule, label)
-
-
-def _is_aftereffect(simulator: Simulator, hit: Hit, differences: Sequence[Difference]) -> bool:
-    """Once a client has diverged, it has no reference in execution, and its nodes can part again."""
-    return (
-        hit.divergence.height > hit.result.divergences[0].height
-        and not is_fork(simulator.protocol, hit.divergence)
-        and all(difference.kind != "execution" for difference in differences)
+def _can_be_form_of(simulator: Simulator, minimal: Hit, cause: Cause, evidence: Evidence) -> bool:
+    """Test whether `minimal` can have `cause` although it failed verification: imitations often do."""
+    symptoms = list_symptoms(simulator.protocol, minimal.divergence)
+    has_symptom = (
+        symptoms[0].is_fork
+        if cause.is_fork
+        else any(cause.behavior.is_related(item.difference) for item in symptoms)
     )
+    repair = evidence.get_repair()
+    return has_symptom and not (repair and repair.is_exact)
 
 
 def derive_signature(cause: Cause, difference: Difference) -> str:

@@ -1,0 +1,70 @@
+"""The classes of the unexplained parts of a hit. Each class costs analyses, so known bugs must add few."""
+
+import math
+from collections.abc import Sequence
+
+from forkhunt.model.finding import Cause
+from forkhunt.model.identity import hash_keys
+from forkhunt.observers.symptoms import is_fork, list_symptoms
+from forkhunt.simulator.result import Hit
+from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage.attribution.behaviors import find_rule_key, list_fork_violations
+from forkhunt.triage.causes.differences import Difference
+from forkhunt.triage.causes.matching import Part
+
+
+def is_aftereffect(simulator: Simulator, hit: Hit, differences: Sequence[Difference]) -> bool:
+    """Test whether nodes only part again: once a client has diverged, it has no reference in execution."""
+    return (
+        _follows_divergence(hit)
+        and not is_fork(simulator.protocol, hit.divergence)
+        and all(difference.kind != "execution" for difference in differences)
+    )
+
+
+def _follows_divergence(hit: Hit) -> bool:
+    return any(divergence.height < hit.divergence.height for divergence in hit.result.divergences)
+
+
+class PartClassifier:
+    """Knows which rules each finding breaks, and how isolated its best form is."""
+
+    def __init__(self, known_causes: Sequence[Cause]) -> None:
+        self._known_rules = {
+            (cause.signature, cause.broken_rule.get_key()) for cause in known_causes if cause.broken_rule
+        }
+        self._fault_counts: dict[str, float] = {}
+        for cause in known_causes:
+            lowest = self._fault_counts.get(cause.signature, math.inf)
+            self._fault_counts[cause.signature] = min(lowest, cause.fault_count or math.inf)
+
+    def classify_part(self, simulator: Simulator, hit: Hit, part: Part) -> str | None:
+        """Return the class of `part` of `hit`, or None if its analysis could add nothing."""
+        difference, cause, is_certain = part
+        violations = list_fork_violations(simulator, hit)
+        rule = find_rule_key(simulator, hit, difference.client)
+        # Such forks come in countless combinations, and a new bug has plain ones too.
+        has_several_faults = len({item.client for item in violations}) > 1 or (
+            bool(violations) and _follows_divergence(hit)
+        )
+        if cause and is_certain:
+            if has_several_faults:
+                return None
+            if max(1, len(violations)) < self._fault_counts[cause.signature]:
+                return hash_keys(cause.signature, "better form")
+            # A cause that is not known to break this rule can be harmless beside a wrong file.
+            is_new_rule = rule and (cause.signature, rule) not in self._known_rules
+            return (
+                hash_keys(cause.signature, "other rule")
+                if is_new_rule and difference.trace.is_restart
+                else None
+            )
+        if has_several_faults:
+            return hash_keys(difference.client, "several faults")
+        symptoms = list_symptoms(simulator.protocol, hit.divergence)
+        symptoms = [symptom for symptom in symptoms if difference.client in symptom.side.clients] or symptoms
+        has_known_symptom = cause and any(cause.behavior.is_related(item.difference) for item in symptoms)
+        label = (
+            symptoms[0].difference.label if difference.kind == "execution" and not has_known_symptom else ""
+        )
+        return hash_keys(difference.get_class(), cause is not None, rule, label)
