@@ -115,7 +115,7 @@ after the first leave out the pairs that share an intervention.
 | Same broken rule and kind of difference | 53 / 0 | 0 / 0 | 0 / 1 |
 | One's repair removes the other's form | 0 / 0 | 0 / 0 | 0 / 0 |
 
-So functions and rules count only where neither cause is exact. The last row was implemented and removed: isolation already
+So functions count only where neither cause is exact. The last row was implemented and removed: isolation already
 keeps a form from depending on a known repair.
 
 Each step, on 87 hits of set A and 106 of set B (bugs saved, ids, unmerged findings):
@@ -138,6 +138,10 @@ What failed or was dropped:
 | Sample duplicates inside a unit, with a falling probability | It lost a bug with two hits. The coordinator now keeps samples until their turn. |
 | Call an intervention inexact if it breaks a simpler variant of the form | 26 unmerged findings on set B with and without it |
 | A class for each cause and rule, and a full analysis of every sample | 33% of the CPU with nine bugs, 98 of 108 analyses for known findings |
+| Merge inexact causes that break one rule | No wrong pair offline, but full campaigns on sets A and B had 4 and 5 groups with two bugs |
+| Key the classes of similar hits by signature | Each extra finding added classes, whose analyses added findings: 81% of the CPU on set B |
+| Let a known cause that failed verification take the form | Forms of two other bugs of set B were filed under it |
+| Keep only the symptom of an execution hit | With two clients left it is symmetric, and a smaller amount showed the other client's bug |
 | Count every site on every passing trace | Too large for a 26 MB module. Only sites that run have a row. |
 
 **Two comparisons remain.** Shadows ignore timing, and find what a node does that others never would: the search, reports,

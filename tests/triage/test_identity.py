@@ -69,7 +69,7 @@ def test_cause_with_earlier_evidence_keeps_its_signature_and_locations():
         "client": "c",
         "kind": "execution",
         "hit_key": "",
-        "interventions": [intervention],
+        "interventions": [intervention, {"client": "c", "switches": [2], "broken_count": 0}],
     }
     stored = {
         "signature": "s",
@@ -79,7 +79,11 @@ def test_cause_with_earlier_evidence_keeps_its_signature_and_locations():
         "locations": [location],
     }
     cause = decode_stored(msgspec.msgpack.encode({"occurrence": "o", "cause": stored}), KnownCause).cause
-    assert (cause.signature, cause.locations[0].function, cause.evidence) == ("s", "f", None)
+    assert (cause.signature, cause.locations[0].function, cause.evidence.get_repair().switches) == (
+        "s",
+        "f",
+        (2,),
+    )
     with pytest.raises(msgspec.ValidationError, match="later_field"):
         decode_stored(
             msgspec.msgpack.encode({"occurrence": "o", "cause": stored | {"later_field": 1}}), KnownCause

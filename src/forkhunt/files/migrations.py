@@ -42,9 +42,12 @@ def _migrate_cause(stored: dict[str, Any]) -> dict[str, Any]:
                 msgspec.convert(deviation, str), is_fork=bool(stored.get("is_fork"))
             )
             cause["conditions"] = _decode_trigger(keys)
-        case {"evidence": {"hit_key": _}}:
-            # It could be that of another bug in the same function. The next analysis replaces it.
-            del cause["evidence"]
+        case {"evidence": {"hit_key": _, **evidence}}:
+            evidence.pop("symptoms", None)
+            # A local intervention was set for one step only, which no match repeats.
+            interventions = msgspec.convert(evidence.get("interventions", []), list[dict[str, Any]])
+            evidence["interventions"] = [item for item in interventions if not item.pop("is_local", False)]
+            cause["evidence"] = evidence
     return cause
 
 

@@ -23,6 +23,7 @@ from forkhunt.cluster import tasks
 from forkhunt.cluster.host.processes import exit_with_parent
 from forkhunt.cluster.worker.jobs import FRAME_HEADER, FeedUpdate, Job, encode_frame, find_full_disk
 from forkhunt.files.cache import get_cache_directory
+from forkhunt.files.migrations import decode_stored
 from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
 from forkhunt.model.finding import Cause, Report, Reproduction
@@ -114,7 +115,7 @@ def _call_engine(
     known_reports = tuple(dict.fromkeys(item.report for item in known_items if item.report))
 
     def decode_payloads(payload_type: type[T]) -> list[T]:
-        return [msgspec.msgpack.decode(data, type=payload_type) for data in job.payloads]
+        return [decode_stored(data, payload_type) for data in job.payloads]
 
     match task := job.task:
         case tasks.ExploreTask():
