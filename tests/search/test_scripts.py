@@ -8,6 +8,7 @@ from msgspec import structs
 
 from forkhunt.fuzzer.corpus import Corpus
 from forkhunt.fuzzer.scripts.execution import Executor, Placement
+from forkhunt.fuzzer.scripts.exploration import Explorer
 from forkhunt.fuzzer.scripts.leads import Lead, LeadGroup, LeadStore
 from forkhunt.fuzzer.scripts.lifting import Lifter, is_fork_of
 from forkhunt.fuzzer.scripts.sampling import ItemSampler, list_paths
@@ -81,6 +82,11 @@ def generate_scripts(protocol, count, *, is_within_budget):
             protocol.generate_setup(sampler, is_within_budget=is_within_budget), (), is_within_budget
         )
         yield structs.replace(script, operations=tuple(protocol.generate_operations(sampler, script)))
+
+
+def compute_stake_share(scenario, client):
+    stakes = (stake for stake, name in zip(scenario.stakes, scenario.clients, strict=True) if name == client)
+    return sum(stakes) / sum(scenario.stakes)
 
 
 def list_outputs(run, end_ms):
@@ -159,11 +165,7 @@ def test_lifted_fork_needs_little_stake(load_bugs, seed):
     search.add_script(*LOCK_VIOLATION)
     (state,) = search.list_states()
     assert search.run_until(lambda: search.lift_lead(state), lambda: search.builder.new_hits, 5)
-    scenario = search.builder.new_hits[0].scenario
-    stakes = (
-        stake for stake, client in zip(scenario.stakes, scenario.clients, strict=True) if client == "go"
-    )
-    assert sum(stakes) / sum(scenario.stakes) == 0.01
+    assert compute_stake_share(search.builder.new_hits[0].scenario, "go") == 0.01
 
 
 def test_search_finds_a_fork_that_needs_new_stakes_and_a_lagging_node(load_bugs, clean_simulator):
@@ -388,3 +390,31 @@ def test_fork_with_a_second_violation_is_not_attributed_at_first(load_bugs):
     assert not is_fork_of(add_violation(rule="round_order"), "go")
     assert is_fork_of(add_violation(rule="round_order"), "go", allows_several_rules=True)
     assert not is_fork_of(add_violation(client="c"), "go", allows_several_rules=True)
+
+
+def test_fork_of_a_pivotal_node_is_reported_with_little_stake(load_bugs):
+    search = Search(load_bugs("lock-round-zero"))
+    search.add_script(*LOCK_VIOLATION, is_within_budget=True, layout=4)
+    assert compute_stake_share(search.builder.new_hits[0].scenario, "go") == 0.01
+
+
+def test_loop_that_a_symptom_does_not_need_is_removed(load_bugs):
+    executor = Executor(simulator := load_bugs("lock-round-zero"))
+    explorer = Explorer(executor, ItemSampler(Random(1), simulator.protocol.script_grammar))
+    script = Script(item("setup"), (item(LOOP, item("status"), count=100), item("decide"), *LOCK_VIOLATION))
+    short = explorer._shorten_loops(executor.run_script(script, PLACEMENT, WORK_LIMIT))
+    assert short.observations
+    assert LOOP not in {operation.kind for operation in short.script.operations}
+
+
+def test_explained_lead_does_not_keep_another_out_of_its_group(load_bugs):
+    first = Search(simulator := load_bugs("lock-round-zero"))
+    first.add_script(*LOCK_VIOLATION)
+    (state,) = first.list_states()
+    later = Search(simulator)
+    explained = later.store.add_lead(
+        state.group, structs.replace(state.lead, script=Script(item("setup"), ()))
+    )
+    later.add_script(*LOCK_VIOLATION)
+    assert explained.outcome == "explained"
+    assert [other.lead.script for other in later.store.list_leads(state.group)] == [state.lead.script]
