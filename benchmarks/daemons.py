@@ -75,11 +75,9 @@ def search_scenarios(path: Path, is_ordinary: bool, seed: int) -> Counter[str]:
     return counts
 
 
-def measure_search(path: Path, is_ordinary: bool, seed_count: int, job_count: int) -> None:
+def measure_search(path: Path, is_ordinary: bool, seeds: range, job_count: int) -> None:
     with multiprocessing.get_context("spawn").Pool(job_count) as pool:
-        counts = sum(
-            pool.imap(partial(search_scenarios, path, is_ordinary), range(seed_count)), Counter[str]()
-        )
+        counts = sum(pool.imap(partial(search_scenarios, path, is_ordinary), seeds), Counter[str]())
     for outcome, count in counts.most_common():
         print(f"{count:6} {outcome}")
 
@@ -127,10 +125,12 @@ def main() -> int:
     parser.add_argument("--count", type=int, default=3)
     parser.add_argument("--jobs", type=int, default=1)
     parser.add_argument("--nodes", type=int, default=4)
+    parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--ordinary", action="store_true")
     options = parser.parse_args()
     if options.command == "search":
-        measure_search(options.campaign, options.ordinary, options.count, options.jobs)
+        seeds = range(options.seed, options.seed + options.count)
+        measure_search(options.campaign, options.ordinary, seeds, options.jobs)
         return 0
     if options.command == "cost":
         measure_cost(options.campaign, options.nodes, options.count)

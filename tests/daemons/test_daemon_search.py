@@ -37,6 +37,14 @@ def test_a_match_selects_exactly_its_event(cluster):
         assert earlier == events[: index + 1]
 
 
+def test_an_earlier_crash_hits_the_node_that_crashes_later(cluster):
+    cluster.write_campaign("-tear", "-chunk=10", daemon=EVENTS)
+    result = cluster.run(Crash(at=Match(time_ms=20), nodes=(1,)), heights=1)
+    generator = EventFaultGenerator(Random(0), cluster.simulator.protocol, cluster.scenario, result)
+    crashes = [generator.add_earlier_crash().rules[1] for _ in range(20)]
+    assert {(crash.nodes, crash.at.restarts, crash.at.path) for crash in crashes} == {((1,), 0, "/tmp/log")}
+
+
 def test_a_unit_adds_faults_at_events_and_counts_states(cluster, monkeypatch):
     cluster.write_campaign("-tear", "-chunk=10", daemon=EVENTS)
     cluster.run(heights=1)
@@ -67,6 +75,20 @@ def test_lock_states_follow_from_votes(node, restart_count, value, round_number,
     ]
     counts = count_states(events, ["precommit"])
     assert {state for state, count in counts.items() if count} == {"precommit", *expected}
+
+
+def test_the_plugin_predicts_the_proposers_of_cometbft(build_clients):
+    campaign_path = build_clients(protocol="cometbft", runtime="native") / "campaign.toml"
+    events = "[daemon.log.events]\n"
+    campaign_path.write_text(
+        campaign_path.read_text().replace(events, f"{events}proposal = 'signed proposal'\n")
+    )
+    simulator = create_simulator(load_protocol("cometbft"), load_campaign(campaign_path)[1])
+    scenario = Scenario(
+        version=1, protocol="cometbft", clients=("0.38.21",) * 4, stakes=(2, 3, 2, 1), heights=8
+    )
+    proposers = [event.node for event in simulator.run(scenario).events if event.name == "proposal"]
+    assert proposers[:8] == simulator.protocol.list_proposers(scenario, 1, 8)
 
 
 def load_patched_simulator(build_clients, target, release, bug):

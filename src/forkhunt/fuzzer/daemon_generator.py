@@ -35,6 +35,8 @@ class DaemonGenerator:
             self._faults = None
             return self._start_series()
         self._remaining_count -= 1
+        if self._has_rounds and random.random() < tuning.EVEN_PROBABILITY:
+            return self._faults.add_earlier_crash()
         # Planned rounds already change the quorum.
         if random.randrange(6) < (5 if self._has_rounds else 2):
             return self._faults.add_crash()

@@ -9,6 +9,7 @@ import re
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Sequence
 from fnmatch import fnmatchcase
+from math import inf
 from random import Random
 from typing import Final
 
@@ -76,10 +77,12 @@ class EventFaultGenerator:
             if time_ms and not isinstance(scenario.rules[index], Submit)
         ) or [1]
 
-    def _choose_event(self, start_ms: int, end_ms: float) -> DaemonEvent:
+    def _list_events(self, start_ms: int, end_ms: float = inf) -> Sequence[DaemonEvent]:
+        return [event for event in self._events if start_ms <= event.time_ms <= end_ms] or self._events
+
+    def _choose_event(self, events: Sequence[DaemonEvent]) -> DaemonEvent:
         """Draw a directory and a kind before an occurrence, so that a rare kind is as likely as any."""
         random = self._random
-        events = [event for event in self._events if start_ms <= event.time_ms <= end_ms] or self._events
         events = _choose_group(random, events, lambda event: event.is_file_operation)
         if events[0].is_file_operation:
             events = _choose_group(random, events, lambda event: posixpath.dirname(event.detail))
@@ -102,7 +105,7 @@ class EventFaultGenerator:
         """Crash a node at one of its events, and often again within its recovery."""
         random = self._random
         start_ms = random.choices((0, self._fault_times[0], self._fault_times[-1]), (1, 7, 12))[0]
-        event = self._choose_event(start_ms, float("inf"))
+        event = self._choose_event(self._list_events(start_ms))
         nodes, down_ms = (event.node,), random.choice((1, 1, 30, ROUND_MS, 3 * ROUND_MS))
         crashes = [self._create_crash(create_match(self._events, event), nodes, down_ms)]
         while random.random() < 1 / 3:
@@ -110,6 +113,17 @@ class EventFaultGenerator:
             at = Match(path="*", restarts=event.restart_count + len(crashes), skip=skip)
             crashes.append(self._create_crash(at, nodes, 1))
         return self._finish(event, (*self._scenario.rules, *crashes))
+
+    def add_earlier_crash(self) -> Scenario:
+        """Just before all faults, crash a node that crashes again later, and then reads what this left."""
+        rules, first_ms = self._scenario.rules, self._fault_times[0]
+        nodes = {node for rule in rules if isinstance(rule, Crash) for node in rule.nodes}
+        events = self._list_events(first_ms - ROUND_MS // 5, first_ms + ROUND_MS // 10)
+        if not (events := [event for event in events if event.node in nodes and event.is_file_operation]):
+            return self.add_crash()
+        event = self._choose_event(events)
+        crash = self._create_crash(create_match(self._events, event), (event.node,), 1)
+        return self._finish(event, (*rules, crash))
 
     def _end_faults(self, time_ms: int) -> tuple[list[Rule], set[int]]:
         """Return the rules up to `time_ms`, with outages that end then, and the nodes of those outages."""
@@ -140,7 +154,7 @@ class EventFaultGenerator:
         Safety then rests on what the shared nodes remember.
         """
         random, last_ms = self._random, self._fault_times[-1]
-        event = self._choose_event(last_ms + 1, last_ms + 5 * ROUND_MS)
+        event = self._choose_event(self._list_events(last_ms + 1, last_ms + 5 * ROUND_MS))
         # A later time lets the messages that follow the event leave or arrive.
         is_before_sync = event.name == "before_sync"
         delay_ms = 0 if is_before_sync else random.choice((0, 0, 1, random.randint(2, ROUND_MS // 8)))

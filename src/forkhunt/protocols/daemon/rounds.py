@@ -132,10 +132,11 @@ def _exclude_from_round(random: Random, at: Match, groups: _Groups, duration_ms:
 
 
 def _generate_crash(random: Random, vote: Match, pivots: Nodes) -> Crash:
-    """Crash the pivots before their `vote` leaves, or in the next round, when the others have it."""
+    """Crash the pivots before their `vote` leaves, at a later sync, or in the next round."""
     next_round = structs.replace(vote, round=(vote.round or 0) + 1, event="round")
+    sync = Match(vote.height, type="before_sync", path="*", skip=random.randrange(3, 12))
     disk: DiskFault = random.choice(("lose", "lose", "tear", "cache"))
-    return Crash(at=random.choice((vote, next_round, next_round)), nodes=pivots, down_ms=300, disk=disk)
+    return Crash(at=random.choice((vote, sync, next_round, next_round)), nodes=pivots, down_ms=300, disk=disk)
 
 
 def plan_rounds(random: Random, protocol: Protocol, scenario: Scenario) -> Scenario:
