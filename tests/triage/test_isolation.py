@@ -11,6 +11,7 @@ from forkhunt.model.work import Analysis
 from forkhunt.protocols.nerova.inputs.genesis import Genesis
 from forkhunt.protocols.nerova.inputs.transaction_types import Transaction
 from forkhunt.simulator.result import Hit
+from forkhunt.triage.attribution.behaviors import measure_isolation
 from forkhunt.triage.attribution.black_box import BlackBoxAttribution
 from forkhunt.triage.causes.inspector import get_inspectors
 from forkhunt.triage.causes.masks import MaskedRunner, Verification
@@ -92,3 +93,14 @@ def test_plain_hit_is_analyzed_while_its_finding_has_only_a_form_with_several_fa
     assert not match_scenario(engine, scenario, [cause]).is_ambiguous
     for fault_count in (2, None):
         assert match_scenario(engine, scenario, [structs.replace(cause, fault_count=fault_count)]) is None
+
+
+@pytest.mark.parametrize(("name", "expected_count"), [("expiry-signed", 2), ("lock-round-zero", 1)])
+def test_best_form_has_two_clients_in_execution_and_one_in_a_fork(engine, name, expected_count):
+    hit, names = run_witness(engine, name), engine.simulator.client_names
+
+    def measure_rank(client_count):
+        scenario = structs.replace(hit.scenario, clients=names[:client_count])
+        return measure_isolation(engine.simulator, hit._replace(scenario=scenario))
+
+    assert max((1, 2, 3), key=measure_rank) == expected_count

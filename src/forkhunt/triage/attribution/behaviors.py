@@ -13,7 +13,7 @@ from forkhunt.model.evidence import BrokenRule, describe_violation
 from forkhunt.model.scenario import Scenario, count_atoms
 from forkhunt.model.violation import Violation
 from forkhunt.observers.deviations import run_with_shadows
-from forkhunt.observers.symptoms import Symptom, find_symptom, list_symptoms
+from forkhunt.observers.symptoms import Symptom, find_symptom, is_fork, list_symptoms
 from forkhunt.simulator.history import MessageHistory
 from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.result import Hit, RunResult
@@ -119,9 +119,11 @@ def measure_isolation(simulator: Simulator, minimal: Hit, *evidence_ranks: int) 
 
     Each better form of a finding costs its replays, so counts are compared by their logarithms.
     """
+    # A client that executes unlike itself needs a restart or some timing, which other bugs can shift.
+    plain_client_count = 1 if is_fork(simulator.protocol, minimal.divergence) else 2
     scenario, violation_count = minimal.scenario, len(list_fork_violations(simulator, minimal))
     return (
-        -len(set(scenario.clients)),
+        -abs(len(set(scenario.clients)) - plain_client_count),
         -violation_count,
         *evidence_ranks,
         -(count_atoms(scenario.rules).bit_length() // 2),
