@@ -104,7 +104,8 @@ class Coalition:
             return pairs
         # An edit can state any bytes, and a scenario's author can compute signatures.
         is_forged = partial(has_forged_signature, self._protocol, self._codec, self._scenario, self._history)
-        return [pair for pair in pairs if not is_forged(pair[1])]
+        forged = set(filter(is_forged, {message for _, message in pairs}))
+        return [pair for pair in pairs if pair[1] not in forged]
 
     def _create_messages(self, forgery: Forgery, trigger: Message) -> list[tuple[int, bytes]]:
         if isinstance(forgery, ForgedCopy):
@@ -127,8 +128,8 @@ class Coalition:
         def list_observed() -> Iterator[tuple[Layout, bytes]]:
             for observed_height in (height, max(0, height - 1)):
                 for code, layout in self._layouts.items():
-                    for message in self._history.find_messages(code, observed_height):
-                        yield layout, message.data
+                    messages = self._history.find_messages(code, observed_height)
+                    yield from dict.fromkeys((layout, message.data) for message in messages)
 
         return Editor(self._codec, self._members, list_observed)
 

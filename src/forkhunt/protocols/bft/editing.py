@@ -54,6 +54,26 @@ def _check_size(size: int) -> None:
         raise LayoutError(f"the edited value has {size} bytes; the limit is {MAX_EDITED_SIZE}")
 
 
+class _DistinctValues:
+    """Reads `source` only as far as needed, since searching all messages would cost more than the run."""
+
+    def __init__(self, source: Iterator[bytes]) -> None:
+        self._source = source
+        self._values: list[bytes] = []
+        self._indexes: dict[bytes, int] = {}
+
+    def get_other(self, excluded: bytes, index: int) -> bytes:
+        """Return the value at `index`, modulo their count, among those other than `excluded`, if any."""
+        values, indexes = self._values, self._indexes
+        while len(values) <= index + 1 and (value := next(self._source, None)) is not None:
+            if indexes.setdefault(value, len(values)) == len(values):
+                values.append(value)
+        if not (other_count := len(values) - (excluded in indexes)):
+            return excluded
+        index %= other_count
+        return values[index + (index >= indexes.get(excluded, len(values)))]
+
+
 class Editor:
     """Edits for the Byzantine nodes `members`. `list_observed` returns the messages to borrow from."""
 
@@ -61,7 +81,7 @@ class Editor:
         self, codec: VoteCodec, members: Nodes, list_observed: Callable[[], Iterable[tuple[Layout, bytes]]]
     ) -> None:
         self._codec, self._members, self._list_observed = codec, members, list_observed
-        self._observed_values: dict[Layout, tuple[dict[bytes, None], Iterator[bytes]]] = {}
+        self._observed_values: dict[Layout, _DistinctValues] = {}
 
     def apply_edits(self, layout: Layout, items: list[bytes], edits: Iterable[Edit]) -> list[bytes]:
         """Return `items`, which have `layout`, after `edits`. One that does not fit them has no effect."""
@@ -135,14 +155,9 @@ class Editor:
     def _borrow_value(self, layout: Layout, data: bytes, index: int) -> bytes:
         """Return the observed value at `index` among the distinct ones other than `data`."""
         if layout not in self._observed_values:
-            found = (value for pair in self._list_observed() for value in _find_values(*pair, layout))
-            self._observed_values[layout] = {}, found
-        # Searching all messages would cost more than the run, so it stops at `index`.
-        values, remaining = self._observed_values[layout]
-        while len(values) <= abs(index) + 1 and (value := next(remaining, None)) is not None:
-            values[value] = None
-        others = [value for value in values if value != data]
-        return others[abs(index) % len(others)] if others else data
+            values = (value for pair in self._list_observed() for value in _find_values(*pair, layout))
+            self._observed_values[layout] = _DistinctValues(values)
+        return self._observed_values[layout].get_other(data, abs(index))
 
     def _apply_operation(self, layout: Layout, data: bytes, edit: Edit, step: int) -> bytes:
         """Return the value `data` after `edit`. `step` counts the earlier copies."""
