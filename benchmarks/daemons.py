@@ -107,7 +107,7 @@ def measure_cost(path: Path, node_count: int, count: int) -> None:
 
     for seed in range(count):
         start = sum(os.times()[:4])
-        scenario = create_scenario(seed=seed, clients=clients, stakes=(1,) * node_count)
+        scenario = create_scenario(seed=seed, clients=clients, stakes=(1,) * node_count, crash_model="ext4")
         result = simulator.run(scenario, observers=[observe_memory])
         seconds = sum(os.times()[:4]) - start
         print(
