@@ -53,7 +53,7 @@ or with that bug in two of three, the reports named the correct one, and followe
   references must finish, with the crash at other writes, syncs and finalizations, and with other latencies.
 - Releases of one client count as one vote.
 - Scripts are mostly beyond the fault budget, and reruns search around their reports. There, correct CometBFT and Malachite
-  differ in whether they finish (73 of 5,460 variants), which kept 4 of 10 true fixes from `clean`. Such stalls now name nobody.
+  differ in whether they finish (73 of 5,460 variants), which kept 3 of 10 true fixes from `clean`. Such stalls now name nobody.
 
 The exemption of differences in execution from "the suspect must change" was wrong too: with the correct builds removed, the
 buggy one took their roles and omitted their outputs, which counted as the fix. The omission must now be the suspect's, or all

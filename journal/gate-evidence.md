@@ -74,3 +74,13 @@ stop.
 `omit_defaults` compares by identity, so a default that was named was encoded, and was dropped again when the
 coordinator decoded it. Ids now compare options by value, in the encoding that the first release gave to a campaign
 file without such options. For other stored campaigns, the coordinator maps the new id to the stored one.
+
+## The cost of earlier evidence
+
+Reruns took 138 and rechecks 36 of the 268 core-seconds of the demo's second campaign, because both scenarios of each report got
+a search of 1.5 core-seconds. Now one minimized report of each cause gets it, and each original 0.1. In exchange, a deviation is
+also tested on the old run's inputs, which no timing shift can evade. One run: reruns 46 for 37 reports, and rechecks 54 for 7
+findings, of 189. The search around a finding stays as it is, since only that catches a fix of just the saved input.
+
+Reruns also leave half of a fleet to the search. The first unit still waits for the rechecks, which turn the earlier findings
+into known causes.
