@@ -2,7 +2,7 @@
 
 import { createBadge, createDisclosure, createElement, createTable, getElement, setChildren, setOptions } from "./dom.js";
 import { formatCount, formatLocation, formatQuantity } from "./format.js";
-import { createReportLink, getGateEffect, selectRootReports } from "./reports.js";
+import { createReportLink, getGateEffect, listSuspects, selectRootReports } from "./reports.js";
 import { STATUSES, createLink, pushView, readView, replaceView } from "./view.js";
 
 const PAGE_LENGTH = 10;
@@ -114,12 +114,12 @@ function createOwnerCard(client, counts, findings, reports, campaign) {
 /** Show, for each client, one item for each cause that keeps the builds from `clean`. */
 export async function updateOwners(fetchPart, groups, reports, campaign) {
   const blocking = selectRootReports(reports, campaign).filter((report) => getGateEffect(report, campaign) === "blocking");
-  const getOwner = (report) => groups.reader_client ?? report.client ?? UNATTRIBUTED;
+  const listOwners = (report) => (groups.reader_client ? [groups.reader_client] : (listSuspects(report) ?? [UNATTRIBUTED]));
   const counts = new Map(Object.entries(groups.counts));
-  const cards = [...new Set([...listClients(groups, campaign), ...blocking.map(getOwner)])].map(async (client) => {
+  const cards = [...new Set([...listClients(groups, campaign), ...blocking.flatMap(listOwners)])].map(async (client) => {
     const query = formatQuery({ client, status: "reproduces", limit: MAX_BLOCKERS_PER_CLIENT });
     const { findings } = counts.get(client)?.reproduces ? await fetchPart(query) : { findings: [] };
-    return createOwnerCard(client, counts.get(client) ?? {}, findings, blocking.filter((report) => getOwner(report) === client), campaign);
+    return createOwnerCard(client, counts.get(client) ?? {}, findings, blocking.filter((report) => listOwners(report).includes(client)), campaign);
   });
   setChildren("owners", createElement("h2", "Who has to fix what"), createElement("div.owners", ...(await Promise.all(cards))));
 }

@@ -26,13 +26,16 @@ export function selectRootReports(reports, campaign) {
   return reports.filter((report) => !parentIds.has(report.merged_into));
 }
 
+/** Return the clients that can be at fault, or null if the report names none. */
+export const listSuspects = ({ client, suspects }) => (client ? [client] : suspects.length ? suspects : null);
+
 export const createReportLink = ({ id, message }) => createLink({ item: id }, message.split("\n")[0]);
 
 export function createReportRow(report, campaign) {
   return createElement(
     "div.report",
     createBadge(report.kind),
-    createElement("b", ` ${report.client ?? ""} (${getGateEffect(report, campaign)})`),
+    createElement("b", ` ${listSuspects(report)?.join(" or ") ?? ""} (${getGateEffect(report, campaign)})`),
     createElement("div.message.clamped", createReportLink(report)),
   );
 }

@@ -1,0 +1,63 @@
+"""Who owns each report, whether it blocks, and which item lists it."""
+
+from typing import get_args
+
+from cluster_harness import ScriptedWorker
+from msgspec import structs
+from playwright.sync_api import expect
+from scripted_results import create_causes, save_causes, submit_result
+
+from forkhunt.cluster import api, tasks
+from forkhunt.model.finding import Report, ReportKind
+from forkhunt.model.work import ExploreResult, Statistics
+
+
+def submit_reports(cluster, campaign, *reports):
+    submit_result(cluster, campaign, ExploreResult(Statistics(), reports=reports))
+    return cluster.admin.list_reports(campaign)
+
+
+def test_page_of_each_kind_says_whether_it_blocks(cluster, start_proxy, page):
+    campaign = ScriptedWorker(cluster).run_clean_campaign()
+    reports = [Report(kind, kind, "alpha", f"a {kind} report", b"scenario") for kind in get_args(ReportKind)]
+    summaries = submit_reports(cluster, campaign, *reports)
+    assert len(summaries) == len(reports)
+    url = start_proxy()
+    for summary in summaries:
+        page.goto(f"{url}#{campaign}?item={summary.id}")
+        expect(page.locator("#item h3")).to_contain_text(summary.message)
+        effect = "not blocking" if summary.kind in ("stall", "lag", "slow_step") else "blocking"
+        expect(page.locator("#item-summary")).to_contain_text(f"not a divergence · {effect}")
+
+
+def test_each_suspect_owns_a_report_until_it_is_waived(cluster, start_proxy, page):
+    campaign = ScriptedWorker(cluster).run_clean_campaign()
+    summaries = submit_reports(
+        cluster,
+        campaign,
+        Report("client_failure", "trap", "alpha", "alpha traps", b"traps"),
+        Report("deviation", "vote", None, "the votes differ", b"votes", suspects=("alpha", "beta")),
+    )
+    page.goto(start_proxy())
+    expect(page.locator(".owner h3")).to_have_text(["alpha2 to fix", "beta1 to fix"])
+
+    [subject] = [summary.id for summary in summaries if summary.kind == "deviation"]
+    cluster.admin.make_decision(api.DecisionRequest(subject, "waive", subject, "accepted", campaign))
+    expect(page.locator("#reports .report b")).to_have_text(["alpha (blocking)", "alpha or beta (waived)"])
+    expect(page.locator(".owner a")).to_have_text(["alpha traps"])
+
+
+def test_report_with_the_cause_of_a_finding_is_listed_under_it(cluster, start_proxy, page):
+    campaign, worker = cluster.start_campaign(scenario_limit=4), ScriptedWorker(cluster)
+    save_causes(cluster, campaign, causes := create_causes("alpha", 1))
+    report = Report("violation", "lock", "alpha", "alpha breaks the lock rule", b"votes")
+    submit_reports(cluster, campaign, report)
+    page.goto(start_proxy())
+    expect(page.locator(".owner h3").first).to_have_text("alpha2 to fix")
+
+    diagnosed = structs.replace(report, cause=causes[0])
+    worker.submit_outcome(worker.take_task(tasks.MinimizeTask), tasks.Minimized(diagnosed))
+    expect(page.locator(".owner h3").first).to_have_text("alpha1 to fix")
+    expect(page.locator("#reports summary")).to_have_text("1 report with the cause of another item")
+    page.locator(".owner a").click()
+    expect(page.locator("#item .report a")).to_have_text([report.message])
