@@ -21,6 +21,7 @@ from forkhunt.model.scripts import LOOP, Item, Script
 from forkhunt.protocols.bft.scripts.grammar import Lag, RoundEnd, Share
 from forkhunt.runtimes.work_clock import WORK_PER_SECOND, WorkBudget
 from forkhunt.simulator.memory import read_payload
+from forkhunt.simulator.simulator import create_simulator
 from forkhunt.simulator.state import NONE
 from forkhunt.triage.reports import is_report_reproduced
 from forkhunt.triage.unit_result import UnitResultBuilder
@@ -220,6 +221,18 @@ def test_rule_monitor_is_the_oracle_of_builds_without_shadows(load_bugs):
     hit = Search(load_bugs(patches=[patch], protocol="tendermint")).find_fork()
     violation = hit.result.get_violation(hit.divergence.height)
     assert (violation.client, violation.rule) == ("cometbft", "lock")
+
+
+def test_violation_beyond_the_fault_budget_is_reported_only_after_lifting(load_bugs):
+    simulator = load_bugs("lock-round-zero")
+    search = Search(create_simulator(simulator.protocol, {"go": simulator.builds["go"]}))
+    execution = search.executor.run_script(
+        Script(item("setup"), LOCK_VIOLATION), Placement("go", "go", "go"), WORK_LIMIT
+    )
+    search.add_executions([execution])
+    (state,) = search.list_states()
+    assert (state.group.symptom.kind, search.builder.sink.reports) == ("violation", [])
+    assert search.run_until(lambda: search.lift_lead(state), lambda: search.builder.new_hits, 5)
 
 
 def test_score_counts_the_quorums_that_need_the_violating_node(load_bugs):

@@ -193,7 +193,7 @@ class Scripting(ABC):
 
     @abstractmethod
     def lower_stake(self, script: Script) -> Script:
-        """Return `script` with stakes in which its target node has little, unless it has already."""
+        """Return `script` within the fault budget, with stakes of which its target node has little."""
 
     @abstractmethod
     def create_roles(self, script: Script) -> NodeRoles:

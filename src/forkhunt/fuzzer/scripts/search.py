@@ -13,6 +13,7 @@ from forkhunt.fuzzer.scripts.exploration import BATCH_WORK, Explorer
 from forkhunt.fuzzer.scripts.leads import LeadGroup, LeadState, LeadStore, classify_lead
 from forkhunt.fuzzer.scripts.lifting import FORK_SCORE, Lifter, is_fork_of, score_execution
 from forkhunt.fuzzer.scripts.sampling import ItemSampler
+from forkhunt.fuzzer.scripts.symptoms import Symptom
 from forkhunt.model.scenario import Scenario
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.simulator.simulator import Simulator
@@ -45,6 +46,13 @@ def _select_observations(execution: Execution) -> list[Observation]:
     return list(
         {(item.symptom.client, item.symptom.kind == "failure"): item for item in reversed(ranked)}.values()
     )
+
+
+def _is_reportable(execution: Execution, symptom: Symptom) -> bool:
+    """A client may rely on the fault budget, so a violation beyond it counts only if other builds differ."""
+    if symptom.kind == "violation":
+        return execution.script.is_within_budget or bool(execution.result.deviations)
+    return symptom.kind != "state"
 
 
 class ScriptSearch:
@@ -87,7 +95,7 @@ class ScriptSearch:
     def lift_lead(self, state: LeadState) -> None:
         """Make one attempt to turn a lead into a hit."""
         leads = self.store.list_leads(state.group)
-        # Some bugs fork only by breaking several rules.
+        # Some bugs fork only by breaking several rules, and others give only a report.
         is_stuck = (
             sum(lead.attempt_count for lead in leads if lead.outcome == "open") >= _FORK_ATTEMPT_COUNT // 2
         )
@@ -106,6 +114,9 @@ class ScriptSearch:
             has_forked = lifter.best.score == FORK_SCORE and self._report_fork(lifter)
             if int(first_score) < int(lifter.best.score) < FORK_SCORE:
                 lifter.prune_best()
+            best = lifter.best.execution
+            if is_stuck and not has_forked and best.script.is_within_budget and best.result.violations:
+                self._report_scenario(best.export_scenario())
         is_better = not state.attempt_count or lifter.best.score > first_score
         better_lead = lifter.best.create_lead() if is_better else None
         self.store.add_attempt(state, "forked" if has_forked else "open", better_lead)
@@ -168,7 +179,7 @@ class ScriptSearch:
         is_first = not self.store.list_leads(group)
         state = self.store.add_lead(group, trial.create_lead())
         if trial.score < FORK_SCORE and symptom.kind != "execution":
-            if symptom.kind != "state":
+            if _is_reportable(execution, symptom):
                 self._report_scenario(execution.export_scenario())
         elif is_first or (trial.score == FORK_SCORE and not has_hit):
             self.lift_lead(state)

@@ -67,11 +67,11 @@ def generate_operations(sampler: Sampler, script: Script) -> list[Item]:
         return _generate_cluster_operations(sampler, script.setup.fields.get("height", 1))
     random, create, draw = sampler.random, sampler.create_item, sampler.random.random()
     operations: list[Item] = []
-    if draw < 0.6:
+    if draw < 0.72:
         for _ in range(random.choice((1, 2, 3, 4, 6))):
             operations.append(create("decide") if random.random() < 0.2 else create_full_decision(sampler))
         operations += [create("decide") for _ in range(random.choice((0, 1, 2, 2)))]
-    if draw > 0.5:
+    if draw > 0.62:
         if random.random() < 0.25:
             operations += create("proposal"), *_generate_early_messages(sampler, height=1), create("decide")
         for _ in range(random.choice((1, 1, 1, 2))):

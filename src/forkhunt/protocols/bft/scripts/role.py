@@ -55,9 +55,10 @@ class RoundScripting(BftInterface, Scripting):
         return structs.replace(script, setup=setup, operations=operations)
 
     def lower_stake(self, script: Script) -> Script:
-        if script.setup.fields.get("layout") in LOW_STAKE_LAYOUTS:
-            return script
-        return structs.replace(script, setup=script.setup.replace_fields(layout=LOW_STAKE_LAYOUTS[0]))
+        setup = script.setup
+        if setup.fields.get("layout") not in LOW_STAKE_LAYOUTS:
+            setup = setup.replace_fields(layout=LOW_STAKE_LAYOUTS[0])
+        return Script(setup, script.operations, is_within_budget=True)
 
     def create_roles(self, script: Script) -> NodeRoles:
         fields, stakes = script.setup.fields, assign_stakes(script.setup.fields)
