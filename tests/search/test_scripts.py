@@ -15,9 +15,11 @@ from forkhunt.fuzzer.scripts.sampling import ItemSampler, list_paths
 from forkhunt.fuzzer.scripts.search import ScriptSearch
 from forkhunt.fuzzer.scripts.symptoms import Symptom
 from forkhunt.model import abi
+from forkhunt.model.dictionary import DictionaryRandom
 from forkhunt.model.scenario import Submit
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.model.scripts import LOOP, Item, Script
+from forkhunt.observers.constants import load_dictionary
 from forkhunt.protocols.bft.scripts.grammar import Lag, RoundEnd, Share
 from forkhunt.runtimes.work_clock import WORK_PER_SECOND, WorkBudget
 from forkhunt.simulator.memory import read_payload
@@ -41,13 +43,15 @@ LOCK_VIOLATION = item("proposal"), item("votes"), item("next_round"), item("prop
 
 
 class Search(ScriptSearch):
-    def __init__(self, simulator, entries=(), repaired=None, seed=1):
+    def __init__(self, simulator, entries=(), repaired=None, seed=1, constants=()):
         self.simulator, self.builder = simulator, UnitResultBuilder(simulator, ())
         self.corpus, self.executor = (
             Corpus(simulator, entries),
             Executor(simulator.copy_with_runtimes(repaired or {})),
         )
-        super().__init__(Random(seed), self.builder, self.executor.simulator, self.corpus)
+        super().__init__(
+            DictionaryRandom(seed, constants), self.builder, self.executor.simulator, self.corpus
+        )
 
     def run_until(self, stage, is_done, seconds):
         budget = WorkBudget(seconds * WORK_PER_SECOND)
@@ -272,6 +276,14 @@ def test_ledger_difference_becomes_a_workload(load_bugs):
     assert [type(rule) for rule in search.builder.new_hits[0].scenario.rules] == [Submit]
 
 
+def test_compared_constant_is_found_and_becomes_a_workload(load_bugs):
+    simulator = load_bugs(patches=[TESTS / "gate/inputs/go-7352.patch"])
+    search = Search(simulator, constants=load_dictionary(simulator))
+    assert search.run_until(search.explore_node, lambda: search.builder.new_hits, 40)
+    (rule,) = search.builder.new_hits[0].scenario.rules
+    assert 7352 in [step.amount for step in rule.transaction.steps]
+
+
 def test_ledger_difference_that_no_workload_shows_diverges(load_bugs):
     search = Search(load_bugs(patches=[TESTS / "search/patches/round-total-4096.patch"]))
     search.add_script(item(LOOP, *[item("next_round")] * 16, item("decide"), count=260))
@@ -298,10 +310,8 @@ def test_other_builds_go_on_after_one_differs(load_bugs):
         item("block", item("transaction", **fields)) for fields in ({"expiry": 1 << 63}, {"memo_size": 250})
     )
     search.add_script(*(item("decide", block) for block in blocks))
-    assert {state.group.symptom.client for state in search.list_states() if state.outcome == "forked"} >= {
-        "c",
-        "rust",
-    }
+    forked = [state.group.symptom.client for state in search.list_states() if state.outcome != "explained"]
+    assert sorted(forked) == ["c", "rust"]
 
 
 def test_search_goes_on_past_a_known_cause_of_the_same_build(build_clients, load_engine):

@@ -14,7 +14,7 @@ from forkhunt.model.scripts import LOOP, Script
 # Later attempts on a lead are not stored, which bounds the corpus.
 _MAX_ATTEMPT_COUNT: Final = 64
 
-# "explained": the symptom is gone once the known causes are switched off.
+# "explained": the symptom is gone once the known causes are switched off, or is another build's.
 Outcome = Literal["open", "forked", "explained"]
 
 

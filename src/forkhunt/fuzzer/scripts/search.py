@@ -55,6 +55,12 @@ def _is_reportable(execution: Execution, symptom: Symptom) -> bool:
     return symptom.kind != "state"
 
 
+def _follows_other_difference(execution: Execution, symptom: Symptom) -> bool:
+    """After one build has differed, a correct one can be left alone against a second faulty one."""
+    differences = [item for item in execution.observations if item.symptom.kind == "execution"]
+    return all(item.height > differences[0].height for item in differences if item.symptom == symptom)
+
+
 class ScriptSearch:
     """Scripts run on `repaired`, whose builds have known causes switched off.
 
@@ -108,6 +114,9 @@ class ScriptSearch:
         if not state.attempt_count and first_score < FORK_SCORE:
             lifter.prune_best()
         if state.group.symptom.kind == "execution":
+            if _follows_other_difference(lifter.best.execution, state.group.symptom):
+                self.store.add_attempt(state, "explained")
+                return
             has_forked = self._report_execution(lifter.best.execution)
         else:
             lifter.search_fork()
