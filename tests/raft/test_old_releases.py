@@ -8,6 +8,7 @@ from forkhunt.model.finding import Cause
 from forkhunt.model.scenario import Crash, Match, Scenario, Submit
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.model.work import ExploreRequest, RecheckRequest, SearchOptions
+from forkhunt.observers.deviations import observe_deviations, run_with_shadows
 from forkhunt.protocols.raft.commands import Change
 from forkhunt.protocols.raft.genesis import Genesis
 
@@ -104,3 +105,13 @@ def test_node_that_follows_both_branches_of_a_fork_is_not_reported(load_release)
     result = engine.run_scenarios([encode_scenario(scenario)], ())
     assert len(result.candidates) == 1
     assert [(report.kind, report.client) for report in result.reports] == [("violation", "rust")]
+
+
+def test_releases_that_sync_differently_do_not_deviate_after_a_power_loss(build_clients, load_engine):
+    directory = build_clients(protocol="raft", patches=[RELEASES / "always-sync.patch"], keeps_unpatched=True)
+    crash = Crash(at=Match(time_ms=700), nodes=(0, 1, 2))
+    scenario = Scenario(version=1, protocol="raft", clients=("rust",) * 3, stakes=(1,) * 3, rules=(crash,))
+    simulator = load_engine(directory).simulator
+    shadows = dict.fromkeys(crash.nodes, ("rust-unpatched",))
+    assert simulator.run(scenario, shadows=shadows, observers=[observe_deviations]).deviations
+    assert run_with_shadows(simulator, scenario).deviations == ()

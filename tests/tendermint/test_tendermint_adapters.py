@@ -28,6 +28,8 @@ from forkhunt.protocols.bft.forgery import (
 from forkhunt.protocols.tendermint.codec import BLOCK, DEFECTS, HEADER, TendermintCodec
 from forkhunt.protocols.tendermint.genesis import Genesis
 from forkhunt.simulator.releases import list_comparable_groups
+from forkhunt.simulator.result import Hit
+from forkhunt.triage.attribution.selection import create_attribution
 from forkhunt.triage.causes.differences import find_first_difference
 from forkhunt.triage.causes.inspector import get_inspectors
 from forkhunt.triage.minimize.node_merging import merge_nodes
@@ -35,6 +37,7 @@ from forkhunt.triage.minimize.node_merging import merge_nodes
 TENDERMINT = load_protocol("tendermint")
 CLIENTS = ("cometbft", "malachite")
 PATCHES = CLIENTS_DIRECTORY / "tendermint" / "patches"
+BUG_SET = CLIENTS_DIRECTORY.parent / "benchmarks" / "bug_sets" / "tendermint"
 SCENARIOS = Path(__file__).parent / "scenarios"
 HEIGHTS = 4
 OPTIONS = SearchOptions(node_counts=(4, 5), node_count_weights=(1, 1), heights=2)
@@ -321,3 +324,16 @@ def test_a_release_shadows_only_its_own_client(build_clients, load_engine):
     result = next(result for result in results if result.violations)
     deviation = next(deviation for deviation in result.deviations if deviation.is_decisive)
     assert (deviation.clients, deviation.other_clients) == (("cometbft",), ("cometbft-unpatched",))
+
+
+def test_a_finding_names_the_function_that_broke_the_rule_among_several_changes(build_clients, load_engine):
+    bugs = [BUG_SET / f"malachite-{name}" for name in ("stale-pol", "unlogged-prevotes")]
+    directory = build_clients(
+        protocol="tendermint", patches=[bug / "bug.patch" for bug in bugs], keeps_unpatched=True
+    )
+    simulator, scenario = load_engine(directory).simulator, load_scenario(bugs[0] / "witness.toml")
+    result = simulator.run(scenario)
+    hit = Hit(scenario, result, result.divergences[0])
+    cause = create_attribution(simulator, ()).diagnose_hit(simulator, hit, None)
+    assert (cause.clients, cause.broken_rule.rule) == (("malachite",), "lock")
+    assert cause.locations[0].function == "prevote_previous"

@@ -13,7 +13,7 @@ import numpy as np
 from forkhunt.model import abi
 from forkhunt.model.behavior import Behavior, BehaviorKind, Deviation
 from forkhunt.model.protocol import Protocol
-from forkhunt.model.scenario import MAX_NODES, Scenario
+from forkhunt.model.scenario import MAX_NODES, Crash, Scenario
 from forkhunt.observers.symptoms import compare_values
 from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.memory import Table, read_payload
@@ -52,6 +52,12 @@ def run_with_shadows(
     successors = {name: choose_shadows(simulator, name) for name in set(scenario.clients)} if nodes else {}
     clients = enumerate(scenario.clients)
     shadows = {node: successors[name] for node, name in clients if node in nodes and successors[name]}
+    if not simulator.protocol.has_comparable_outputs:
+        # Two correct releases can sync at different points, and then recover different states.
+        losses = [
+            rule for rule in scenario.rules if isinstance(rule, Crash) and rule.disk in ("lose", "tear")
+        ]
+        shadows = {node: shadows[node] for node in shadows if not any(node in rule.nodes for rule in losses)}
     observers = (*observers, observe_deviations) if shadows else observers
     return simulator.run(
         scenario,

@@ -22,7 +22,8 @@ class NodeVariation:
         self._simulator, self._scenario, self._node, self._end_ms = simulator, scenario, node, end_ms
 
     @cached_property
-    def _traces(self) -> list[InputTrace]:
+    def traces(self) -> list[InputTrace]:
+        """One trace for each start of the node."""
         _, traces = TraceRecorder().record_run(self._simulator, self._scenario)
         time_scale = max(runtime.execution.time_scale for runtime in self._simulator.runtimes.values())
         end_ns = (self._end_ms * time_scale + 1) * _NANOSECONDS_PER_MS
@@ -36,7 +37,7 @@ class NodeVariation:
         self, rewrite_message: Callable[[bytes], bytes], skips_restarts: bool
     ) -> tuple[list[bytes], list[tuple[int, bytes]]]:
         """Implements `NodeReplay`."""
-        lifetimes = [self._traces] if skips_restarts else [[trace] for trace in self._traces]
+        lifetimes = [self.traces] if skips_restarts else [[trace] for trace in self.traces]
         sent, finalized = [], []
         for traces in filter(None, lifetimes):
             instance = self._simulator.runtimes[traces[-1].client].start(traces[0].seed)

@@ -10,6 +10,7 @@ from msgspec import structs
 
 from forkhunt.model.behavior import Behavior, Deviation
 from forkhunt.model.evidence import BrokenRule, describe_violation
+from forkhunt.model.finding import Cause
 from forkhunt.model.scenario import Scenario, count_atoms
 from forkhunt.model.violation import Violation
 from forkhunt.observers.deviations import run_with_shadows
@@ -128,6 +129,11 @@ def measure_isolation(simulator: Simulator, minimal: Hit, *evidence_ranks: int) 
         *evidence_ranks,
         -(count_atoms(scenario.rules).bit_length() // 2),
     )
+
+
+def has_isolated_form(cause: Cause) -> bool:
+    """Test whether `measure_isolation` found one client and one violation in the form of `cause`."""
+    return cause.isolation[:2] == (0, -1)
 
 
 def find_behavior(simulator: Simulator, minimal: Hit, client: str) -> Behavior:

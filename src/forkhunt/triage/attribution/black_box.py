@@ -24,6 +24,7 @@ from forkhunt.triage.attribution.behaviors import (
     find_behavior,
     find_causal_deviation,
     find_correct_clients,
+    has_isolated_form,
     list_fork_violations,
     measure_isolation,
 )
@@ -96,7 +97,20 @@ class BlackBoxAttribution:
         return min(covering, key=lambda other: (len(other.context), other.context, other.get_key()))
 
     def diagnose_hit(self, simulator: Simulator, minimal: Hit, suspect: str | None) -> Cause:
+        if violation := self._choose_violation(simulator, minimal, suspect):
+            return create_rule_cause(simulator, minimal, violation)
         return derive_outside_cause(simulator, minimal, suspect)
+
+    def _choose_violation(self, simulator: Simulator, minimal: Hit, suspect: str | None) -> Violation | None:
+        """Of several violations, blame one whose bug is known to fork alone. The others give reports."""
+        violations = sorted(list_fork_violations(simulator, minimal), key=lambda item: item.client != suspect)
+        sufficient = [cause for cause in self._known_causes if has_isolated_form(cause)]
+        for violation in violations if len(violations) > 1 and sufficient else ():
+            rule = reduce_broken_rule(simulator, minimal.scenario, violation)
+            known_rules = (cause.broken_rule for cause in sufficient if violation.client in cause.clients)
+            if any(known and known.covers(rule) for known in known_rules):
+                return violation
+        return next(iter(violations), None)
 
 
 def _find_joining_clients(
@@ -169,6 +183,21 @@ def derive_plain_fork_cause(simulator: Simulator, scenario: Scenario) -> Cause:
     return _create_trigger_cause(simulator.protocol, scenario, clients, behavior, is_fork=True)
 
 
+def create_rule_cause(simulator: Simulator, minimal: Hit, violation: Violation) -> Cause:
+    """Return the cause of the fork `minimal`, for which `violation` is to blame."""
+    clients = tuple(sorted({violation.client, *violation.other_suspects}))
+    rule = reduce_broken_rule(simulator, minimal.scenario, violation)
+    return Cause(
+        hash_keys(*clients, *rule.get_key(), rule.context),
+        "",
+        clients,
+        find_behavior(simulator, minimal, violation.client),
+        is_fork=True,
+        broken_rule=rule,
+        isolation=measure_isolation(simulator, minimal, -len(rule.context)),
+    )
+
+
 def derive_outside_cause(simulator: Simulator, minimal: Hit, suspect: str | None) -> Cause:
     """Return the cause of `minimal` without evidence from inside the builds.
 
@@ -176,18 +205,7 @@ def derive_outside_cause(simulator: Simulator, minimal: Hit, suspect: str | None
     """
     scenario, _, divergence = minimal
     if violations := list_fork_violations(simulator, minimal):
-        first = min(violations, key=lambda violation: violation.client != suspect)
-        clients = tuple(sorted({first.client, *first.other_suspects}))
-        rule = reduce_broken_rule(simulator, scenario, first)
-        return Cause(
-            hash_keys(*clients, *rule.get_key(), rule.context),
-            "",
-            clients,
-            find_behavior(simulator, minimal, first.client),
-            is_fork=True,
-            broken_rule=rule,
-            isolation=measure_isolation(simulator, minimal, -len(rule.context)),
-        )
+        return create_rule_cause(simulator, minimal, min(violations, key=lambda item: item.client != suspect))
     is_fork = list_symptoms(simulator.protocol, divergence)[0].is_fork
     if not is_fork:
         symptom, names = _attribute_execution(simulator, minimal)

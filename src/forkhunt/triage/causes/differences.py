@@ -25,7 +25,11 @@ from forkhunt.simulator.oracle import Divergence
 from forkhunt.triage import tuning
 from forkhunt.triage.causes.replays import BuildReplayer, Switches
 
-_KINDS: Final[dict[int, DifferenceKind]] = {FINALIZED: "execution", OBSERVED: "consensus"}
+_KINDS: Final[dict[int, DifferenceKind]] = {
+    FINALIZED: "execution",
+    OBSERVED: "consensus",
+    PUBLISHED: "consensus",
+}
 
 
 class Difference(NamedTuple):
@@ -231,6 +235,16 @@ def find_first_difference(
         else [_list_earliest_differences(replayers, traces)]
     )
     return next(chain.from_iterable(lists), None)
+
+
+def find_last_difference(replayers: Mapping[str, BuildReplayer], trace: InputTrace) -> Difference | None:
+    """Return the last step of `trace` in which its build sends or finalizes what no other build does."""
+    digests = {name: replayer.replay_trace(trace) for name, replayer in replayers.items()}
+    references = tuple(name for name in digests if name != trace.client)
+    differs = [digests[name][:, PUBLISHED] != digests[trace.client][:, PUBLISHED] for name in references]
+    for step in np.flatnonzero(np.all(differs, axis=0)).tolist()[-1:]:
+        return Difference(trace, trace.client, references, PUBLISHED, digests, step, step)
+    return None
 
 
 def _list_earliest_differences(

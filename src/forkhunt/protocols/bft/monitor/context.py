@@ -183,10 +183,13 @@ class _ReceivedMessages:
         yield conditions.UNPROVEN_VALID_ROUND
         if valid_round >= vote.round:
             yield "a valid round that is not earlier"
-            return
-        if self._list_quorum_values(valid_round):
+        elif self._list_quorum_values(valid_round):
             yield "a quorum for another value in the valid round"
-        yield from self._list_miscounts(vote._replace(round=valid_round), [self._reader.list_votes(proposal)])
+        expected, justification = vote._replace(round=valid_round), self._reader.list_votes(proposal)
+        # The node's own tally of that round can be at fault only if it had a vote for the block.
+        earlier = (entry for entries in self._vote_lists if entries != justification for entry in entries)
+        has_tally = any(_classify_vote(entry, expected) == _VALID for entry in earlier)
+        yield from self._list_miscounts(expected, self._vote_lists if has_tally else [justification])
 
     def _list_lock_releases(self) -> Iterator[str]:
         check = self._check
