@@ -16,6 +16,7 @@ of this kind had been fixed one by one, and new code added these three.
 
 A separate class for modified builds would leave the choice to the caller again. The sink looks at the runtimes instead, and
 ignores a run only on proof: another digest, or a set switch. A wrapper that it cannot see through counts as unmodified.
+That default has a price: the native runtime did not name its build, so a recheck's runs of the old daemons counted against the new.
 
 The listener only takes notes, one for each identity, because a run inside it would discard the minimizer's checkpoints and
 overwrite probe counters. Checks run between the runs of the search, and at the end of a task.

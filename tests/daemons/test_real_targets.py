@@ -12,6 +12,7 @@ from forkhunt.files.loading import load_campaign, load_scenario
 from forkhunt.files.plugins import load_protocol
 from forkhunt.model.scenario import Crash, Match, Partition, Pause, Reset, Scenario, Submit, add_rules
 from forkhunt.simulator.simulator import create_simulator
+from forkhunt.triage.unit_result import observe_task
 
 GUIDE = (Path(__file__).parents[2] / "docs/daemons.md").read_text()
 FAULTS = (
@@ -96,9 +97,13 @@ def test_the_guide_tells_a_synced_log_from_an_unsynced_one(tmp_path):
     scenario = structs.replace(load_scenario(directory / "plain.toml"), rules=(power_loss,))
 
     (directory / "campaign.toml").write_text(campaign)
-    result = load_simulator(directory).run(scenario)
+    fixed = load_simulator(directory)
+    result = fixed.run(scenario)
     assert (result.ending, result.divergences, result.failures) == ("finished", (), ())
 
     (directory / "campaign.toml").write_text(campaign.replace("arguments = [", 'arguments = ["-no-sync", '))
-    result = load_simulator(directory).run(scenario)
+    # A recheck also runs the old builds, and that must not count against the fixed ones.
+    with observe_task(fixed) as builder:
+        result = load_simulator(directory).run(scenario)
+    assert (builder.hits.candidates, builder.sink.reports) == ([], [])
     assert result.divergences

@@ -130,7 +130,8 @@ def test_fix_of_a_bug_that_the_majority_shares_is_fixed_and_clean(gate, workspac
 
 def test_new_bug_in_the_same_function_does_not_take_over_a_fixed_finding(gate, workspace):
     def list_findings(patch, amount):
-        rule = f'[[rules]]\naction = "submit"\ntransaction.steps = [{{ kind = "bond", amount = {amount} }}]\n'
+        step = f'{{ kind = "bond", target = "node:0", amount = {amount} }}'
+        rule = f'[[rules]]\naction = "submit"\ntransaction.steps = [{step}]\n'
         path = workspace.write_campaign(
             workspace.build_clients(patch), "scenarios = 1", '[search]\nstrategy = "twins"\n'
         )

@@ -31,6 +31,18 @@ def test_waiver_covers_later_occurrences_of_its_bug_only(gate, workspace, patch,
     gate.assert_verdict(campaign, "clean")
 
 
+def test_waiver_of_one_missing_check_does_not_cover_another(gate, workspace):
+    triage = INPUTS.parents[1] / "triage"
+    builds = workspace.build_clients(str(triage / "patches/two-deviations"))
+    path = workspace.write_campaign(builds, "scenarios = 5", '[search]\nstrategy = "random"\n')
+    campaign = gate.complete_campaign(path, triage / "scenarios/defect-late.toml")
+    waive_reports(gate, campaign)
+    gate.assert_verdict(campaign, "clean")
+    gate.submit_scenarios(campaign, triage / "scenarios/defect-parent.toml")
+    gate.wait_until_settled(campaign)
+    gate.assert_verdict(campaign, "incomplete")
+
+
 def test_waiver_uncovers_another_bug_that_was_seen_before_it(gate, workspace):
     path = workspace.write_campaign(workspace.build_clients("two-traps"), "scenarios = 5")
     campaign = gate.complete_campaign(path, INPUTS / "transfer.toml", INPUTS / "transfer-9183.toml")

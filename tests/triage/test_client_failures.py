@@ -5,6 +5,7 @@ import shutil
 import pytest
 import wasmtime
 
+from forkhunt.model.failures import list_failure_frames
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.work import ExploreRequest, SearchOptions
@@ -48,3 +49,19 @@ def test_long_step_that_ends_is_reported_in_a_short_run(clean_builds, load_engin
     result = load_engine(directory).run_scenarios([encode_scenario(scenario)], ())
     assert result.statistics.client_failure_count == 1
     assert [(report.kind, report.client) for report in result.reports] == [("client_failure", "c")]
+
+
+@pytest.mark.parametrize(
+    ("message", "expected"),
+    [
+        (
+            "trap in add\n  at check (a.c:3)\n  at add (a.c:9)\n  at main",
+            ("  at check (a.c:3)", "  at add (a.c:9)"),
+        ),
+        ("out of fuel\n  at check (a.c:3)", ()),
+        ("exit 2\nlog: started at main.go:4\nlog: panic: nil\nlog: /src/bond.go:17 +0x1d", ("bond.go:17",)),
+        ("exit 1\nlog: cannot reach 10.0.0.1:80", ()),
+    ],
+)
+def test_frames_locate_a_failure(message, expected):
+    assert list_failure_frames(message) == expected

@@ -1,5 +1,6 @@
 """Reports name the build that is broken, and only a broken one."""
 
+import hashlib
 import re
 from pathlib import Path
 
@@ -11,6 +12,7 @@ from forkhunt.engine.bundles import create_bundle
 from forkhunt.engine.local import create_engine
 from forkhunt.explain import wording
 from forkhunt.files.bundle import write_bundle
+from forkhunt.model.build import Build
 from forkhunt.model.finding import KnownReport
 from forkhunt.model.scenario import Crash, Drop, Match, Scenario, Submit
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
@@ -198,10 +200,13 @@ def test_build_whose_file_operations_happen_to_avoid_a_lag_names_nobody(load_pat
     assert (report.kind, report.is_blocking) == ("lag", False)
 
 
-def test_halt_of_every_build_without_faults_blocks(load_patched):
-    build = load_patched("halt-at-height-5").simulator.builds["c"]
+@pytest.mark.parametrize("patch", ["halt-at-height-5", "halt-on-transaction"])
+def test_halt_of_every_build_without_faults_blocks(load_patched, patch):
+    build = load_patched(patch).simulator.builds["c"]
     engine = create_engine("nerova", {"c": build, "c-next": build})
-    (report,) = submit_scenarios(engine, structs.replace(PLAIN, heights=8, clients=("c", "c-next") * 4))
+    (report,) = submit_scenarios(
+        engine, structs.replace(WITH_TRANSACTION, heights=8, clients=("c", "c-next") * 4)
+    )
     assert (report.key, report.is_blocking) == ("halt of c", True)
     assert engine.minimize_report(report).minimized_scenario != report.scenario
 
@@ -227,3 +232,40 @@ def test_two_releases_of_one_client_do_not_outvote_another(load_patched, tmp_pat
     (tmp_path / "previous.wasm").write_bytes(builds["c"].path.read_bytes() + b"\0\2\1x")
     reports = submit_scenarios(load_engine(tmp_path), substitute_client(WRONG_PARENT, "rust", "go"))
     assert {report.named_clients for report in reports} == {("c", "c-previous", "go")}
+
+
+def rerun_report(report, old_builds, builds):
+    """Return why `report` is not fixed on `builds`."""
+    engine, digests = (
+        create_engine("nerova", builds),
+        {name: build.digest for name, build in old_builds.items()},
+    )
+    result = engine.rerun(
+        RerunRequest((report.scenario,), digests, has_shadows=True, reports=(report,), old_builds=old_builds)
+    )
+    assert not any(other.is_blocking for other in result.reports)
+    return " ".join(engine.take_observations().inconclusive_reasons)
+
+
+def rewrite_build(build, path, rewrite):
+    path.write_bytes(content := rewrite(build.path.read_bytes()))
+    return Build(hashlib.sha256(content).hexdigest(), "wasm", path)
+
+
+def test_removal_of_the_other_suspect_is_no_fix(load_patched, tmp_path):
+    old = {name: load_patched("parent-unchecked").simulator.builds[name] for name in ("c", "go")}
+    reports = submit_scenarios(create_engine("nerova", old), substitute_client(WRONG_PARENT, "rust", "go"))
+    report = next(report for report in reports if report.kind == "deviation")
+    rebuilt = rewrite_build(old["c"], tmp_path / "c.wasm", lambda content: content + b"\0\2\1x")
+    assert "removed instead of fixed" in rerun_report(report, old, {"c": old["c"], "c-next": rebuilt})
+
+
+def test_removal_of_the_sanitized_variant_is_no_fix(load_patched, clean_simulator, tmp_path):
+    engine = load_patched("heap-overread")
+    (report,) = submit_scenarios(engine, structs.replace(WITH_TRANSACTION, sanitized=True))
+    old = dict(engine.simulator.builds)
+    stripped = rewrite_build(
+        old["c"], tmp_path / "c.wasm", lambda content: content.replace(b"_sanitized", b"_discarded")
+    )
+    assert "sanitized variant" in rerun_report(report, old, old | {"c": stripped})
+    assert rerun_report(report, old, clean_simulator.builds) == ""

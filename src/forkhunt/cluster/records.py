@@ -244,6 +244,7 @@ class ReportMinimized(BaseRecord):
     is_kept: bool
     cause: Cause | None = None
     trigger: Trigger | None = None
+    failure_frames: tuple[str, ...] = ()
 
 
 class DecisionMade(BaseRecord):

@@ -5,15 +5,14 @@ from typing import Any, Final
 from forkhunt.explain.outcome import convert_result, format_result
 from forkhunt.explain.steps import RecordDecoder, get_deviating_record
 from forkhunt.explain.wording import add_report_message
+from forkhunt.model.finding import Report
 from forkhunt.model.formatter import format_indexes, format_nodes
 from forkhunt.simulator.result import ClientFailure
 from forkhunt.triage.fix_verification import FixCheck, FixReason, FixReasonKind
 from forkhunt.triage.opened_bundle import OpenBundle
 from forkhunt.triage.replay import Replay
+from forkhunt.triage.report_fixes import ReportDoubt
 
-DISPUTED_OUTPUT_REASON: Final = (
-    "on the inputs of the reported run, these builds still vote or decide differently"
-)
 _REASONS: Final[dict[FixReasonKind, str]] = {
     "same_cause": "with seed = {seed}, a variant of the scenario still diverges",
     "other_cause": "with seed = {seed}, these builds diverge at height {height}",
@@ -25,9 +24,16 @@ _REASONS: Final[dict[FixReasonKind, str]] = {
     "equal_outputs": "on the finding's inputs, the new builds vote and finalize as the old ones did",
     "unchanged_suspect": "the finding names {clients}, whose build is unchanged",
     "unchanged_reported_client": "the report names {clients}, whose build is unchanged",
-    "disputed_output": DISPUTED_OUTPUT_REASON,
+    "disputed_output": "on the inputs of the reported run, these builds still vote or decide differently",
+    "removed_suspect": "one suspect is unchanged, and another was removed instead of fixed",
+    "missing_sanitizer": "the report needs a sanitized variant, which the new build lacks",
     "rejected": "the plug-in rejects a scenario of the report",
 }
+
+
+def format_report_doubt(report: Report, doubt: ReportDoubt) -> str:
+    """Describe why `report` is not shown to be fixed."""
+    return f"{report.kind} ({report.key}): {_REASONS[doubt]}"
 
 
 def format_fix_reasons(check: FixCheck) -> list[str]:

@@ -77,6 +77,7 @@ class ReportForm(Record):
 
     trigger: Trigger
     cause: Cause | None = None
+    failure_frames: tuple[str, ...] = ()
 
 
 class Report(Record):

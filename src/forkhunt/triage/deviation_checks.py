@@ -30,7 +30,7 @@ def _is_crash_within_step(rule: Rule, node: int) -> bool:
     return isinstance(rule, Crash) and node in rule.nodes and not is_timed(rule)
 
 
-def has_equal_inputs(scenario: Scenario, deviation: Deviation) -> bool:
+def _has_equal_inputs(scenario: Scenario, deviation: Deviation) -> bool:
     """Test whether the node of `deviation` crashes only between steps."""
     return not any(_is_crash_within_step(rule, deviation.node) for rule in scenario.rules)
 
@@ -39,7 +39,7 @@ def list_confirmed_deviations(scenario: Scenario, result: RunResult) -> Iterator
     """Yield each node's first vote or decision, if any, that at most half of the builds would make."""
     first_deviations = {each.node: each for each in reversed(result.deviations) if each.is_consensus}
     for deviation in reversed(first_deviations.values()):
-        if len(deviation.clients) <= len(deviation.other_clients) and has_equal_inputs(scenario, deviation):
+        if len(deviation.clients) <= len(deviation.other_clients) and _has_equal_inputs(scenario, deviation):
             yield deviation
 
 

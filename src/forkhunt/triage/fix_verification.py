@@ -24,6 +24,7 @@ from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.binding import Binding, bind_scenario
 from forkhunt.triage.failure_checks import is_failure_blocking
 from forkhunt.triage.inputs.replay import apply_recorded_inputs
+from forkhunt.triage.report_fixes import ReportDoubt, find_report_doubt
 from forkhunt.triage.reports import ObservedReport
 from forkhunt.triage.reproduction import find_divergence
 from forkhunt.triage.rerun import generate_neighbors, rerun_scenarios, retarget_rules
@@ -34,7 +35,7 @@ from forkhunt.triage.unit_result import UnitResultBuilder
 # `explain/replay.py` has the meaning of each.
 FixReasonKind = Literal[
     "same_cause", "other_cause", "divergence", "stall", "unfinished", "missed_nodes", "missed_rules",
-    "equal_outputs", "unchanged_suspect", "unchanged_reported_client", "rejected", "disputed_output",
+    "equal_outputs", "unchanged_suspect", "unchanged_reported_client", "rejected", ReportDoubt,
 ]  # fmt: skip
 
 
@@ -186,8 +187,8 @@ class FixVerifier:
             and report.named_clients
         ):
             reasons.append(FixReason("unchanged_reported_client", report.named_clients))
-        elif not reasons and self._succession.is_deviation_disputed(report):
-            reasons.append(FixReason("disputed_output"))
+        elif not reasons and (doubt := find_report_doubt(simulator, self._succession, report)):
+            reasons.append(FixReason(doubt))
         return FixCheck(builder, reasons)
 
     def _find_evidence(

@@ -10,14 +10,12 @@ from msgspec import structs
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.mutators import Mutator
 from forkhunt.model.errors import InputError
-from forkhunt.model.finding import Report
 from forkhunt.model.scenario import Match, Scenario
 from forkhunt.model.scenario_codec import decode_scenario
 from forkhunt.model.work import RerunRequest, SearchOptions
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
 from forkhunt.triage.binding import bind_scenario, list_bindings
-from forkhunt.triage.succession import Succession
 from forkhunt.triage.unit_result import UnitResultBuilder
 
 _logger = logging.getLogger(__name__)
@@ -96,13 +94,3 @@ def rerun_scenarios(builder: UnitResultBuilder, request: RerunRequest) -> None:
     ):
         _, variant = next(neighbors)
         builder.add_rerun(variant, simulator.run(variant), has_shadows=request.has_shadows)
-
-
-def list_disputed_reports(builder: UnitResultBuilder, request: RerunRequest) -> list[Report]:
-    """Return the deviations of `request` that the current builds still have, although no run showed one."""
-    kinds = {known.kind for known in request.known_reports}
-    kinds.update(observed.report.kind for observed in builder.sink.reports)
-    deviations = [report for report in request.reports if report.kind == "deviation"]
-    if not deviations or "deviation" in kinds or request.known or builder.hits.candidates:
-        return []
-    return list(filter(Succession(builder.simulator, request.old_builds).is_deviation_disputed, deviations))

@@ -21,9 +21,10 @@ from forkhunt.runtimes.work_clock import is_work_excluded
 from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.publication import Observation, PublishedRun, PublishedSession, listen_to_runs
 from forkhunt.simulator.result import ClientFailure, Hit, RunResult
+from forkhunt.simulator.run import get_crashing_nodes
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import reports, tuning
-from forkhunt.triage.deviation_checks import confirm_deviation, has_equal_inputs
+from forkhunt.triage.deviation_checks import confirm_deviation
 from forkhunt.triage.failure_checks import is_failure_blocking
 from forkhunt.triage.reports import Evidence, ObservedReport
 from forkhunt.triage.reproduction import attach_report_inputs
@@ -222,12 +223,16 @@ class ObservationSink:
                 self._divergences[symptom] = run, divergence
 
     def _note_deviations(self, run: PublishedRun) -> None:
-        executions = [deviation for deviation in run.result.deviations if deviation.is_execution]
-        decisions = [item for item in run.result.shadow_deviations if item.behavior.is_other_decision]
-        for deviation in executions + [item for item in decisions if has_equal_inputs(run.scenario, item)]:
-            self._note_difference(run, _convert_deviation(deviation))
+        for deviation in run.result.deviations:
+            if deviation.is_execution:
+                self._note_difference(run, _convert_deviation(deviation))
         if not has_exact_shadows(self._simulator):
             return
+        decisions = [item for item in run.result.shadow_deviations if item.behavior.is_other_decision]
+        for deviation in decisions:
+            # A shadow that recovers another state casts other votes, and counts them.
+            if deviation.node not in get_crashing_nodes(run.scenario):
+                self._note_difference(run, _convert_deviation(deviation))
         # A node's later deviations are mostly effects of its first.
         consensus = (deviation for deviation in reversed(run.result.deviations) if deviation.is_consensus)
         first_deviations = {deviation.node: deviation for deviation in consensus}
@@ -310,7 +315,8 @@ class ObservationSink:
         if not self._filter.needs_check(identity, scenario):
             return
         report = reports.create_report(identity, scenario)
-        if not self._filter.is_explained(simulator, report):
+        failure_message = evidence.message if isinstance(evidence, ClientFailure) else ""
+        if not self._filter.is_explained(simulator, report, failure_message):
             self._filter.add_identity(identity)
             report = structs.replace(report, is_variant=self._filter.is_stored(identity))
             self.reports.append(ObservedReport(attach_report_inputs(simulator, report), evidence))

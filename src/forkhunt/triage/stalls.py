@@ -6,13 +6,16 @@ little. The tests repeat the scenario with other timing, with the suspect and wi
 A build that finishes is not thereby correct: it can accept a block that the others are right to refuse.
 """
 
+import math
 from collections.abc import Sequence
-from itertools import count, takewhile
+from contextlib import suppress
+from itertools import chain, count, takewhile
 from random import Random
 from typing import Literal, NamedTuple
 
 from msgspec import structs
 
+from forkhunt.model.errors import InputError
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Crash, Rule, Scenario, Submit
 from forkhunt.observers.deviations import run_with_shadows
@@ -196,31 +199,45 @@ class _StallTest:
         return self.list_stalling_alone(_select_rules(self._scenario, Submit)) == names
 
 
-def _is_halting_everywhere(simulator: Simulator, scenario: Scenario) -> bool:
-    """A protocol can need transactions to advance, and an odd genesis can leave it without validators."""
-    default = Scenario(
+def _create_default_scenario(scenario: Scenario, *rules: Rule) -> Scenario:
+    """Return a cluster with the default genesis: an odd one can leave a protocol without validators."""
+    clients = scenario.clients * math.ceil(tuning.TINY_NODE_COUNT / len(scenario.clients))
+    return Scenario(
         version=scenario.version,
         protocol=scenario.protocol,
         heights=scenario.heights,
-        clients=scenario.clients,
-        stakes=(1,) * len(scenario.clients),
+        clients=clients,
+        stakes=(1,) * len(clients),
+        rules=rules,
     )
-    uniform = (create_uniform_scenario(default, name) for name in simulator.client_names)
-    return all(is_stalled(simulator.run(variant)) for variant in (_select_rules(scenario, Submit), *uniform))
 
 
-def _find_fault_free_halt(simulator: Simulator, scenario: Scenario) -> Stall | None:
+def _find_common_halt(simulator: Simulator, scenario: Scenario) -> Stall | None:
+    """Return a halt of every build in a default cluster, with at most one transaction of `scenario`."""
+    workload = _select_rules(scenario, Submit)
+    # A protocol can need transactions to advance.
+    if not is_stalled(workload_result := simulator.run(workload)):
+        return None
+    fired = sorted(workload_result.fired_rules)[: tuning.MAX_HALTING_RULE_COUNT]
+    for rules in ((), *((workload.rules[index],) for index in fired)):
+        default = _create_default_scenario(scenario, *rules)
+        uniform = (create_uniform_scenario(default, name) for name in simulator.client_names)
+        with suppress(InputError):  # The transaction needs its genesis.
+            result = simulator.run(default)
+            results = chain([result], map(simulator.run, uniform))
+            if all(other.ending == "stall" and is_stalled(other) for other in results):
+                return Stall("halt", (min(default.clients),), default, result)
+    return None
+
+
+def _find_incompatibility(simulator: Simulator, scenario: Scenario) -> Stall | None:
     plain, clients = _select_rules(scenario), sorted(set(scenario.clients))
     is_slow = plain.network.latency_ms + plain.network.jitter_ms > tuning.MAX_FAULT_FREE_LATENCY_MS
     if is_slow or not is_stalled(result := simulator.run(plain)):
         return None
     test = _StallTest(simulator, plain, clients)
-    if stalling := test.list_stalling_alone(plain):
-        return (
-            Stall("halt", (stalling[0],), plain, result)
-            if _is_halting_everywhere(simulator, scenario)
-            else None
-        )
+    if test.list_stalling_alone(plain):
+        return None
     suspects = test.find_suspects() if len(clients) > 2 else ()
     return Stall("incompatible", suspects or tuple(clients), plain, result)
 
@@ -242,10 +259,14 @@ def attribute_stall(
 ) -> Stall:
     """Return the reason for the stall or lag in `result`. `names`, if any, are the only builds to try."""
     reached = _remove_unreached_rules(scenario, result)
-    if stall := _find_fault_free_halt(simulator, reached):
+    if stall := _find_incompatibility(simulator, reached):
         return stall
     test = _StallTest(simulator, reached, names or simulator.client_names)
-    # Beyond the fault budget, no build owes progress. The other two tests have no Byzantine nodes.
+    # Beyond the fault budget, no build owes progress. The other tests have no Byzantine nodes.
     if not exceeds_fault_budget(simulator.protocol, scenario) and (suspects := test.find_suspects()):
         return Stall("specific", suspects, reached, result)
-    return _find_data_loss(simulator, reached) or Stall("protocol", (), scenario, result)
+    return (
+        _find_common_halt(simulator, reached)
+        or _find_data_loss(simulator, reached)
+        or Stall("protocol", (), scenario, result)
+    )

@@ -35,7 +35,7 @@ class Succession:
                 name: loaded.get(build.digest) or load_runtime(build, daemon=simulator.protocol.daemon)
                 for name, build in old_builds.items()
             }
-        self.old_simulator = Simulator(simulator.protocol, runtimes)
+        self.old_simulator = Simulator(simulator.protocol, runtimes, old_builds)
         # A successor can have its predecessor's name, so it runs under its digest.
         self._joint_simulator = Simulator(simulator.protocol, runtimes | loaded)
 

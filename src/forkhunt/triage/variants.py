@@ -9,6 +9,7 @@ from contextlib import contextmanager
 from random import Random
 from typing import Literal
 
+from forkhunt.model.failures import list_failure_frames
 from forkhunt.model.finding import KnownReport, Report, ReportForm
 from forkhunt.model.scenario import Scenario
 from forkhunt.runtimes.work_clock import read_work
@@ -60,12 +61,14 @@ class ReportFilter:
         yield
         self._variant_work += (read_work() - start) * self.is_stored(identity)
 
-    def is_explained(self, simulator: Simulator, report: Report) -> bool:
+    def is_explained(self, simulator: Simulator, report: Report, failure_message: str = "") -> bool:
         """Test whether evidence ties `report` to the cause of a stored form."""
-        causes = [form.cause for form in self._forms.get(report.identity, {}).values() if form and form.cause]
+        frames = list_failure_frames(failure_message)
+        forms = filter(None, self._forms.get(report.identity, {}).values())
+        causes = [form.cause for form in forms if form.cause and form.failure_frames == frames]
         is_match = match_report(simulator, report, causes) if causes else False
-        # From outside, a broken rule or a failure is the whole cause, and the identity includes it.
-        return any(cause.broken_rule or cause.failure for cause in causes) if is_match is None else is_match
+        # From outside a build, the frames or the broken rule are the whole cause.
+        return (bool(frames) or any(cause.broken_rule for cause in causes)) if is_match is None else is_match
 
     def add_identity(self, identity: KnownReport) -> None:
         """Record that the task's result has a report of `identity`."""

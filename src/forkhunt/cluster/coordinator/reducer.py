@@ -173,7 +173,8 @@ def _add_minimized_report(
     state: CoordinatorState, position: Position, record: records.ReportMinimized
 ) -> None:
     builds = state.builds[record.build_set]
-    added, form = builds.reports[record.id], ReportForm(record.trigger or Trigger(), record.cause)
+    added = builds.reports[record.id]
+    form = ReportForm(record.trigger or Trigger(), record.cause, record.failure_frames)
     if record.report <= builds.minimized_reports.get(record.id, record.report):
         builds.minimized_reports[record.id], builds.report_forms[record.id] = record.report, form
         if record.cause and not added.is_variant:

@@ -28,34 +28,28 @@ def _is_inherited(report: ReportAdded, old_digests: dict[str, str], digests: dic
     return report.blocks_by_default and is_report_inherited(report.kind, clients, old_digests, digests)
 
 
-def _get_backtrace(report: ReportAdded) -> list[str]:
-    """Return the frames of a client failure up to the function that its key names."""
-    frames = [line for line in report.message.splitlines() if line.startswith("  at ")]
-    function = report.key.rpartition(" in ")[2]
-    return frames[: next((index + 1 for index, frame in enumerate(frames) if function in frame), 0)]
-
-
-def _list_exact_switches(cause: Cause) -> set[int]:
-    interventions = cause.evidence.interventions if cause.evidence else ()
-    repairs = (item for item in interventions if item.is_exact and item.client in cause.clients)
-    return {switch for repair in repairs for switch in repair.switches}
+def _list_exact_switches(cause: Cause) -> set[tuple[str, int]]:
+    """Return the switches of the exact repairs. A missing check has only imitations in other builds."""
+    exact = [item for item in cause.evidence.interventions if item.is_exact] if cause.evidence else []
+    repairs = [item for item in exact if item.client in cause.clients]
+    return {(item.client, switch) for item in repairs or exact for switch in item.switches}
 
 
 def _have_same_cause(state: CoordinatorState, left: ReportAdded, right: ReportAdded) -> bool:
     """Compare two reports of one identity. Until both are minimized, nothing shows that they are one bug."""
     first, second = (state.builds[report.build_set].report_forms.get(report.id) for report in (left, right))
-    if first is None or second is None:
+    if first is None or second is None or first.failure_frames != second.failure_frames:
         return False
-    if _get_backtrace(left) != _get_backtrace(right):
-        return False
-    if first.cause and second.cause and (relation := compare_causes(first.cause, second.cause)) != "unknown":
-        # Two bugs can share a repair on their way to the symptom, but each also has one that the other lacks.
-        repairs, other_repairs = _list_exact_switches(first.cause), _list_exact_switches(second.cause)
-        is_comparable = left.build_set == right.build_set
-        return relation == "same" and (
-            not is_comparable or repairs <= other_repairs or repairs >= other_repairs
-        )
-    return left.kind in ("client_failure", "nondeterminism") or first.trigger == second.trigger
+    if first.cause and second.cause:
+        relation = compare_causes(first.cause, second.cause)
+        switches, other_switches = _list_exact_switches(first.cause), _list_exact_switches(second.cause)
+        if switches and other_switches and left.build_set == right.build_set:
+            # Two bugs can share a switch on their way to the symptom, but each has one that the other lacks.
+            return switches <= other_switches or switches >= other_switches
+        # Many bugs fail with one message.
+        if relation == "different" or (relation == "same" and left.kind != "client_failure"):
+            return relation == "same"
+    return bool(first.failure_frames) or left.kind == "nondeterminism" or first.trigger == second.trigger
 
 
 def _split_by_cause(

@@ -40,6 +40,7 @@ from forkhunt.cluster.tasks import (
 )
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.serving import TokenBucket
+from forkhunt.model.failures import list_failure_frames
 from forkhunt.model.finding import Cause, Report, Reproduction
 from forkhunt.model.grouping import compare_causes
 from forkhunt.model.work import (
@@ -389,7 +390,13 @@ class _SubmissionWriter:
             position = self._log.append_payload(report)
             self._log.append_record(
                 records.ReportMinimized(
-                    added.id, self._builds.id, position, is_kept, report.cause, report.trigger
+                    added.id,
+                    self._builds.id,
+                    position,
+                    is_kept,
+                    report.cause,
+                    report.trigger,
+                    list_failure_frames(report.message),
                 )
             )
 

@@ -95,6 +95,7 @@ class NativeRuntime:
 
     def __init__(self, build: Build, daemon: Daemon | None) -> None:
         _check_host(build)
+        self.build = build
         try:
             content = build.path.read_bytes()
         except OSError as error:
