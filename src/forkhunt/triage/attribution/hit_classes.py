@@ -26,6 +26,14 @@ def _follows_divergence(hit: Hit) -> bool:
     return any(divergence.height < hit.divergence.height for divergence in hit.result.divergences)
 
 
+def has_several_faults(simulator: Simulator, hit: Hit, differences: Sequence[Difference]) -> bool:
+    """Test for a kind of hit that comes in countless combinations. A new bug has plain hits too."""
+    if violations := list_fork_violations(simulator, hit):
+        return len({violation.client for violation in violations}) > 1 or _follows_divergence(hit)
+    # Each of two builds always differs from the other.
+    return len({difference.client for difference in differences}) > 1 and len(simulator.client_names) > 2
+
+
 class PartClassifier:
     """Knows which rules each finding breaks, and how isolated its best form is."""
 
@@ -38,17 +46,16 @@ class PartClassifier:
             lowest = self._fault_counts.get(cause.signature, math.inf)
             self._fault_counts[cause.signature] = min(lowest, cause.fault_count or math.inf)
 
-    def classify_part(self, simulator: Simulator, hit: Hit, part: Part) -> str | None:
-        """Return the class of `part` of `hit`, or None if its analysis could add nothing."""
+    def classify_part(self, simulator: Simulator, hit: Hit, part: Part, *, is_compound: bool) -> str | None:
+        """Return the class of `part` of `hit`, or None if its analysis could add nothing.
+
+        `is_compound` is the result of `has_several_faults`.
+        """
         difference, cause, is_certain = part
         violations = list_fork_violations(simulator, hit)
         rule = find_rule_key(simulator, hit, difference.client)
-        # Such forks come in countless combinations, and a new bug has plain ones too.
-        has_several_faults = len({item.client for item in violations}) > 1 or (
-            bool(violations) and _follows_divergence(hit)
-        )
         if cause and is_certain:
-            if has_several_faults:
+            if is_compound:
                 return None
             if max(1, len(violations)) < self._fault_counts[cause.signature]:
                 return hash_keys(cause.signature, "better form")
@@ -59,7 +66,7 @@ class PartClassifier:
                 if is_new_rule and difference.trace.is_restart
                 else None
             )
-        if has_several_faults:
+        if is_compound:
             return hash_keys(difference.client, "several faults")
         symptoms = list_symptoms(simulator.protocol, hit.divergence)
         symptoms = [symptom for symptom in symptoms if difference.client in symptom.side.clients] or symptoms

@@ -24,7 +24,7 @@ from forkhunt.triage.attribution.behaviors import (
     measure_isolation,
 )
 from forkhunt.triage.attribution.black_box import derive_outside_cause, list_outside_classes
-from forkhunt.triage.attribution.hit_classes import PartClassifier, is_aftereffect
+from forkhunt.triage.attribution.hit_classes import PartClassifier, has_several_faults, is_aftereffect
 from forkhunt.triage.attribution.interface import Classification
 from forkhunt.triage.causes.differences import Difference
 from forkhunt.triage.causes.inspector import Inspector
@@ -71,11 +71,11 @@ class WhiteBoxAttribution:
             classes = list_outside_classes(simulator, hit)
             return Classification(None, {hash_keys(key, "no difference"): classes[key] for key in classes})
         symptoms = [symptom.difference for symptom in list_symptoms(simulator.protocol, hit.divergence)]
-        cause, unexplained = None, {}
+        cause, unexplained, is_compound = None, {}, has_several_faults(simulator, hit, differences)
         for difference in differences:
             for part in self._matcher.split_difference(difference, symptoms):
                 cause = cause or part.cause
-                if hit_class := self._classifier.classify_part(simulator, hit, part):
+                if hit_class := self._classifier.classify_part(simulator, hit, part, is_compound=is_compound):
                     unexplained[hit_class] = difference.client
         return Classification(cause, unexplained)
 
@@ -88,6 +88,10 @@ class WhiteBoxAttribution:
         if violators and suspect not in violators:
             suspect = violators[0]
         differences = [] if violators else next(self._iterate_differences(simulator, hit), [])
+        if any(item.kind == "execution" and item.margin == 1 for item in differences):
+            correct = find_correct_clients(simulator, hit)
+            clients = suspect, *(difference.client for difference in differences)
+            suspect = next((client for client in clients if client not in correct), suspect)
         original = next(
             (item for item in differences if (item.client, item.kind) == (suspect, "execution")), None
         )
@@ -125,7 +129,32 @@ class WhiteBoxAttribution:
                 break
         if not hypotheses:
             return derive_outside_cause(simulator, minimal, suspect)
-        difference, evidence, locations, verification = max(hypotheses, key=_Hypothesis.compute_rank)
+        best = max(hypotheses, key=_Hypothesis.compute_rank)
+        return self._find_removing_cause(simulator, minimal, best) or self._create_cause(
+            simulator, minimal, best
+        )
+
+    def _find_removing_cause(
+        self, simulator: Simulator, minimal: Hit, hypothesis: _Hypothesis
+    ) -> Cause | None:
+        """Return the known cause whose repair removes `minimal`, if `hypothesis` is only about a side effect.
+
+        No reference executes a block that it would not have proposed, which leaves a difference in consensus.
+        """
+        if (
+            hypothesis.verification
+            or hypothesis.evidence.kind != "consensus"
+            or is_fork(simulator.protocol, minimal.divergence)
+        ):
+            return None
+        runner = MaskedRunner(self._inspector, simulator)
+        repairs = self._matcher.list_exact_repairs(hypothesis.evidence.client)
+        causes = (cause for repair, cause in repairs.items() if not runner.repeat_hit(minimal, [repair]))
+        return next((structs.replace(cause, isolation=()) for cause in causes), None)
+
+    def _create_cause(self, simulator: Simulator, minimal: Hit, hypothesis: _Hypothesis) -> Cause:
+        difference, evidence, locations, verification = hypothesis
+        runner = MaskedRunner(self._inspector, simulator)
         is_forking, mask_count = is_fork(simulator.protocol, minimal.divergence), 0
         if is_forking and verification != Verification.SUFFICIENT:
             # The timing of a fork often depends on bugs that are known only later.
