@@ -19,7 +19,8 @@ the trace digest. A resumed run is checked from its start; an incremental check 
 
 | `python -m benchmarks.rule_monitor`, correct builds | Share of the CPU |
 |---|---|
-| Nerova, default stages | 4.6% |
+| Nerova, default stages, 16 runs of 1,000 core-seconds | 7.6% to 8.3% |
+| Nerova, cluster stages only | 4.6% |
 | Nerova, both script stages at weight 100 | 11.0% |
 | Tendermint, cluster stages only | 0.7% |
 | Tendermint, both script stages at weight 100 | 6.6% |
@@ -38,7 +39,13 @@ relayed vote must equal one of those. Every message of a script is injected, whi
 | A list's count and first entry read as a vote of height 515. Skipping past that match hid the real entry. | 9 of 29,646 runs, all deep | Skip no offset. |
 | A daemon logs a vote before it is durable. | Every crash at that point | A crash voids the votes of the last two steps. |
 
-1,500 ordinary scenarios did not show the fifth. A false-alarm test needs every stage.
+1,500 ordinary scenarios did not show the fifth. A false-alarm test needs every stage. After that fix, 811,000 Nerova runs
+(4.5 core-hours) had no violation.
+
+Six scripts made unpatched Malachite equivocate or break the round order. It enters the round of a catch-up certificate without
+logging the certificate. If it cannot decide, it votes on, and a restart returns it to an earlier round. Here that needs a quorum
+for an invalid block, which is over the fault budget, so the adapter now drops such a commit. Whether a peer can cause the same
+in Malachite's engine, with a valid certificate and a bad payload, is untested.
 
 If an inferred vote breaks a rule, the violation is that of the output which needed it. Otherwise a short certificate would read as
 a precommit without prevotes. With several rounds that could hold the unsent vote, nothing is inferred.

@@ -337,3 +337,7 @@ def test_a_finding_names_the_function_that_broke_the_rule_among_several_changes(
     cause = create_attribution(simulator, ()).diagnose_hit(simulator, hit, None)
     assert (cause.clients, cause.broken_rule.rule) == (("malachite",), "lock")
     assert cause.locations[0].function == "prevote_previous"
+
+
+def test_malachite_keeps_its_round_after_a_commit_for_an_invalid_block(engine):
+    assert engine.simulator.run(load_scenario(SCENARIOS / "invalid-block-in-catch-up.toml")).violations == ()

@@ -179,6 +179,11 @@ impl Node {
         let previous_height = self.get_height();
         for height in (first_height.0..=self.last_height).take(MAX_COMMIT_COUNT).map(Height) {
             let Some(certificate) = wire::read_commit(&mut data, height) else { break };
+            // Malachite would enter the certificate's round without logging it, and forget its votes there after
+            // a restart. Within the fault budget, no quorum signs an invalid block.
+            if !self.host.validators.is_valid_value(certificate.value_id) {
+                break;
+            }
             if height == self.get_height() && self.state.height() < height {
                 emit_record(CANCEL_TIMER, COMMIT_TIMER, &[], &[]);
                 self.start_height(Vec::new());
