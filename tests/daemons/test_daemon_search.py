@@ -16,6 +16,7 @@ from forkhunt.model.scenario import Crash, Match, Partition, Scenario
 from forkhunt.model.scenario_validation import validate_scenario
 from forkhunt.model.work import ExploreRequest, SearchOptions
 from forkhunt.observers.daemon_states import count_states
+from forkhunt.protocols.bft.monitor.conditions import UNUSED_LOCK
 from forkhunt.protocols.daemon.plugin import DaemonGenesis
 from forkhunt.protocols.daemon.rounds import plan_rounds
 from forkhunt.simulator.simulator import Simulator, create_simulator
@@ -105,8 +106,10 @@ def test_planned_rounds_fork_a_cometbft_that_forgets_its_lock(build_clients):
         version=1, protocol="cometbft", clients=("0.38.21",) * 4, stakes=(1,) * 4, byzantine=(0,), heights=2
     )
     plans = (plan_rounds(Random(seed), simulator.protocol, header) for seed in range(60))
+    plans = (plan for plan in plans if not any(isinstance(rule, Crash) for rule in plan.rules))
     fork = next(scenario for scenario in plans if simulator.run(scenario).divergences)
     validate_scenario(fork, simulator.protocol)
+    assert simulator.run(fork).violations[0].context == (UNUSED_LOCK,)
     result = simulator.run(structs.replace(fork, clients=("0.38.11",) * 4))
     assert (result.divergences, result.violations) == ((), ())
 

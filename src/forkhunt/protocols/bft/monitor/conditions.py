@@ -26,6 +26,11 @@ ROUND_SKIP: Final = "a round skip"
 # What a client could take for the release of its lock.
 LOCK_RELEASES: Final = frozenset({EARLIER_LOCK, NIL_PREVOTE, NIL_QUORUM, PREVOTE_TIMEOUT, ROUND_SKIP})
 
+# A lock violation among logged votes has exactly one of these, unless the node restarted.
+EARLIER_PREVOTE: Final = "a block that it prevoted before the lock"
+HELD_LOCK: Final = "a prevote for the locked block since the lock"
+UNUSED_LOCK: Final = "no prevote for the locked block since the lock"
+
 _VARIANTS: Final = {
     RESTARTS[EQUIVOCATION]: "after a restart",
     RESTARTS["lock"]: "after a restart",
@@ -33,6 +38,8 @@ _VARIANTS: Final = {
     BEFORE_FIRST_LOCK: "with prevotes older than its first lock",
     BEFORE_LAST_LOCK: "with prevotes older than its last lock",
     UNPROVEN_VALID_ROUND: "with an invalid justification",
+    EARLIER_PREVOTE: "for a block older than its lock",
+    HELD_LOCK: "after keeping its lock for a round",
 }
 
 

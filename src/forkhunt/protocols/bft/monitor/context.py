@@ -68,6 +68,8 @@ def describe_violation(
     context = [conditions.RESTARTS[check.rule]] * has_restarted
     if reader is not None and check.other_vote is None:
         context += _ReceivedMessages(protocol, check, reader).list_conditions()
+    elif reader is None and check.rule == "lock" and not has_restarted:
+        context.append(_classify_lock_history(check))
     clients = {logged.client for logged in check.steps if logged.step_index >= check.height_step}
     return Violation(
         node=step.node,
@@ -83,6 +85,16 @@ def describe_violation(
         detail=_format_detail(protocol, check, format_value),
         other_suspects=tuple(sorted(clients - {step.client})),
     )
+
+
+def _classify_lock_history(check: FailedCheck) -> str:
+    """Tell ways to lose a lock apart by the node's own prevotes, where its inputs are unknown."""
+    lock, prevotes = check.list_locks()[-1], [vote for vote in check.cast_votes if vote.type == "prevote"]
+    if any(vote.round < lock.round and vote.block_id == check.vote.block_id for vote in prevotes):
+        return conditions.EARLIER_PREVOTE
+    if any(vote.round > lock.round and vote.block_id == lock.block_id for vote in prevotes):
+        return conditions.HELD_LOCK
+    return conditions.UNUSED_LOCK
 
 
 def _format_detail(protocol: Protocol, check: FailedCheck, format_value: Callable[[CastVote], str]) -> str:
