@@ -7,7 +7,7 @@ from forkhunt.fuzzer.cluster_stages import OrdinaryStage
 from forkhunt.fuzzer.corpus import Corpus
 from forkhunt.model.scenario import Match, Network
 from forkhunt.model.scenario_codec import encode_scenario
-from forkhunt.model.work import CorpusEntry, FeedbackSources
+from forkhunt.model.work import CorpusEntry, ExploreRequest, FeedbackSources
 
 
 def create_stage(unit):
@@ -55,3 +55,11 @@ def test_records_reach_later_units_with_their_type_and_scope_only(clean_simulato
     corpus.add_record("builds", "key", Network())
     assert len({entry.features for entry in corpus.new_entries}) == 3
     assert Corpus(clean_simulator, corpus.new_entries).list_records(Match, "builds") == [Match(height=1)]
+
+
+def test_corpus_starts_without_protocol_states(clean_builds, load_engine):
+    options = structs.replace(SHORT_RUNS, feedback=FeedbackSources(protocol_states=False))
+    engine = load_engine(clean_builds)
+    assert Corpus(
+        engine.simulator, engine.explore(ExploreRequest(1, 1, 1, options=options)).corpus
+    ).is_started

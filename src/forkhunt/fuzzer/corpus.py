@@ -86,6 +86,11 @@ class Corpus:
         for key in (node_count, None):
             self._parents[pool, key].append(entry.scenario)
 
+    def mark_started(self) -> None:
+        """Make `is_started` true for later units, even if this one adds nothing else."""
+        if not self.is_started:
+            self.add_record((), "started", Record())
+
     def add_scenario(self, scenario: Scenario, features: Iterable[int]) -> bool:
         """Add `scenario` if some of `features`, which are of one pool, are new. Return whether they are."""
         new_features = tuple(

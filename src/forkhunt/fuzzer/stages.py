@@ -50,6 +50,7 @@ def create_stages(unit: SearchUnit, repair_builds: RepairFunction) -> dict[str, 
     ):
         stages["operands"] = Stage(OperandStage(unit).run_iteration)
     if unit.is_guided:
+        unit.corpus.mark_started()
         stages |= create_script_stages(unit, repair_builds)
     if unit.is_guided and unit.corpus.is_started:
         generator = unit.create_generator("sanitizer", small_options or options)

@@ -30,13 +30,13 @@ class StageWeights(Record):
     large: Annotated[int, Meta(ge=1, le=1_000_000)] = 25
     large_deep: Weight = 32
     daemon: Weight = 125
-    small: Weight = 11
-    small_deep: Weight = 13
+    small: Weight = 8
+    small_deep: Weight = 11
     operands: Weight = 4
     sanitizer: Weight = 2
     escalation: Weight = 30
-    single_node: Weight = 9
-    lift: Weight = 10
+    single_node: Weight = 8
+    lift: Weight = 17
 
 
 class FeedbackSources(Record):

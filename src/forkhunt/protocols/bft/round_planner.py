@@ -31,9 +31,9 @@ from forkhunt.protocols.bft.interface import BftInterface
 from forkhunt.protocols.bft.round_rules import RoundRules
 
 # idle: no proposal arrives. below_quorum: too few nodes lock a block to decide it. commit: the quorum
-# locks a block, and one node decides it. split: two sides get two blocks. equivocation: a minority gets
-# other blocks before the decided one. conflicting_proposal: all are offered a block that must not be decided.
-RoundKind = Literal["idle", "below_quorum", "commit", "split", "equivocation", "conflicting_proposal"]
+# locks a block, and one node decides it. split: two sides get two blocks. conflicting_proposal: all are
+# offered a block that must not be decided.
+RoundKind = Literal["idle", "below_quorum", "commit", "split", "conflicting_proposal"]
 # What a cohort gets in a below_quorum round. lock: the proposal and a prevote quorum. valid: the quorum
 # after its own precommit. stale: the quorum in the next round. votes: the quorum without the proposal.
 View = Literal["lock", "valid", "stale", "votes", "proposal", "nothing"]
@@ -131,7 +131,6 @@ class RoundPlanner:
                 "below_quorum": self._plan_below_quorum,
                 "commit": self._plan_commit,
                 "split": self._plan_split if proposer in self._byzantine else self._plan_commit,
-                "equivocation": self._plan_equivocation if proposer in self._byzantine else self._plan_commit,
                 "conflicting_proposal": self._plan_conflicting_proposal,
             }[kind]
             self.rounds.append(plan(offer)._replace(proposers=proposers))
@@ -348,23 +347,6 @@ class RoundPlanner:
             self._decision, self._deciders = self._proposed[-1], deciders
         self._add_nil_votes(lockers, (*deciders, *interrupted))
         return PlannedRound("commit", lockers=locked, deciders=self._deciders)
-
-    def _plan_equivocation(self, offer: RoundBlock) -> PlannedRound:
-        """Let all decide a block that some get only after others of the same round."""
-        random, output = self._random, self.output
-        informed = self._complete_voters(offer, ())
-        others = self._get_others(informed)
-        for variant in range(3, 3 + random.choice(tuning.EQUIVOCATION_COUNTS)):
-            proposal = self._create_proposal(RoundBlock(BlockChoice(output.round, variant)))
-            output.add_forgery(output.create_start_match(), others, proposal)
-        self._add_proposal(offer, informed)
-        at = output.create_match(random.choice(("prevote", "precommit")))
-        output.add_forgery(at, others, self._create_proposal(offer), tuning.LATE_MESSAGE_MS)
-        output.add_votes("prevote", informed, offer.block)
-        output.add_votes("precommit", self._honest, offer.block)
-        lockers = self._record_prevotes(offer.block, self._has_quorum(offer, informed), informed)
-        self._decision = self._proposed[-1] if lockers else None
-        return PlannedRound("equivocation", lockers=lockers, deciders=lockers)
 
     def _plan_split(self, _offer: RoundBlock) -> PlannedRound:
         """Give the quorum one block and the rest another, which the quorum gets too after a restart."""

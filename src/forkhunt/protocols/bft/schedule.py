@@ -1,12 +1,8 @@
 """Generates schedules: chooses their heights, their kinds of rounds, and the proposers that they need."""
 
-from collections import Counter
 from collections.abc import Mapping, Sequence
-from itertools import cycle
 from random import Random
 from typing import cast
-
-from msgspec import structs
 
 from forkhunt.model.groups import get_honest_nodes, shuffle_nodes
 from forkhunt.model.scenario import Drop, Match, Scenario, Submit, add_rules
@@ -27,8 +23,6 @@ def generate_round_kinds(random: Random) -> list[RoundKind]:
     deciding = choose_weighted(random, tuning.DECIDING_ROUND_WEIGHTS)
     count_weights = tuning.EARLIER_ROUND_COUNT_WEIGHTS if deciding == "commit" else tuning.SHORT_COUNT_WEIGHTS
     kinds = [*_draw_rounds(random, count_weights, tuning.EARLIER_ROUND_WEIGHTS), deciding]
-    if kinds[-1] == "equivocation":
-        return cast("list[RoundKind]", kinds)
     if kinds[-1] == "commit":
         kinds += _draw_rounds(random, tuning.LATER_ROUND_COUNT_WEIGHTS, tuning.LATER_ROUND_WEIGHTS)
     if random.random() < tuning.IDLE_RUN_PROBABILITY:
@@ -62,24 +56,9 @@ def _steer_proposers(
         for height, kinds in kinds_by_height.items()
         if protocol.predict_weights(scenario, height) == weights
         for round_number, kind in enumerate(kinds)
-        if kind in ("split", "equivocation", "conflicting_proposal")
-        or (kind == "commit" and round_number > 0)
+        if kind in ("split", "conflicting_proposal") or (kind == "commit" and round_number > 0)
     ]
     return protocol.steer_proposers(scenario, weights, choices)
-
-
-def _align_clients(scenario: Scenario, planner: RoundPlanner) -> Scenario:
-    """Give the most common client to the minority only: a wrong tally forks against a correct one."""
-    counts = Counter(scenario.clients)
-    suspect, *others = (name for name, _ in counts.most_common())
-    nodes = [*planner.quorum, *sorted(planner.minority, key=scenario.stakes.__getitem__)]
-    other_count = max(len(planner.quorum), len(others))
-    if not others or other_count >= len(nodes):
-        return scenario
-    names = dict(zip(nodes[:other_count], cycle(others)))
-    return structs.replace(
-        scenario, clients=tuple(names.get(node, suspect) for node in range(counts.total()))
-    )
 
 
 def plan_height(
@@ -117,12 +96,6 @@ def plan_heights(
     for height, kinds in kinds_by_height.items():
         scenario, planner = plan_height(random, protocol, scenario, height, kinds)
         weights = protocol.predict_weights(scenario, height)
-        has_shifted = weights != protocol.predict_weights(scenario, height - 2)
-        probability = (
-            tuning.SHIFTED_ALIGNED_CLIENTS_PROBABILITY if has_shifted else tuning.ALIGNED_CLIENTS_PROBABILITY
-        )
-        if height == heights[0] and random.random() < probability:
-            scenario = _align_clients(scenario, planner)
         if weights == protocol.get_initial_weights(scenario):
             proposers += (
                 ProposerChoice(height, number, planned.proposers)

@@ -91,9 +91,6 @@ PREFIX_GROUP_PROBABILITY: Final = 0.15
 SHIFTED_PREFIX_GROUP_PROBABILITY: Final = 0.8
 # Each attempt skips one more node of the order, so many would lose its meaning.
 TIGHT_GROUP_ATTEMPTS: Final = 3
-# A wrong tally forks only against a correct one, so sometimes only the minority runs the main client.
-ALIGNED_CLIENTS_PROBABILITY: Final = 0.15
-SHIFTED_ALIGNED_CLIENTS_PROBABILITY: Final = 0.6
 # How the quorum and the minority differ. A lock bug needs its client in the quorum, and a tally bug outside.
 ORDER_WEIGHTS: Final = {"client_first": 3, "client_last": 5, "heaviest_first": 3, "random": 9}
 # In a split round. If the threshold is too low, two halves of the honest power are the likeliest to reach it.
@@ -102,7 +99,7 @@ HALVED_QUORUM_PROBABILITY: Final = 0.25
 # The rounds of a height. Two earlier rounds give every order of two locks, and more give longer chains.
 EARLIER_ROUND_COUNT_WEIGHTS: Final = (28, 20, 34, 13, 5)
 EARLIER_ROUND_WEIGHTS: Final = {"below_quorum": 7, "idle": 1}
-DECIDING_ROUND_WEIGHTS: Final = {"commit": 26, "split": 11, "equivocation": 2, "below_quorum": 3}
+DECIDING_ROUND_WEIGHTS: Final = {"commit": 26, "split": 11, "below_quorum": 3}
 LATER_ROUND_COUNT_WEIGHTS: Final = (60, 25, 10, 5)
 LATER_ROUND_WEIGHTS: Final = {"idle": 2, "below_quorum": 2, "conflicting_proposal": 2}
 # Earlier locks keep nodes out of the other deciding rounds.
@@ -132,8 +129,6 @@ JUSTIFICATION_PROBABILITY: Final = 0.9
 LAST_QUORUM_PROBABILITY: Final = 0.7
 # Proposals with a false valid round, which go before the real one.
 CLAIM_COUNTS: Final = (0, 1, 2, 4)
-# Other proposals of the same round, up to and past the usual capacities.
-EQUIVOCATION_COUNTS: Final = (1, 1, 1, 2, 3, 4, 8)
 # A prevote quorum of an old round that completes only during the conflicting proposal.
 LATE_QUORUM_PROBABILITY: Final = 0.4
 # Nodes that miss a round's precommits must skip ahead.
