@@ -46,5 +46,5 @@ def test_later_units_escalate_a_suspicion_until_it_forks(build_clients, load_eng
         if unit.counter.new_hits:
             break
     assert unit.counter.new_hits
-    stages = [EscalationStage(create_unit(simulator, corpus=corpus, seed=seed)) for seed in range(200)]
+    stages = [EscalationStage(create_unit(simulator, corpus=corpus, seed=seed)) for seed in range(1000)]
     assert 0 < sum(stage.has_scenarios() for stage in stages) < 50

@@ -35,7 +35,7 @@ MUTANT_RULE_LIMIT: Final = 150
 BURST_SIZE: Final = 32
 # After N bursts, a unit runs another with the probability CERTAIN_BURST_COUNT / N.
 CERTAIN_BURST_COUNT: Final = 8
-FORK_BURST_COUNT: Final = 250
+FORK_BURST_COUNT: Final = 1000
 # The scenarios that the corpus keeps for each suspicion.
 MAX_STORED_TARGET_COUNT: Final = 4
 # Each variable costs two runs, and each solution one.

@@ -34,7 +34,7 @@ class StageWeights(Record):
     small_deep: Weight = 11
     operands: Weight = 4
     sanitizer: Weight = 2
-    escalation: Weight = 30
+    escalation: Weight = 60
     single_node: Weight = 8
     lift: Weight = 17
 
