@@ -126,7 +126,11 @@ class EscalationStage:
         unit = self._unit
         self._count_bursts(target.suspicion, 1)
         for scenario in generate_burst(self._generator, target):
-            causes = unit.counter.add_run(*unit.run_scenario(scenario), is_unique=False, is_small=True)
+            ran_scenario, result = unit.run_scenario(scenario)
+            # A violation already blocks, and attributing the stall that follows it costs several bursts.
+            if result.violations and not result.divergences:
+                result = result._replace(ending="finished")
+            causes = unit.counter.add_run(ran_scenario, result, is_unique=False, is_small=True)
             if any(
                 cause is None or (cause.is_fork and target.suspicion.client in cause.clients)
                 for cause in causes
