@@ -144,6 +144,17 @@ What failed or was dropped:
 | Keep only the symptom of an execution hit | With two clients left it is symmetric, and a smaller amount showed the other client's bug |
 | Count every site on every passing trace | Too large for a 26 MB module. Only sites that run have a row. |
 
+**Which form to show.** Full campaigns still lost one bug each in three of six trials although they had stored a good form of it.
+Counts of clients and violations only guess whether a form needs a second bug. The direct test is to mask the form's own cause
+and replay every node: if no difference is left, no other bug acted. All 44 forms that passed diverge with one bug alone, against
+33 of the 44 that did not. Such forms now rank first.
+
+**Classes decide the cost.** With three bugs in execution, analysis took 36% of a short campaign. Where two bugs met, the correct
+client of the tie got a class for each symptom. One class for all such hits brought that to 24%, and nearly all of it falls in the
+first 330 core-seconds. With 20 to 43 bugs, triage still takes far more than its goal of 15%. The bottleneck is bugs without an exact
+intervention: their hits are never certain, and each new context gives an id whose replays cost 4 to 20 core-seconds. Interventions
+that change a value are the next thing to try.
+
 **Two comparisons remain.** Shadows ignore timing, and find what a node does that others never would: the search, reports,
 summaries and `explain` use them. An intervention needs the first step that differs, about 2,000 times for each build, at 0.26 ms
 a replay. Those compare digests of input traces.

@@ -66,6 +66,8 @@ def test_fork_is_minimized_to_its_client_and_verifies_only_its_own_evidence(engi
     hit = run_witness(engine, GO_FORKS[0])
     assert runner.verify_evidence(hit, analysis.cause.evidence) == Verification.SUFFICIENT
     assert runner.verify_evidence(hit, other.cause.evidence) == Verification.NONE
+    assert runner.is_only_difference(hit, analysis.cause.evidence.get_mask())
+    assert not runner.is_only_difference(hit, other.cause.evidence.get_mask())
 
 
 def test_broken_rules_separate_forks_without_looking_into_the_builds(engine):

@@ -156,7 +156,8 @@ class WhiteBoxAttribution:
         difference, evidence, locations, verification = hypothesis
         runner = MaskedRunner(self._inspector, simulator)
         is_forking, mask_count = is_fork(simulator.protocol, minimal.divergence), 0
-        if is_forking and verification != Verification.SUFFICIENT:
+        is_isolated = bool(evidence.interventions) and runner.is_only_difference(minimal, evidence.get_mask())
+        if is_forking and not is_isolated and verification != Verification.SUFFICIENT:
             # The timing of a fork often depends on bugs that are known only later.
             mask_count = len(runner.select_masks(minimal, self._matcher.list_cluster_masks(minimal.scenario)))
         is_proven = evidence.is_exact and verification > Verification.NONE
@@ -170,14 +171,19 @@ class WhiteBoxAttribution:
             evidence=evidence,
             locations=locations,
             broken_rule=find_broken_rule(simulator, minimal, difference.client),
-            fault_count=(max(1, fault_count) if is_forking else 1) if is_proven else None,
+            fault_count=(max(2, fault_count) if is_forking and not is_isolated else 1) if is_proven else None,
             isolation=(
                 int(is_proven),
+                int(is_isolated),
                 *measure_isolation(simulator, minimal, int(verification)),
                 mask_count.bit_length() // 2,
             ),
         )
-        return structs.replace(cause, signature=derive_signature(cause, difference))
+        signature = derive_signature(cause, difference)
+        if not evidence.interventions and len(minimal.scenario.clients) > tuning.SMALL_NODE_COUNT:
+            # Nothing else tells a bug that needs many nodes from a wrong tally with the same effect.
+            signature = hash_keys(signature, "large cluster")
+        return structs.replace(cause, signature=signature)
 
     def _iterate_differences(self, simulator: Simulator, hit: Hit) -> Iterator[list[Difference]]:
         if self._recorded is None or self._recorded[:2] != (simulator, hit.scenario):

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from enum import IntEnum
 
 from forkhunt.model.evidence import Evidence, Intervention, Mask
+from forkhunt.observers.input_traces.replay import COMPLETE, PUBLISHED
 from forkhunt.observers.symptoms import find_similar_divergence, is_fork
 from forkhunt.simulator.result import Hit
 from forkhunt.simulator.simulator import Simulator
@@ -41,6 +42,23 @@ class MaskedRunner:
             elif middle := len(subset) // 2:
                 subsets += subset[:middle], subset[middle:]
         return selected
+
+    def is_only_difference(self, hit: Hit, mask: Mask) -> bool:
+        """Test whether no other bug shows in `hit`: with `mask`, each node acts as another build does."""
+        traces = self._inspector.record_traces(self._simulator, hit.scenario)
+        restarted_nodes = {trace.node for trace in traces if trace.is_restart}
+        for trace in traces:
+            # Files matter only if they are read again.
+            column = COMPLETE if trace.node in restarted_nodes else PUBLISHED
+            digests = {
+                name: replayer.replay_trace(
+                    trace, sum((item.switches for item in mask if item.client == name), ())
+                )[:, column].tobytes()
+                for name, replayer in self._inspector.replayers.items()
+            }
+            if digests.pop(trace.client) not in digests.values():
+                return False
+        return True
 
     def verify_evidence(self, hit: Hit, evidence: Evidence) -> Verification:
         """Return how well cluster runs tie `hit` to `evidence`, whose difference can be harmless."""
