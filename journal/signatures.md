@@ -158,3 +158,29 @@ that change a value are the next thing to try.
 **Two comparisons remain.** Shadows ignore timing, and find what a node does that others never would: the search, reports,
 summaries and `explain` use them. An intervention needs the first step that differs, about 2,000 times for each build, at 0.26 ms
 a replay. Those compare digests of input traces.
+
+## Builds without a comparable peer
+
+**Problem.** A broken rule is the only evidence, and several bugs of one library break the same rule. With one finding for each
+client, rule and coarse variant, 6 of the 10 bugs of the `tendermint` set were saved.
+
+**Design.** A violation lists *conditions*, such as "a restart since the lock" or "repeated prevotes". Replays of the node without
+the restart, or without the proposal's valid round, remove those that it does not need. A cause stands for another whose conditions
+include its own. The reverse would let a form of two bugs hide both.
+
+| Set, 2 core-hours | Saved | Unmerged findings | Client named |
+|---|---|---|---|
+| `tendermint` | 8 of 10 | 31 | 8 |
+| `tendermint-b`, written with knowledge of the search | 11 of 12 | 23 | 11 |
+
+Conditions describe inputs, not code. A wrong tally breaks three rules under many conditions: it had up to 10 findings, and hid
+both lost bugs.
+
+With the unpatched release in the campaign, the replay stops at the violation's step, and changed functions come first.
+
+| A function counts as changed if | Patched function in the first three, of 37 forms |
+|---|---|
+| Its number of probe sites differs | 23 |
+| Its instructions differ | 27 |
+
+Leaving out functions that also have an unchanged inlined copy made the ranking worse.
