@@ -1,15 +1,106 @@
-# Single-node fuzzing and lifting
+# Scripts and lifting
 
 ## Problem
 
-Cluster runs missed bugs that need several rounds, restarts or a particular value: a quorum hides a wrong vote, and each state
-needs every node's help. A C++ prototype showed that feeding one node directly sees most of them in seconds, and that turning a
-wrong vote into a fork within the fault budget was the open part.
+Cluster runs miss bugs that need several rounds, restarts or a particular value: a quorum hides a wrong vote, and each state
+needs every node's help. Feeding one node directly shows most of them in seconds. Turning a wrong vote into a fork within the
+fault budget is the hard part.
 
-All figures are from a shared 32-core machine at a load of 25 to 60, mostly from one seed. Treat ratios under 3 as noise. The
-bugs were known while the grammar was written, so none of this estimates unseen bugs.
+The [first design](#the-first-design) scripted one node. On six hard bugs of sets A and B it forked in 5 of 18 trials of 120
+core-seconds: a fork also needs other nodes' votes from before the deviation, which such a script cannot state. A prototype that
+scripted all nodes forked 17 of 18, but none of three unseen bugs, since its operations were compound ones written for the six.
+
+Figures are core-seconds on shared machines. Treat ratios under 2 as noise.
 
 ## Decisions
+
+**Scripts run on the event kernel, with timers held.** The first design had a second harness that copied the kernel's timer order
+and crash points, on one clock, so waiting for one node timed out the others. The rules `isolate` and `expire` freeze every node
+that a script does not address. An idle node can still cast a vote of an earlier round later, which replaced the hints that an
+execution passed to the next. Timers of 1 ms are not held, because the CometBFT adapter uses one to continue its work. 473 of 473
+exported executions replayed with equal outputs at equal times.
+
+**One interpreter, on primitive steps.** A single-node script differs only in who signs. `cast`, `next_round` and `decide` are
+sequences of deliveries and expiries.
+
+**One codec.** `Chain` is gone. `tendermint` needed three lines to get both stages. The vote lists of forgeries (`padding`) and of
+scripts (`entries`) remain apart: stored scenarios pin the bytes of the first, and only the second can lead a node to vote.
+
+**A lead ends at its symptom, with the faulty build on the node.** Later operations use up the votes of a second certificate, and
+a shadow's votes reach no other node. A new lead must beat the best of its group, unless lifting has tried them all.
+
+**Scripts are pruned by the hill climb, and not by the scenario minimizer.** Only a script can be pruned on builds with known
+causes switched off, and only it can drop a transaction or a height: injected blocks form a hash chain. The minimizer took 34
+core-seconds to bring an unpruned fork from 518 rules to 302.
+
+**Forks with one violation come first.** With the 10 `tendermint` bugs planted, most forks with several violations needed two bugs
+at once. In 70 seconds of work, 17 of 24 forks had a single cause and showed 5 bugs. With the preference, 21 of 27 showed 7.
+
+## Results
+
+Core-seconds to a fork, each bug alone, three trials, cap 120. "Scripts" is `benchmarks/stages.py --first-seed 21 --cap 120`.
+These bugs were used for tuning.
+
+| Bug | Scripts | All stages |
+|---|---|---|
+| `recovered-log-not-synced` | 86, 112, 8 | 104, 118, 64 |
+| `precommits-summed-across-rounds` | 13, 26, 46 | 18, 17, 48 |
+| `precommit-for-abandoned-round` | 62, 62, 44 | 23, 76, 38 |
+| `catch-up-batch-keeps-validator-set` | 1, 5, 3 | 50, 41, 16 |
+| `rust-catch-up-batch-stale-validators` | 1, 7, 4 | 50, 32, 13 |
+| `evicted-block-record-keeps-body` | 10, 12, 6 | 24, 17, 9 |
+| `buffered-vote-keeps-power` | 18, 31, 5 | 34, 5, 12 |
+| `vote-height-unchecked` | 8, 14, 52 | 38, 8, 38 |
+| `buffered-lock-wrong-height` | 12, 1, 8 | 1, 5, 9 |
+| `conflicting-entries-unverified` | 1, 2, 1 | 3, 7, 2 |
+| `lock-table-full` | no lead | 1, 2, 0.1 |
+| `cometbft-pol-block` | 6, 9, 16 | not run |
+| `cometbft-relock-round` | 10, 61, 52 | not run |
+
+Scripts forked the 10 `tendermint` bugs in 29 of 30 trials. The next figures are from earlier commits of this design:
+
+- **Sets A and B,** cap 30: 120 of 147 trials, against 105 for the first design. Ledger bugs take longer, because lifting now has
+  over half of the benchmark's time.
+- **14 new bugs** (`benchmarks/patches/lifting`): before any tuning on them, 10 forked within 20 core-seconds, on one seed. After
+  it, 40 of 42 trials did within 120, against 30 for the first design.
+- **Set A planted at once,** one seed: 24 of 29 bugs had a finding after 300 core-seconds of scripts.
+- **Correct Nerova builds:** no lead in 2,400 core-seconds.
+
+Ablations, on ten consensus and recovery bugs with 8 trials each, cap 40:
+
+| Variant | Forks | Geometric mean of medians |
+|---|---|---|
+| Complete | 71 of 80 | 8.3 |
+| No quorum score | 69 of 80 | 8.3 |
+| No hill climb | 60 of 80 | 10.3 |
+| No completion of certificates | 4 of 72 | over the cap |
+| No single-node scripts | 76 of 80 | 5.3 |
+
+The quorum score has no measurable effect here, so it is the first candidate for removal. Single-node scripts only cost time on
+these bugs. They remain for ledger differences and deep states.
+
+## What failed
+
+- **Scoring every quorum.** With one node of 66%, any vote is in a quorum, so the climb settled in stakes that cannot fork. After
+  a decision without a certificate, counting any later vote rewarded useless operations. Only quorums that need the violating node
+  count now.
+- **More hill climbing.** With leads on half of the iterations and not 15%, the geometric mean on ten bugs went from 9.6 to 11.1.
+  New scripts escape local optima.
+- **Uniform insertions.** The certificate for a lock, which most lock bugs need, was about one mutation in 200. With that and
+  four other targeted mutations, the medians of six bugs fell from 7 to 40 to between 1 and 10. `recovered-log-not-synced` did not gain.
+- **Letting all other nodes precommit.** Two locked nodes leave none for the second certificate, so only one does.
+- **Completing a certificate without the target node.** It used up both other nodes. Completion now stops if the target node refuses.
+- **Grouping leads by their last operation.** One bug gave up to 24 leads, which shared its attempts.
+- **Reporting violations of single-node scripts.** Unpatched `tendermint` builds gave one in about 800 core-seconds. The one of
+  three that was traced needed a certificate for an invalid block, which cannot exist within the fault budget. They are now reported
+  only if a shadow differs, or after lifting.
+- **Random pruning** left removable operations. Pruning now tries each one, in chunks that double and halve.
+
+## The first design
+
+Its bugs were known while the grammar was written, and most figures are from one seed.
+
+### Decisions
 
 **One interpreter for both stages.** An operation asks for "a quorum of prevotes for this block". With every other key, the
 harness signs them. Within the budget, it signs for a third and leads real honest nodes to cast the rest, recursively: catch up,
@@ -44,7 +135,7 @@ already lifted, and a quarter minimizing. Bugs with a finding of their own, by t
 The gains in bugs are within the noise of such short runs. About five causes in six had an exact intervention. Leads had not
 stopped growing (364 in the last row), so a long campaign may still spend most of lifting on known bugs.
 
-## Results
+### Results
 
 `benchmarks/stages.py`, each of 52 bugs alone, no cluster runs, cap 15 core-seconds: 42 gave a lead and 39 a fork.
 
@@ -72,7 +163,7 @@ With cluster runs, core-seconds to a fork in three trials, cap 60. Cluster stage
 - **Speed:** 150 to 260 scripts a core-second on three builds, against a goal of 1,000. A short script has about 22 steps on each
   build, and the clients and their resets take about a third of its time. The prototype's scripts were shorter.
 
-## What failed
+### What failed
 
 - **Two quorums in one round.** The simplest script for a lock bug often has them, and can never be lifted. Justifications now
   avoid such rounds, and a lead that failed to lift explains no other difference. `held-out-02` went from no fork to 0.5 to 15
