@@ -62,3 +62,18 @@ Merging the parts of a unit kept one sample for each signature, and so lost the 
 
 Every worker reads the whole corpus, and each page was compressed for each reader. Blocks of 64 entries are now
 compressed once. Log entries above 2 KiB are compressed too, since audits and the corpus were 10 of the 36 GB of 72 hours (computed).
+
+## One run with 612 candidates
+
+The first campaign with the new stages, on 100 real one-core workers with 11 bugs, searched for only 9% of the time.
+Analyses took 59%, and 26% was idle. A restarted node with a wrong state finalizes every earlier height again, so one run of
+many heights had 612 divergences, and each became a candidate of 17 core-seconds. Known causes did not end this: 4,000
+scenarios gave 55,000 hits, each with its own copy of the scenario. The backlog stopped the search, while the limit on
+analyses of one split left 60 executors idle.
+
+- Of one run's divergences with equal symptoms, only the 1st, 2nd, 4th and so on are hits. A real run with 228 now has 17.
+  Keeping only the first would hide a second bug of that client at a late height.
+- Once a finding is saved, a large fleet clears a backlog on all its idle executors.
+- Before that, 128 candidates stop the search, however large the fleet is.
+
+Gate p99 in that campaign was 24 ms at start-up, 24 ms afterward, and 34 ms after the kills, with no violation in 61,000 requests.

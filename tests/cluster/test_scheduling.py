@@ -19,6 +19,17 @@ def test_one_analysis_of_a_split_runs_first_and_a_backlog_stops_exploration(clus
     assert Counter(map(tasks.get_kind, worker.poll_tasks(4))) == {"analyze": 1}
 
 
+def test_large_fleet_stops_early_without_a_finding_and_then_clears_its_backlog_at_once(cluster, worker):
+    cluster.start_campaign()
+    worker.complete_unit(worker.take_task(tasks.ExploreTask), *map(str, range(400)))
+    first, *others = worker.poll_tasks(800)
+    assert Counter(map(tasks.get_kind, others)) == {"analyze": 100}
+    worker.complete_analysis(first, "0")
+    for _ in range(tuning.MIN_CONFIRMATION_COUNT):
+        worker.complete_confirmation(worker.take_task(tasks.ConfirmTask))
+    assert Counter(map(tasks.get_kind, worker.poll_tasks(190))) == {"analyze": 91}
+
+
 def test_confirmation_avoids_the_machine_that_found_the_divergence(cluster, worker, monkeypatch):
     monkeypatch.setattr(tuning, "MIN_POLL_INTERVAL_S", 0.1)
     monkeypatch.setattr(tuning, "MISSED_POLL_LIMIT", 10_000)

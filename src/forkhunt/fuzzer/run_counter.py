@@ -1,6 +1,7 @@
 """Counts the runs of one work unit, and what they cost."""
 
 from collections import Counter
+from collections.abc import Hashable, Iterator
 
 from msgspec import structs
 
@@ -9,6 +10,7 @@ from forkhunt.model.finding import Cause
 from forkhunt.model.scenario import Scenario, get_action
 from forkhunt.model.work import Statistics
 from forkhunt.observers.daemon_states import count_states, list_event_names
+from forkhunt.observers.symptoms import list_symptoms
 from forkhunt.runtimes.work_clock import read_work
 from forkhunt.simulator.result import Hit, RunResult
 from forkhunt.simulator.simulator import Simulator
@@ -47,7 +49,18 @@ class RunCounter:
             self.counts["small_event_count"] += result.event_count
         else:
             self._count_run(scenario, result, is_unique=is_unique)
-        return [self._add_hit(Hit(scenario, result, divergence)) for divergence in result.divergences]
+        return list(self._add_hits(scenario, result))
+
+    def _add_hits(self, scenario: Scenario, result: RunResult) -> Iterator[Cause | None]:
+        """A long run can diverge at every height, so only the 1st, 2nd, 4th... of a symptom are hits."""
+        counts: Counter[Hashable] = Counter()
+        causes: dict[Hashable, Cause | None] = {}
+        for divergence in result.divergences:
+            side, difference = list_symptoms(self.simulator.protocol, divergence)[0]
+            counts[key := (side.clients, difference)] += 1
+            if counts[key].bit_count() == 1:
+                causes[key] = self._add_hit(Hit(scenario, result, divergence))
+            yield causes[key]
 
     def _count_run(self, scenario: Scenario, result: RunResult, *, is_unique: bool) -> None:
         counts = self.counts

@@ -47,7 +47,9 @@ def find_urgent_tasks(state: CoordinatorState, fleet: Fleet) -> Iterator[Task]:
 def find_spare_tasks(state: CoordinatorState, fleet: Fleet) -> Iterator[Task]:
     """Yield the unleased tasks for executors that would otherwise be idle."""
     for builds in state.builds.values():
-        yield from _find_analyses(builds, fleet, fleet.executor_count // 8)
+        # A backlog stops the search, so a large fleet would be idle until a few executors have cleared it.
+        is_stalled = builds.saved and _is_large(fleet) and _has_backlog(builds, fleet)
+        yield from _find_analyses(builds, fleet, fleet.executor_count // (1 if is_stalled else 8))
     for builds in state.builds.values():
         yield from _find_unleased(builds, RecheckTask, fleet)
     yield from _find_reruns(state, fleet, None, fleet.executor_count)
@@ -56,7 +58,7 @@ def find_spare_tasks(state: CoordinatorState, fleet: Fleet) -> Iterator[Task]:
 
 def choose_result_limits(state: CoordinatorState, fleet: Fleet, task: Task) -> ResultLimits:
     """Return limits that keep the traffic independent of the hits, and nearly so of the size of `fleet`."""
-    is_large = fleet.executor_count > tuning.EXECUTORS_PER_BASE_BUDGET
+    is_large = _is_large(fleet)
     if not isinstance(task, ExploreTask):
         return ResultLimits(thins_samples=is_large)
     campaign = state.campaigns[task.campaign]
@@ -161,9 +163,15 @@ def _is_served(state: CoordinatorState, campaign_filter: str | None, builds: Bui
     return campaign is not None and state.builds[campaign.build_set].digest_key == builds.digest_key
 
 
+def _is_large(fleet: Fleet) -> bool:
+    return fleet.executor_count > tuning.EXECUTORS_PER_BASE_BUDGET
+
+
 def _has_backlog(builds: BuildState, fleet: Fleet) -> bool:
     # Each running analysis occupies an executor, so beyond twice `executor_count`, most are queued.
-    return len(builds.get_tasks(AnalyzeTask)) >= max(tuning.MIN_CANDIDATE_BACKLOG, 2 * fleet.executor_count)
+    # Before the first finding, further units would only add candidates of the same bugs.
+    count = fleet.executor_count if builds.saved else min(fleet.executor_count, tuning.INITIAL_UNIT_WINDOW)
+    return len(builds.get_tasks(AnalyzeTask)) >= max(tuning.MIN_CANDIDATE_BACKLOG, 2 * count)
 
 
 def _find_reruns(state: CoordinatorState, fleet: Fleet, limit: int | None, old_limit: int) -> Iterator[Task]:
