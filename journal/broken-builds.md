@@ -65,6 +65,6 @@ raft-rs 0.6.0 does not write at the height at which 0.4.2 did, so a crash rule s
 ## Correct builds after buggy ones
 
 `python -m benchmarks.fixed_releases`, with 45 s on two executors for each bug alone, and 180 s on eight for a whole set. Every
-Nerova trial ended `clean` with all findings `fixed`, and no report named only a correct build: the 50 bugs of sets A and B
-alone, and the three whole sets with 161 findings. One Tendermint trial of nine still ended `incomplete` after the change for the
+Nerova trial ended `clean` with all findings `fixed`, and no report named only a correct build: the 93 bugs of the three sets
+alone, and the three whole sets with 161 findings. One Tendermint trial of ten still ended `incomplete` after the change for the
 fault budget, with a stall at height 0 that named both correct builds. Four repetitions of it did not, and its scenario was not kept.

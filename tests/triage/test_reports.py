@@ -258,6 +258,7 @@ def test_removal_of_the_other_suspect_is_no_fix(load_patched, tmp_path):
     report = next(report for report in reports if report.kind == "deviation")
     rebuilt = rewrite_build(old["c"], tmp_path / "c.wasm", lambda content: content + b"\0\2\1x")
     assert "removed instead of fixed" in rerun_report(report, old, {"c": old["c"], "c-next": rebuilt})
+    assert "removed instead of fixed" in rerun_report(report, old, {"go": old["c"], "c": rebuilt})
 
 
 def test_removal_of_the_sanitized_variant_is_no_fix(load_patched, clean_simulator, tmp_path):

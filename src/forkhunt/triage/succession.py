@@ -9,6 +9,7 @@ from collections.abc import Collection, Mapping
 from forkhunt.model.behavior import Deviation
 from forkhunt.model.build import Build
 from forkhunt.model.finding import Report, Reproduction
+from forkhunt.model.inheritance import list_replaced_clients
 from forkhunt.model.scenario import Crash
 from forkhunt.observers.deviations import list_omitted_outputs
 from forkhunt.runtimes.loader import load_runtime
@@ -44,8 +45,8 @@ class Succession:
         return self.old_digests.get(old_name) in self._simulator.digests.values()
 
     def list_removed_clients(self) -> tuple[str, ...]:
-        """Return the old clients of which neither the name nor the build remains."""
-        names = self.old_digests.keys() - self._simulator.digests.keys()
+        """Return the old clients whose build is gone without a successor under their name."""
+        names = self.old_digests.keys() - list_replaced_clients(self.old_digests, self._simulator.digests)
         return tuple(sorted(name for name in names if not self.is_unchanged(name)))
 
     def find_changed_output(self, reproduction: Reproduction, clients: Collection[str]) -> Deviation | None:
