@@ -164,11 +164,13 @@ class EventFaultGenerator:
         rules, absent_nodes = self._end_faults(time_ms)
         minority = self._choose_minority(event, absent_nodes)
         partition = Partition(at=at, nodes=minority, duration_ms=random.randint(3 * ROUND_MS, 6 * ROUND_MS))
-        rules.append(structs.replace(partition, direction=random.choice(("both", "outbound", "outbound"))))
+        # A leader that still receives gets its last acknowledgments. One that does not keeps its own log.
+        still_receives = is_before_sync or random.random() < 1 / 3
+        rules.append(structs.replace(partition, direction="outbound" if still_receives else "both"))
         # An isolated leader appends these, and cannot commit them.
         rules += [
             Submit(at=timed, node=random.choice(minority), transaction=f"t{time_ms}={index}")
-            for index in range(random.choice((0, 1, 1, 3, 8)))
+            for index in range(random.choice((0, 1, 1) if still_receives else (1, 3, 8, 8)))
         ]
         shared_nodes = sort_nodes(set(range(len(self._scenario.clients))) - absent_nodes - set(minority))
         if shared_nodes and (is_before_sync or random.random() < 2 / 3):
