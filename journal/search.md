@@ -3,7 +3,7 @@
 ## Problem
 
 A quorum masks most voting bugs, so random faults almost never turn one into a fork. The figures are mean core-seconds to
-the first hit, with one bug planted, from `experiments/search_ablation.py --budget 50` on a loaded 32-core AMD EPYC: one
+the first hit, with one bug planted, from `experiments/search_ablation.py --budget 50` of bd9548c, on a loaded 32-core AMD EPYC: one
 run for each cell, so differences under about 20% are noise. No held-out bug was used.
 
 ## Each source of feedback alone
@@ -130,3 +130,53 @@ The deep stage alone, for 110 to 130 core-seconds. "Beyond" counts five conditio
   field of each took longer still, so large workloads are simplified in bulk.
 - The series of restarts found a real bug in the example client of the protocol guide. After a process crash it reported
   values that it had not synced.
+
+High-water marks were later measured again, with three times the weight on small deep scenarios (`experiments/high_water_marks.py`,
+120 core-seconds). They met 34, 33 and 33 of the 37 conditions, against 31, 34 and 30, but the geometric mean over all 52 rose from
+12.3 to 16.8 s. They and the continuations were removed. One deep scenario in 31 now has four times the usual limit instead.
+
+## A second set of canaries
+
+`benchmarks/patches/combinations.patch` has 72 conditions that each join two things, such as a restart and a validator change. The
+figures are medians of three trials of 100 core-seconds, without scripts.
+
+| Change | Conditions | Before | After |
+|---|---|---|---|
+| Large clusters reach 70 heights | Over 32 validators after height 32 | Missed, missed | 40, 51 |
+| An episode that fails many first rounds | 12 and 70 late heights | Missed, 87 | 2, 30 |
+| A phase that repeats transactions on new addresses | A close or rollback as a large table grows | Missed, missed | 54, 41 |
+| A phase of exits and joins | Eight rejoins | Missed | 16 |
+
+All 72 went from 18.7 to 14.2 s. The first set went from 11.1 to 19.1, since more kinds share the same runs, so the deep stages
+got more weight. Still missed in that time: text that is compared with `memcmp`, values in a fifth step or in some bits of an amount,
+blocks of over 32 KiB, a sender that returns after 256 others, and over a thousand repeats of one event.
+
+**The solver wasted its runs.** It followed every solution that reached new code at once, with all variables, so 2,500 runs went to
+the descendants of one scenario. Leaving solutions to the corpus raised the hits on `balance-range.patch` from 0, 1 and 0 to 13, 6 and 5.
+
+## Minority commits
+
+Sets A and B each have a bug that checks a catch-up batch with the validators of its first height, and no search had hit either
+in 60 core-seconds. The planner makes its locked group as large as possible, and then no other block can be decided. These bugs need
+the opposite: a group under a third, which only a wrong count takes for a quorum. With that round, the one of set A takes 37
+core-seconds (median of eight).
+
+- My first version only dropped messages. A third of its rounds decided anyway, because the proposer and the observers also vote.
+- Observers that read the whole round from their buffers raised the forks of `buffered-vote-keeps-power` from 6 to 27 in 400 scenarios.
+
+## Branches for single bugs
+
+Median core-seconds of eight trials, with and without all of the branches.
+
+| Branch | Its bug | With | Without | Decision |
+|---|---|---|---|---|
+| Aligning clients with the quorum | `votes-use-previous-powers` | 6 | 13 | Removed |
+| The equivocation round | `proposal-keyed-by-round` | 1.5 | 1.4 | Removed |
+| Halving the quorum | `quorum-two-f-plus-one` | 33 | 69, with two misses | Kept: it tests any threshold that is too low |
+| Retrying a failed transaction | `replay-filter-keeps-failed` | 0.5 | 0.6 | Kept: `unpaid-fee-cached.patch`, of the same kind, takes 3 s with it, and was missed in two of three trials of 90 s without |
+
+## Escalation
+
+A burst forks `quorum-two-f-plus-one` about once for each second of work. Two ideas gained nothing: shrinking the cluster to 4 to 7
+nodes (7 forks against 9, on two bugs), and moving all honest stake to the suspect (223 against 249, on three). What held the
+stage back was attributing the stalls that follow a violation, which took up to 6 s in a unit.
