@@ -77,3 +77,20 @@ analyses of one split left 60 executors idle.
 - Before that, 128 candidates stop the search, however large the fleet is.
 
 Gate p99 in that campaign was 24 ms at start-up, 24 ms afterward, and 34 ms after the kills, with no violation in 61,000 requests.
+
+**These three changes have not run on many machines.** The next campaign must show that analyses stay below the backlog
+limit, and measure the efficiency, which was 7%, and the survivors' rate after the kills. In 300 s, this one saved 6 of the 11 bugs,
+after 17 to 63 s. Five builds of 100 MB reached its 100 workers in 26 s.
+
+## Simulated workers with a frequent bug
+
+`cluster_fleet.py --agents 1000 --seconds 40`: 8,000 executors with 40,000 hits a second, on a 32-core machine at a load
+average of 43 to 55, one run each. The second row's changes were not measured apart.
+
+| Variant | Gate p99 on the first choice of clients; on the scheduler | Busy executors |
+|---|---|---|
+| 1 MB of corpus entries a second, and a poll and a submission for each part | 47; 117 ms | 92.9% |
+| 250 kB, and one of each for a unit | 15; 38 ms | 97.4% |
+
+While the 1,000 agents connected, p99 was 68 to 216 ms. All searched after 26 s, so executors were busy for only 73% of
+the first 80 s. A real cluster on one machine regenerated 14 units with 120 hits of 11 bugs, all with equal digests.
