@@ -22,8 +22,10 @@ the trace digest. A resumed run is checked from its start; an incremental check 
 | Nerova, default stages, 16 runs of 1,000 core-seconds | 7.6% to 8.3% |
 | Nerova, cluster stages only | 4.6% |
 | Nerova, both script stages at weight 100 | 11.0% |
+| Tendermint, default stages | 3.3% to 5.6% |
 | Tendermint, cluster stages only | 0.7% |
-| Tendermint, both script stages at weight 100 | 6.6% |
+| Tendermint, both script stages at weight 100 | 6.6% to 8.0% |
+| Raft | 2.6% |
 
 Compiled code cannot call a plug-in's signature function. It trusts a client's own votes, Python verifies the injected ones, and a
 relayed vote must equal one of those. Every message of a script is injected, which is why scripts cost most.
@@ -42,7 +44,10 @@ relayed vote must equal one of those. Every message of a script is injected, whi
 1,500 ordinary scenarios did not show the fifth. A false-alarm test needs every stage. After that fix, 811,000 Nerova runs
 (4.5 core-hours) had no violation.
 
-Six scripts made unpatched Malachite equivocate or break the round order. It enters the round of a catch-up certificate without
+Unpatched Raft had none in 326,000 runs.
+
+In 559 of 411,000 Tendermint runs, unpatched Malachite equivocated or broke the round order. All 9 saved scripts have one cause.
+Malachite enters the round of a catch-up certificate without
 logging the certificate. If it cannot decide, it votes on, and a restart returns it to an earlier round. Here that needs a quorum
 for an invalid block, which is over the fault budget, so the adapter now drops such a commit. Whether a peer can cause the same
 in Malachite's engine, with a valid certificate and a bad payload, is untested.

@@ -168,13 +168,15 @@ client, rule and coarse variant, 6 of the 10 bugs of the `tendermint` set were s
 the restart, or without the proposal's valid round, remove those that it does not need. A cause stands for another whose conditions
 include its own. The reverse would let a form of two bugs hide both.
 
-| Set, 2 core-hours | Saved | Unmerged findings | Client named |
-|---|---|---|---|
-| `tendermint` | 8 of 10 | 31 | 8 |
-| `tendermint-b`, written with knowledge of the search | 11 of 12 | 23 | 11 |
+| Set, 2 core-hours | Saved | Unmerged findings | Client named | Function named |
+|---|---|---|---|---|
+| `tendermint` | 8, 8 of 10 | 31, 31 | 8, 7 | |
+| `tendermint-b`, written with knowledge of the search | 11, 11 of 12 | 23, 29 | 11, 11 | |
+| `tendermint` with `--keep-unpatched` | 9 of 10 | 18 | 9 | 6 |
 
-Conditions describe inputs, not code. A wrong tally breaks three rules under many conditions: it had up to 10 findings, and hid
-both lost bugs.
+Conditions describe inputs, not code. A wrong tally breaks three rules under many conditions: it had up to 12 findings, and hid
+both lost bugs of the first trial. In the second trials, a fork with several violations went to a known cause. That gave no fewer
+findings, and three forks that a CometBFT bug causes alone were blamed on a violation of Malachite.
 
 With the unpatched release in the campaign, the replay stops at the violation's step, and changed functions come first.
 
