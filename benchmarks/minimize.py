@@ -170,7 +170,7 @@ def create_workload(case: str, seed: int) -> Workload | None:
     for _ in range(MAX_ATTEMPT_COUNT):
         scenario = add_noise(random, simulator, expand_witness(random, witness))
         result = simulator.run(scenario)
-        if [found.height for found in result.divergences[:1]] == [HEIGHT]:
+        if [divergence.height for divergence in result.divergences[:1]] == [HEIGHT]:
             assert result.event_count >= MIN_EVENT_COUNT, f"the run has only {result.event_count} events"
             return Workload(bug, witness, create_reproduction(scenario, result, result.divergences[0]))
     return None

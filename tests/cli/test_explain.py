@@ -214,12 +214,16 @@ def test_forged_copy_of_a_message_that_the_client_sent_is_marked(
     trace = run_text("simulate", clean_builds / "campaign.toml", tmp_path / "scenario.toml", "--trace", "-")
     steps = [json.loads(line) for line in trace.splitlines()]
     forged = [
-        (step["node"], each["payload"]) for step in steps for each in step["inputs"] if "forged" in each
+        (step["node"], record["payload"]) for step in steps for record in step["inputs"] if "forged" in record
     ]
     [(receiver, payload)] = set(forged)
     assert receiver == 0
-    assert any(each["payload"] == payload for step in steps if step["node"] == 3 for each in step["outputs"])
-    assert any(each["payload"] == payload for step in steps if step["node"] == 1 for each in step["inputs"])
+    assert any(
+        record["payload"] == payload for step in steps if step["node"] == 3 for record in step["outputs"]
+    )
+    assert any(
+        record["payload"] == payload for step in steps if step["node"] == 1 for record in step["inputs"]
+    )
 
     scenario = load_scenario(tmp_path / "scenario.toml")
     recorder = TimelineRecorder(RecordDecoder(clean_simulator.protocol, scenario), range(1, 2), 0)

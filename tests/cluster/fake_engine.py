@@ -186,8 +186,8 @@ class FakeEngine:
         count = 0
         while count < len(scenarios) and len(candidates) < limit:
             if bug := self._find_bug(scenarios[count]):
-                found = hits.setdefault(bug, []) if create_cause(bug) in known else candidates
-                found.append(create_reproduction(scenarios[count], bug))
+                reproductions = hits.setdefault(bug, []) if create_cause(bug) in known else candidates
+                reproductions.append(create_reproduction(scenarios[count], bug))
             count += 1
         time.sleep(count * self._behavior.scenario_seconds)
         defect = self._behavior.defect
@@ -196,7 +196,7 @@ class FakeEngine:
         return work.ExploreResult(
             create_statistics(count, 0 if defect == "never_finalizes" else 10),
             candidates=tuple(candidates),
-            duplicates=tuple(_create_duplicate(bug, found) for bug, found in hits.items()),
+            duplicates=tuple(_create_duplicate(bug, reproductions) for bug, reproductions in hits.items()),
             reports=(*reports, *(_create_report("client_failure", scenario) for scenario in traps[:1])),
             audit_samples=(work.AuditSample(scenarios[0], "", b""),),
         )

@@ -52,8 +52,8 @@ def remove_rerun_reason(verdict):
 
 def test_fixtures_have_every_record_type():
     entries = [*read_entries(VERSION_1), *read_entries(RERUNS), *read_entries(OMITTED_HITS)]
-    found = {type(records.decode_entry(entry).record) for entry in entries}
-    assert found == set(typing.get_args(records.LogRecord))
+    record_types = {type(records.decode_entry(entry).record) for entry in entries}
+    assert record_types == set(typing.get_args(records.LogRecord))
 
 
 def test_backup_restores_to_the_same_findings_and_verdicts(stopped_cluster, tmp_path, monkeypatch):

@@ -167,7 +167,9 @@ def test_a_second_vote_is_a_blocking_report_and_no_divergence(cluster):
     assert cluster.run(crash, node_count=4, byzantine=(1,)).violations == ()
 
     result = cluster.run(crash, node_count=4)
-    assert [(each.node, each.client, each.round) for each in result.violations] == [(1, "b", 1)]
+    assert [(violation.node, violation.client, violation.round) for violation in result.violations] == [
+        (1, "b", 1)
+    ]
     assert result.divergences == ()
     ((report, _),) = collect_reports(cluster.simulator, cluster.scenario, result)
     assert (report.kind, report.client, report.is_blocking) == ("equivocation", "b", True)

@@ -15,4 +15,6 @@ def test_skipped_startup_sync_forks_native_daemons(build_clients, load_engine):
     correct_result = run_witness()
     assert (correct_result.ending, correct_result.divergences) == ("finished", ())
     assert correct_result.fired_rules == {0, 1, 2}
-    assert [found.height for found in run_witness(INPUTS / "startup-sync-skipped.patch").divergences] == [1]
+    assert [
+        divergence.height for divergence in run_witness(INPUTS / "startup-sync-skipped.patch").divergences
+    ] == [1]

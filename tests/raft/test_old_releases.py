@@ -100,7 +100,7 @@ def test_node_that_follows_both_branches_of_a_fork_is_not_reported(load_release)
             Crash(at=Match(8, type="finalize"), nodes=(0, 3), down_ms=800),
         ),
     )
-    assert "go" in [found.client for found in engine.simulator.run(scenario).contradictions]
+    assert "go" in [contradiction.client for contradiction in engine.simulator.run(scenario).contradictions]
 
     result = engine.run_scenarios([encode_scenario(scenario)], ())
     assert len(result.candidates) == 1

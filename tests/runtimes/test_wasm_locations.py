@@ -39,10 +39,10 @@ def test_sites_are_in_the_files_of_the_client(clean_builds, client):
     build = describe_build(clean_builds / f"{client}.wasm")
     source_map, sites = load_source_map(build), load_probe_sites(build)
     locations = {source_map.find_location(site.offset) for site in sites.comparisons}
-    own = [location for location in locations if not location.is_library and location.line]
-    assert len(own) > 0.75 * len(locations)
+    client_locations = [location for location in locations if not location.is_library and location.line]
+    assert len(client_locations) > 0.75 * len(locations)
     assert all(location.file for location in locations if not location.is_library)
-    for function, file, line, _ in own:
+    for function, file, line, _ in client_locations:
         assert file.startswith(f"clients/{client}/")
         lines = (REPOSITORY / file).read_text().splitlines()
         assert lines[line - 1].strip(), f"{function} at {file}:{line}"

@@ -7,7 +7,7 @@ import pytest
 from msgspec import structs
 
 from forkhunt.fuzzer.corpus import Corpus
-from forkhunt.fuzzer.scripts.execution import Executor, Placement
+from forkhunt.fuzzer.scripts.execution import Placement, ScriptExecutor
 from forkhunt.fuzzer.scripts.exploration import Explorer
 from forkhunt.fuzzer.scripts.leads import Lead, LeadGroup, LeadStore
 from forkhunt.fuzzer.scripts.lifting import Lifter, is_fork_of
@@ -47,7 +47,7 @@ class Search(ScriptSearch):
         self.simulator, self.builder = simulator, UnitResultBuilder(simulator, ())
         self.corpus, self.executor = (
             Corpus(simulator, entries),
-            Executor(simulator.copy_with_runtimes(repaired or {})),
+            ScriptExecutor(simulator.copy_with_runtimes(repaired or {})),
         )
         super().__init__(
             DictionaryRandom(seed, constants), self.builder, self.executor.simulator, self.corpus
@@ -119,7 +119,7 @@ def test_conforming_builds_give_no_report(load_bugs, name):
 
 @pytest.mark.parametrize("is_within_budget", [False, True])
 def test_exported_scenario_repeats_the_execution(clean_simulator, is_within_budget):
-    protocol, executor, output_count = clean_simulator.protocol, Executor(clean_simulator), 0
+    protocol, executor, output_count = clean_simulator.protocol, ScriptExecutor(clean_simulator), 0
     for script in generate_scripts(protocol, 60, is_within_budget=is_within_budget):
         execution = executor.run_script(script, PLACEMENT, WORK_LIMIT)
         end_ms = execution.session.time_ms
@@ -140,7 +140,7 @@ def test_exported_scenario_repeats_the_execution(clean_simulator, is_within_budg
 
 
 def test_checkpoint_continues_as_the_whole_script(clean_simulator):
-    executor = Executor(clean_simulator)
+    executor = ScriptExecutor(clean_simulator)
     for script in generate_scripts(clean_simulator.protocol, 30, is_within_budget=False):
         expected = executor.run_script(script, PLACEMENT, WORK_LIMIT).export_scenario()
         prefix = structs.replace(script, operations=script.operations[: len(script.operations) // 2])
@@ -201,7 +201,7 @@ FORKING_SCRIPTS = {
 
 @pytest.mark.parametrize("bug", FORKING_SCRIPTS)
 def test_completion_turns_a_violation_into_a_fork(load_bugs, clean_simulator, bug):
-    executor = Executor(simulator := load_bugs(patches=[BUG_SETS / "a" / bug / "bug.patch"]))
+    executor = ScriptExecutor(simulator := load_bugs(patches=[BUG_SETS / "a" / bug / "bug.patch"]))
     script = Script(item("setup", layout=1), FORKING_SCRIPTS[bug], is_within_budget=True)
     placement = executor.run_script(script, Placement("go", "go", "go"), WORK_LIMIT).observations[0].placement
     execution = executor.run_script(script, placement, WORK_LIMIT)
@@ -223,7 +223,7 @@ def test_state_that_differs_is_lifted_but_not_reported(load_bugs):
 def test_rule_monitor_is_the_oracle_of_builds_without_shadows(load_bugs):
     patch = BUG_SETS / "tendermint/cometbft-pol-block/bug.patch"
     hit = Search(load_bugs(patches=[patch], protocol="tendermint")).find_fork()
-    violation = hit.result.get_violation(hit.divergence.height)
+    violation = hit.result.list_violations(hit.divergence.height)[0]
     assert (violation.client, violation.rule) == ("cometbft", "lock")
 
 
@@ -240,7 +240,7 @@ def test_violation_beyond_the_fault_budget_is_reported_only_after_lifting(load_b
 
 
 def test_score_counts_the_quorums_that_need_the_violating_node(load_bugs):
-    executor, scores = Executor(load_bugs("lock-round-zero")), []
+    executor, scores = ScriptExecutor(load_bugs("lock-round-zero")), []
     second_quorum = (*LOCK_VIOLATION, item("cast", is_quorum=1, voters=2))
     # In layout 2, no quorum needs the target node.
     for layout, operations in (
@@ -252,7 +252,8 @@ def test_score_counts_the_quorums_that_need_the_violating_node(load_bugs):
         execution = executor.run_script(
             Script(item("setup", layout=layout), operations, True), PLACEMENT, WORK_LIMIT
         )
-        scores.append(execution.session.interpreter.score_fork(1, execution.result.get_violation(1)))
+        violation = next(iter(execution.result.list_violations(1)), None)
+        scores.append(execution.session.interpreter.score_fork(1, violation))
     assert [int(score) for score in scores] == [0, 1, 2, 3]
 
 
@@ -260,7 +261,7 @@ def test_stake_change_takes_effect_while_the_target_node_lags(clean_simulator):
     decisions = item("decide", node=1, moves_stake=1), item("decide", node=1)
     early_votes = item("votes", lag=Lag.ONE_HEIGHT, share=Share.COALITION)
     script = Script(item("setup", layout=1, height=3, genesis_seed=5), (*decisions, early_votes), True)
-    executor = Executor(clean_simulator)
+    executor = ScriptExecutor(clean_simulator)
     execution, roles = executor.run_script(script, PLACEMENT, WORK_LIMIT), executor.get_roles(script)
     assert [execution.result.finalized_heights[roles.validators[index]] for index in (0, 2)] == [1, 2]
     scenario = execution.session.interpreter.create_workload_scenario()
@@ -357,7 +358,7 @@ def test_leads_and_attempts_pass_through_the_corpus_of_an_equal_scope(clean_simu
 
 
 def test_pruning_removes_items_and_fields_and_lowers_counts(load_bugs):
-    executor = Executor(simulator := load_bugs(patches=[TESTS / "search/patches/late-reward.patch"]))
+    executor = ScriptExecutor(simulator := load_bugs(patches=[TESTS / "search/patches/late-reward.patch"]))
     loop = item(LOOP, item("timer"), item("decide", slot=2), count=400)
     execution = executor.run_script(
         Script(item("setup", reward=7), (item("crash"), loop)), Placement("c", "go", "go"), WORK_LIMIT
@@ -390,7 +391,7 @@ def test_fork_at_a_later_height_moves_to_the_first(load_bugs):
 
 
 def test_completion_offers_a_second_block_after_a_restart(load_bugs):
-    executor = Executor(load_bugs(patches=[BUG_SETS / "a/recovered-log-not-synced/bug.patch"]))
+    executor = ScriptExecutor(load_bugs(patches=[BUG_SETS / "a/recovered-log-not-synced/bug.patch"]))
     script = Script(item("setup", layout=1), FORKING_SCRIPTS["recovered-log-not-synced"][:-1], True)
     assert executor.run_script(
         script, Placement("c", "go", "go"), WORK_LIMIT, completes_fork=True
@@ -399,7 +400,7 @@ def test_completion_offers_a_second_block_after_a_restart(load_bugs):
 
 def test_fork_with_a_second_violation_is_not_attributed_at_first(load_bugs):
     script = Script(item("setup", layout=1), LOCK_VIOLATION, is_within_budget=True)
-    execution = Executor(load_bugs("lock-round-zero")).run_script(
+    execution = ScriptExecutor(load_bugs("lock-round-zero")).run_script(
         script, PLACEMENT, WORK_LIMIT, completes_fork=True
     )
     (violation,) = execution.result.violations
@@ -422,7 +423,7 @@ def test_fork_of_a_pivotal_node_is_reported_with_little_stake(load_bugs):
 
 
 def test_loop_that_a_symptom_does_not_need_is_removed(load_bugs):
-    executor = Executor(simulator := load_bugs("lock-round-zero"))
+    executor = ScriptExecutor(simulator := load_bugs("lock-round-zero"))
     explorer = Explorer(executor, ItemSampler(Random(1), simulator.protocol.script_grammar))
     script = Script(item("setup"), (item(LOOP, item("status"), count=100), item("decide"), *LOCK_VIOLATION))
     short = explorer._shorten_loops(executor.run_script(script, PLACEMENT, WORK_LIMIT))

@@ -45,7 +45,7 @@ def run_chains(chains, *rules, **fields):
 
 
 def list_splits(divergences):
-    return [(found.height, [side.nodes for side in found.sides]) for found in divergences]
+    return [(divergence.height, [side.nodes for side in divergence.sides]) for divergence in divergences]
 
 
 def assert_judgement(result, divergences=(), forks=()):
@@ -158,5 +158,7 @@ def test_byzantine_label_does_not_hide_an_execution_bug(magic_simulator, clean_s
 def test_shadows_see_the_execution_of_a_byzantine_node(magic_simulator):
     scenario = load_scenario(INPUTS / "byzantine-c.toml", magic_simulator.runtimes)
     result = run_with_shadows(magic_simulator, scenario, {2})
-    assert [(found.node, found.clients, found.height) for found in result.deviations] == [(2, ("c",), 1)]
+    assert [(deviation.node, deviation.clients, deviation.height) for deviation in result.deviations] == [
+        (2, ("c",), 1)
+    ]
     assert result.faulty_finalized_heights[2] >= 1

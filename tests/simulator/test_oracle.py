@@ -24,7 +24,9 @@ def run_chains(chains, *rules, weights=(), **fields):
 
 
 def list_splits(result):
-    return [(found.height, [side.nodes for side in found.sides]) for found in result.divergences]
+    return [
+        (divergence.height, [side.nodes for side in divergence.sides]) for divergence in result.divergences
+    ]
 
 
 @pytest.mark.parametrize(("chains", "ending"), [(["ab", "ab"], "finished"), (["ab", "a", ""], "lag")])
@@ -68,7 +70,7 @@ def test_node_that_skips_heights_is_compared_later():
 @pytest.mark.parametrize(("byzantine_weight", "heights"), [(1, [1, 2]), (2, [1])])
 def test_divergences_count_until_byzantine_weight_reaches_a_third(byzantine_weight, heights):
     result = run_chains(["ab", "ac", "xy", "ab"], weights=(2, 1, 1, byzantine_weight), byzantine=(3,))
-    assert [found.height for found in result.divergences] == heights
+    assert [divergence.height for divergence in result.divergences] == heights
     assert len(result.divergences) + len(result.over_budget_forks) == 2
 
 

@@ -114,7 +114,9 @@ def test_libraries_and_plugin_agree_on_the_proposers(run_cluster, stakes):
     positions = {(height, 0) for height in range(1, 13) if height != 5} | {
         proposal[:2] for proposal in proposals
     }
-    assert proposals == {(*each, TENDERMINT.get_proposer(scenario, stakes, *each)) for each in positions}
+    assert proposals == {
+        (*position, TENDERMINT.get_proposer(scenario, stakes, *position)) for position in positions
+    }
 
 
 def test_largest_cluster_catches_up_within_the_fuel_limit(run_cluster):

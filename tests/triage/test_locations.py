@@ -51,14 +51,16 @@ def test_exact_intervention_names_the_patched_function(engine, name, client, fun
 
 def test_missing_check_names_a_reference_and_the_suspect(engine):
     locations = analyze_witness(engine, "transaction-trailing-bytes").cause.locations[:3]
-    assert ("c", "decode_transaction") in [(each.client, each.function) for each in locations]
-    assert [each.confidence for each in locations if each.is_reference and each.client != "c"] == ["high"]
+    assert ("c", "decode_transaction") in [(location.client, location.function) for location in locations]
+    assert [
+        location.confidence for location in locations if location.is_reference and location.client != "c"
+    ] == ["high"]
 
 
 def test_wrong_write_is_blamed_on_the_build_that_wrote_it(engine):
     cause = analyze_witness(engine, "held-out-14").cause
     assert (cause.clients, cause.evidence.kind) == (("c",), "storage")
-    assert "ledger_write_snapshot" in [each.function for each in cause.locations[:3]]
+    assert "ledger_write_snapshot" in [location.function for location in cause.locations[:3]]
 
 
 def test_summary_fits_one_line(engine):
@@ -79,7 +81,9 @@ def test_two_known_bugs_in_one_block_are_a_duplicate(build_clients, load_engine)
         structs.replace(scenario, clients=(*scenario.clients[shift:], *scenario.clients[:shift]))
         for shift in range(3)
     )
-    scenario = next(each for each in variants if len(engine.simulator.run(each).divergences[0].sides) == 3)
+    scenario = next(
+        variant for variant in variants if len(engine.simulator.run(variant).divergences[0].sides) == 3
+    )
     assert match_scenario(engine, scenario, known) is not None
     # With either unknown, the three-way split must stay a candidate, and lead to the unknown bug.
     for cause, other in (known, known[::-1]):
@@ -121,7 +125,9 @@ def test_deviation_report_has_the_cause_of_the_finding(engine):
         for node in (*deviating, *range(len(scenario.clients)))
     )
     reports = (
-        report for each in variants for report in engine.run_scenarios([encode_scenario(each)], ()).reports
+        report
+        for variant in variants
+        for report in engine.run_scenarios([encode_scenario(variant)], ()).reports
     )
     report = next(report for report in reports if report.kind == "deviation")
     assert compare_causes(engine.minimize_report(report).cause, finding) == "same"

@@ -9,7 +9,7 @@ from msgspec import structs
 import forkhunt
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
 from forkhunt.files.loading import load_scenario
-from forkhunt.fuzzer.scripts.execution import Executor, Placement
+from forkhunt.fuzzer.scripts.execution import Placement, ScriptExecutor
 from forkhunt.model import work
 from forkhunt.model.finding import ReportForm
 from forkhunt.model.grouping import compare_causes
@@ -191,7 +191,7 @@ def test_discarded_script_with_another_value_reaches_the_result(load_patched):
     simulator = load_patched("../../search/patches/late-reward").simulator
     script = Script(Item("setup", {}), (Item(LOOP, {"count": 160}, (Item("decide", {}),)),))
     with observe_task(simulator) as builder:
-        Executor(simulator).run_script(script, Placement("go", "rust", "rust"), 10**7)
+        ScriptExecutor(simulator).run_script(script, Placement("go", "rust", "rust"), 10**7)
     ((report, _),) = builder.sink.reports
     assert (report.kind, report.client) == ("value_difference", "c")
     assert is_report_reproduced(simulator, decode_scenario(report.scenario, simulator.protocol), report)

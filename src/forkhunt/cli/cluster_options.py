@@ -89,8 +89,8 @@ def expand_parameter(name: str, factory: Callable[..., object]) -> Callable[[Com
 
         parameters = [
             item.replace(kind=item.KEYWORD_ONLY)
-            for own in inspect.signature(command).parameters.values()
-            for item in (shared.values() if own.name == name else [own])
+            for parameter in inspect.signature(command).parameters.values()
+            for item in (shared.values() if parameter.name == name else [parameter])
         ]
         run_command.__signature__ = inspect.Signature(parameters)  # type: ignore[attr-defined]
         run_command.__annotations__ = {item.name: item.annotation for item in parameters}

@@ -1,1 +1,1 @@
-"""The work units: explore, analyze, confirm, recheck."""
+"""The tasks: explore, analyze, confirm, audit, minimize, recheck, rerun."""

@@ -61,7 +61,9 @@ def format_result(result: RunResult, scenario: Scenario, protocol: Protocol) -> 
     lines = [line for divergence in result.divergences for line in format_divergence(divergence, protocol)]
     if not lines and result.ending != "stopped":
         lines.append("No divergence.")
-    diverging_nodes = {node for each in result.divergences for side in each.sides for node in side.nodes}
+    diverging_nodes = {
+        node for divergence in result.divergences for side in divergence.sides for node in side.nodes
+    }
     if labelled := sorted(diverging_nodes.intersection(scenario.byzantine)):
         lines.append(
             f"Byzantine {format_nodes(labelled)} ran an unmodified build, so its execution is compared."
@@ -105,7 +107,10 @@ def format_divergence(divergence: Divergence, protocol: Protocol) -> list[str]:
         # The order of the sides says nothing about which is right, so each is named with its own label.
         labels = [(difference.expected_label, first), (difference.label, side)]
         differences.update(
-            [f"{label} on {format_nodes(each.nodes)} ({', '.join(each.clients)})" for label, each in labels]
+            [
+                f"{label} on {format_nodes(labeled.nodes)} ({', '.join(labeled.clients)})"
+                for label, labeled in labels
+            ]
             if difference.expected_label
             else [difference.label]
         )

@@ -107,7 +107,7 @@ class EscalationStage:
             self._burst = None
 
     def _is_due(self, suspicion: Suspicion) -> bool:
-        # It never reaches 0, because one suspicion can stand for several bugs.
+        # The probability never reaches 0, because one suspicion can stand for several bugs.
         return self._generator.random.random() * self._burst_counts[suspicion] < tuning.CERTAIN_BURST_COUNT
 
     def _list_suspicions(self, result: RunResult) -> Iterator[tuple[Suspicion, int]]:

@@ -24,7 +24,7 @@ from forkhunt.runtimes.work_clock import charge_work
 
 # One height to submit at, and two for a stake change to show.
 _HEIGHTS: Final = 3
-# Reading the tables.
+# The work of reading the probe tables after one run.
 _RUN_WORK: Final = 300
 # The level of a comparison's outcome: only a solver has reached it, or the generator too.
 _SOLVED, _GENERATED = 1, 2
@@ -159,7 +159,7 @@ class OperandStage:
             for change, level in solver.list_roots(build_samples, step):
                 value = (variable.value + change) % (1 << 64)
                 levels[value] = min(level, levels.get(value, level))
-        # By level. Equal operands can matter again when other conditions hold.
+        # Indexed by the outcome's level. A reached outcome can matter again when other conditions hold.
         probabilities = 1, tuning.OCCASIONAL_PROBABILITY, tuning.RARE_PROBABILITY
         values = [
             value

@@ -121,36 +121,36 @@ def _fold_description(value: object, path: KeyPath) -> dict[str, Any]:
     return table
 
 
-def _merge_tables(shared: Any, own: Any) -> Any:
-    """Return `own`, with the keys of `shared` that it lacks, in nested tables too."""
-    if not isinstance(shared, dict) or not isinstance(own, dict):
-        return own
-    return shared | {key: _merge_tables(shared.get(key), value) for key, value in own.items()}
+def _merge_tables(shared: Any, override: Any) -> Any:
+    """Return `override`, with the keys of `shared` that it lacks, in nested tables too."""
+    if not isinstance(shared, dict) or not isinstance(override, dict):
+        return override
+    return shared | {key: _merge_tables(shared.get(key), value) for key, value in override.items()}
 
 
-def _convert_description(shared: dict[str, Any] | None, own: object, path: KeyPath) -> Description:
-    """Convert the `own` table at `path`. An error in a key that only `shared` has names that key."""
-    own_table = {} if own is None else _fold_description(own, path)
+def _convert_description(shared: dict[str, Any] | None, override: object, path: KeyPath) -> Description:
+    """Convert the `override` table at `path`. An error in a key that only `shared` has names that key."""
+    override_table = {} if override is None else _fold_description(override, path)
     try:
-        description: Description = convert_value(_merge_tables(shared, own_table), Description)
+        description: Description = convert_value(_merge_tables(shared, override_table), Description)
         validate_description(description, ())
     except FieldError as error:
-        is_own = own is not None and (not error.path or error.path[0] in own_table)
-        raise FieldError((*(path if is_own else ("daemon",)), *error.path), error.reason) from None
+        is_overridden = override is not None and (not error.path or error.path[0] in override_table)
+        raise FieldError((*(path if is_overridden else ("daemon",)), *error.path), error.reason) from None
     return description
 
 
 def _convert_build(value: object, shared: dict[str, Any] | None, path: KeyPath) -> BuildFile:
     table = fold_case(convert_value(value, dict[str, Any], path), BuildFile, path)
-    own = table.pop("daemon", None)
+    override = table.pop("daemon", None)
     build: BuildFile = convert_value(table, BuildFile, path)
     if build.release_of is not None:
         build = structs.replace(build, release_of=build.release_of.lower())
-    if own is None and shared is None:
+    if override is None and shared is None:
         return build
     if build.runtime != "native":
         raise FieldError((*path, "runtime"), 'a build with a daemon description needs runtime = "native"')
-    return structs.replace(build, daemon=_convert_description(shared, own, (*path, "daemon")))
+    return structs.replace(build, daemon=_convert_description(shared, override, (*path, "daemon")))
 
 
 def _convert_builds(value: object, shared: dict[str, Any] | None) -> dict[str, BuildFile]:

@@ -25,7 +25,7 @@ _is_excluded: Final = ContextVar("is_work_excluded", default=False)
 
 def read_work() -> int:
     """Return the clock's value. Only differences have a meaning."""
-    # A remainder would make the next difference depend on earlier tasks.
+    # The remaining ticks are dropped, or the next difference would depend on earlier tasks.
     work = _TICKS[0] // TICKS_PER_WORK
     _TICKS[0] = work * TICKS_PER_WORK
     return work

@@ -89,7 +89,7 @@ class KernelMemory:
         self._reset_count += 1
         if self._reset_count % TRIM_INTERVAL == 0:
             self._arena_mapping.madvise(mmap.MADV_DONTNEED)
-            # Only whole pages of the records, steps and inputs, because their neighbors persist.
+            # Free only pages entirely within `records`, `steps` and `inputs`: adjacent fields must persist.
             offset = self.records.ctypes.data - self._bytes.ctypes.data
             padding = -offset % mmap.PAGESIZE
             size = self.records.nbytes + self.steps.nbytes + self.inputs.nbytes

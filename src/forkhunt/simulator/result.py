@@ -70,10 +70,6 @@ class RunResult(NamedTuple):
         """Return the violations that can have caused a fork at `height`."""
         return [violation for violation in self.violations if violation.height in (height, NO_HEIGHT)]
 
-    def get_violation(self, height: int) -> Violation | None:
-        """Return the first of those, which names the faulty node of the fork."""
-        return next(iter(self.list_violations(height)), None)
-
 
 class SelfDisagreement(NamedTuple):
     """`scenario` has only nodes of `client` and no fault, and still has `divergences`."""

@@ -98,7 +98,7 @@ def _create_rows(
         # Each node crashes at its own output, so each needs its own row.
         pairs = [((node,), (node,)) for node in rule.nodes if at.senders is None or node in at.senders]
     elif event is not None and isinstance(rule, model.NetworkRule):
-        # Each sender has a row for its event, which starts another for all of its messages.
+        # Each sender has a row for its event, which activates a second row for all of its messages.
         nodes = range(instance_count) if at.senders is None else at.senders
         pairs = [((node,), effect.targets) for node in nodes]
         for node in nodes:

@@ -37,7 +37,9 @@ def _has_equal_inputs(scenario: Scenario, deviation: Deviation) -> bool:
 
 def list_confirmed_deviations(scenario: Scenario, result: RunResult) -> Iterator[Deviation]:
     """Yield each node's first vote or decision, if any, that at most half of the builds would make."""
-    first_deviations = {each.node: each for each in reversed(result.deviations) if each.is_consensus}
+    first_deviations = {
+        deviation.node: deviation for deviation in reversed(result.deviations) if deviation.is_consensus
+    }
     for deviation in reversed(first_deviations.values()):
         if len(deviation.clients) <= len(deviation.other_clients) and _has_equal_inputs(scenario, deviation):
             yield deviation

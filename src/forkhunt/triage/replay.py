@@ -32,7 +32,7 @@ def bind_bundle(opened: OpenBundle, builds: Mapping[str, Build]) -> OpenBundle:
     simulator = create_simulator(opened.protocol, builds)
     old_digests = {name: build.digest for name, build in opened.bundle.builds.items()}
     scenarios = [
-        bind_scenario(opened.scenario, each) for each in list_bindings(old_digests, simulator.digests)
+        bind_scenario(opened.scenario, binding) for binding in list_bindings(old_digests, simulator.digests)
     ]
     diverging = (
         scenario for scenario in scenarios if len(scenarios) > 1 and simulator.run(scenario).divergences

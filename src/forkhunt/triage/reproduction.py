@@ -59,7 +59,10 @@ def attach_report_inputs(simulator: Simulator, report: Report) -> Report:
 def find_divergence(result: RunResult, reproduction: Reproduction) -> Divergence | None:
     """Return the divergence with the recorded height and values, if `result` has it."""
     recorded = reproduction.height, reproduction.values
-    return next((each for each in result.divergences if (each.height, _list_values(each)) == recorded), None)
+    for divergence in result.divergences:
+        if (divergence.height, _list_values(divergence)) == recorded:
+            return divergence
+    return None
 
 
 def is_reproduced(result: RunResult, reproduction: Reproduction) -> bool:

@@ -26,7 +26,7 @@ def examine_stall(
         substituted_result = result if substituted == scenario else simulator.run(substituted)
         if is_stalled(substituted_result):
             return attribute_stall(simulator, substituted, substituted_result, others)
-    # It is a stall of such a build, but can have another cause.
+    # Only builds that fail or are known to stall are suspects, but this stall can have another cause.
     stored = filter(report_filter.is_stored, known_stalls)
     identity = min(stored, key=lambda known: (known.kind != result.ending, known.key), default=None)
     if identity is None or result.failures or not report_filter.needs_check(identity, scenario):

@@ -30,7 +30,7 @@ def format_report(report: ReportSummary) -> str:
     title = format_report_title(report.kind, report.client)
     notes = [title, *["blocking"] * report.is_blocking]
     notes += [f"same cause as {report.merged_into}"] if report.merged_into else []
-    notes += [f"in {each.function}" for each in report.locations[:1] if each.confidence == "high"]
+    notes += [f"in {location.function}" for location in report.locations[:1] if location.confidence == "high"]
     return f"{report.id} ({', '.join(notes)}): {report.message}"
 
 

@@ -66,9 +66,9 @@ class LogStore:
 
     def merge_crash_vector(self, other: CrashVector) -> None:
         """Raise each incarnation to at least that in `other`, durably."""
-        own = self.crash_vector
-        merged = (max(own[0], other[0]), max(own[1], other[1]), max(own[2], other[2]))
-        if merged != own:
+        current = self.crash_vector
+        merged = (max(current[0], other[0]), max(current[1], other[1]), max(current[2], other[2]))
+        if merged != current:
             self._write_entries([Entry(_VECTOR_STREAM, 0, _VECTOR.pack(*merged))])
             self.crash_vector = merged
 

@@ -8,7 +8,7 @@ from typing import NamedTuple, cast
 
 from msgspec import structs
 
-from forkhunt.fuzzer.scripts.symptoms import Occurrence, Symptom, list_occurrences
+from forkhunt.fuzzer.scripts.symptoms import Symptom, SymptomEvent, list_occurrences
 from forkhunt.model.scenario import Record, Scenario
 from forkhunt.model.scripts import LOOP, Item, NodeRoles, Script, Scripting
 from forkhunt.observers.deviations import choose_shadows, list_symmetric_deviations
@@ -33,7 +33,7 @@ class Placement(Record):
         return Placement(client, self.target if self.observer == client else self.observer, self.helper)
 
 
-class Observation(NamedTuple):
+class ObservedSymptom(NamedTuple):
     """The first `operation_count` operations show `symptom`, on a node if they run with `placement`."""
 
     operation_count: int
@@ -49,12 +49,12 @@ class Execution(NamedTuple):
     placement: Placement
     session: Session
     result: RunResult
-    observations: list[Observation]
+    observations: list[ObservedSymptom]
     work: int
     # Only after `saves_checkpoint`, and valid until the simulator starts another run.
     restore_session: Callable[[], Session] | None
 
-    def find_observation(self, symptom: Symptom) -> Observation | None:
+    def find_observation(self, symptom: Symptom) -> ObservedSymptom | None:
         """Return the first observation of `symptom`."""
         return next((item for item in self.observations if item.symptom == symptom), None)
 
@@ -79,7 +79,7 @@ def _apply_operation(session: Session, operation: Item) -> None:
         _apply_operation(session, child)
 
 
-class Executor:
+class ScriptExecutor:
     """Runs scripts on `simulator`. The target node has shadows if its build has comparable ones."""
 
     def __init__(self, simulator: Simulator) -> None:
@@ -124,7 +124,7 @@ class Executor:
         for time_ms, node, height, symptom in occurrences:
             faulty = placement.move_build(symptom.client) if node == roles.target_node else placement
             observations.append(
-                Observation(first_index + bisect_right(start_times_ms, time_ms), symptom, faulty, height)
+                ObservedSymptom(first_index + bisect_right(start_times_ms, time_ms), symptom, faulty, height)
             )
         self.execution_count += 1
         work = read_work() - start_work + (base.work if base else 0)
@@ -156,7 +156,7 @@ def place_builds(scenario: Scenario, roles: NodeRoles, placement: Placement) -> 
 
 def _observe_session(
     session: Session, script: Script, roles: NodeRoles
-) -> tuple[RunResult, list[Occurrence]]:
+) -> tuple[RunResult, list[SymptomEvent]]:
     charge_work(_OBSERVATION_WORK + session.run.memory["record_count"])
     deviations = tuple(list_symmetric_deviations(session.run, roles.target_node))
     result = session.create_result()._replace(deviations=deviations)

@@ -6,7 +6,7 @@ from typing import Final
 
 from msgspec import structs
 
-from forkhunt.fuzzer.scripts.execution import Execution, Executor, Placement
+from forkhunt.fuzzer.scripts.execution import Execution, Placement, ScriptExecutor
 from forkhunt.fuzzer.scripts.sampling import ItemSampler, mutate_items
 from forkhunt.model.scripts import LOOP, Item, Script
 from forkhunt.runtimes.work_clock import WorkBudget
@@ -22,7 +22,7 @@ _DEPTH_SHARES: Final = {BATCH_WORK: 0.5, 60_000: 0.2, 300_000: 0.17, 1_500_000: 
 class Explorer:
     """Each method is one iteration of a stage, and returns the executions that show a symptom."""
 
-    def __init__(self, executor: Executor, sampler: ItemSampler) -> None:
+    def __init__(self, executor: ScriptExecutor, sampler: ItemSampler) -> None:
         self._executor, self._scripting = executor, executor.scripting
         self._sampler, self._random = sampler, sampler.random
         self._names = list(group_releases(executor.simulator))

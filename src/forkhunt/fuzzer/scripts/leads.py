@@ -31,7 +31,7 @@ def classify_lead(symptom: Symptom, script: Script) -> LeadGroup:
 
 
 class Lead(Record):
-    """`script` shows its symptom at `height`. An execution takes `work`. `score` is that of a `Trial`."""
+    """`script` shows its symptom at `height`. A run takes `work`. `score` is from `score_execution`."""
 
     script: Script
     placement: Placement

@@ -5,7 +5,7 @@ from typing import Final, NamedTuple
 
 from msgspec import structs
 
-from forkhunt.fuzzer.scripts.execution import Execution, Executor, Placement
+from forkhunt.fuzzer.scripts.execution import Execution, Placement, ScriptExecutor
 from forkhunt.fuzzer.scripts.leads import Lead
 from forkhunt.fuzzer.scripts.sampling import ItemSampler, list_parts, mutate_items, remove_parts
 from forkhunt.fuzzer.scripts.symptoms import Symptom
@@ -18,7 +18,7 @@ _ATTEMPT_WORK: Final = 250_000
 _PARENT_COUNT: Final = 4
 
 
-class Trial(NamedTuple):
+class LiftingTrial(NamedTuple):
     """`score` is 0 unless `execution` shows the lead's symptom, at `height`."""
 
     score: float
@@ -40,17 +40,19 @@ def is_fork_of(execution: Execution, client: str, *, allows_several_rules: bool 
     return bool(execution.result.divergences) and has_one_cause
 
 
-def score_execution(execution: Execution, symptom: Symptom, *, allows_several_rules: bool = False) -> Trial:
+def score_execution(
+    execution: Execution, symptom: Symptom, *, allows_several_rules: bool = False
+) -> LiftingTrial:
     """Score 1 for showing `symptom`, and 2 plus the interpreter's score for that within the fault budget."""
     result, observation = execution.result, execution.find_observation(symptom)
     is_fork = is_fork_of(execution, symptom.client, allows_several_rules=allows_several_rules)
     if observation is None or (result.divergences and not is_fork):
-        return Trial(0.0, execution, 0)
+        return LiftingTrial(0.0, execution, 0)
     if is_fork or not execution.script.is_within_budget:
-        return Trial(FORK_SCORE if is_fork else 1.0, execution, observation.height)
+        return LiftingTrial(FORK_SCORE if is_fork else 1.0, execution, observation.height)
     violation = next((item for item in result.violations if item.client == symptom.client), None)
     height = violation.height if violation else observation.height
-    return Trial(2 + execution.session.interpreter.score_fork(height, violation), execution, height)
+    return LiftingTrial(2 + execution.session.interpreter.score_fork(height, violation), execution, height)
 
 
 class Lifter:
@@ -58,7 +60,7 @@ class Lifter:
 
     def __init__(
         self,
-        executor: Executor,
+        executor: ScriptExecutor,
         sampler: ItemSampler,
         symptom: Symptom,
         lead: Lead,
@@ -101,7 +103,7 @@ class Lifter:
     def reduce_stake(self) -> bool:
         """Adopt a fork with the faulty build on one node of little stake. Return whether there was one."""
 
-        def run_lowered(script: Script, placement: Placement) -> Trial:
+        def run_lowered(script: Script, placement: Placement) -> LiftingTrial:
             script = self._scripting.lower_stake(script)
             return self._run_trial(script, structs.replace(placement, helper=placement.observer))
 
@@ -120,7 +122,9 @@ class Lifter:
             self.best = trial
         return self.best is trial
 
-    def _climb_from(self, parents: list[Trial], run_trial: Callable[[Script, Placement], Trial]) -> Trial:
+    def _climb_from(
+        self, parents: list[LiftingTrial], run_trial: Callable[[Script, Placement], LiftingTrial]
+    ) -> LiftingTrial:
         best = max(parents, key=lambda parent: parent.score)
         budget = WorkBudget(_ATTEMPT_WORK + self._work_limit)
         while best.score < FORK_SCORE and not budget.is_spent:
@@ -131,7 +135,7 @@ class Lifter:
                 best = max(best, trial, key=lambda candidate: candidate.score)
         return best
 
-    def _draw_variant(self, parent: Trial) -> tuple[Script, Placement]:
+    def _draw_variant(self, parent: LiftingTrial) -> tuple[Script, Placement]:
         random, sampler, (script, placement, *_) = self._random, self._sampler, parent.execution
         # Further options would mostly lead to other, more frequent bugs.
         sampler.reset_swarm(0.0)
@@ -147,7 +151,7 @@ class Lifter:
                 script = self._scripting.mutate_script(sampler, script, parent.height or self._lead.height)
         return script, placement
 
-    def _run_trial(self, script: Script, placement: Placement) -> Trial:
+    def _run_trial(self, script: Script, placement: Placement) -> LiftingTrial:
         execution = self._executor.run_script(
             script, placement, self._work_limit, completes_fork=script.is_within_budget
         )

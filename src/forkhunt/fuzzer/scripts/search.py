@@ -8,7 +8,13 @@ from msgspec import structs
 
 from forkhunt.fuzzer.corpus import Corpus
 from forkhunt.fuzzer.run_counter import RunCounter
-from forkhunt.fuzzer.scripts.execution import Execution, Executor, Observation, Placement, place_builds
+from forkhunt.fuzzer.scripts.execution import (
+    Execution,
+    ObservedSymptom,
+    Placement,
+    ScriptExecutor,
+    place_builds,
+)
 from forkhunt.fuzzer.scripts.exploration import BATCH_WORK, Explorer
 from forkhunt.fuzzer.scripts.leads import LeadGroup, LeadState, LeadStore, classify_lead
 from forkhunt.fuzzer.scripts.lifting import FORK_SCORE, Lifter, is_fork_of, score_execution
@@ -40,7 +46,7 @@ def _weigh_lead(state: LeadState) -> float:
     return is_open * state.lead.score / max(1, state.lead.work / BATCH_WORK)
 
 
-def _select_observations(execution: Execution) -> list[Observation]:
+def _select_observations(execution: Execution) -> list[ObservedSymptom]:
     """Return each build's failure, and the earliest of its other observations with the highest priority."""
     ranked = sorted(execution.observations, key=lambda item: -_PRIORITIES[item.symptom.kind])
     return list(
@@ -68,7 +74,7 @@ class ScriptSearch:
     """
 
     def __init__(self, random: Random, counter: RunCounter, repaired: Simulator, corpus: Corpus) -> None:
-        self._random, self._counter, self._executor = random, counter, Executor(repaired)
+        self._random, self._counter, self._executor = random, counter, ScriptExecutor(repaired)
         grammar = self._executor.scripting.script_grammar
         self.store = LeadStore(corpus, (sorted(repaired.digests.items()), grammar))
         self._sampler = ItemSampler(random, grammar)
@@ -149,13 +155,16 @@ class ScriptSearch:
         return self.store.list_leads(group)
 
     def _get_required_score(self, group: LeadGroup) -> float:
-        """Return the score that a new lead of `group` must exceed. Lifting's pace limits the others."""
+        """Return the score that a new lead of `group` must exceed.
+
+        Any lead is accepted while the group has room and lifting has tried all of its leads.
+        """
         states = self._list_leads(group)
         if len(states) < _MAX_GROUP_SIZE and all(state.attempt_count for state in states):
             return 0.0
         return max(FORK_SCORE if state.outcome == "forked" else state.lead.score for state in states)
 
-    def _add_observation(self, original: Execution, observation: Observation) -> None:
+    def _add_observation(self, original: Execution, observation: ObservedSymptom) -> None:
         """Repeat the script up to `observation`, with the faulty build on the node, for a new lead."""
         symptom, placement = observation.symptom, observation.placement
         if placement == original.placement and is_fork_of(original, symptom.client):
@@ -178,7 +187,7 @@ class ScriptSearch:
         if symptom.kind == "execution" and not execution.find_observation(symptom):
             self._report_scenario(original.export_scenario())
 
-    def _add_lead(self, execution: Execution, observation: Observation) -> None:
+    def _add_lead(self, execution: Execution, observation: ObservedSymptom) -> None:
         """Keep and report `execution` if its group needs it. Different values are lifted at once."""
         symptom = observation.symptom
         group, trial = classify_lead(symptom, execution.script), score_execution(execution, symptom)
@@ -193,7 +202,7 @@ class ScriptSearch:
         elif is_first or (trial.score == FORK_SCORE and not has_hit):
             self.lift_lead(state)
             if state.outcome != "forked":
-                # The verdict must reflect them even if lifting has lost them.
+                # The verdict must reflect the different values even if lifting did not reproduce them.
                 self._report_scenario(execution.export_scenario())
 
     def _report_fork(self, lifter: Lifter) -> bool:
@@ -203,7 +212,7 @@ class ScriptSearch:
         # A lower stake can need operations that pruning removes, or be prevented by them.
         if not is_reduced:
             lifter.reduce_stake()
-        # A bug that is switched off in the scripts can disturb either on the unchanged builds.
+        # A bug that is switched off in the scripts can prevent either fork on the unchanged builds.
         return any(
             self._report_scenario(item.export_scenario()) for item in (lifter.best.execution, original)
         )
@@ -213,7 +222,7 @@ class ScriptSearch:
         script, placement = execution.script, execution.placement
         # Triage can simplify submitted transactions, but not those in injected blocks.
         workload = execution.session.interpreter.create_workload_scenario()
-        # Either build's mempool can refuse them.
+        # Either build's mempool can reject the transactions, so each build proposes in turn.
         for proposer, observer in (
             (placement.target, placement.observer),
             (placement.observer, placement.target),

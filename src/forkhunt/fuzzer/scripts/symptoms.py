@@ -29,7 +29,7 @@ class Symptom(Record):
     label: str = ""
 
 
-class Occurrence(NamedTuple):
+class SymptomEvent(NamedTuple):
     """`node`, or one of its shadows, showed `symptom`."""
 
     time_ms: int
@@ -50,26 +50,26 @@ def _classify_deviation(deviation: Deviation) -> Symptom:
 
 def list_occurrences(
     run: Run, result: RunResult, target_node: int, *, is_within_budget: bool
-) -> Iterator[Occurrence]:
+) -> Iterator[SymptomEvent]:
     """Yield the symptoms in `result`, which has the deviations of `target_node`."""
     if difference := find_state_difference(run, target_node):
         client, time_ms, height = difference
-        yield Occurrence(time_ms, target_node, height, Symptom(client, "state"))
+        yield SymptomEvent(time_ms, target_node, height, Symptom(client, "state"))
     for deviation in result.deviations:
-        yield Occurrence(deviation.time_ms, target_node, deviation.height, _classify_deviation(deviation))
+        yield SymptomEvent(deviation.time_ms, target_node, deviation.height, _classify_deviation(deviation))
     for violation in result.violations:
         symptom = Symptom(violation.client, "violation", f"{violation.rule} {violation.variant}")
-        yield Occurrence(violation.time_ms, violation.node, violation.height, symptom)
+        yield SymptomEvent(violation.time_ms, violation.node, violation.height, symptom)
     failures = [*result.failures, *(failure._replace(node=target_node) for failure in run.shadow_failures)]
     # Beyond the fault budget, a correct client may stop. It is a fault only if another build goes on.
     if is_within_budget or len(failures) <= len(run.get_shadows(target_node)):
         for failure in failures:
             symptom = Symptom(failure.client, "failure", failure.message.partition("\n")[0])
-            yield Occurrence(failure.time_ms, failure.node, 0, symptom)
+            yield SymptomEvent(failure.time_ms, failure.node, 0, symptom)
     if (
         result.divergences
         and not result.violations
         and not any(item.is_execution for item in result.deviations)
     ):
         # No build is to blame, but the fork must not be lost.
-        yield Occurrence(result.duration_ms, NONE, result.divergences[0].height, Symptom("", "vote"))
+        yield SymptomEvent(result.duration_ms, NONE, result.divergences[0].height, Symptom("", "vote"))

@@ -86,7 +86,7 @@ class Node:
             self._outbox.events = EventMatcher(
                 self._daemon.log_patterns.get_event_patterns(), launch.triggers
             )
-        # Apart from the scheduler's generator, so that one more draw from either leaves the other's alone.
+        # Separate from the scheduler's generator, so that a draw from one does not shift the other.
         random = Random(2 * self._seed + 1)
         system_files = create_system_files(self._image, random.randbytes)
         volume = mount_volume(self._daemon, launch, system_files, self._saved_files, self._outbox)

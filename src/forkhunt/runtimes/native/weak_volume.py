@@ -92,7 +92,7 @@ class _WeakFile(DiskFile):
 
     def _prepare_change(self) -> None:
         if self.number is None:
-            self._volume.adopt(self)
+            self._volume.persist_link(self)
 
     def _store_write(self, offset: int, data: bytes) -> None:
         self._outbox.write_file(self._get_number(), self._get_header_size() + offset, data)
@@ -102,7 +102,7 @@ class _WeakFile(DiskFile):
         if not header_size:
             self._extend_content(size)
             if not size:
-                self._volume.adopt(self)  # The ABI does not tell an empty file from a missing one.
+                self._volume.persist_link(self)  # The ABI does not tell an empty file from a missing one.
         elif size > len(self.content) or self.minimum_size:
             self._slot = not self._slot
             self._minimum_sizes[self._slot] = self.minimum_size = size
@@ -230,11 +230,11 @@ class WeakVolume(Volume):
         directory.has_unsynced_records = False
         directory.vacated_names.clear()
 
-    def _adopt(self, file: File) -> None:
+    def _journal_link(self, file: File) -> None:
         if not file.links or file.links[0].id:
             return
         link = file.links[0]
-        self._adopt(link.directory)
+        self._journal_link(link.directory)
         self._copy_creation(link.directory)
         if file.number is None:
             number = self._allocate_number(file)
@@ -243,15 +243,15 @@ class WeakVolume(Volume):
             file.number = number
         self._append_record(self._journal, self._encode_record(link))
 
-    def adopt(self, file: File) -> None:
+    def persist_link(self, file: File) -> None:
         """Give an initial or fixed file a number and a durable record, unless its number implies it."""
         if file.number not in self._daemon.implied_files:
-            self._adopt(file)
+            self._journal_link(file)
             self._sync_log(self._journal)
 
-    def _adopt_all(self, *files: File) -> None:
+    def _persist_links(self, *files: File) -> None:
         for file in files:
-            self._adopt(file)
+            self._journal_link(file)
         self._sync_log(self._journal)
 
     def _copy_creation(self, file: File) -> None:
@@ -298,7 +298,7 @@ class WeakVolume(Volume):
             super().create(directory, name, file)
 
     def _add_link(self, directory: Directory, name: str, file: File) -> None:
-        self._adopt_all(directory, file)
+        self._persist_links(directory, file)
         link = Link(file, directory, name)
         link.creation = directory, name, self._encode_record(link)
         self._append_record(directory, link.creation[2])
@@ -310,14 +310,14 @@ class WeakVolume(Volume):
         link.detach()
 
     def _remove_link(self, link: Link) -> None:
-        self._adopt_all(link.file)
+        self._persist_links(link.file)
         self._append_record(link.directory, self._encode_record(link, is_removed=True))
         self._detach(link)
 
     def _move_link(self, link: Link, directory: Directory, name: str) -> None:
         """A sync of either directory makes the rename durable."""
         source, replaced = link.directory, directory.entries.get(name)
-        self._adopt_all(link.file, directory, *([replaced.file] if replaced else []))
+        self._persist_links(link.file, directory, *([replaced.file] if replaced else []))
         if source is not directory:
             # The record can survive in the source's log alone, and must not lose a file then.
             self.commit_creation(directory)
@@ -335,7 +335,7 @@ class WeakVolume(Volume):
 
     def _set_mode(self, file: File, mode: int) -> None:
         """Like a rename, the change is durable after a sync of the directory."""
-        self._adopt_all(file)
+        self._persist_links(file)
         file.mode = mode
         for link in file.links[:1]:
             self._append_record(link.directory, self._encode_record(link))

@@ -13,7 +13,7 @@ from forkhunt.runtimes.wasm.callbacks import register_callback
 # The clocks during `_initialize`. Go aborts on a monotonic time of 0.
 _BOOT_MONOTONIC_NS: Final = 1
 _BOOT_WALL_NS: Final = EPOCH_MS * 1_000_000
-# Entering a client, with the cache misses that follow.
+# The cost of one call into a client, with the cache misses that follow.
 _STEP_TICKS: Final = 7_000
 
 

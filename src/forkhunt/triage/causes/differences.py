@@ -315,7 +315,7 @@ def _iterate_node_differences(
     crashed = [comparison for comparison, trace in pairs if trace is not last_traces.get(trace.node, trace)]
     writes: list[Difference] = []
     for column in (*FILE_COLUMNS, FILE_ORDER):
-        # Other contents can come with other operations.
+        # A step that writes other contents can also differ in FILE_ORDER, which is no second difference.
         covered = {(item.trace.node, item.step) for item in writes if column == FILE_ORDER}
         sample = _select_sample(comparison.find_write(column) for comparison in crashed)
         writes += [item for item in sample if (item.trace.node, item.step) not in covered]

@@ -31,7 +31,7 @@ class Lag(IntEnum):
     """How far a node is led toward the script's height and round before an operation."""
 
     NONE = 0
-    # It stays in its round, or in the pause before the first.
+    # The node stays in its round, or in the pause before the first.
     ROUNDS = 1
     ONE_HEIGHT = 2
     ALL_HEIGHTS = 3
@@ -62,7 +62,7 @@ _NODE: Final = {
 }
 _POSITION: Final = _NODE | {"height": _OFFSET, "round": _OFFSET, "slot": _SLOT}
 _SUBJECT: Final = _POSITION | {"step": Field("choice", weight=0), "is_nil": _FLAG}
-# These two, and the entries of a block, describe its parent's certificate.
+# These two fields, and the entries of a block, describe its parent's certificate.
 PARENT_FIELDS: Final = {"round": _RARE_OFFSET, "share": Field("choice", max(Share), 4)}
 
 ROUND_GRAMMAR: Final = {

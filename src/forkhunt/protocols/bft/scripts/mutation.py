@@ -74,7 +74,7 @@ def _insert_operations(sampler: Sampler, operations: list[Item]) -> None:
         )
     else:
         inserted = random.choice((rounds.generate_late_votes(sampler), [ALL_TIMERS], [Item("decide")]))
-    # The symptom is at the end.
+    # Later indexes are preferred, because a lead ends at its symptom.
     index = max(random.randint(0, len(operations)) for _ in range(2))
     operations[index:index] = inserted
 

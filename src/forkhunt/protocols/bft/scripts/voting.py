@@ -259,7 +259,7 @@ class Voting:
             return False
         if (timer := self.protocol.start_timer) is not None and timer in cluster.list_timers(node):
             cluster.expire_timer(node, timer)
-        # The node's own vote spares that of another node.
+        # `node` votes first, so that fewer other nodes have to vote in this round.
         first_voters = () if self.round_end != RoundEnd.OWN_VOTE and node == self.target_node else (node,)
         while (position := cluster.get_position(node)) < (height, round_number):
             self.deliver_votes(
