@@ -151,7 +151,8 @@ and replay every node: if no difference is left, no other bug acted. All 44 form
 
 **Classes decide the cost.** With three bugs in execution, analysis took 36% of a short campaign. Where two bugs met, the correct
 client of the tie got a class for each symptom. One class for all such hits brought that to 24%, and nearly all of it falls in the
-first 330 core-seconds. With 20 to 43 bugs, triage still takes far more than its goal of 15%. The bottleneck is bugs without an exact
+first 330 core-seconds. Not repeating a failed intervention search for forms with the same features gave 18%.
+With 20 to 43 bugs, triage still takes far more than its goal of 15%. The bottleneck is bugs without an exact
 intervention: their hits are never certain, and each new context gives an id whose replays cost 4 to 20 core-seconds. Interventions
 that change a value are the next thing to try.
 

@@ -10,6 +10,8 @@ from forkhunt.engine.local import create_engine
 from forkhunt.model.grouping import compare_causes
 from forkhunt.model.work import RecheckRequest
 from forkhunt.protocols.nerova.inputs.transaction_types import Step, Transaction
+from forkhunt.simulator.result import Hit
+from forkhunt.triage.attribution.behaviors import find_correct_clients
 
 PATCHES = Path(__file__).parent / "patches"
 
@@ -25,10 +27,14 @@ def analyze_transaction(engine, transaction):
     return engine.analyze(find_candidates(engine, structs.replace(scenario, clients=2 * names))[0], ())
 
 
-def test_reference_model_decides_between_two_builds(load_patched_engine):
+@pytest.mark.parametrize("clients", [("go", "go", "go", "rust"), ("go", "rust", "rust", "rust")])
+def test_reference_model_decides_between_two_builds(load_patched_engine, clients):
     builds = load_patched_engine("rust-fee").simulator.builds
-    engine = create_engine("nerova", {name: builds[name] for name in ("go", "rust")})
-    assert analyze_transaction(engine, Transaction(fee="balance")).cause.clients == ("rust",)
+    engine = create_engine("nerova", {name: builds[name] for name in clients})
+    scenario = structs.replace(create_submissions(Transaction(fee="balance"), node_count=4), clients=clients)
+    assert engine.analyze(find_candidates(engine, scenario)[0], ()).cause.clients == ("rust",)
+    result = engine.simulator.run(scenario)
+    assert find_correct_clients(engine.simulator, Hit(scenario, result, result.divergences[0])) == {"go"}
 
 
 def test_bug_in_two_of_five_builds_names_both_and_its_function(load_patched_engine):

@@ -1,5 +1,7 @@
 """A bug keeps its own cause beside other bugs of the same client."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec import structs
 from test_causes import analyze_witness, create_submissions, find_candidates, load_witness, match_scenario
@@ -13,6 +15,7 @@ from forkhunt.protocols.nerova.inputs.transaction_types import Transaction
 from forkhunt.simulator.result import Hit
 from forkhunt.triage.attribution.behaviors import measure_isolation
 from forkhunt.triage.attribution.black_box import BlackBoxAttribution
+from forkhunt.triage.causes import inspector
 from forkhunt.triage.causes.inspector import get_inspectors
 from forkhunt.triage.causes.masks import MaskedRunner, Verification
 
@@ -106,3 +109,18 @@ def test_best_form_has_two_clients_in_execution_and_one_in_a_fork(engine, name, 
         return measure_isolation(engine.simulator, hit._replace(scenario=scenario))
 
     assert max((1, 2, 3), key=measure_rank) == expected_count
+
+
+def test_failed_search_is_not_repeated_for_a_form_with_the_same_features(
+    build_clients, load_engine, monkeypatch
+):
+    engine = load_engine(build_clients(patches=[SET_A.parents[1] / "patches" / "frequent.patch"]))
+    first, second = (
+        find_candidates(engine, create_submissions(Transaction(), seed=seed))[0] for seed in (0, 1)
+    )
+    cause = engine.analyze(first, ()).cause
+    search = Mock(wraps=inspector.find_interventions)
+    monkeypatch.setattr(inspector, "find_interventions", search)
+    analysis = engine.analyze(second, [cause])
+    assert "execution" not in [call.args[2].kind for call in search.call_args_list]
+    assert (analysis.cause.signature, analysis.minimized.atom_count) == (cause.signature, 1)

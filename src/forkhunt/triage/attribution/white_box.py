@@ -121,7 +121,9 @@ class WhiteBoxAttribution:
         for difference in islice(
             self._iterate_causal_parts(simulator, minimal, suspect), tuning.MAX_DIAGNOSIS_COUNT
         ):
-            evidence, locations = self._inspector.diagnose_difference(simulator, minimal.scenario, difference)
+            evidence, locations = self._inspector.diagnose_difference(
+                simulator, minimal.scenario, difference, self._matcher.list_failed_diagnoses(difference)
+            )
             hypotheses.append(
                 _Hypothesis(difference, evidence, locations, runner.verify_evidence(minimal, evidence))
             )
