@@ -66,11 +66,11 @@ class PartClassifier:
                 if is_new_rule and difference.trace.is_restart
                 else None
             )
-        if is_compound:
-            return hash_keys(difference.client, "several faults")
         symptoms = list_symptoms(simulator.protocol, hit.divergence)
         symptoms = [symptom for symptom in symptoms if difference.client in symptom.side.clients] or symptoms
         has_known_symptom = cause and any(cause.behavior.is_related(item.difference) for item in symptoms)
+        if is_compound and (violations or not has_known_symptom):
+            return hash_keys(difference.client, "several faults")
         label = (
             symptoms[0].difference.label if difference.kind == "execution" and not has_known_symptom else ""
         )
