@@ -80,7 +80,7 @@ Three bugs do not fork:
 
 ## Cost
 
-Audits take 4 to 6% of a campaign's CPU time, because units are longer, against 18 to 25%. A campaign runs 0.6 to 0.9 scenarios for each
+Audits take 3 to 6% of a campaign's CPU time, because units are longer, against 18 to 25%. A campaign runs 0.6 to 0.9 scenarios for each
 core-second of search. For 4 CometBFT nodes and 10 heights, on a machine with a load average of 35 to 65:
 
 | Change | Core-seconds |
