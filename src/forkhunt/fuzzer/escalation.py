@@ -16,6 +16,7 @@ from forkhunt.fuzzer.mutators import Mutator
 from forkhunt.fuzzer.unit import SearchUnit
 from forkhunt.model.scenario import Network, Record, Scenario, Submit
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
+from forkhunt.observers.deviations import get_first_deviations
 from forkhunt.simulator.result import RunResult
 
 
@@ -113,8 +114,7 @@ class EscalationStage:
     def _list_suspicions(self, result: RunResult) -> Iterator[tuple[Suspicion, int]]:
         """Yield each suspicion with its height. Between two equally large sides, one is drawn."""
         random = self._generator.random
-        # A node's later deviations are mostly effects of its first.
-        for deviation in {deviation.node: deviation for deviation in reversed(result.deviations)}.values():
+        for deviation in get_first_deviations(result.deviations).values():
             minority = min(random.sample((deviation.clients, deviation.other_clients), 2), key=len)
             labels = tuple(map(str, structs.astuple(deviation.behavior)))
             yield Suspicion(random.choice(minority), labels), deviation.height

@@ -4,8 +4,7 @@ from random import Random
 
 from forkhunt.fuzzer import tuning
 from forkhunt.model.finding import Cause
-from forkhunt.model.scenario import Scenario, Submit
-from forkhunt.model.triggers import remove_rules
+from forkhunt.model.scenario import Scenario, Submit, remove_rules
 
 
 def choose_retry(random: Random, scenario: Scenario, cause: Cause | None, height: int) -> Scenario | None:

@@ -8,7 +8,7 @@ from typing import Literal, NamedTuple
 from msgspec import Struct
 
 from forkhunt.model.description import Command, LogPatterns, Query, Submission, Variables
-from forkhunt.model.events import Trigger
+from forkhunt.model.events import EventTrigger
 from forkhunt.model.scenario import MAX_HEIGHTS
 
 
@@ -41,7 +41,7 @@ class Launch(NamedTuple):
     environment: Mapping[str, str] = MappingProxyType({})
     heights: int = MAX_HEIGHTS
     rpc: RpcPlan = RpcPlan()
-    triggers: tuple[Trigger, ...] = ()
+    triggers: tuple[EventTrigger, ...] = ()
     # The mount points of further disks.
     disks: tuple[str, ...] = ()
     # Commands that run in order before the first start, and commands that start with the daemon.

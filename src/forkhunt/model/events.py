@@ -24,7 +24,7 @@ CURRENT_HEIGHT: Final = -1
 NO_TRIGGER: Final = 512
 
 
-class Trigger(Record):
+class EventTrigger(Record):
     """The keys of a `Match` that select events."""
 
     event: str | None = None
@@ -37,11 +37,11 @@ class Trigger(Record):
         return NO_TRIGGER + 1 + zlib.crc32(msgspec.json.encode(self))
 
 
-def get_trigger(at: Match) -> Trigger | None:
+def get_trigger(at: Match) -> EventTrigger | None:
     """Return the trigger of `at`, or None if it selects other outputs than events."""
     if at.event is None and at.log is None and at.path is None:
         return None
-    return Trigger(at.event, at.log, at.path, at.type)
+    return EventTrigger(at.event, at.log, at.path, at.type)
 
 
 class DaemonEvent(NamedTuple):

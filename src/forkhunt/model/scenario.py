@@ -247,6 +247,14 @@ def add_rules(scenario: Scenario, rules: Iterable[Rule]) -> Scenario:
     return structs.replace(scenario, rules=(*scenario.rules, *rules))
 
 
+def remove_rules(scenario: Scenario, indexes: Iterable[int]) -> Scenario:
+    """Return `scenario` without the rules at `indexes`."""
+    removed = set(indexes)
+    return structs.replace(
+        scenario, rules=tuple(rule for index, rule in enumerate(scenario.rules) if index not in removed)
+    )
+
+
 def count_atoms(rules: Iterable[Rule]) -> int:
     """Count atoms: each node's crash is one, and so is every other rule."""
     return sum(len(rule.nodes) if isinstance(rule, Crash) else 1 for rule in rules)

@@ -6,7 +6,7 @@ from typing import Final
 
 from msgspec import Struct
 
-from forkhunt.model.events import Trigger
+from forkhunt.model.events import EventTrigger
 
 SEGMENT_TYPE: Final = 1
 # A vote that a node logged. Its type gives the index of the pattern that matched.
@@ -39,7 +39,7 @@ class Genesis(Struct, omit_defaults=True):
 
     heights: int
     nodes: list[dict[str, str]]
-    triggers: tuple[Trigger, ...] = ()
+    triggers: tuple[EventTrigger, ...] = ()
     variant: int = 0
 
 

@@ -1,9 +1,6 @@
 """Triggers: the features of a minimized scenario. They identify causes that have no evidence."""
 
-from collections.abc import Sequence
 from typing import Final
-
-from msgspec import structs
 
 from forkhunt.model.protocol import PayloadFeatures, Protocol
 from forkhunt.model.scenario import Crash, Record, Scenario, Submit
@@ -48,11 +45,3 @@ def create_trigger(features: PayloadFeatures) -> Trigger:
     # A rule that matches the larger set also matches its subsets.
     largest = (rule_set for rule_set in rule_sets if not any(rule_set < other for other in rule_sets))
     return Trigger(tuple(sorted(features.header)), tuple(sorted(tuple(sorted(rule)) for rule in largest)))
-
-
-def remove_rules(scenario: Scenario, indexes: Sequence[int]) -> Scenario:
-    """Return `scenario` without the rules at `indexes`."""
-    removed = set(indexes)
-    return structs.replace(
-        scenario, rules=tuple(rule for index, rule in enumerate(scenario.rules) if index not in removed)
-    )

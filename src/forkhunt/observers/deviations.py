@@ -4,7 +4,7 @@ The comparison ignores timing: an output deviates only if some shadow of its nod
 A harmless early vote then does not mask the later, harmful one.
 """
 
-from collections.abc import Callable, Container, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
 from itertools import islice
 from typing import Final
 
@@ -29,6 +29,11 @@ ALL_NODES: Final = range(MAX_NODES)
 _VALUE_SIZE: Final = 8
 # The label of the input that causes a decision in a protocol without `round_steps`.
 _TIMER_LABEL: Final = "a timer"
+
+
+def get_first_deviations(deviations: Iterable[Deviation]) -> dict[int, Deviation]:
+    """Return the first of `deviations` by node. A node's later deviations are mostly its effects."""
+    return {deviation.node: deviation for deviation in reversed(list(deviations))}
 
 
 def choose_shadows(simulator: Simulator, client: str) -> tuple[str, ...]:

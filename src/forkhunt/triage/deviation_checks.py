@@ -11,7 +11,7 @@ from msgspec import structs
 
 from forkhunt.model.behavior import Deviation
 from forkhunt.model.scenario import Crash, Match, Rule, Scenario
-from forkhunt.observers.deviations import run_with_shadows
+from forkhunt.observers.deviations import get_first_deviations, run_with_shadows
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.rule_table import is_timed
 from forkhunt.simulator.simulator import Simulator
@@ -37,9 +37,7 @@ def _has_equal_inputs(scenario: Scenario, deviation: Deviation) -> bool:
 
 def list_confirmed_deviations(scenario: Scenario, result: RunResult) -> Iterator[Deviation]:
     """Yield each node's first vote or decision, if any, that at most half of the builds would make."""
-    first_deviations = {
-        deviation.node: deviation for deviation in reversed(result.deviations) if deviation.is_consensus
-    }
+    first_deviations = get_first_deviations(item for item in result.deviations if item.is_consensus)
     for deviation in reversed(first_deviations.values()):
         if len(deviation.clients) <= len(deviation.other_clients) and _has_equal_inputs(scenario, deviation):
             yield deviation

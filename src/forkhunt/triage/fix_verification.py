@@ -229,7 +229,7 @@ class FixVerifier:
             builder.add_duplicate(case.cause, Hit(scenario, result, divergence))
             return result, [case.cause]
         if not (case and case.is_smallest) and self._has_only_unrelated_divergences(result):
-            # The sink makes a candidate of it. It is not the finding, nor does it mask its smallest form.
+            # The sink makes a candidate of this divergence, which is not the finding and does not mask it.
             self._unrelated_scenarios.add(scenario)
             return result, []
         with builder.use_simulator(simulator):

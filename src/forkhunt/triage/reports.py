@@ -29,14 +29,16 @@ _STALL_KEYS: Final[dict[StallReason, str]] = {
     "data_loss": "data loss in {}",
 }
 
-Evidence = ClientFailure | Violation | Finalization | Stall | Deviation | ValueDifference | SelfDisagreement
+ReportEvidence = (
+    ClientFailure | Violation | Finalization | Stall | Deviation | ValueDifference | SelfDisagreement
+)
 
 
 class ObservedReport(NamedTuple):
     """A report whose `message` is empty. A `Finalization` is one that contradicts its node's earlier one."""
 
     report: Report
-    evidence: Evidence
+    evidence: ReportEvidence
 
 
 def create_identity(kind: ReportKind, key: str, suspects: Sequence[str]) -> KnownReport:
@@ -46,7 +48,7 @@ def create_identity(kind: ReportKind, key: str, suspects: Sequence[str]) -> Know
     return KnownReport(kind, key, None, tuple(sorted(suspects)))
 
 
-def widen_suspects(simulator: Simulator, identity: KnownReport, evidence: Evidence) -> KnownReport:
+def widen_suspects(simulator: Simulator, identity: KnownReport, evidence: ReportEvidence) -> KnownReport:
     """Return `identity` with both sides as suspects, if its majority consists of releases of one client."""
     if not isinstance(evidence, Deviation | ValueDifference):
         return identity
@@ -123,7 +125,7 @@ def list_stall_references(simulator: Simulator, scenario: Scenario, report: Repo
     ] + uniform
 
 
-def list_evident_reports(result: RunResult) -> Iterator[tuple[KnownReport, Evidence]]:
+def list_evident_reports(result: RunResult) -> Iterator[tuple[KnownReport, ReportEvidence]]:
     """Yield the identity and evidence of each report that needs no experiment."""
     for failure in result.failures:
         first_line = failure.message.partition("\n")[0]

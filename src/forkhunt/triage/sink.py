@@ -13,7 +13,7 @@ from msgspec import structs
 from forkhunt.model.behavior import Behavior, Deviation, ValueDifference
 from forkhunt.model.finding import Cause, KnownReport
 from forkhunt.model.scenario import Scenario
-from forkhunt.observers.deviations import run_with_shadows
+from forkhunt.observers.deviations import get_first_deviations, run_with_shadows
 from forkhunt.observers.symptoms import list_symptoms
 from forkhunt.runtimes.interface import Runtime
 from forkhunt.runtimes.wasm.probes import ProbedRuntime
@@ -26,7 +26,7 @@ from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import reports, tuning
 from forkhunt.triage.deviation_checks import confirm_deviation
 from forkhunt.triage.failure_checks import is_failure_blocking
-from forkhunt.triage.reports import Evidence, ObservedReport
+from forkhunt.triage.reports import ObservedReport, ReportEvidence
 from forkhunt.triage.reproduction import attach_report_inputs
 from forkhunt.triage.self_disagreement import find_self_disagreement
 from forkhunt.triage.stall_checks import examine_stall
@@ -233,9 +233,7 @@ class ObservationSink:
             # A shadow that recovers another state casts other votes, and counts them.
             if deviation.node not in get_crashing_nodes(run.scenario):
                 self._note_difference(run, _convert_deviation(deviation))
-        # A node's later deviations are mostly effects of its first.
-        consensus = (deviation for deviation in reversed(run.result.deviations) if deviation.is_consensus)
-        first_deviations = {deviation.node: deviation for deviation in consensus}
+        first_deviations = get_first_deviations(item for item in run.result.deviations if item.is_consensus)
         for deviation in run.result.shadow_deviations:
             if deviation not in decisions:
                 first_deviations.setdefault(deviation.node, deviation)
@@ -309,7 +307,7 @@ class ObservationSink:
         )
 
     def _add_report(
-        self, simulator: Simulator, identity: KnownReport, scenario: Scenario, evidence: Evidence
+        self, simulator: Simulator, identity: KnownReport, scenario: Scenario, evidence: ReportEvidence
     ) -> None:
         identity = reports.widen_suspects(simulator, identity, evidence)
         if not self._filter.needs_check(identity, scenario):

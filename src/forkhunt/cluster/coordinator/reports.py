@@ -35,8 +35,11 @@ def _list_exact_switches(cause: Cause) -> set[tuple[str, int]]:
     return {(item.client, switch) for item in repairs or exact for switch in item.switches}
 
 
-def _have_same_cause(state: CoordinatorState, left: ReportAdded, right: ReportAdded) -> bool:
-    """Compare two reports of one identity. Until both are minimized, nothing shows that they are one bug."""
+def _can_share_waiver(state: CoordinatorState, left: ReportAdded, right: ReportAdded) -> bool:
+    """Test whether two minimized reports of one identity are one bug.
+
+    This is stricter than `compare_causes`, because an error gives `clean` (journal/observation-sink.md).
+    """
     first, second = (state.builds[report.build_set].report_forms.get(report.id) for report in (left, right))
     if first is None or second is None or first.failure_frames != second.failure_frames:
         return False
@@ -61,7 +64,7 @@ def _split_by_cause(
         item
         for item in reports
         if item not in waived
-        and not any(_have_same_cause(state, item.report, other.report) for other in waived)
+        and not any(_can_share_waiver(state, item.report, other.report) for other in waived)
     )
     return [*waived, *islice(uncovered, 1)]
 

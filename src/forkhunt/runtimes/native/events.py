@@ -12,7 +12,7 @@ from forkhunt.model.events import (
     LOG_EVENT,
     NO_TRIGGER,
     TRIGGER_EVENT,
-    Trigger,
+    EventTrigger,
 )
 
 _MAX_DETAIL_SIZE = 64
@@ -24,8 +24,8 @@ EventRecord = tuple[int, bytes]
 class EventMatcher:
     """`patterns` are those of the named events."""
 
-    def __init__(self, patterns: dict[str, str], triggers: Sequence[Trigger]) -> None:
-        log_triggers = [(Trigger(event=name), pattern) for name, pattern in patterns.items()]
+    def __init__(self, patterns: dict[str, str], triggers: Sequence[EventTrigger]) -> None:
+        log_triggers = [(EventTrigger(event=name), pattern) for name, pattern in patterns.items()]
         log_triggers += [(trigger, trigger.log) for trigger in triggers if trigger.log is not None]
         self._log_triggers = [
             (re.compile(pattern.encode()).search, trigger.compute_code(), trigger.event)

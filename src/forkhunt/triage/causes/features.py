@@ -8,8 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from forkhunt.model.protocol import Protocol
-from forkhunt.model.scenario import Scenario
-from forkhunt.model.triggers import remove_rules
+from forkhunt.model.scenario import Scenario, remove_rules
 from forkhunt.triage import tuning
 from forkhunt.triage.causes.baseline import Baseline
 from forkhunt.triage.causes.replays import BuildReplayer

@@ -15,7 +15,7 @@ from forkhunt.protocols.nerova.inputs.transaction_types import (
     STAKE_KINDS,
     Step,
     Transaction,
-    create_trigger,
+    create_submit_match,
     find_submits,
 )
 from forkhunt.protocols.nerova.ledger.model import MAX_QUEUE_SIZE
@@ -165,7 +165,7 @@ def _create_submits(random: Random, scenario: Scenario, batches: Batches) -> lis
     submits = []
     for height, batch in sorted(batches.items()):
         node = entry_nodes[choose_zipf_index(random, len(entry_nodes))]
-        trigger = create_trigger(height, node)
+        trigger = create_submit_match(height, node)
         if is_early and height > 1:
             # The transactions then wait in mempools while the block before theirs executes.
             trigger = Match(height=height - 1, type=choose_item(random, ("prevote", "precommit")))

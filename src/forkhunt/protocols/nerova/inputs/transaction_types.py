@@ -56,14 +56,14 @@ DEFAULT_STEP: Final = Step()
 DEFAULT_TRANSACTION: Final = Transaction()
 
 
-def create_trigger(height: int, node: int) -> Match:
-    """Return the trigger that fires at `node` just in time for block `height`."""
+def create_submit_match(height: int, node: int) -> Match:
+    """Return the match that fires at `node` just in time for block `height`."""
     return Match(height=height - 1, type="finalize", senders=(node,)) if height > 1 else Match()
 
 
 def create_submit(height: int, node: int, transaction: Transaction) -> Submit:
     """Return the rule that hands `transaction` to `node` just in time for block `height`."""
-    return Submit(at=create_trigger(height, node), node=node, transaction=transaction)
+    return Submit(at=create_submit_match(height, node), node=node, transaction=transaction)
 
 
 def find_submits(scenario: Scenario) -> dict[int, Submit]:

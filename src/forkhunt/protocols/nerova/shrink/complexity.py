@@ -14,7 +14,7 @@ from forkhunt.protocols.nerova.inputs.transaction_types import (
     STEP_CODES,
     Step,
     Transaction,
-    create_trigger,
+    create_submit_match,
     find_submits,
     get_target_height,
 )
@@ -156,5 +156,5 @@ def measure_complexity(scenario: Scenario) -> tuple[int, ...]:
         _rank_genesis(get_genesis(scenario)),
         # The divergence must keep its height, so transactions move toward the last block.
         sum(max(0, scenario.heights - get_target_height(rule)) for rule in submits),
-        sum(rule.at != create_trigger(get_target_height(rule), rule.node) for rule in submits),
+        sum(rule.at != create_submit_match(get_target_height(rule), rule.node) for rule in submits),
     )
