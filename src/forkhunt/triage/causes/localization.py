@@ -152,6 +152,9 @@ def rank_locations(
             factor = (1 if switch in influential else _UNRELATED_WEIGHT) * (
                 1 if during[switch] else _UNRELATED_WEIGHT
             )
+            if difference.kind == "storage":
+                # The builds agree on their outputs, so rare code tends to produce the data, not to write it.
+                factor *= _UNRELATED_WEIGHT
             yield from _score_frames(
                 replayers[suspect], (switch,), _FEATURE_WEIGHT * factor * weight / tuning.MAX_FEATURE_WEIGHT
             )
