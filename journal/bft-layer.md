@@ -23,7 +23,7 @@ floods with one mechanism. An author can `set` a signature, so edited messages p
 - Independent draws of padding, edits and defects made most padded blocks invalid: `certificate-unverified-after-quorum` went
   from 3 to 26 core-seconds. With mostly exclusive anomalies it is 2.4.
 - `vote-height-unchecked` was still missed in 2 of 3 trials. A forced edit forked in 35 of 43 runs with a block reward and in 0 of 102
-  without, so a forged parent certificate now sets a reward.
+  without, so a forged parent certificate then set a reward. That branch has since been removed.
 
 ## Cohorts
 
@@ -57,7 +57,8 @@ What failed:
 
 Branches for single bugs: the torn first write, the fixed crash skip of a decision, and the choice of a block for an equal lock
 became general draws. The halved quorum, the order and client alignment after a stake shift, the restart in a split round and the
-equivocation round remain. No general draw builds their quorums, and I did not measure their removal.
+equivocation round stayed at first, because no general draw built their quorums. [search.md](search.md) has the later measurements,
+after which the alignment and the equivocation round were removed.
 
 ## Time to a fork
 
