@@ -1,6 +1,6 @@
 # Libraries for plumbing
 
-The design review listed three pieces of hand-written plumbing.
+Three pieces of plumbing were custom code instead of library calls.
 
 ## The blocking HTTPS pool
 
