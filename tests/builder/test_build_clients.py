@@ -12,6 +12,7 @@ import pytest
 from packaging.requirements import Requirement
 
 from forkhunt.builder.build import build_clients
+from forkhunt.cli.main import run_command
 from forkhunt.files.loading import load_campaign
 from forkhunt.model.errors import InputError
 
@@ -52,6 +53,22 @@ def test_patches_rebuild_only_their_client(tmp_path, clean_builds, source_lines,
     assert [name for name in clean if clean[name] != patched[name]] == ["go"]
     assert [message for message in messages if message.startswith("building")] == ["building go (wasm)"]
     assert marker.encode() in (tmp_path / "go.wasm").read_bytes()
+
+
+@pytest.mark.parametrize("is_installed", [False, True])
+def test_command_prints_the_source_directory_and_each_patch(tmp_path, capsys, monkeypatch, is_installed):
+    sources = REPOSITORY / "clients"
+    if is_installed:
+        monkeypatch.setattr("forkhunt.builder.recipes._PACKAGED_SOURCES", sources)
+    patch = sources / "controls/block-size-cap/bug.patch"
+    options = ["--output-dir", str(tmp_path), "--bug", "lock-round-zero", "--patch", str(patch)]
+    assert run_command(["clients", "build", *options]) == 0
+    note = " (installed copy: pass edits in a checkout with --patch)" if is_installed else ""
+    assert capsys.readouterr().err.splitlines()[:3] == [
+        f"sources: {sources}{note}",
+        f"patch: {sources}/bugs/lock-round-zero/bug.patch (go)",
+        f"patch: {patch} (c)",
+    ]
 
 
 def test_concurrent_builds_of_equal_sources_compile_once(tmp_path, clean_builds, source_lines, marker):

@@ -21,6 +21,23 @@ def test_unchanged_progress_is_rarely_repeated_and_a_slow_start_is_explained(clu
     assert (lines.count(format_progress(status)), lines.count(run.STARTUP_NOTE)) == (2, int(not has_result))
 
 
+def test_progress_shows_how_long_uncounted_tasks_have_run(cluster, capsys):
+    status = cluster.admin.get_campaign(cluster.start_campaign())
+    status.cpu_seconds = {"explore": 1.0}
+    printer = run.ProgressPrinter(iter([0, 20, 50, 200, 210]).__next__)
+    suffixes = []
+    for elapsed_s in (20, 20, 20, 190):
+        status.elapsed_s = elapsed_s
+        printer.print_status(status, [])
+        suffixes.append(capsys.readouterr().err.removeprefix(format_progress(status)))
+    assert suffixes == [
+        "\n",
+        " (in progress for 30 s; only completed work is counted)\n",
+        " (in progress for 180 s; only completed work is counted)\n",
+        "\n",
+    ]
+
+
 def test_show_accepts_the_id_of_a_report(cluster, capsys):
     cluster.start_worker("worker-0")
     campaign = cluster.start_campaign(Behavior(defect="fails_audits"), scenario_limit=4)

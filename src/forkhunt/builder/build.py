@@ -16,6 +16,7 @@ from forkhunt.builder.recipes import (
     CLIENTS_DIRECTORY,
     ClientRecipe,
     Recipe,
+    describe_sources,
     load_recipe,
     resolve_protocol_name,
     select_clients,
@@ -69,6 +70,9 @@ def build_clients(
     selected = select_clients(recipe, clients)
     seeded = [resolve_patch(path, recipe) for path in bug_patches.values()]
     custom = [resolve_patch(argument, recipe) for argument in patches]
+    report_progress(f"sources: {describe_sources()}")
+    for patch in [*seeded, *custom]:
+        report_progress(f"patch: {patch.path} ({', '.join(patch.directories)})")
     output_directory.mkdir(parents=True, exist_ok=True)
 
     def compile_clients(names: Collection[str], applied: list[Patch]) -> dict[str, bytes]:

@@ -70,6 +70,13 @@ def load_settings() -> Settings:
     return msgspec.toml.decode((CLIENTS_DIRECTORY / "settings.toml").read_bytes(), type=Settings)
 
 
+def describe_sources() -> str:
+    """Return the directory that clients are built from, and whether it is an installed copy."""
+    if CLIENTS_DIRECTORY == _PACKAGED_SOURCES:
+        return f"{CLIENTS_DIRECTORY} (installed copy: pass edits in a checkout with --patch)"
+    return str(CLIENTS_DIRECTORY)
+
+
 def list_protocols() -> list[str]:
     """Return the protocols that have bundled clients."""
     return sorted(path.stem for path in (CLIENTS_DIRECTORY / "recipes").glob("*.toml"))

@@ -101,20 +101,30 @@ class ProgressPrinter:
         self._printed_at = get_time()
         self._startup_note_at = self._printed_at + STARTUP_NOTE_DELAY_S
         self._last_line = ""
+        self._elapsed_s, self._advanced_at = 0.0, self._printed_at
 
     def print_status(self, status: CampaignStatus, new_findings: list[Finding]) -> None:
         """Print each of `new_findings`, and `status` if a line is due."""
         for finding in new_findings:
             output.print_progress(f"saved {finding.id}: {finding.summary}")
         now, line = self._get_time(), format_progress(status)
+        if status.elapsed_s != self._elapsed_s:
+            self._elapsed_s, self._advanced_at = status.elapsed_s, now
         interval_s = REPEAT_INTERVAL_S if line == self._last_line else PROGRESS_INTERVAL_S
         if now >= self._printed_at + interval_s or status.is_settled:
             self._printed_at, self._last_line = now, line
-            output.print_progress(line)
+            output.print_progress(line + _describe_wait(status, now - self._advanced_at))
         if now >= self._startup_note_at:
             self._startup_note_at = math.inf
             if not status.cpu_seconds and not status.is_settled:
                 output.print_progress(STARTUP_NOTE)
+
+
+def _describe_wait(status: CampaignStatus, unchanged_s: float) -> str:
+    """Return a suffix that explains a long `unchanged_s`, the time since `status.elapsed_s` advanced."""
+    if unchanged_s < REPEAT_INTERVAL_S or not status.elapsed_s or status.close_reason is not None:
+        return ""
+    return f" (in progress for {unchanged_s:.0f} s; only completed work is counted)"
 
 
 def describe_result(result: CampaignResult) -> dict[str, Any]:
