@@ -88,3 +88,13 @@ target with the same or a worse status and all its clients.
 The page now makes one more request for each client with findings. At a load average of 55 to 60, the gate's p99 with
 five pages open was 51 to 67 ms before (six rounds), and 55 to 60 ms after (three rounds). It was 68 to 94 ms in an
 earlier run of three rounds, in which the scan followed the merge chain of every finding, merged or not.
+
+## Speed on a loaded machine
+
+Three rounds of `python benchmarks/dashboard.py`, with 100,000 findings, on a 32-core AMD EPYC at a load average of 55:
+
+| Measure | Result |
+|---|---|
+| From navigation to the list of findings | 0.36 to 0.69 s; up to 2.6 s if the coordinator first has to group them |
+| Gate at 200 queries a second | p50 5.8 to 11.0 ms, p99 18 to 28 ms |
+| The same with five pages open on that coordinator | p50 7.1 to 9.9 ms, p99 55 to 60 ms |

@@ -115,7 +115,7 @@ atoms left, so those speedups are lower bounds.
 One replay of the original takes 3 to 7 core-seconds, and bounds the whole analysis. The 100 replays that confirm a
 finding are not included.
 
-Ordinary hits are far cheaper. With all [listed bugs](../docs/seeded-bugs.md#bugs) in one set of builds, `analyze_hit` took a
+Ordinary hits are far cheaper. With all [seeded bugs](../docs/seeded-bugs.md) but the held-out and native ones in one set of builds, `analyze_hit` took a
 median of 0.12 core-seconds on 91 generated execution differences (at most 2.4), and 0.73 on 54 forks. One fork, which
 kept its 48 nodes, took about 30; the other results had fewer than 16 nodes.
 
