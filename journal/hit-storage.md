@@ -94,3 +94,8 @@ average of 43 to 55, one run each. The second row's changes were not measured ap
 
 While the 1,000 agents connected, p99 was 68 to 216 ms. All searched after 26 s, so executors were busy for only 73% of
 the first 80 s. A real cluster on one machine regenerated 14 units with 120 hits of 11 bugs, all with equal digests.
+
+## A store of 72 hours
+
+`fleet_store.py DIR --hours 72` writes 21.6 million units with 10.4 billion hits: 27.2 GB, and a checkpoint of 86 MB. On three
+machines, from tmpfs, a starting storage node needed about 5 minutes to verify it. The coordinators served 4 s after the second.

@@ -12,13 +12,14 @@ import pytest
 from cluster_harness import COORDINATORS, STORAGE_NODES, get_codes
 from create_fixtures import read_entries, replay_entries
 
-from forkhunt.cluster import records
+from forkhunt.cluster import api, records
 from forkhunt.cluster.admin.backup import restore_backup
 from forkhunt.cluster.admin.export import open_exporter
 from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.coordinator import checkpoint
 from forkhunt.cluster.coordinator.gate import evaluate_gate
 from forkhunt.cluster.coordinator.state import CoordinatorState
+from forkhunt.cluster.storage.builds import find_build_references
 from forkhunt.cluster.storage.log_store import LogStore
 from forkhunt.cluster.streams import Entry
 from forkhunt.files.bundle import read_bundle
@@ -133,6 +134,18 @@ def test_repeated_records_change_no_verdict_or_count(directory, seed):
     assert actual.work_seconds == expected.work_seconds
     assert (actual.findings, actual.hit_counts) == (expected.findings, expected.hit_counts)
     assert (actual.campaigns, actual.builds) == (expected.campaigns, expected.builds)
+
+
+def test_large_entries_are_compressed_and_storage_still_finds_the_builds_of_a_large_campaign():
+    payload = records.Payload(bytes(100_000))
+    data = records.encode_entry(payload, {})
+    assert len(data) < 1000 and records.decode_entry(Entry(1, 0, data)).record == payload
+
+    builds = {f"client{index}": api.BuildReference(f"{index:064}", "wasm") for index in range(32)}
+    record = records.CampaignStarted(
+        "id", "builds", api.CampaignSpec(api.BuildSet("fake", 1, builds)), "", 0.0
+    )
+    assert len(find_build_references([Entry(1, 0, records.encode_entry(record, {}))])) == len(builds)
 
 
 def test_damaged_checkpoint_is_ignored():

@@ -301,7 +301,9 @@ def encode_entry(record: LogRecord, dependencies: Lengths) -> bytes:
     """Return the data of a log entry. Raises `ValidationError` for one that no reader could decode."""
     data = msgspec.msgpack.encode(Envelope(RECORD_VERSION, dependencies, record))
     _decoder.decode(data)
-    return zstandard.compress(data, 1) if len(data) > MAX_PLAIN_ENTRY_SIZE else data
+    # Storage nodes find the builds that they need by searching the entries for that record's tag.
+    is_plain = len(data) <= MAX_PLAIN_ENTRY_SIZE or isinstance(record, CampaignStarted)
+    return data if is_plain else zstandard.compress(data, 1)
 
 
 def get_payload_data(record: LogRecord) -> bytes:
