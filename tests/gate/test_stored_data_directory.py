@@ -1,0 +1,39 @@
+"""A data directory of an earlier release opens and continues. `create_data_directory.py` wrote it."""
+
+import tarfile
+
+import pytest
+from gate_harness import INPUTS, call_json_command
+
+CAMPAIGN = "campaign-6169b04558a94668"
+FINDING = "finding-00e549e7b0c0a943"
+REPORT = "report-4c7f2569670819c9"
+
+
+@pytest.fixture(autouse=True)
+def extract_data_directory(tmp_path):
+    with tarfile.open(INPUTS / "data-directory-1.tar.xz") as archive:
+        archive.extractall(tmp_path / "cluster", filter="data")
+
+
+def test_stored_finding_and_report_replay_and_block_until_each_is_fixed(gate, workspace):
+    assert gate.assert_verdict(CAMPAIGN, "blocked")["findings"] == [FINDING]
+    assert gate.list_findings(CAMPAIGN)[FINDING]["locations"][0]["function"] == "execute_transaction"
+    [report] = gate.list_reports(CAMPAIGN)
+    assert (report["id"], report["locations"][0]["function"]) == (REPORT, "is_block_valid")
+    for item in (FINDING, REPORT):
+        replay = call_json_command("replay", gate.export_bundle(item), "--minimized", "--repeat", 2)
+        assert replay["reproduced_count"] == 2
+
+    correct = workspace.build_clients()
+
+    def complete_campaign(c_build):
+        builds = {"c": c_build, "c-previous": correct["c"], "rust": correct["rust"]}
+        return gate.complete_campaign(workspace.write_campaign(builds, "scenarios = 3"))
+
+    campaign = complete_campaign(workspace.build_clients("parent-unchecked")["c"])
+    gate.assert_verdict(campaign, "incomplete")
+    assert gate.list_findings(campaign)[FINDING]["status"] == "fixed"
+    assert report["key"] in {item["key"] for item in gate.list_blocking_reports(campaign)}
+
+    gate.assert_verdict(complete_campaign(workspace.rebuild_client(correct["c"])), "clean")
