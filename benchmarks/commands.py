@@ -230,7 +230,9 @@ def generate_history(
         yield records.OccurrenceSaved(occurrence, ("worker",), 0)
     for index in range(finding_count // 10):
         report_id = api.compute_id("report", index)
-        yield records.ReportAdded(report_id, build_set, report.kind, str(index), "go", report.message, (1, 1))
+        yield records.ReportAdded(
+            report_id, build_set, report.kind, str(index), "go", report.message, (1, 1), report.is_blocking
+        )
 
 
 def fill_storage(directory: Path, history: Iterator[records.LogRecord]) -> None:

@@ -6,7 +6,7 @@ import pytest
 from cluster_harness import ThreadCluster, create_spec, get_codes
 from fake_engine import Behavior
 
-from forkhunt.cluster import api, records, tasks
+from forkhunt.cluster import api, tasks
 from forkhunt.cluster.admin import text as cluster_text
 from forkhunt.cluster.admin.export import open_exporter
 from forkhunt.cluster.transport.errors import RequestError
@@ -132,12 +132,6 @@ def test_search_does_not_wait_for_the_reruns(cluster, worker):
         worker.submit_outcome(worker.take_task(tasks.MinimizeTask), tasks.Minimized(FAILURE))
     cluster.start_campaign(Behavior(salt=1))
     assert sorted(map(tasks.get_kind, worker.poll_tasks(8))) == ["explore"] * 4 + ["rerun"] * 4
-
-
-def test_client_failure_of_the_first_release_blocks():
-    added = records.ReportAdded("report-1", "builds", "client_failure", "key", "alpha", "a trap", (1, 0))
-    assert added.blocks_by_default
-    assert not msgspec.structs.replace(added, kind="stall").blocks_by_default
 
 
 def test_verdict_counts_forks_beyond_the_fault_budget(cluster, worker):

@@ -57,6 +57,25 @@ def test_fixtures_have_every_record_type():
     assert record_types == set(typing.get_args(records.LogRecord))
 
 
+def decode_record(**fields):
+    return records.decode_entry(Entry(1, 0, msgspec.msgpack.encode([1, {}, fields]))).record
+
+
+@pytest.mark.parametrize(
+    ("kind", "is_blocking"), [("client_failure", True), ("stall", False), ("lag", False)]
+)
+def test_report_of_the_first_release_blocks_by_its_kind_and_extends_no_feed(kind, is_blocking):
+    fields = {"id": "r", "build_set": "b", "key": "k", "client": "alpha", "message": "", "report": (1, 0)}
+    added = decode_record(type="ReportAdded", kind=kind, **fields)
+    assert (added.is_blocking, added.extends_feed) == (is_blocking, False)
+
+
+@pytest.mark.parametrize(("directory", "expected"), [(VERSION_1, [1, 2, 2]), (RERUNS, [1, 2, 3])])
+def test_feeds_keep_the_lengths_that_their_writer_saw(directory, expected):
+    state = replay_entries(read_entries(directory))
+    assert [sum(map(len, state.feeds[name].indexes.values())) for name in state.builds] == expected
+
+
 def test_backup_restores_to_the_same_findings_and_verdicts(stopped_cluster, tmp_path, monkeypatch):
     monkeypatch.setenv("FORKHUNT_CACHE_DIR", str(tmp_path))
     cluster = stopped_cluster

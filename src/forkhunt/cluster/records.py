@@ -6,6 +6,7 @@ import msgspec
 import zstandard
 
 from forkhunt.cluster.api import CampaignSpec, Decision
+from forkhunt.cluster.migrations import migrate_envelope
 from forkhunt.cluster.streams import Entry, Lengths, Position
 from forkhunt.cluster.tasks import AnalyzeTask, AuditTask, ExploreTask, Failed, OmittedHits, ScenarioTask
 from forkhunt.files.migrations import decode_stored
@@ -104,8 +105,8 @@ class TaskCompleted(BaseRecord):
     """Follows, in the same stream, the records of everything that the task found.
 
     `hits` counts divergences by finding id. `candidates` are the ids of the analyses that it added.
-    `rechecked` are the reproductions that a recheck ran. Its `inconclusive_reasons` are None if it could
-    not tell a fix from a crash or a halt, as in the first release. A rerun ran its chunk up to `rerun_end`.
+    `rechecked` are the reproductions that a recheck ran. `inconclusive_reasons` is None unless the task
+    verified a fix. A rerun ran its chunk up to `rerun_end`.
     `stage_cpu_seconds` has the parts of `cpu_seconds` that the stages of a search took.
     Only earlier releases wrote a `dropped_hit_count`.
     """
@@ -172,14 +173,11 @@ class OccurrenceSaved(BaseRecord):
 
 
 class DuplicateKept(BaseRecord):
-    """Another reproduction of `finding`, which rechecks must run too.
-
-    The first release wrote no `build_set`. It is that of the next completion in the stream.
-    """
+    """Another reproduction of `finding`, which rechecks must run too."""
 
     finding: str
     reproduction: Position
-    build_set: str | None = None
+    build_set: str = ""
 
 
 class HitsKept(BaseRecord):
@@ -214,7 +212,7 @@ class CandidateUnreproduced(BaseRecord):
 class ReportAdded(BaseRecord):
     """`report` is the position of the whole report. With `is_kept`, other builds rerun its scenario.
 
-    The first release wrote no `is_blocking`.
+    `is_blocking` is as in `Report`. Without `extends_feed`, units never learn of the report.
     """
 
     id: str
@@ -224,15 +222,11 @@ class ReportAdded(BaseRecord):
     client: str | None
     message: str
     report: Position
-    is_blocking: bool | None = None
+    is_blocking: bool
     is_kept: bool = True
     suspects: tuple[str, ...] = ()
     is_variant: bool = False
-
-    @property
-    def blocks_by_default(self) -> bool:
-        """As `Report.is_blocking`."""
-        return self.kind not in ("stall", "lag") if self.is_blocking is None else self.is_blocking
+    extends_feed: bool = True
 
 
 class ReportMinimized(BaseRecord):
@@ -242,9 +236,10 @@ class ReportMinimized(BaseRecord):
     build_set: str
     report: Position
     is_kept: bool
+    trigger: Trigger
     cause: Cause | None = None
-    trigger: Trigger | None = None
     failure_frames: tuple[str, ...] = ()
+    extends_feed: bool = True
 
 
 class DecisionMade(BaseRecord):
@@ -317,7 +312,8 @@ def decode_entry(entry: Entry) -> Envelope:
     """Return the content of `entry`. An unknown record is never skipped: it could forbid `clean`."""
     try:
         is_compressed = entry.data.startswith(zstandard.FRAME_HEADER)
-        return decode_stored(zstandard.decompress(entry.data) if is_compressed else entry.data, Envelope)
+        data = zstandard.decompress(entry.data) if is_compressed else entry.data
+        return decode_stored(data, Envelope, migrate_document=migrate_envelope)
     except (msgspec.DecodeError, zstandard.ZstdError) as error:
         raise UnavailableError(
             f"entry {entry.index} of stream {entry.stream} needs a later release of forkhunt: {error}"

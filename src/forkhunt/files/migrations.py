@@ -1,5 +1,6 @@
 """Decodes stored documents, and converts what earlier releases wrote in them (docs/formats.md)."""
 
+from collections.abc import Callable
 from types import ModuleType
 from typing import Any, Final, TypeVar, cast
 
@@ -14,12 +15,21 @@ T = TypeVar("T")
 _REMOVED_CAUSE_FIELDS: Final = ("hit_rate", "deviation", "trigger")
 
 
-def decode_stored(data: bytes, stored_type: type[T], codec: ModuleType = msgspec.msgpack) -> T:
-    """Return `data` as `stored_type`. Raises `msgspec.DecodeError` if no release up to this one wrote it."""
+def decode_stored(
+    data: bytes,
+    stored_type: type[T],
+    codec: ModuleType = msgspec.msgpack,
+    migrate_document: Callable[[Any], Any] = lambda document: document,
+) -> T:
+    """Return `data` as `stored_type`. Raises `msgspec.DecodeError` if no release up to this one wrote it.
+
+    Only data that fails validation is converted: first its causes, and then all of it by `migrate_document`.
+    """
     try:
         return cast("T", codec.decode(data, type=stored_type))
     except msgspec.ValidationError:
-        return cast("T", codec.decode(codec.encode(_migrate_value(codec.decode(data))), type=stored_type))
+        document = migrate_document(_migrate_value(codec.decode(data)))
+        return cast("T", codec.decode(codec.encode(document), type=stored_type))
 
 
 def _migrate_value(value: Any, key: object = None) -> Any:

@@ -79,6 +79,16 @@ def save_occurrence(state: CoordinatorState, record: records.OccurrenceSaved) ->
     keep_reproductions(state, finding, builds.id, [occurrence.minimized, occurrence.original])
 
 
+def count_hits(
+    state: CoordinatorState, builds: BuildState, hits: dict[str, int], *, is_repeated: bool
+) -> None:
+    """Add the `hits` of a completion, which are counts by finding id."""
+    for finding, count in hits.items():
+        # A repeated completion counts nothing, but a divergence that only it saw still forbids `clean`.
+        for table in (builds.hits, state.hit_counts):
+            table[finding] = table.get(finding, 0) + (0 if is_repeated else count)
+
+
 def keep_reproductions(state: CoordinatorState, finding: str, origin: str, positions: list[Position]) -> None:
     """Add the payloads at `positions`, from the build set `origin`, to the rechecks of `finding`."""
     by_origin = state.reproductions.setdefault(finding, {})
@@ -127,10 +137,10 @@ def update_recheck(state: CoordinatorState, builds: BuildState, finding: str) ->
 def complete_recheck(state: CoordinatorState, builds: BuildState, record: records.TaskCompleted) -> bool:
     """Return whether `record` covers a reproduction that no earlier completion did."""
     finding = builds.recheck_findings.get(record.task)
-    if finding is None or record.inconclusive_reasons is None:
+    if finding is None:
         return False
     recheck = builds.rechecks[finding]
-    recheck.inconclusive_reasons.update(record.inconclusive_reasons)
+    recheck.inconclusive_reasons.update(record.inconclusive_reasons or ())
     is_new = not recheck.covered.issuperset(record.rechecked)
     recheck.covered.update(record.rechecked)
     recheck.candidates.update(record.candidates)

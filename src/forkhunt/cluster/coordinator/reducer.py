@@ -12,6 +12,7 @@ from forkhunt.cluster.api import Decision
 from forkhunt.cluster.coordinator import findings, reruns, tuning
 from forkhunt.cluster.coordinator.corpus import evict_generations
 from forkhunt.cluster.coordinator.coverage import apply_coverage
+from forkhunt.cluster.coordinator.migrations import apply_legacy_record
 from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState, Feed
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import (
@@ -28,12 +29,13 @@ from forkhunt.cluster.tasks import (
     get_kind,
 )
 from forkhunt.model.finding import KnownReport, ReportForm
-from forkhunt.model.triggers import Trigger
 
 
 def apply_record(state: CoordinatorState, position: Position, record: records.LogRecord) -> None:
     """Update `state` with the record at `position`."""
     stream = position[0]
+    if apply_legacy_record(state, stream, record):
+        return
     match record:
         case records.CampaignStarted():
             _start_campaign(state, record)
@@ -49,13 +51,6 @@ def apply_record(state: CoordinatorState, position: Position, record: records.Lo
         case records.TaskAdded():
             _add_stored_task(state, stream, record.task)
         case records.TaskCompleted():
-            for duplicate in state.unassigned_duplicates.pop(stream, ()):
-                reruns.keep_batch(
-                    state.builds[record.build_set], "reproduction", stream, duplicate.reproduction
-                )
-                findings.keep_reproductions(
-                    state, duplicate.finding, record.build_set, [duplicate.reproduction]
-                )
             _complete_task(state, record)
         case records.TaskFailed():
             _fail_task(state, record)
@@ -76,10 +71,8 @@ def apply_record(state: CoordinatorState, position: Position, record: records.Lo
             findings.save_occurrence(state, record)
         case records.CauseAdded(cause=cause):
             _extend_feed(state, record.build_set, position, KnownCause(cause.signature, cause))
-        case records.DuplicateKept(build_set=str(build_set)):
-            findings.keep_reproductions(state, record.finding, build_set, [record.reproduction])
         case records.DuplicateKept():
-            state.unassigned_duplicates.setdefault(stream, []).append(record)
+            findings.keep_reproductions(state, record.finding, record.build_set, [record.reproduction])
         case records.HitsKept():
             reruns.keep_batch(
                 state.builds[record.build_set], "hits", stream, record.scenarios, record.hit_count
@@ -157,12 +150,11 @@ def _add_report(state: CoordinatorState, position: Position, record: records.Rep
     builds = state.builds[record.build_set]
     if record.is_kept:
         reruns.keep_batch(builds, "report", position[0], record.report)
-    # A report of the first release stays out of the feed, whose indexes its unfinished units have pinned.
-    if record.is_blocking:
+    if record.is_blocking and record.extends_feed:
         _announce_report(state, position, record, None)
     if record.id not in builds.reports:
         builds.reports[record.id] = record
-        if record.blocks_by_default:
+        if record.is_blocking:
             task_id = f"minimize-{record.id}"
             builds.add_task(
                 MinimizeTask(id=task_id, build_set=builds.id, report_id=record.id, report=record.report)
@@ -174,15 +166,14 @@ def _add_minimized_report(
 ) -> None:
     builds = state.builds[record.build_set]
     added = builds.reports[record.id]
-    form = ReportForm(record.trigger or Trigger(), record.cause, record.failure_frames)
+    form = ReportForm(record.trigger, record.cause, record.failure_frames)
     if record.report <= builds.minimized_reports.get(record.id, record.report):
         builds.minimized_reports[record.id], builds.report_forms[record.id] = record.report, form
         if record.cause and not added.is_variant:
             builds.report_causes[record.id] = record.cause
     if record.is_kept:
         reruns.keep_batch(builds, "minimized_report", position[0], record.report)
-    # As in `_add_report`, a record of an earlier release stays out of the feed.
-    if record.trigger is not None:
+    if record.extends_feed:
         _announce_report(state, position, added, form)
 
 
@@ -217,10 +208,7 @@ def _complete_task(state: CoordinatorState, record: records.TaskCompleted) -> No
     if isinstance(task, RerunTask) and not reruns.complete_rerun(state, builds, task, record.rerun_end):
         task = None
     is_new_cause = any(finding not in builds.hits for finding in record.hits)
-    for finding, count in record.hits.items():
-        # A repeated completion counts nothing, but a divergence that only it saw still forbids `clean`.
-        for table in (builds.hits, state.hit_counts):
-            table[finding] = table.get(finding, 0) + (count if task else 0)
+    findings.count_hits(state, builds, record.hits, is_repeated=task is None)
     if record.rechecked and not findings.complete_recheck(state, builds, record):
         return
     if task is None:

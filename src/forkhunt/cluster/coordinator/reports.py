@@ -25,7 +25,7 @@ def _get_digests(builds: BuildState) -> dict[str, str]:
 
 def _is_inherited(report: ReportAdded, old_digests: dict[str, str], digests: dict[str, str]) -> bool:
     clients = (report.client,) if report.client else report.suspects
-    return report.blocks_by_default and is_report_inherited(report.kind, clients, old_digests, digests)
+    return report.is_blocking and is_report_inherited(report.kind, clients, old_digests, digests)
 
 
 def _list_exact_switches(cause: Cause) -> set[tuple[str, int]]:
@@ -88,9 +88,9 @@ def find_reports(state: CoordinatorState, campaign: CampaignState) -> list[Appli
         for report in sorted(builds.reports.values(), key=lambda item: (item.is_variant, item.id)):
             digest = digests.get(report.client or "")
             if builds.digest_key == current.digest_key or _is_inherited(report, digests, current_digests):
-                is_blocking = report.blocks_by_default or report.kind in campaign.spec.gate.blocking_reports
+                is_blocking = report.is_blocking or report.kind in campaign.spec.gate.blocking_reports
                 item = ApplicableReport(report, names[digest] if digest else report.client, is_blocking)
-                key = report.kind, report.key, digest, report.blocks_by_default
+                key = report.kind, report.key, digest, report.is_blocking
                 by_identity.setdefault(key, []).append(item)
     waivers = state.waivers.get(current.digest_key, {})
     return [item for reports in by_identity.values() for item in _split_by_cause(state, reports, waivers)]

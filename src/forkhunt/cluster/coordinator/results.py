@@ -394,8 +394,8 @@ class _SubmissionWriter:
                     self._builds.id,
                     position,
                     is_kept,
-                    report.cause,
                     report.trigger,
+                    report.cause,
                     list_failure_frames(report.message),
                 )
             )

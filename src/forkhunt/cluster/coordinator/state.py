@@ -221,7 +221,7 @@ class CoordinatorState(Struct):
     hit_counts: dict[str, int] = {}
     # By finding id and the build set on which they were saved: the payloads that a recheck runs.
     reproductions: dict[str, dict[str, list[Position]]] = {}
-    # By stream: the records that wait for the completion that gives their build set.
+    # By stream: the records that wait for the completion that gives their build set (migrations.py).
     unassigned_duplicates: dict[int, list[DuplicateKept]] = {}
     feeds: dict[str, Feed] = {}
     decisions: dict[str, Decision] = {}
