@@ -1,6 +1,5 @@
 """Validate, rewrite and compile a build, through a cache on disk."""
 
-import fcntl
 import hashlib
 import os
 import re
@@ -13,6 +12,7 @@ from typing import Final, NamedTuple, TypeVar
 
 import msgspec
 import wasmtime
+from filelock import FileLock
 from llvmlite import binding as llvm
 
 from forkhunt.files.atomic_file import write_atomically
@@ -166,8 +166,7 @@ def _load_or_create(path: Path, load: Callable[[Path], Value | None], create: Ca
     mark_used(path)
     if (value := load(path)) is not None:
         return value
-    with path.with_suffix(".lock").open("wb") as lock_file:
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
+    with FileLock(path.with_suffix(".lock")):
         if (value := load(path)) is not None:
             return value
         trim_cache()
