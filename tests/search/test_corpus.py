@@ -1,10 +1,12 @@
 """Work units share parent scenarios and typed records through the corpus."""
 
+from random import Random
+
 from msgspec import structs
 from search_units import SHORT_RUNS, create_unit
 
 from forkhunt.fuzzer.cluster_stages import OrdinaryStage
-from forkhunt.fuzzer.corpus import Corpus
+from forkhunt.fuzzer.corpus import FEATURE_BIT_COUNT, Corpus, Pool
 from forkhunt.model.scenario import Match, Network
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.work import CorpusEntry, ExploreRequest, FeedbackSources
@@ -63,3 +65,15 @@ def test_corpus_starts_without_protocol_states(clean_builds, load_engine):
     assert Corpus(
         engine.simulator, engine.explore(ExploreRequest(1, 1, 1, options=options)).corpus
     ).is_started
+
+
+def test_entries_of_other_clients_or_unknown_pools_are_ignored(clean_simulator):
+    scenario = create_stage(create_unit(clean_simulator)).draw_scenario()
+    renamed = structs.replace(scenario, clients=("retired", *scenario.clients[1:]))
+    entries = [
+        CorpusEntry(encode_scenario(renamed), (1,)),
+        CorpusEntry(encode_scenario(scenario), (100 << FEATURE_BIT_COUNT,)),
+    ]
+    corpus = Corpus(clean_simulator, entries)
+    assert not any(corpus.features.values())
+    assert not any(corpus.choose_parent(Random(0), pool) for pool in Pool)
