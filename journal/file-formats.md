@@ -54,3 +54,29 @@ saved no work, because each read decompressed and hashed them anyway. Commands n
 after checking the manifest, the scenario, the options and each build's magic number. Each module is validated before
 the next is extracted, and before any is compiled; that adds 0.15 s for the 2.5 MB Go build. Four 1 GB files of zeros are
 refused in 0.7 s, and with a valid header in 5 to 11 s. Neither leaves a file.
+
+## Migrations
+
+**Problem.** Only causes were converted when read. The records and the reducer recognized other old data by `None`
+defaults, so every reader of a report had to choose between `is_blocking` and `blocks_by_default`. No stored log had evidence
+or a diagnosed report, because all came from the fake engine.
+
+**Design.** A field that old data lacks is required. Such data fails validation, and only then is converted as an untyped
+document, so current data is decoded once. `tests/gate/inputs/data-directory-1.tar.xz` (339 kB, 83 records) comes from
+the real engine at bd9548c, and must continue to `clean`. Replaying it and the three other logs gave the same coordinator
+state before and after the move. Report records were compared by id, kind, payload, and whether they block and are kept.
+
+**What cannot be converted during decoding.**
+
+| Old data | Handled in | Why |
+|---|---|---|
+| `DuplicateKept` without a build set | `coordinator/migrations.py` | The value is in a later record, and a checkpoint can fall between the two. So `unassigned_duplicates` is part of the state. |
+| A recheck without `inconclusive_reasons` | The same | Its hits count only if its task is open, and the task must stay open. No current record means that. |
+| Campaign ids | `stored_campaign_ids` | Tasks and users' scripts have the stored id, so it cannot be rewritten. The index compares ids, and knows no format. |
+| `dropped_hit_count` | `TaskCompleted` | The hits are lost, and the verdict must still say so. |
+| A scenario without `crash_model` | `model/scenario_codec.py` | Ids hash the canonical encoding, so the missing key remains the current encoding of `weak`. |
+| Corpus entries of removed pools | `fuzzer/corpus.py` | Unfinished units have pinned feed indexes, so the entries stay in the feed and the unit skips them. |
+| Corpus parents with the weak model | The same | They are valid current scenarios. Using `ext4` for their mutants is a choice of the search. |
+| The names `lead`, `conditions` and `TriggerLearned` | Their records | They are still written. Renaming them would add a migration and remove none. |
+| Fuel counts | `CHARGE_BLOCK` | Fuel decides where a step fails, and so affects trace digests. A digest cannot be converted without another run. |
+| Signatures | `model/identity.py` | Finding ids hash the frozen phrases, and a new hit must get the id of its stored finding. |
