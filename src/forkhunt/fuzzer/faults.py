@@ -23,7 +23,7 @@ def generate_disk_fault(random: Random, crash: model.Crash) -> model.Crash:
     # A length matters near the start or the end of a record, which a random share rarely meets.
     if disk == "tear" and random.random() < tuning.EVEN_PROBABILITY:
         length = random.choice((random.randint(1, 24), random.randint(1, 80), draw_size(random, 16, 1 << 14)))
-        torn_writes = tuple(model.TornWrite(file, length) for file in range(tuning.TORN_FILE_COUNT))
+        torn_writes = model.create_torn_writes(length)
     return structs.replace(crash, disk=disk, torn_writes=torn_writes)
 
 

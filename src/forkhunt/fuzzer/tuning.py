@@ -52,8 +52,6 @@ DURATIONS_MS: Final = (30, 100, 300, 600, 1000, 2000)
 SKEWS_MS: Final = (50, 500, 5000, 60_000, 3_600_000, 86_400_000)
 # Converts heights to a duration. With a slower protocol, the duration has fewer heights.
 FAULTLESS_HEIGHT_MS: Final = 220
-# The files, by id, whose torn writes get an exact length.
-TORN_FILE_COUNT: Final = 4
 
 # Deep scenarios
 

@@ -15,6 +15,10 @@ MAX_HEIGHTS: Final = 100_000
 MAX_RULES: Final = 65_536
 MAX_ATOMS: Final = 1 << 17
 MAX_UINT64: Final = (1 << 64) - 1
+# The files, by id, whose torn writes the search gives an exact length.
+TORN_FILE_COUNT: Final = 4
+# The stake that minimization prefers. Above 1, so that part of a stake differs from all of it.
+PLAIN_STAKE: Final = 10
 # The wall clock at the start of every run.
 EPOCH_MS: Final = 1_800_000_000_000
 # Outputs other than messages that a `Match.type` can name.
@@ -235,6 +239,11 @@ def get_action(rule: Rule) -> str:
 def needs_message(rule: Rule) -> bool:
     """Test whether `rule` acts on the message that it selects, so that nothing else can trigger it."""
     return isinstance(rule, NetworkRule | Corrupt | Forge | Reset)
+
+
+def create_torn_writes(length: int) -> tuple[TornWrite, ...]:
+    """Return a torn write of `length` bytes for each of the first `TORN_FILE_COUNT` files."""
+    return tuple(TornWrite(file, length) for file in range(TORN_FILE_COUNT))
 
 
 def replace_rule(scenario: Scenario, index: int, rule: Rule) -> Scenario:

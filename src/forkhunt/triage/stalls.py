@@ -15,6 +15,7 @@ from typing import Literal, NamedTuple
 
 from msgspec import structs
 
+from forkhunt.model.campaign import MIN_NODES
 from forkhunt.model.errors import InputError
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Crash, Rule, Scenario, Submit
@@ -201,7 +202,7 @@ class _StallTest:
 
 def _create_default_scenario(scenario: Scenario, *rules: Rule) -> Scenario:
     """Return a cluster with the default genesis: an odd one can leave a protocol without validators."""
-    clients = scenario.clients * math.ceil(tuning.TINY_NODE_COUNT / len(scenario.clients))
+    clients = scenario.clients * math.ceil(MIN_NODES / len(scenario.clients))
     return Scenario(
         version=scenario.version,
         protocol=scenario.protocol,

@@ -9,6 +9,7 @@ from msgspec import structs
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import (
     MAX_UINT64,
+    PLAIN_STAKE,
     Crash,
     Network,
     NetworkRule,
@@ -25,7 +26,7 @@ from forkhunt.triage.minimize.node_merging import classify_nodes, merge_nodes
 
 def _rank_stakes(stakes: tuple[int, ...]) -> tuple[bool, int, int]:
     return (
-        set(stakes) != {tuning.PLAIN_STAKE},
+        set(stakes) != {PLAIN_STAKE},
         stakes.count(0),
         max(sum(stakes), tuning.MAX_SMALL_TOTAL).bit_length(),
     )
@@ -52,7 +53,7 @@ def _round_stakes(protocol: Protocol, stakes: tuple[int, ...]) -> Iterator[tuple
 
 
 def _list_stakes(protocol: Protocol, stakes: tuple[int, ...]) -> Iterator[tuple[int, ...]]:
-    yield (tuning.PLAIN_STAKE,) * len(stakes)
+    yield (PLAIN_STAKE,) * len(stakes)
     yield from islice(_round_stakes(protocol, stakes), tuning.ROUNDING_COUNT)
     yield tuple(stake or 1 for stake in stakes)
     yield tuple(stake // gcd(*stakes) for stake in stakes)

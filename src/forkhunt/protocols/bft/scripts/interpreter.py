@@ -17,6 +17,7 @@ from forkhunt.model.scenario import (
     Skew,
     Submit,
     TornWrite,
+    create_torn_writes,
 )
 from forkhunt.model.scripts import Cluster, Interpreter, Item, Script, apply_edit
 from forkhunt.model.violation import Violation
@@ -34,7 +35,6 @@ _DISK_FAULTS: Final[tuple[DiskFault, ...]] = ("lose", "tear", "keep", "cache")
 _OUTPUT_TYPES: Final = (None, "finalize", "sync", "write")
 # A sweeping crash comes one output later each time. A prime meets every phase of a periodic snapshot.
 _SWEEP_PERIOD: Final = 7
-_TORN_FILE_COUNT: Final = 4
 # Values of the field "path" of a decision.
 _WITHOUT_PREVOTES, _BY_CATCH_UP = 1, 2
 _MAX_MESSAGE_COUNT: Final = 2000
@@ -156,7 +156,7 @@ class RoundInterpreter(Interpreter):
             at = Match(type=_OUTPUT_TYPES[output - 1], senders=nodes, skip=skip)
         disk, torn_writes = _DISK_FAULTS[fields.get("disk", 0)], tuple[TornWrite, ...]()
         if (length := fields.get("torn_length")) and disk != "cache":
-            torn_writes = tuple(TornWrite(file, length) for file in range(_TORN_FILE_COUNT))
+            torn_writes = create_torn_writes(length)
         self._crash_heights += (self._cursor.height,)
         self._voting.cluster.apply_rule(
             Crash(at=at, nodes=nodes, down_ms=1, disk=disk, torn_writes=torn_writes)

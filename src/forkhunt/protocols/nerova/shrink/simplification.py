@@ -10,7 +10,7 @@ from typing import Final, TypeVar
 from msgspec import Struct
 from msgspec.structs import replace
 
-from forkhunt.model.scenario import MAX_UINT64, Scenario
+from forkhunt.model.scenario import MAX_UINT64, PLAIN_STAKE, Scenario
 from forkhunt.protocols.nerova.generate.mutation import rewrite_addresses
 from forkhunt.protocols.nerova.generate.transactions import list_entry_nodes
 from forkhunt.protocols.nerova.inputs.addresses import ADDRESS_STYLES, resolve_address
@@ -67,7 +67,6 @@ TransactionPass = Callable[[Outcome], Iterator[Transaction]]
 _ENVELOPE_FIELDS: Final = ("nonce", "fee", "expiry", "memo_size", "memo_byte", "memo_prefix", "fault")
 _PLAIN_ADDRESSES: Final = tuple(f"account:{number}" for number in range(DEFAULT_GENESIS.account_count))
 _FAILING_STEP: Final = Step(amount="balance+1")
-_SMALL_STAKE: Final = 10
 # Keeps an amount below a balance of the same class, so that it does not become the whole balance.
 _AMOUNT_MARGIN: Final = 1 << 20
 # A bug that needs more steps than this needs volume, and rearranging them would only cost runs.
@@ -286,8 +285,8 @@ def _move_value_to_reward(scenario: Scenario) -> Iterator[Scenario]:
     total_stake, node_count = sum(scenario.stakes), len(scenario.stakes)
     if block_reward and total_stake >= STAKE_LIMITS[0]:
         larger_reward = min(MAX_UINT64, block_reward * max(scenario.stakes))
-        divisor = max(scenario.stakes) // _SMALL_STAKE + 1
-        for stakes in ((_SMALL_STAKE,) * node_count, _divide_stakes(scenario.stakes, divisor)):
+        divisor = max(scenario.stakes) // PLAIN_STAKE + 1
+        for stakes in ((PLAIN_STAKE,) * node_count, _divide_stakes(scenario.stakes, divisor)):
             yield replace(scenario, stakes=stakes, genesis=replace(genesis, block_reward=larger_reward))
     for limit in STAKE_LIMITS[1:]:
         yield replace(
