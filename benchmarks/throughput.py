@@ -41,6 +41,9 @@ def main() -> None:
     print(f"scenarios by node count: {report['node_count_histogram']}")
     print(f"{report['scenario_count'] / seconds:.1f} scenarios per core-second")
     print(f"{report['height_count'] / seconds:.0f} heights per core-second")
+    large_seconds = report["cpu_seconds_by_kind"]["explore"]
+    print(f"large clusters: {large_seconds / seconds:.0%} of the CPU,", end=" ")
+    print(f"{report['delivery_count'] / large_seconds:.0f} deliveries for each of its seconds")
     print(f"{report['delivery_count'] / seconds:.0f} deliveries per core-second")
 
 
