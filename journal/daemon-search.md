@@ -78,6 +78,19 @@ Three bugs do not fork:
   change never cuts a single link.
 - early-ack probably needs the thread schedule to send the acknowledgment during a sync of at most 100 µs.
 
+## Unpatched builds
+
+`forkhunt run --duration 880s --jobs 8`, with seeds 15 to 20 for each target. Every saved scenario was traced to the software, and none
+to the harness or a description.
+
+| Builds | Core-hours | Scenarios | Findings | Blocking reports | Other reports |
+|---|---|---|---|---|---|
+| CometBFT 0.38.11, 0.38.21 | 12.3 | 28,823 | 0 | 41, all a crash while goleveldb creates a database | 6 stalls after a backward skew |
+| etcd 3.6.18, 3.7.5 | 12.2 | 21,254 | 19, all the known fork | 4 panics | 2 stalls |
+
+Details on etcd are withheld. Its one fork gives 2 to 4 findings in a campaign, because no logged vote breaks a rule, and so only the
+builds and the kinds of rules identify it.
+
 ## Cost
 
 Audits take 3 to 6% of a campaign's CPU time, because units are longer, against 18 to 25%. A campaign runs 0.6 to 0.9 scenarios for each

@@ -11,7 +11,7 @@ from cluster_harness import COORDINATORS, STORAGE_NODES, ThreadCluster
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
 from forkhunt.cli.main import run_command
 from forkhunt.cluster.admin.campaigns import load_spec
-from forkhunt.explain.analysis import explain_bundle
+from forkhunt.explain.analysis import Section, explain_bundle, format_explanation
 from forkhunt.explain.diagram import MAX_LANE_COUNT, create_lanes, create_rows
 from forkhunt.explain.replay import format_fix_reasons
 from forkhunt.explain.steps import RecordDecoder
@@ -176,6 +176,24 @@ def test_one_screen_shows_the_evidence(run_text, simulate, bug, patterns):
     assert len(output.splitlines()) <= SCREEN_LINE_COUNT
 
 
+def test_long_batch_keeps_its_ends_and_the_commit_of_the_divergence(simulate):
+    path = simulate(read_witness("catch-up-tip-unchecked"))
+    explanation = explain_bundle(open_bundle(path, prefers_minimized=False), path)
+    batch = "; ".join(f"block 384c75db at height {height}, certified by nodes 0-2" for height in range(1, 17))
+    text = format_explanation(
+        explanation._replace(
+            sections=[Section("", [batch])], focus=explanation.focus._replace(heights=range(12, 13))
+        )
+    )
+    assert re.findall(r"height \d+|\d+ more", text) == [
+        "height 1",
+        "10 more",
+        "height 12",
+        "3 more",
+        "height 16",
+    ]
+
+
 def test_difference_is_shown_on_a_node_of_the_suspected_client(run_text):
     result = json.loads(run_text("explain", STORED_BUNDLES / "execution.bundle", "--json"))
     assert [result["deviation"]["client"]] == result["cause"]["clients"]
@@ -299,6 +317,7 @@ def test_rebuild_that_hides_the_bug_is_inconclusive(run_text, simulate, build_cl
 def test_stall_of_correct_builds_points_to_the_protocol(run_text, simulate, clean_builds):
     output = run_text("explain", simulate(STALL_AT_A_VALIDATOR_CHANGE, clean_builds / "campaign.toml"))
     assert "No build (c, go, rust) finishes this scenario" in output
+    assert "the protocol, the scenario, or a bug that the builds share" in output
     assert "The nodes that are ahead have no voting power" in output
     assert "nodes 1-2 (c, rust): finalized height 1; power 0/10 at height 2; sent nothing" in output
     assert "node 0 (c): finalized height 6; power 0/10 at height 7; last sent at" in output

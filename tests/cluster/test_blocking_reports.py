@@ -58,6 +58,19 @@ def test_report_follows_the_digest_under_any_name(cluster, worker, name, expecte
     assert [item.client for item in cluster.admin.list_reports(status.id)] == ["renamed"] * len(expected)
 
 
+def test_lists_have_the_message_of_the_minimized_form(cluster, worker):
+    campaign = submit_reports(cluster, worker, FAILURE)
+    minimized = msgspec.structs.replace(
+        FAILURE, minimized_scenario=b"small", minimized_message="an earlier trap\n  at main"
+    )
+    worker.submit_outcome(worker.take_task(tasks.MinimizeTask), tasks.Minimized(minimized))
+    [reason] = cluster.admin.get_campaign(campaign).verdict.reasons
+    [summary] = cluster.admin.list_reports(campaign)
+    assert reason.message == "client_failure in alpha: an earlier trap"
+    assert summary.message == minimized.minimized_message
+    assert cluster_text.format_report(summary).endswith("): an earlier trap")
+
+
 def test_report_that_recurs_is_listed_once_and_keeps_its_waiver(cluster, worker):
     first = submit_reports(cluster, worker, FAILURE)
     worker.submit_outcome(worker.take_task(tasks.MinimizeTask), tasks.Minimized(FAILURE))

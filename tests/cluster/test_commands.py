@@ -17,6 +17,7 @@ from fake_engine import Behavior
 
 from forkhunt.cli.main import run_command
 from forkhunt.cli.run import format_result
+from forkhunt.cli.run_display import format_summary
 from forkhunt.cluster.admin.campaigns import load_spec
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.admin.launcher import LocalCluster
@@ -181,6 +182,45 @@ def test_run_lists_blocking_reports_apart_from_the_stalls_of_the_protocol(cluste
     ]
     assert "do not block" in other
     assert other.splitlines()[1:] == ["report-1 (stall): all nodes stopped", "  report-1.bundle"]
+
+
+def test_run_lists_one_item_for_each_cause_or_innermost_error(cluster):
+    status = cluster.admin.get_campaign(cluster.start_campaign(scenario_limit=4))
+    failures = [
+        ("a", "logged a failure: failed to create node: no manifest", None),
+        ("b", "exited with status 2: panic: failed to open /data: no manifest", None),
+        ("b", "exited with status 1", "report-3"),
+        ("a", "exited with status 2: panic: runtime error: index out of range", None),
+        ("b", "exited with status 2: panic: runtime error: index out of range", None),
+    ]
+    reports = [
+        ReportSummary(
+            f"report-{index}",
+            "client_failure",
+            f"{client}: {error}",
+            client,
+            "failed\nlog: a line",
+            True,
+            target,
+        )
+        for index, (client, error, target) in enumerate(failures)
+    ]
+    result = CampaignResult(status, [], reports, {report.id: Path("bundle") for report in reports}, 1, 1)
+    assert format_result(result).split("\n\n")[1].splitlines()[1:] == [
+        "report-0 (client_failure in a, blocking): failed",
+        "  bundle",
+        "  same error: report-1 (client_failure in b)",
+        "report-3 (client_failure in a, blocking): failed",
+        "  bundle",
+        "  same cause: report-2 (client_failure in b)",
+        "report-4 (client_failure in b, blocking): failed",
+        "  bundle",
+    ]
+    assert re.findall(r"^report.*", format_summary(result, os.terminal_size((80, 24))), re.MULTILINE) == [
+        "report-0  client_failure in a (and 1 similar): failed",
+        "report-3  client_failure in a (and 1 similar): failed",
+        "report-4  client_failure in b: failed",
+    ]
 
 
 def test_run_in_a_terminal_shows_a_bar_and_ends_with_one_screen(tmp_path):

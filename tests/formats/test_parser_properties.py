@@ -115,7 +115,7 @@ def test_scenario_file_is_refused_or_round_trips_and_can_be_described(tmp_path, 
     assert load_scenario(tmp_path / "scenario") == scenario
     with suppress(InputError):
         protocol.encode_genesis(scenario)
-        assert format_cluster(scenario)
+        assert format_cluster(protocol.create_formatter(scenario), {})
         assert len(format_rules(protocol.create_formatter(scenario), ())) == len(scenario.rules)
 
 

@@ -83,6 +83,14 @@ def test_broken_build_gets_a_blocking_report_with_a_smaller_scenario(load_patche
     assert is_report_reproduced(engine.simulator, minimized, report)
 
 
+def test_each_form_of_a_report_has_its_own_message(load_patched):
+    engine = load_patched("header-type-unset")
+    (report,) = (report for report in submit_scenarios(engine, PLAIN) if report.kind == "stall")
+    minimized = engine.minimize_report(report)
+    assert re.fullmatch(r"c stalls where another build finishes: .* of 4", minimized.message)
+    assert re.fullmatch(r"c stalls where another build finishes: .* of 1", minimized.minimized_message)
+
+
 def test_stall_of_the_protocol_does_not_block(load_engine, clean_builds):
     (report,) = submit_scenarios(load_engine(clean_builds), PROTOCOL_STALL)
     assert (report.client, report.is_blocking) == (None, False)

@@ -15,6 +15,7 @@ from msgspec import structs
 
 from forkhunt.cli import cluster_options as options
 from forkhunt.cli import output
+from forkhunt.cli.report_groups import group_reports
 from forkhunt.cli.run_display import format_summary, show_progress_bar
 from forkhunt.cluster.admin.campaigns import load_spec
 from forkhunt.cluster.admin.local_run import CampaignResult, run_campaign
@@ -25,7 +26,7 @@ from forkhunt.cluster.admin.text import (
     format_totals,
     format_verdict,
 )
-from forkhunt.cluster.api import EXIT_CODES, CampaignStatus, Finding
+from forkhunt.cluster.api import EXIT_CODES, CampaignStatus, Finding, format_report_title
 from forkhunt.cluster.host.processes import get_core_count
 from forkhunt.cluster.worker.jobs import DEFAULT_ENGINE
 from forkhunt.model.errors import InputError
@@ -154,6 +155,11 @@ def format_result(result: CampaignResult) -> str:
     for is_blocking, heading in _REPORT_HEADINGS.items():
         if reports := [report for report in unlinked if report.is_blocking == is_blocking]:
             lines += ["", heading]
-            for report in reports:
-                lines += [format_report(report), f"  {result.bundles[report.id]}"]
+            for first, *others in group_reports(reports):
+                lines += [format_report(first), f"  {result.bundles[first.id]}"]
+                lines += [
+                    f"  same {'cause' if report.merged_into == first.id else 'error'}: {report.id} "
+                    f"({format_report_title(report.kind, report.client)})"
+                    for report in others
+                ]
     return "\n".join([*lines, "", f"verdict: {format_verdict(result.status.verdict, lists_items=False)}"])

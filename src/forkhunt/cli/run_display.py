@@ -11,6 +11,7 @@ from rich.progress import BarColumn, Progress, SpinnerColumn, TaskProgressColumn
 from rich.table import Column
 
 from forkhunt.cli.output import print_progress
+from forkhunt.cli.report_groups import group_reports
 from forkhunt.cluster.admin.local_run import CampaignResult, ProgressCallback
 from forkhunt.cluster.admin.text import format_totals, format_verdict
 from forkhunt.cluster.api import CampaignStatus, Finding, format_report_title
@@ -51,14 +52,12 @@ def format_summary(result: CampaignResult, size: terminal_size) -> str:
         (finding.id, finding.summary + " [merged]" * bool(finding.merged_into))
         for finding in sorted(reproducing.values(), key=lambda item: (bool(item.merged_into), item.summary))
     ]
-    items += [
-        (
-            report.id,
-            f"{format_report_title(report.kind, report.client)}: {report.message.partition(chr(10))[0]}",
+    unlinked = (item for item in result.reports if item.is_blocking and item.merged_into not in reproducing)
+    for report, *others in group_reports(unlinked):
+        title = format_report_title(report.kind, report.client) + f" (and {len(others)} similar)" * bool(
+            others
         )
-        for report in result.reports
-        if report.is_blocking
-    ]
+        items.append((report.id, f"{title}: {report.message.partition(chr(10))[0]}"))
     other_count = len(result.findings) + len(result.reports) - len(items)
     fixed_count = sum(finding.status == "fixed" for finding in result.findings)
     head = [*format_totals(result.status, result.wall_seconds, result.cpu_seconds), ""]

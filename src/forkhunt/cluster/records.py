@@ -240,6 +240,7 @@ class ReportMinimized(BaseRecord):
     cause: Cause | None = None
     failure_frames: tuple[str, ...] = ()
     extends_feed: bool = True
+    minimized_message: str = ""
 
 
 class DecisionMade(BaseRecord):

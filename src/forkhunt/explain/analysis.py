@@ -1,16 +1,20 @@
 """Replays a bundle, and gathers what the text and the page say about it."""
 
+import re
 import shlex
 from collections.abc import Sequence
+from itertools import groupby
 from pathlib import Path
 from typing import Any, Final, NamedTuple
 
 from forkhunt.explain.crashes import explain_crashes
+from forkhunt.explain.daemons import get_descriptions
 from forkhunt.explain.difference import Comparison, DecodedDeviation, compare_builds, find_difference
-from forkhunt.explain.focus import Focus, choose_focus
+from forkhunt.explain.focus import Focus, choose_focus, find_rarest_event
 from forkhunt.explain.liveness import explain_liveness
 from forkhunt.explain.node_view import format_logged_votes, format_node_view
 from forkhunt.explain.outcome import convert_result, format_divergence, format_result
+from forkhunt.explain.replay import format_report_message
 from forkhunt.explain.rules import format_cluster, format_rules
 from forkhunt.explain.steps import RecordDecoder
 from forkhunt.explain.timeline import Event, TimelineRecorder
@@ -36,6 +40,7 @@ from forkhunt.triage.opened_bundle import OpenBundle
 from forkhunt.triage.reports import find_reported_deviation, run_report_scenario
 
 _MAX_LINE_LENGTH: Final = 320
+_HEIGHT: Final = re.compile(r"\bheight (\d{1,20})\b")
 
 
 class Section(NamedTuple):
@@ -55,7 +60,7 @@ class Section(NamedTuple):
 
 
 class Explanation(NamedTuple):
-    """`events` are those at the heights of `focus`."""
+    """`events` are those at the heights of `focus`. `report_message` describes this run of a report."""
 
     decoder: RecordDecoder
     result: RunResult
@@ -64,6 +69,7 @@ class Explanation(NamedTuple):
     sections: list[Section]
     events: Sequence[Event]
     focus: Focus
+    report_message: str
 
 
 def explain_bundle(opened: OpenBundle, path: Path) -> Explanation:
@@ -79,31 +85,33 @@ def explain_bundle(opened: OpenBundle, path: Path) -> Explanation:
 
     result = simulator.run(scenario, observers=[observe_execution])
     divergence = result.get_divergence(reproduction.height) if reproduction else None
-    difference = None
+    difference, report_message = None, ""
     if divergence is not None:
         difference = find_difference(
             simulator, decoder, divergence, bundle.cause.clients if bundle.cause else ()
         )
-    elif (report := bundle.report) and report.kind == "deviation":
-        deviation = find_reported_deviation(
-            scenario, run_report_scenario(simulator, scenario, report), report
-        )
-        difference = deviation and compare_builds(simulator, decoder, scenario, deviation)
+    elif report := bundle.report:
+        report_result = run_report_scenario(simulator, scenario, report) if report.needs_shadows else result
+        report_message = format_report_message(scenario, report_result, report)
+        if report.kind == "deviation":
+            deviation = find_reported_deviation(scenario, report_result, report)
+            difference = deviation and compare_builds(simulator, decoder, scenario, deviation)
 
     focus = choose_focus(simulator, opened, result, divergence, difference and difference.deviation)
     node, time_ms, heights, _ = focus
-    recorder = TimelineRecorder(decoder, heights, node, time_ms)
+    descriptions = get_descriptions(simulator)
+    recorder = TimelineRecorder(decoder, heights, node, time_ms, descriptions)
     simulator.run(scenario, on_step=recorder.record_step)
     events = [event for event in recorder.events if time_ms is None or event.time_ms <= time_ms]
     node_events = [event for event in events if event.node == node]
-    replay = f"forkhunt replay {shlex.quote(str(path))}{' --minimized' * opened.is_minimized}"
-    stop_option = f" --stop-at {node_events[-1].event_count}" if node_events and divergence else ""
+    # The cause of a stall or a failure is in the last log lines, whether or not a pattern matches them.
+    has_wrong_output = bool(divergence or focus.fault or difference)
     outcome = (
         format_divergence(divergence, protocol) if divergence else format_result(result, scenario, protocol)
     )
     adjective = "Minimal" if opened.is_minimized else "Original"
     sections = [
-        _format_heading(opened),
+        _format_heading(opened, report_message),
         Section(outcome[0], [line.removeprefix("  ") for line in outcome[1:]], 40)
         if divergence
         else Section("Outcome:", "\n".join(outcome).split("\n"), 40),
@@ -111,7 +119,8 @@ def explain_bundle(opened: OpenBundle, path: Path) -> Explanation:
         Section("Why it did not finish:", explain_liveness(simulator, scenario, result), 8),
         Section(
             f"{adjective} scenario (h is height, r is round):",
-            format_cluster(scenario) + format_rules(decoder.formatter, result.fired_rules),
+            format_cluster(decoder.formatter, descriptions)
+            + format_rules(decoder.formatter, result.fired_rules),
             14,
         ),
         Section("Crashes:", explain_crashes(simulator, scenario, result, node), 16),
@@ -125,17 +134,15 @@ def explain_bundle(opened: OpenBundle, path: Path) -> Explanation:
             keeps_end=True,
         ),
         Section("Votes that the nodes logged until then:", format_logged_votes(events), 12, keeps_end=True),
-        Section(f"Log of node {node}:", list(recorder.log), 4, keeps_end=True),
-        Section(
-            "Next:",
-            [
-                f"inspect:     {replay} --log {node}{stop_option} --trace trace.jsonl",
-                f"test a fix:  {replay} --builds CAMPAIGN",
-            ],
-        ),
+        Section(f"Log of node {node}, votes and events only:", list(recorder.event_log), 12, keeps_end=True)
+        if has_wrong_output and recorder.event_log
+        else Section(f"Log of node {node}:", list(recorder.log), 4, keeps_end=True),
+        _format_commands(opened, path, node, events if has_wrong_output else []),
     ]
     sections = [section for index, section in enumerate(sections) if section.lines or index == 0]
-    return Explanation(decoder, result, divergence, difference, sections, recorder.events, focus)
+    return Explanation(
+        decoder, result, divergence, difference, sections, recorder.events, focus, report_message
+    )
 
 
 def convert_explanation(opened: OpenBundle, explanation: Explanation) -> dict[str, Any]:
@@ -145,7 +152,8 @@ def convert_explanation(opened: OpenBundle, explanation: Explanation) -> dict[st
         "finding_id": bundle.finding_id,
         "cause": bundle.cause and convert_cause(bundle.cause),
         "locations": bundle.cause.locations if bundle.cause else (),
-        "report": report and {"kind": report.kind, "client": report.client, "message": report.message},
+        "report": report
+        and {"kind": report.kind, "client": report.client, "message": explanation.report_message},
         "minimized": opened.is_minimized,
         "scenario": format_scenario(opened.scenario),
         "deviation": explanation.difference and convert_deviation(explanation.difference.deviation),
@@ -157,12 +165,41 @@ def format_explanation(explanation: Explanation) -> str:
     """Return one screen of text."""
 
     def format_line(line: str) -> str:
+        if len(line) > _MAX_LINE_LENGTH:
+            line = _omit_other_heights(line, explanation.focus.heights)
         return escape_line(line[:_MAX_LINE_LENGTH]) + ("... (see --json)" if line[_MAX_LINE_LENGTH:] else "")
 
     paragraphs = (
         [section.title, *section.select_lines(section.line_limit)] for section in explanation.sections
     )
     return "\n\n".join("\n  ".join(map(format_line, lines)) for lines in paragraphs)
+
+
+def _omit_other_heights(line: str, heights: range) -> str:
+    """Shorten a list, such as the commits of a batch, to its first and last items and those at `heights`."""
+
+    def is_omitted(item: str) -> bool:
+        match = _HEIGHT.search(item)
+        return match is not None and int(match[1]) not in heights
+
+    first, *items = line.split("; ")
+    parts = [first]
+    for omits_group, group in groupby(items[:-1], is_omitted):
+        group_items = list(group)
+        parts += [f"({len(group_items)} more: see --json)"] if omits_group else group_items
+    return "; ".join(parts + items[-1:])
+
+
+def _format_commands(opened: OpenBundle, path: Path, node: int, events: Sequence[Event]) -> Section:
+    """The commands stop at the last of the `events` of `node`, and at its rarest logged one."""
+    replay = f"forkhunt replay {shlex.quote(str(path))}{' --minimized' * opened.is_minimized}"
+    last = next((event for event in reversed(events) if event.node == node), None)
+    stop_option = f" --stop-at {last.event_count}" if last else ""
+    commands = {"inspect:": f"--log {node}{stop_option} --trace trace.jsonl"}
+    if rarest := find_rarest_event(events, node):
+        commands[f"at {rarest.name}:"] = f"--log {node} --stop-at {rarest.event_count}"
+    commands["test a fix:"] = "--builds CAMPAIGN"
+    return Section("Next:", [f"{label:12} {replay} {options}" for label, options in commands.items()])
 
 
 def _explain_execution(run: Run, decoder: RecordDecoder, divergence: Divergence) -> list[str]:
@@ -192,11 +229,11 @@ def _format_fault(focus: Focus, decoder: RecordDecoder) -> Section:
     return Section(f"Node {fault.node} ({fault.client}) broke this rule: {rule}", lines)
 
 
-def _format_heading(opened: OpenBundle) -> Section:
+def _format_heading(opened: OpenBundle, report_message: str) -> Section:
     bundle = opened.bundle
     if bundle.report is not None:
         # The outcome has the rest of a failure's message.
-        return Section(f"Report ({bundle.report.kind}): {bundle.report.message.partition(chr(10))[0]}", [])
+        return Section(f"Report ({bundle.report.kind}): {report_message.partition(chr(10))[0]}", [])
     if bundle.cause is None:
         return Section(
             "This bundle is not minimized; `forkhunt minimize` shrinks it and names its cause.", []

@@ -1,7 +1,10 @@
 """Chooses the node whose view of a run is the evidence."""
 
+from collections import Counter
+from collections.abc import Sequence
 from typing import NamedTuple
 
+from forkhunt.explain.timeline import Event
 from forkhunt.model import abi
 from forkhunt.model.behavior import Deviation
 from forkhunt.model.violation import NO_HEIGHT, Violation
@@ -68,11 +71,23 @@ def choose_focus(
     return _choose_slowest_node(opened, result)
 
 
+def find_rarest_event(events: Sequence[Event], node: int) -> Event | None:
+    """Return the daemon event of `node` whose name is the least frequent in `events`, and then the latest."""
+    counts = Counter(event.name for event in events)
+    candidates = (event for event in reversed(events) if event.name and event.node == node)
+    return min(candidates, key=lambda event: counts[event.name], default=None)
+
+
 def _find_violation(opened: OpenBundle, result: RunResult, divergence: Divergence | None) -> Violation | None:
     cause, report = opened.bundle.cause, opened.bundle.report
     if divergence is not None and is_fork(opened.protocol, divergence):
         violations, suspects = result.list_violations(divergence.height), cause.clients if cause else ()
-        return min(violations, key=lambda violation: violation.client not in suspects, default=None)
+        rule = cause and cause.broken_rule and cause.broken_rule.rule
+        return min(
+            violations,
+            key=lambda violation: (violation.client not in suspects, violation.rule != rule),
+            default=None,
+        )
     for violation in result.violations:
         identity = identify_violation(violation)
         if report and (identity.kind, identity.key) == (report.kind, report.key):

@@ -28,17 +28,20 @@ def explain_liveness(simulator: Simulator, scenario: Scenario, result: RunResult
 
 
 def _compare_clients(simulator: Simulator, scenario: Scenario) -> list[str]:
-    finishing, stalling = [], []
+    finishing, stalling, failing = [], [], []
     for name in simulator.client_names:
         result = simulator.run(create_uniform_scenario(scenario, name))
         if result.ending == "finished" and not result.failures:
             finishing.append(name)
         else:
             stalling.append(name)
+        if result.failures:
+            failing.append(name)
     if not finishing:
+        cause = "the protocol, the scenario, or " * (failing != stalling) + "a bug that the builds share"
         return [
             f"No build ({', '.join(stalling)}) finishes this scenario when every node runs it, "
-            "which points to the protocol or the scenario, not to one client."
+            f"which points to {cause}."
         ]
     if not stalling:
         return [f"Each build ({', '.join(finishing)}) finishes this scenario when every node runs it."]

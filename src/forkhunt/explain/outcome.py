@@ -151,7 +151,8 @@ def describe_minimization(bundle: Bundle, protocol: Protocol) -> tuple[dict[str,
         text += "".join(f"\n  {line}" for line in format_evidence(cause))
     else:
         assert report and report.minimized_scenario  # `minimize_bundle` guarantees it.
-        summary, scenarios = report.message.partition("\n")[0], (report.scenario, report.minimized_scenario)
+        summary = report.minimized_message.partition("\n")[0]
+        scenarios = report.scenario, report.minimized_scenario
         atom_counts = [count_atoms(decode_scenario(encoded, protocol).rules) for encoded in scenarios]
         text = f"Report ({report.kind}): {summary}\n{atom_counts[0]} atoms, minimized to {atom_counts[1]}."
     output = {

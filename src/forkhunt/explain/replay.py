@@ -7,11 +7,13 @@ from forkhunt.explain.steps import RecordDecoder, get_deviating_record
 from forkhunt.explain.wording import add_report_message
 from forkhunt.model.finding import Report
 from forkhunt.model.formatter import format_indexes, format_nodes
-from forkhunt.simulator.result import ClientFailure
+from forkhunt.model.scenario import Scenario
+from forkhunt.simulator.result import ClientFailure, RunResult
 from forkhunt.triage.fix_verification import FixCheck, FixReason, FixReasonKind
 from forkhunt.triage.opened_bundle import OpenBundle
 from forkhunt.triage.replay import Replay
 from forkhunt.triage.report_fixes import ReportDoubt
+from forkhunt.triage.reports import ObservedReport, find_report_evidence
 
 _REASONS: Final[dict[FixReasonKind, str]] = {
     "same_cause": "with seed = {seed}, a variant of the scenario still diverges",
@@ -29,6 +31,12 @@ _REASONS: Final[dict[FixReasonKind, str]] = {
     "missing_sanitizer": "the report needs a sanitized variant, which the new build lacks",
     "rejected": "the plug-in rejects a scenario of the report",
 }
+
+
+def format_report_message(scenario: Scenario, result: RunResult, report: Report) -> str:
+    """Describe `report` as `result`, a run of `scenario`, shows it. Otherwise return its `message`."""
+    evidence = find_report_evidence(scenario, result, report)
+    return (report if evidence is None else add_report_message(ObservedReport(report, evidence))).message
 
 
 def format_report_doubt(report: Report, doubt: ReportDoubt) -> str:

@@ -1,12 +1,14 @@
 """A scenario in words."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from typing import Final
 
+from forkhunt.explain.daemons import format_variants
 from forkhunt.model import scenario as model
+from forkhunt.model.description import Description
 from forkhunt.model.events import get_trigger
 from forkhunt.model.formatter import Formatter, format_nodes, format_payload
-from forkhunt.model.scenario import Nodes, Rule, Scenario
+from forkhunt.model.scenario import Nodes, Rule
 from forkhunt.simulator.rule_table import compile_rules, is_timed
 
 _DISK_EFFECTS: Final = {
@@ -19,14 +21,19 @@ _DISK_EFFECTS: Final = {
 _DIRECTIONS: Final = {"both": "to and from", "inbound": "to", "outbound": "from"}
 
 
-def format_cluster(scenario: Scenario) -> list[str]:
-    """Return lines with the nodes and the settings that differ from the defaults."""
+def format_cluster(formatter: Formatter, descriptions: Mapping[str, Description]) -> list[str]:
+    """Return lines with the nodes and the settings that differ from the defaults.
+
+    With `descriptions`, they have the stakes and the variant as the daemons get them.
+    """
+    scenario = formatter.scenario
     groups: dict[str, list[int]] = {}
     for node, client in enumerate(scenario.clients):
         groups.setdefault(client, []).append(node)
-    stakes = list(scenario.stakes)
+    stakes = list(formatter.protocol.get_initial_weights(scenario) if descriptions else scenario.stakes)
     lines = ["; ".join(f"{client}: {format_nodes(nodes)}" for client, nodes in groups.items())]
-    lines.append(f"stake {stakes[0]} each" if len(set(stakes)) == 1 else f"stakes: {stakes}")
+    if not descriptions or scenario.byzantine or set(stakes) != {1}:
+        lines.append(f"stake {stakes[0]} each" if len(set(stakes)) == 1 else f"stakes: {stakes}")
     if scenario.byzantine:
         lines[-1] += f"; Byzantine: {format_nodes(scenario.byzantine)}"
     lines += [
@@ -35,7 +42,9 @@ def format_cluster(scenario: Scenario) -> list[str]:
     ]
     if scenario.network != model.Network():
         lines.append(f"network: {format_payload(scenario.network)}")
-    if scenario.genesis is not None and (genesis := format_payload(scenario.genesis)) != "{}":
+    if descriptions:
+        lines += format_variants(scenario, descriptions)
+    elif scenario.genesis is not None and (genesis := format_payload(scenario.genesis)) != "{}":
         lines.append(f"genesis: {genesis}")
     return lines
 

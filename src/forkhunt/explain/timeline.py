@@ -1,11 +1,15 @@
 """The events of a run at the heights that matter, in order."""
 
+import re
 from collections import deque
+from collections.abc import Mapping
 from math import inf
 from typing import Final, Literal, NamedTuple
 
+from forkhunt.explain.daemons import select_event_lines
 from forkhunt.explain.steps import RecordDecoder, format_log_lines
 from forkhunt.model import abi
+from forkhunt.model.description import Description
 from forkhunt.model.events import LOG_EVENT
 from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.trace import TraceStep
@@ -14,7 +18,7 @@ from forkhunt.simulator.trace import TraceStep
 _MAX_EVENT_COUNT: Final = 400_000
 _MAX_LOG_LINES: Final = 200
 # These lines also give a logged vote, which has their position.
-_VOTE_EVENTS: Final = ("prevote", "precommit", "leader")
+_VOTE_EVENT: Final = re.compile(r"(prevote|precommit|leader|vote\d)\b")
 
 EventKind = Literal["receive", "send", "timer", "submit", "log", "finalize", "crash", "restart"]
 
@@ -35,22 +39,35 @@ class Event(NamedTuple):
     payload: bytes = b""
     is_injected: bool = False
 
+    @property
+    def name(self) -> str:
+        """The key in `log.events` of a daemon's event, or else empty."""
+        return self.text.partition(" ")[0] if self.kind == "log" and not self.payload else ""
+
 
 class TimelineRecorder:
     """Collects the events of each node that is working on one of `heights`, and messages for those.
 
     `weights` are the voting powers at the last of the heights, and `log` is the end of the log, both as
     `focus_node` has them at `end_time_ms`. A daemon's segments and timers are opaque, so they are omitted.
+    `event_log` has only the lines that match an event or a vote in the client's entry of `descriptions`.
     """
 
     def __init__(
-        self, decoder: RecordDecoder, heights: range, focus_node: int, end_time_ms: int | None = None
+        self,
+        decoder: RecordDecoder,
+        heights: range,
+        focus_node: int,
+        end_time_ms: int | None = None,
+        descriptions: Mapping[str, Description] | None = None,
     ) -> None:
+        self._descriptions = descriptions or {}
         self._end_time_ms = inf if end_time_ms is None else end_time_ms
         self.decoder, self.heights, self.focus_node = decoder, heights, focus_node
         self.events: deque[Event] = deque(maxlen=_MAX_EVENT_COUNT)
         self.weights = tuple(decoder.protocol.get_initial_weights(decoder.formatter.scenario))
         self.log: deque[str] = deque(maxlen=_MAX_LOG_LINES)
+        self.event_log: deque[str] = deque(maxlen=_MAX_LOG_LINES)
         self._finalized_heights: dict[int, int] = {}
 
     def record_step(self, step: TraceStep) -> None:
@@ -60,6 +77,9 @@ class TimelineRecorder:
         is_working = self._finalized_heights.setdefault(node, 0) + 1 in self.heights
         if node == self.focus_node and is_working and step.time_ms <= self._end_time_ms:
             self.log += format_log_lines(step)
+            if description := self._descriptions.get(step.client):
+                event_lines = select_event_lines(step, description)
+                self.event_log += format_log_lines(step._replace(log=event_lines))
 
         def add_event(
             kind: EventKind, text: str, peer: int = -1, payload: bytes = b"", is_injected: bool = False
@@ -75,7 +95,7 @@ class TimelineRecorder:
                     add_event("log", decoder.format_content(node, record), -1, payload)
             elif kind == abi.EVENT:
                 text = decoder.format_content(node, record).strip()
-                if is_working and argument == LOG_EVENT and not text.startswith(_VOTE_EVENTS):
+                if is_working and argument == LOG_EVENT and not _VOTE_EVENT.match(text):
                     add_event("log", text)
             elif kind in (abi.MESSAGE, abi.SEND) and not decoder.protocol.has_connections:
                 height, _ = decoder.get_position(kind, payload)

@@ -10,9 +10,10 @@ from msgspec import structs
 from forkhunt.model.behavior import Behavior, BehaviorKind, Deviation, ValueDifference
 from forkhunt.model.evidence import CauseLocation
 from forkhunt.model.finding import Cause, Report
+from forkhunt.model.formatter import format_nodes
 from forkhunt.model.triggers import Trigger
 from forkhunt.model.violation import EQUIVOCATION, NO_HEIGHT, Violation
-from forkhunt.simulator.oracle import Finalization
+from forkhunt.simulator.oracle import Divergence, Finalization
 from forkhunt.simulator.result import ClientFailure, SelfDisagreement
 
 if TYPE_CHECKING:
@@ -160,6 +161,9 @@ def add_report_message(observed: ObservedReport) -> Report:
             message = f"{' and '.join(clients)} finalized {format_labels(evidence.behavior)} at height "
             message += f"{height} on node {node}, unlike {' and '.join(other_clients)}; "
             message += "no scenario shows this as a divergence yet"
+        case Divergence(height=height, sides=sides):
+            groups = (f"{format_nodes(side.nodes)} ({', '.join(side.clients)})" for side in sides)
+            message = f"{' and '.join(groups)} finalized different values at height {height}"
         case _:
             message = _format_stall(evidence)
     if report.suspects:

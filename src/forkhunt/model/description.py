@@ -121,6 +121,10 @@ class Description(Record):
     query: Query | None = None
     submit: Submission | None = None
 
+    def get_variant(self, index: int) -> dict[str, str]:
+        """Return the variables of variant `index`, modulo the number of `variants`."""
+        return self.variants[index % len(self.variants)] if self.variants else {}
+
 
 def _read_number(match: re.Match[bytes], group: str, limit: int, default: int) -> int:
     if group not in match.re.groupindex:

@@ -87,7 +87,7 @@ class Report(Record):
     the run which gave the report. `inputs` and `minimized_inputs` are as in `Reproduction`. Minimization adds
     a `cause` if it finds evidence inside the build. If the evidence cannot tell builds apart, `client` is
     None and `suspects` has them all. One that `is_variant` is stored beside its duplicates, since it can have
-    another cause. `trigger` is that of `minimized_scenario`.
+    another cause. `trigger` and `minimized_message` describe `minimized_scenario`.
     """
 
     kind: ReportKind
@@ -104,6 +104,7 @@ class Report(Record):
     suspects: tuple[str, ...] = ()
     is_variant: bool = False
     trigger: Trigger = Trigger()
+    minimized_message: str = ""
 
     @property
     def identity(self) -> "KnownReport":

@@ -11,7 +11,7 @@ from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.violation import EQUIVOCATION, Violation
 from forkhunt.observers.deviations import ALL_NODES, run_with_shadows
 from forkhunt.observers.leaders import observe_leaders
-from forkhunt.simulator.oracle import Finalization
+from forkhunt.simulator.oracle import Divergence, Finalization
 from forkhunt.simulator.releases import count_clients
 from forkhunt.simulator.result import ClientFailure, RunResult, SelfDisagreement
 from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator
@@ -30,7 +30,14 @@ _STALL_KEYS: Final[dict[StallReason, str]] = {
 }
 
 ReportEvidence = (
-    ClientFailure | Violation | Finalization | Stall | Deviation | ValueDifference | SelfDisagreement
+    ClientFailure
+    | Violation
+    | Finalization
+    | Stall
+    | Deviation
+    | ValueDifference
+    | SelfDisagreement
+    | Divergence
 )
 
 
@@ -170,22 +177,36 @@ def find_reported_deviation(scenario: Scenario, result: RunResult, report: Repor
     return None
 
 
-def is_report_shown(scenario: Scenario, result: RunResult, report: Report) -> bool:
-    """Test whether `result` shows `report`. If that `needs_shadows`, see `run_report_scenario`."""
+def find_report_evidence(scenario: Scenario, result: RunResult, report: Report) -> ReportEvidence | None:
+    """Return what shows `report` in `result`. If the report `needs_shadows`, see `run_report_scenario`."""
     if report.kind == "deviation":
-        return find_reported_deviation(scenario, result, report) is not None
+        return find_reported_deviation(scenario, result, report)
     if report.kind == "value_difference":
-        return bool(result.divergences) or any(
-            deviation.behavior.kind == "different_value"
-            and set(list_suspects(deviation.clients, deviation.other_clients)) <= set(report.named_clients)
+        deviations = (
+            deviation
             for deviation in (*result.deviations, *result.shadow_deviations)
+            if deviation.behavior.kind == "different_value"
+            and set(list_suspects(deviation.clients, deviation.other_clients)) <= set(report.named_clients)
         )
+        return result.divergences[0] if result.divergences else next(deviations, None)
     if report.kind == "self_disagreement":
-        return bool(result.divergences) and len(set(scenario.clients)) == 1
+        is_shown = result.divergences and len(set(scenario.clients)) == 1
+        return SelfDisagreement(scenario.clients[0], scenario, result.divergences) if is_shown else None
     if report.kind in STALL_KINDS:
-        return result.ending == report.kind and not result.divergences
-    kind = "client_failure" if report.kind == "slow_step" else report.kind
-    return any((shown.kind, shown.key) == (kind, report.key) for shown, _ in list_evident_reports(result))
+        if result.ending != report.kind or result.divergences:
+            return None
+        reasons = (reason for reason, key in _STALL_KEYS.items() if report.key.startswith(key.format("")))
+        return Stall(next(reasons, "protocol"), report.named_clients, scenario, result)
+    identity = "client_failure" if report.kind == "slow_step" else report.kind, report.key
+    evident_reports = list_evident_reports(result)
+    return next(
+        (evidence for shown, evidence in evident_reports if (shown.kind, shown.key) == identity), None
+    )
+
+
+def is_report_shown(scenario: Scenario, result: RunResult, report: Report) -> bool:
+    """Test whether `find_report_evidence` finds any."""
+    return find_report_evidence(scenario, result, report) is not None
 
 
 def is_report_reproduced(simulator: Simulator, scenario: Scenario, report: Report) -> bool:

@@ -31,7 +31,8 @@ def format_report(report: ReportSummary) -> str:
     notes = [title, *["blocking"] * report.is_blocking]
     notes += [f"same cause as {report.merged_into}"] if report.merged_into else []
     notes += [f"in {location.function}" for location in report.locations[:1] if location.confidence == "high"]
-    return f"{report.id} ({', '.join(notes)}): {report.message}"
+    summary = report.message.partition("\n")[0]  # `explain` shows the backtrace.
+    return f"{report.id} ({', '.join(notes)}): {summary}"
 
 
 def format_coverage(summary: CoverageSummary) -> str:

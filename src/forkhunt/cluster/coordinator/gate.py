@@ -86,9 +86,9 @@ def find_blocking_reasons(state: CoordinatorState, campaign: CampaignState) -> I
         yield from _find_omitted_hits(state, builds, campaign.peak_fleet[1])
         yield from _find_unresolved_divergences(builds)
         yield from _find_inconclusive_rechecks(builds)
-    for report, client, is_blocking in find_reports(state, campaign):
+    for report, client, is_blocking, message in find_reports(state, campaign):
         if is_blocking:
-            summary = report.message.partition("\n")[0]  # A backtrace can follow.
+            summary = message.partition("\n")[0]  # A backtrace can follow.
             yield Reason("report", f"{format_report_title(report.kind, client)}: {summary}", report.id)
 
 

@@ -169,6 +169,7 @@ def _add_minimized_report(
     form = ReportForm(record.trigger, record.cause, record.failure_frames)
     if record.report <= builds.minimized_reports.get(record.id, record.report):
         builds.minimized_reports[record.id], builds.report_forms[record.id] = record.report, form
+        builds.minimized_messages[record.id] = record.minimized_message
         if record.cause and not added.is_variant:
             builds.report_causes[record.id] = record.cause
     if record.is_kept:

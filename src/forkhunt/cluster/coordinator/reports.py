@@ -12,11 +12,12 @@ from forkhunt.model.inheritance import is_report_inherited
 
 
 class ApplicableReport(NamedTuple):
-    """`client` is the build's name in the campaign."""
+    """`client` is the build's name in the campaign. `message` is that of the minimized form, if any."""
 
     report: ReportAdded
     client: str | None
     is_blocking: bool
+    message: str
 
 
 def _get_digests(builds: BuildState) -> dict[str, str]:
@@ -89,7 +90,9 @@ def find_reports(state: CoordinatorState, campaign: CampaignState) -> list[Appli
             digest = digests.get(report.client or "")
             if builds.digest_key == current.digest_key or _is_inherited(report, digests, current_digests):
                 is_blocking = report.is_blocking or report.kind in campaign.spec.gate.blocking_reports
-                item = ApplicableReport(report, names[digest] if digest else report.client, is_blocking)
+                client = names[digest] if digest else report.client
+                message = builds.minimized_messages.get(report.id) or report.message
+                item = ApplicableReport(report, client, is_blocking, message)
                 key = report.kind, report.key, digest, report.is_blocking
                 by_identity.setdefault(key, []).append(item)
     waivers = state.waivers.get(current.digest_key, {})

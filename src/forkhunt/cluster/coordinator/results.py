@@ -397,6 +397,7 @@ class _SubmissionWriter:
                     report.trigger,
                     report.cause,
                     list_failure_frames(report.message),
+                    minimized_message=report.minimized_message[:MAX_MESSAGE_LENGTH],
                 )
             )
 

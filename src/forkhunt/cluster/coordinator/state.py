@@ -144,6 +144,7 @@ class BuildState(Struct):
     # By report id: the payload that replaces the first.
     minimized_reports: dict[str, Position] = {}
     report_forms: dict[str, ReportForm] = {}
+    minimized_messages: dict[str, str] = {}
     # Without those of variants.
     report_causes: dict[str, Cause] = {}
     # By series id: the scenarios that this set keeps, and how far it has rerun those of other sets.

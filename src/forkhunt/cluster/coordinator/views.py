@@ -142,11 +142,11 @@ def list_reports(state: CoordinatorState, campaign: CampaignState, client: str |
     """Return the reports on the builds of `campaign`."""
     builds = state.builds[campaign.build_set]
     links, summaries = link_reports(state, builds), []
-    for report, name, is_blocking in find_reports(state, campaign):
+    for report, name, is_blocking, message in find_reports(state, campaign):
         if _is_report_visible(report, client):
             form = builds.report_forms.get(report.id)
             cause = form and form.cause
-            fields = report.id, report.kind, report.key, name, report.message, is_blocking
+            fields = report.id, report.kind, report.key, name, message, is_blocking
             locations = cause.locations if cause else ()
             summaries.append(ReportSummary(*fields, links.get(report.id), locations, report.suspects))
     return summaries

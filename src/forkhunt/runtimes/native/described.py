@@ -61,8 +61,7 @@ class DescribedDaemon(Daemon):
         description = self.description
         validate_variables(description, decoded.nodes[index], ("daemon",))
         variables = create_variables(description, decoded.nodes, index)
-        if description.variants:
-            variables |= description.variants[decoded.variant % len(description.variants)]
+        variables |= description.get_variant(decoded.variant)
 
         def expand(text: str) -> str:
             return Template(text).substitute(variables)

@@ -87,7 +87,7 @@ function describeFinding({ finding, cause }) {
 }
 
 function describeReport({ id, report }, summary, campaign) {
-  const [title, ...backtrace] = report.message.split("\n");
+  const [title, ...backtrace] = (report.minimized_message ?? report.message).split("\n");
   const effect = summary ? getGateEffect(summary, campaign) : "does not concern this campaign's builds";
   return [
     createElement("h3", createBadge(report.kind), title),
