@@ -88,8 +88,13 @@ to the harness or a description.
 | CometBFT 0.38.11, 0.38.21 | 12.3 | 28,823 | 0 | 41, all a crash while goleveldb creates a database | 6 stalls after a backward skew |
 | etcd 3.6.18, 3.7.5 | 12.2 | 21,254 | 19, all the known fork | 4 panics | 2 stalls |
 
-Details on etcd are withheld. Its one fork gives 2 to 4 findings in a campaign, because no logged vote breaks a rule, and so only the
+Details of etcd's fork and panics are withheld. The fork gives 2 to 4 findings in a campaign, because no logged vote breaks a rule, and so only the
 builds and the kinds of rules identify it.
+
+Both stalls are a reported safety bug, etcd#22442. `ReadAll` skips entries up to the snapshot's index, and with them the truncation of
+later ones. A restarted member had a snapshot of term 4 and a last entry of term 2, and voted for a candidate without its committed
+entries. With that truncation patched in, both scenarios finish. No revision differed, also in 12 edits of one scenario, so the gate
+sees only a stall that does not block. Comparing the terms of committed entries would show it, but etcd does not log them.
 
 ## Cost
 
