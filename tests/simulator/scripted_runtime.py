@@ -78,8 +78,13 @@ def run_script(script, *rules, node_count=3, **fields):
     return Simulator(load_protocol("nerova"), {"a": runtime}).run(scenario), runtime.inputs
 
 
-def run_steps(steps, *, protocol, node_count, **fields):
-    """Run `steps` 20 ms apart. A step is a rule, or a node and its outputs. Only node 0 runs client a."""
+def run_steps(steps, **options):
+    simulator, scenario = create_step_simulation(steps, **options)
+    return simulator.run(scenario)
+
+
+def create_step_simulation(steps, *, protocol, node_count, **fields):
+    """`steps` are 20 ms apart. A step is a rule, or a node and its outputs. Only node 0 runs client a."""
 
     def run_step(item):
         is_due = item.kind == abi.TIMER
@@ -95,7 +100,7 @@ def run_steps(steps, *, protocol, node_count, **fields):
     defaults = {"heights": 9, "network": Network(10, 0, 1), "stakes": (1,) * node_count}
     clients = ("a", *"b" * (node_count - 1))
     scenario = Scenario(version=1, protocol=protocol, clients=clients, rules=rules, **defaults | fields)
-    return Simulator(load_protocol(protocol), dict.fromkeys("ab", ScriptedRuntime(run_step))).run(scenario)
+    return Simulator(load_protocol(protocol), dict.fromkeys("ab", ScriptedRuntime(run_step))), scenario
 
 
 def encode_send(height=1, message_type=2, destination=abi.BROADCAST):

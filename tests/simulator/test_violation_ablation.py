@@ -1,7 +1,7 @@
 """A replay of the faulty node tells which conditions of a violation its bug needs."""
 
 import pytest
-from scripted_runtime import ScriptedRuntime, encode_timer
+from scripted_runtime import ScriptedRuntime, encode_finalization, encode_timer
 
 from forkhunt.files.plugins import load_protocol
 from forkhunt.model import abi
@@ -47,3 +47,34 @@ def test_only_the_needed_conditions_remain(needed):
     (violation,) = simulator.run(scenario).violations
     assert violation.context == (RESTARTS["lock"], BEFORE_FIRST_LOCK)
     assert reduce_broken_rule(simulator, scenario, violation).context == needed
+
+
+@pytest.mark.parametrize(
+    ("counted", "signers", "expected"),
+    [
+        (Vote("precommit", 1, 0, 2, OTHER), (2, 3), "precommits for other values"),
+        (Vote("prevote", 1, 0, 2, LOCKED), (2, 3), "precommits of the other type"),
+        # Only an unsent precommit of node 0 completes this quorum.
+        (Vote("precommit", 1, 0, 2, OTHER), (2,), "precommits for other values"),
+    ],
+)
+def test_erasing_votes_tells_which_defect_a_tally_counts(counted, signers, expected):
+    """Node 0 gets one valid precommit, and `signers` send it defective votes. It finalizes on `counted`."""
+    votes = [Vote("precommit", 1, 0, 1, LOCKED)]
+    for signer in signers:
+        votes += [Vote("precommit", 1, 0, signer, OTHER), Vote("prevote", 1, 0, signer, LOCKED)]
+
+    def run_step(item):
+        if item.kind == abi.START:
+            encoded = (CODEC.encode_vote(vote) for vote in votes if vote.signer == item.node)
+            return [record for unsigned in encoded for record in broadcast_message(unsigned, item.node)]
+        return [encode_finalization(1, LOCKED)] * (
+            item.node == 0 and CODEC.decode_vote(item.payload) == counted
+        )
+
+    scenario = Scenario(version=1, protocol="tendermint", clients=("a",) * 4, stakes=(1,) * 4)
+    simulator = Simulator(load_protocol("tendermint"), {"a": ScriptedRuntime(run_step)})
+    (violation,) = (violation for violation in simulator.run(scenario).violations if violation.node == 0)
+    context = reduce_broken_rule(simulator, scenario, violation).context
+    assert expected in context
+    assert ("precommits of the other type" in context) == (counted.type == "prevote")

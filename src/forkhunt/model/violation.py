@@ -7,6 +7,7 @@ from typing import Final, NamedTuple
 from msgspec import Struct
 
 EQUIVOCATION: Final = "equivocation"
+FINALIZE_QUORUM: Final = "finalize_quorum"
 # The height of a violation that can affect any height, such as one in an election.
 NO_HEIGHT: Final = 0
 
@@ -20,7 +21,8 @@ class Violation(Struct, frozen=True):
 
     `context` has the conditions in the node's history that a bug could depend on, and `variant` labels the
     main one. Neither names a node, height, round or value. `detail` is for people. The fault can also be in
-    one of the `other_suspects`, such as a build that the node ran before a restart.
+    one of the `other_suspects`, such as a build that the node ran before a restart. Few violations are
+    listed, so a monitor can give all `violating_nodes` of this rule and height, whatever their client.
     """
 
     node: int
@@ -35,6 +37,7 @@ class Violation(Struct, frozen=True):
     context: tuple[str, ...] = ()
     detail: str = ""
     other_suspects: tuple[str, ...] = ()
+    violating_nodes: tuple[int, ...] = ()
 
 
 class LoggedStep(NamedTuple):

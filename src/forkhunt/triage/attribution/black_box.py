@@ -11,7 +11,7 @@ from forkhunt.model.identity import compute_signature, hash_keys
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.triggers import Trigger, create_trigger, describe_scenario
-from forkhunt.model.violation import Violation
+from forkhunt.model.violation import FINALIZE_QUORUM, Violation
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.observers.input_traces.variation import NodeVariation
 from forkhunt.observers.symptoms import Symptom, list_symptoms
@@ -47,6 +47,31 @@ def list_outside_classes(simulator: Simulator, hit: Hit) -> dict[str, str | None
     return {hash_keys(() if symptom.is_fork else symptom.side.clients, symptom.difference.label): None}
 
 
+def list_needed_violations(simulator: Simulator, hit: Hit) -> list[Violation]:
+    """Return the violations that the fork `hit` can need, in time order.
+
+    A side on which no node had a quorum needs its first finalization, whatever the votes were. If each side
+    had a quorum, a wrong finalization only came early, and the fault is a vote for a finalized value.
+    """
+    violations, sides = list_fork_violations(simulator, hit), hit.divergence.sides
+    finalizations = [violation for violation in violations if violation.rule == FINALIZE_QUORUM]
+    first_finalizations = []
+    for side in sides:
+        unsupported = [
+            violation
+            for violation in finalizations
+            if violation.client in side.clients and set(side.nodes) <= set(violation.violating_nodes)
+        ]
+        first_finalizations += unsupported[:1]
+    votes = [violation for violation in violations if violation not in finalizations]
+    return (
+        [violation for violation in finalizations if violation in first_finalizations]
+        or [vote for vote in votes if any(side.value.startswith(vote.value) for side in sides)]
+        or votes
+        or violations
+    )
+
+
 def reduce_broken_rule(simulator: Simulator, scenario: Scenario, violation: Violation) -> BrokenRule:
     """Return the rule of `violation`, without the conditions that experiments on its node rule out."""
     variation = NodeVariation(simulator, scenario, violation.node, violation.time_ms)
@@ -54,8 +79,8 @@ def reduce_broken_rule(simulator: Simulator, scenario: Scenario, violation: Viol
 
 
 def find_reduced_rule(simulator: Simulator, hit: Hit, client: str | None) -> BrokenRule | None:
-    """Return `reduce_broken_rule` of the first violation of `client` in the fork `hit`."""
-    violations = (item for item in list_fork_violations(simulator, hit) if item.client == client)
+    """Return `reduce_broken_rule` of the first violation of `client` that the fork `hit` can need."""
+    violations = (item for item in list_needed_violations(simulator, hit) if item.client == client)
     return next((reduce_broken_rule(simulator, hit.scenario, violation) for violation in violations), None)
 
 
@@ -66,9 +91,9 @@ class BlackBoxAttribution:
         self._known_causes = known_causes
 
     def classify_hit(self, simulator: Simulator, hit: Hit) -> Classification:
-        violations = list_fork_violations(simulator, hit)
+        violations, needed = list_fork_violations(simulator, hit), list_needed_violations(simulator, hit)
         classes: dict[str, str | None] = {}
-        for client, violation in {item.client: item for item in reversed(violations)}.items():
+        for client, violation in {item.client: item for item in reversed(needed)}.items():
             rule = self._find_covering_rule(client, reduce_broken_rule(simulator, hit.scenario, violation))
             # A hit with one violation is the likeliest to need no second bug.
             classes[hash_keys(client, *rule.get_key(), rule.context, len(violations) == 1)] = client
@@ -82,11 +107,13 @@ class BlackBoxAttribution:
         def check_hit(smaller: Hit) -> Hit | None:
             if len(list_fork_violations(simulator, smaller)) > violation_count:
                 return None
+            needed = tuple(list_needed_violations(simulator, smaller))
+            isolated = smaller._replace(result=smaller.result._replace(violations=needed))
             # Another run would discard the checkpoints of a large one.
             if smaller.result.event_count >= tuning.LARGE_EVENT_COUNT:
-                return smaller
+                return isolated
             actual = find_reduced_rule(simulator, smaller, suspect)
-            return smaller if actual and actual.covers(expected) else None
+            return isolated if actual and actual.covers(expected) else None
 
         return DivergenceGoal(simulator, hit, suspect, check_hit)
 
@@ -102,8 +129,10 @@ class BlackBoxAttribution:
         return derive_outside_cause(simulator, minimal, suspect)
 
     def _choose_violation(self, simulator: Simulator, minimal: Hit, suspect: str | None) -> Violation | None:
-        """Of several violations, blame one whose bug is known to fork alone. The others give reports."""
-        violations = sorted(list_fork_violations(simulator, minimal), key=lambda item: item.client != suspect)
+        """Of several needed violations, blame one whose bug is known to fork alone. All give reports."""
+        violations = sorted(
+            list_needed_violations(simulator, minimal), key=lambda item: item.client != suspect
+        )
         sufficient = [cause for cause in self._known_causes if has_isolated_form(cause)]
         for violation in violations if len(violations) > 1 and sufficient else ():
             rule = reduce_broken_rule(simulator, minimal.scenario, violation)

@@ -3,20 +3,27 @@
 from collections.abc import Container
 from typing import Final
 
-from forkhunt.model.violation import EQUIVOCATION
+from forkhunt.model.violation import EQUIVOCATION, FINALIZE_QUORUM
 
 RESTARTS: Final = {
     EQUIVOCATION: "a restart between the votes",
     "precommit_quorum": "a restart before the precommit",
     "lock": "a restart since the lock",
     "round_order": "a restart since the prevote",
-    "finalize_quorum": "a restart before the decision",
+    FINALIZE_QUORUM: "a restart before the decision",
 }
 CATCH_UP: Final = "a catch-up batch"
 OWN_PROPOSAL: Final = "its own proposal"
 BEFORE_FIRST_LOCK: Final = "a valid round before the first lock"
 BEFORE_LAST_LOCK: Final = "a valid round between two locks"
 UNPROVEN_VALID_ROUND: Final = "an unproven valid round"
+
+# The defects of votes that a tally must not count. A condition is the votes' type, and one of these.
+BAD_SIGNATURES: Final = "with bad signatures"
+OTHER_TYPE: Final = "of the other type"
+OTHER_HEIGHTS: Final = "of other heights"
+OTHER_ROUNDS: Final = "of other rounds"
+OTHER_VALUES: Final = "for other values"
 
 EARLIER_LOCK: Final = "the block of an earlier lock"
 NIL_PREVOTE: Final = "a nil prevote since the lock"

@@ -10,7 +10,7 @@ from operator import attrgetter
 from typing import NamedTuple
 
 from forkhunt.model.protocol import Protocol
-from forkhunt.model.violation import EQUIVOCATION, LoggedStep, Violation
+from forkhunt.model.violation import EQUIVOCATION, FINALIZE_QUORUM, LoggedStep, Violation
 from forkhunt.observers.headers import decode_header
 from forkhunt.protocols.bft.codec import Vote
 from forkhunt.protocols.bft.monitor import conditions
@@ -34,7 +34,7 @@ class FailedCheck(NamedTuple):
     """`vote` broke `rule` in the last of `steps`. For a finalization, it is a precommit of the best round.
 
     It contradicts `other_vote`, or else had only the support of the mask `signers`. The node entered the
-    height in step `height_step`, and has `cast_votes` there.
+    height in step `height_step`, and has `cast_votes` there. `violating_nodes` broke `rule` at that height.
     """
 
     rule: str
@@ -45,6 +45,7 @@ class FailedCheck(NamedTuple):
     cast_votes: list[CastVote]
     height_step: int
     steps: list[LoggedStep]
+    violating_nodes: tuple[int, ...]
 
     def list_locks(self) -> list[CastVote]:
         """Return the node's precommits for a block in the rounds before that of `vote`, by round."""
@@ -84,6 +85,7 @@ def describe_violation(
         context=tuple(context),
         detail=_format_detail(protocol, check, format_value),
         other_suspects=tuple(sorted(clients - {step.client})),
+        violating_nodes=check.violating_nodes,
     )
 
 
@@ -106,7 +108,7 @@ def _format_detail(protocol: Protocol, check: FailedCheck, format_value: Callabl
     total = sum(check.weights)
     power = sum(weight for signer, weight in enumerate(check.weights) if check.signers >> signer & 1)
     support = f"of power {power} of {total}, where a quorum is {protocol.get_quorum(total)}"
-    if check.rule == "finalize_quorum":
+    if check.rule == FINALIZE_QUORUM:
         return f"finalization of {value} with precommits {support}"
     if check.rule == "precommit_quorum":
         return f"precommit for {value} with prevotes {support}"
@@ -200,7 +202,7 @@ class _ReceivedMessages:
         expected, justification = vote._replace(round=valid_round), self._reader.list_votes(proposal)
         # The node's own tally of that round can be at fault only if it had a vote for the block.
         earlier = (entry for entries in self._vote_lists if entries != justification for entry in entries)
-        has_tally = any(_classify_vote(entry, expected) == _VALID for entry in earlier)
+        has_tally = any(classify_vote(entry, expected) == _VALID for entry in earlier)
         yield from self._list_miscounts(expected, self._vote_lists if has_tally else [justification])
 
     def _list_lock_releases(self) -> Iterator[str]:
@@ -254,7 +256,7 @@ class _ReceivedMessages:
         signers: defaultdict[str, set[int]] = defaultdict(set)
         repeated_power = 0
         for entries in vote_lists:
-            classified = [(_classify_vote(entry, expected), entry.vote.signer) for entry in entries]
+            classified = [(classify_vote(entry, expected), entry.vote.signer) for entry in entries]
             for defect, signer in classified:
                 signers[defect].add(signer)
             listed = [signer for defect, signer in classified if defect == _VALID]
@@ -287,14 +289,14 @@ class _ReceivedMessages:
         return [message for message in messages if len(message) > offset and message[offset] == code]
 
 
-def _classify_vote(entry: ReceivedVote, expected: CastVote) -> str:
+def classify_vote(entry: ReceivedVote, expected: CastVote | Vote) -> str:
     """Return `_VALID`, the one way in which `entry` differs from `expected`, or `_UNRELATED`."""
     differences = {
-        "with bad signatures": not entry.is_signed,
-        "of the other type": entry.vote.type != expected.type,
-        "of other heights": entry.vote.height != expected.height,
-        "of other rounds": entry.vote.round != expected.round,
-        "for other values": entry.vote.block_id != expected.block_id,
+        conditions.BAD_SIGNATURES: not entry.is_signed,
+        conditions.OTHER_TYPE: entry.vote.type != expected.type,
+        conditions.OTHER_HEIGHTS: entry.vote.height != expected.height,
+        conditions.OTHER_ROUNDS: entry.vote.round != expected.round,
+        conditions.OTHER_VALUES: entry.vote.block_id != expected.block_id,
     }
     defects = [name for name, differs in differences.items() if differs] or [_VALID]
     return defects[0] if len(defects) == 1 else _UNRELATED

@@ -16,7 +16,7 @@ from forkhunt.protocols.bft.monitor.state import MONITOR_STATE, RULE_NAMES
 from forkhunt.protocols.bft.monitor.steps import check_steps
 from forkhunt.protocols.bft.monitor.vote_reader import VoteReader
 from forkhunt.runtimes.work_clock import charge_work
-from forkhunt.simulator.memory import create_argument_view, get_address, read_payload, reserve_memory
+from forkhunt.simulator.memory import Table, create_argument_view, get_address, read_payload, reserve_memory
 from forkhunt.simulator.state import NONE
 from forkhunt.simulator.step_log import KernelStepLog
 
@@ -119,14 +119,15 @@ def _run_checks(
     rows = state["checks"][1:check_count]
     if not rows["has_failed"].any():
         return []
+    failed_rows = rows[rows["has_failed"] != 0]
     return [
-        _read_check(log, layout, row)
-        for row in log.select_violations(rows[rows["has_failed"] != 0])
+        _read_check(log, layout, row, failed_rows)
+        for row in log.select_violations(failed_rows)
         if RULE_NAMES[row["rule"]] in options.rules
     ]
 
 
-def _read_check(log: KernelStepLog, layout: _VoteLayout, row: np.void) -> FailedCheck:
+def _read_check(log: KernelStepLog, layout: _VoteLayout, row: np.void, failed_rows: Table) -> FailedCheck:
     state = _memory.state
     step_index, node, rule_code, height, _, subject, evidence, _ = row.tolist()
     votes, tally_index = {}, int(state["heights"][height]["first_tally"])
@@ -143,6 +144,7 @@ def _read_check(log: KernelStepLog, layout: _VoteLayout, row: np.void) -> Failed
     has_other_vote = rule in (EQUIVOCATION, "round_order")
     steps = log.read_steps(node, min(first_step, step_index), step_index + 1)
     charge_work(_STEP_WORK * len(steps))
+    is_alike = (failed_rows["rule"] == rule_code) & (failed_rows["height"] == height)
     return FailedCheck(
         rule=rule,
         vote=votes[subject],
@@ -152,6 +154,7 @@ def _read_check(log: KernelStepLog, layout: _VoteLayout, row: np.void) -> Failed
         cast_votes=[vote for vote in votes.values() if NONE < vote.step_index <= step_index],
         height_step=int(view["first_step"]),
         steps=steps,
+        violating_nodes=tuple(sorted(set(failed_rows["node"][is_alike].tolist()))),
     )
 
 
