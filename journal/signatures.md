@@ -179,6 +179,28 @@ Conditions describe inputs, not code. A wrong tally breaks three rules under man
 both lost bugs of the first trial. In the second trials, a fork with several violations went to a known cause. That gave no fewer
 findings, and three forks that a CometBFT bug causes alone were blamed on a violation of Malachite.
 
+**Blame among several violations.** Each violating client was a suspect, and both the minimizer and the diagnosis kept the suspect's
+first violation, needed or not. Substitution cannot decide: none of the 6 mixed forms with several violations forked with one client
+on every node. The monitor now lists all nodes that finalized without a quorum. A side of only such nodes blames its first
+finalization. Otherwise a vote for a finalized value is blamed.
+
+| 16 forks with violations of both clients, which also fork with a bug of only one | Suspects: that client | Both | The other |
+|---|---|---|---|
+| Every violating client | 0 | 16 | 0 |
+| Needed violations | 10 | 3 | 3 |
+
+In the last three, the other client did finalize alone without a quorum, so the named bug is real.
+
+**Erased votes.** Replays without the votes of one defect remove the miscounts that a tally does not need, and add "for other values"
+where an unsent vote of the node hid it. 383 violations of `cometbft-total-tally` had 38 contexts, 4 of them minimal, and now have 27
+and 3. Five other tally bugs had that condition as often as before (86 of 674). A reduction of that bug takes 27 ms instead of 11.
+
+With both changes, one trial of 0.84 core-hours saved 7 bugs and named the right client in every finding of a single bug. The wrong
+tally had 5 findings. Of its 12 in the earlier trial, 8 had been hit by then, and 1 of those named Malachite. One trial proves little.
+
+Not built: merging a miscount of prevotes with the same one of precommits, or letting the fewest conditions lead whatever the form's
+isolation. Either can put two bugs under one finding.
+
 With the unpatched release in the campaign, the replay stops at the violation's step, and changed functions come first.
 
 | A function counts as changed if | Patched function in the first three, of 37 forms |

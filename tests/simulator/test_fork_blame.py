@@ -1,9 +1,12 @@
 """Of several violations in a fork of builds that are not comparable, a finding names a needed one."""
 
+from types import SimpleNamespace
+
 import pytest
 from scripted_runtime import create_step_simulation, encode_finalization
 from test_rule_monitor import FINALIZE_A, LOCK_ON_A, A, B, send_precommits, send_prevotes
 
+from forkhunt.explain.focus import _find_violation
 from forkhunt.simulator.result import Hit
 from forkhunt.triage.attribution.black_box import BlackBoxAttribution
 
@@ -58,3 +61,8 @@ def test_an_unneeded_violation_is_not_blamed(steps, expected):
     for suspect in ("a", "b", None):
         cause = attribution.diagnose_hit(simulator, hit, suspect)
         assert (*cause.clients, cause.broken_rule.rule) == expected
+        opened = SimpleNamespace(
+            protocol=simulator.protocol, bundle=SimpleNamespace(cause=cause, report=None)
+        )
+        explained = _find_violation(opened, result, hit.divergence)
+        assert (explained.client, explained.rule) == expected
