@@ -262,3 +262,14 @@ def test_inputs_beyond_a_size_limit_are_neither_written_nor_read(monkeypatch):
         assert encode_inputs(inputs) == b""
     with pytest.raises(InputError, match="exceed 100 bytes"):
         decode_inputs(encoded)
+
+
+def test_fault_limit_beyond_64_bits_is_recorded(monkeypatch):
+    # A faulty build can report validator weights whose sum is far above 2^64.
+    monkeypatch.setattr(Nerova, "get_fault_limit", lambda self, total_weight: 1 << 66)
+    simulator = create_engine("nerova", read_bundle(FORK_BUNDLE).builds).simulator
+    scenario = structs.replace(HEADER, clients=simulator.client_names[:1] * 4)
+    inputs = record_inputs(simulator, scenario)
+    monkeypatch.undo()
+    replayer, _ = apply_recorded_inputs(simulator, encode_scenario(scenario), inputs)
+    assert replayer.protocol.get_fault_limit(sum(scenario.stakes)) == 1 << 66

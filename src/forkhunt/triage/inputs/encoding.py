@@ -68,7 +68,8 @@ class RunInputs(Struct, kw_only=True, omit_defaults=True, forbid_unknown_fields=
     transactions: tuple[bytes, ...] = ()
     forgery_calls: list[ForgeryCall] = []
     signature_checks: dict[bytes, list[SignatureCheck]] = {}
-    fault_limits: dict[bytes, int] = {}
+    # A limit that MessagePack's 64 bits cannot hold is a decimal string.
+    fault_limits: dict[bytes, int | Annotated[str, Meta(pattern="^[0-9]{1,40}$")]] = {}
     descriptions: dict[bytes, str] = {}
 
 

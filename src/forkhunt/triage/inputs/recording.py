@@ -71,7 +71,7 @@ class _Recorder:
 
     def get_fault_limit(self, total_weight: int) -> int:
         limit = self._protocol.get_fault_limit(total_weight)
-        self.inputs.fault_limits[compute_digest(total_weight)] = limit
+        self.inputs.fault_limits[compute_digest(total_weight)] = limit if limit < 1 << 64 else str(limit)
         return limit
 
     def get_description(self, name: str, *arguments: object) -> str:

@@ -175,7 +175,7 @@ class _Replayer:
 
     def get_fault_limit(self, total_weight: int) -> int:
         limit = self._inputs.fault_limits.get(compute_digest(total_weight))
-        return self._protocol.get_fault_limit(total_weight) if limit is None else limit
+        return self._protocol.get_fault_limit(total_weight) if limit is None else int(limit)
 
     def get_description(self, name: str, *arguments: object) -> str:
         description = self._inputs.descriptions.get(compute_digest(name, *arguments))
