@@ -17,7 +17,7 @@ from forkhunt.fuzzer.generator import Generator
 from forkhunt.model import abi
 from forkhunt.model.errors import InputError
 from forkhunt.model.protocol import HeaderLayout
-from forkhunt.model.scenario import Corrupt, Forge, Match, Record, Scenario
+from forkhunt.model.scenario import Corrupt, Forge, Inject, Match, Record, Scenario
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.model.work import SearchOptions
 from forkhunt.observers.deviations import run_with_shadows
@@ -25,7 +25,7 @@ from forkhunt.protocols.bft.forgery import ForgedVotes
 from forkhunt.protocols.nerova.plugin import Nerova
 from forkhunt.triage.inputs import encoding as input_format
 from forkhunt.triage.inputs.encoding import decode_inputs, encode_inputs
-from forkhunt.triage.inputs.recording import record_inputs
+from forkhunt.triage.inputs.recording import create_observation, record_inputs
 from forkhunt.triage.inputs.replay import apply_recorded_inputs
 
 DIRECTORY = Path(__file__).parent / "bundles" / "simulator-1"
@@ -273,3 +273,27 @@ def test_fault_limit_beyond_64_bits_is_recorded(monkeypatch):
     monkeypatch.undo()
     replayer, _ = apply_recorded_inputs(simulator, encode_scenario(scenario), inputs)
     assert replayer.protocol.get_fault_limit(sum(scenario.stakes)) == 1 << 66
+
+
+def test_variant_does_not_hash_its_history_for_each_injection(monkeypatch):
+    simulator = create_engine("nerova", read_bundle(FORK_BUNDLE).builds).simulator
+    scenario, steps = structs.replace(HEADER, clients=simulator.client_names[:1] * 4), []
+    simulator.run(scenario, on_step=steps.append)
+    sent = [data for step in steps if step.node == 0 for kind, _, data in step.outputs if kind == abi.SEND]
+    vote = next(data for data in sent if data[0] == Nerova.message_types["prevote"])
+    rule = Inject(at=Match(height=3, type="proposal"), data=vote.hex(), sender=0)
+    scenario = structs.replace(scenario, rules=(rule,) * 50)
+    inputs, queries = record_inputs(simulator, scenario), []
+    assert [len(checks) for checks in decode_inputs(inputs).signature_checks.values()] == [50]
+
+    def count_observation(*query):
+        queries.append(query)
+        return create_observation(*query)
+
+    monkeypatch.setattr("forkhunt.triage.inputs.replay.create_observation", count_observation)
+    replayer, _ = apply_recorded_inputs(simulator, encode_scenario(scenario), inputs)
+    variant = structs.replace(scenario, rules=scenario.rules[1:])
+    assert replayer.run(variant).trace_digest == simulator.run(variant).trace_digest
+    assert queries == []
+    replayer.run(scenario)
+    assert queries

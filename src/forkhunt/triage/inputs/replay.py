@@ -106,6 +106,7 @@ class _Replayer:
         ):
             raise InputError("the recorded inputs do not match the nodes and rules of the scenario")
         self._calls = [(forgeries[call.rule_index], call) for call in inputs.forgery_calls]
+        self._last_checked: tuple[Scenario, bool] | None = None
 
     @cached_property
     def _has_encoding_changed(self) -> bool:
@@ -135,6 +136,13 @@ class _Replayer:
             and _list_submit_rules(scenario) == self._submit_rules
             and self.encode_genesis(scenario) == self._inputs.genesis
         )
+
+    def _uses_recorded_checks(self, scenario: Scenario) -> bool:
+        """A variant seldom has the recorded history, and testing that hashes it for each injected message."""
+        if self._last_checked is None or self._last_checked[0] is not scenario:
+            is_recorded = self._uses_recorded_encoding(scenario) and self._uses_recorded_adversary(scenario)
+            self._last_checked = scenario, is_recorded
+        return self._last_checked[1]
 
     def encode_genesis(self, scenario: Scenario) -> bytes:
         if self._uses_recorded_encoding(scenario):
@@ -168,7 +176,7 @@ class _Replayer:
 
     def has_forged_signature(self, scenario: Scenario, history: History, data: bytes) -> bool:
         checks = self._inputs.signature_checks.get(compute_digest(data), [])
-        for check in checks if checks and self._uses_recorded_adversary(scenario) else ():
+        for check in checks if checks and self._uses_recorded_checks(scenario) else ():
             if _is_observed(history, check.observations):
                 return check.is_forged
         return self._protocol.has_forged_signature(scenario, history, data)
