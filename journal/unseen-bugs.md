@@ -49,3 +49,32 @@ Four further runs had not finished their analyses when these were scored: one lo
 Deep scenarios gave the Go client steps of over 200 million units of fuel, and two of three campaigns were `incomplete` within
 three minutes. A higher limit would make every endless loop ten times slower, and change stored reports. Instead, the one
 failing node runs again with 32 times the fuel.
+
+## `make score`, and the rebuilt triage and scripts
+
+`make score` now gives each bug's last step. Its first run confirmed that bd9548c lost most of its misses after analysis. Cells
+give saved bugs, findings in parentheses, and the CPU share of triage. Each is one trial on an 8-core VM, unless it lists several.
+
+| Commit | A, 30 | B, 20 | Seeded, 43 | Tendermint, 10 | Four draws, 18 |
+|---|---|---|---|---|---|
+| bd9548c | Stopped 8 minutes late | 13 (29), 15% | 24 (42), 33% | 4 (6), 3% | 18 (25), 10-25% |
+| 3222584: every form saved, isolation, rule monitor, scripts of all nodes | 28 (40), 57% | 19 (45), 81% | 37 (80), 89% | 6 (15), 20% | |
+| 257389d: fewer classes of hits, needed conditions | 28 (51), 47% | 19 (50), 46% | 37 (88), 72% | | 18 (32), 39-52% |
+| ee88117: one run's equal symptoms sampled, more weight on lifting | 27, 29 | 19, 20 | 38, 39, 40 | 7 (22), 23% | 18 (37), 24-52% |
+
+bd9548c's share omits the duplicate test, which it counted as search. docs/benchmarks.md has the rest of the last row.
+
+| Unseen set C, 30 | Saved | Findings | Never hit |
+|---|---|---|---|
+| 30283d6 | 22, 23 | 63, 82 | 5, 5 |
+| bd9548c | 21, 26; a third trial was stopped 16 minutes late | 36, 38 | 1, 0 |
+| ee88117 | 28, 27, 27 | 44, 46, 45 | 1, 0, 1 |
+
+- C's misses are `long-log-record-read-as-corrupt` and `relock-not-logged` in all trials, and `undo-generation-wraps` in two.
+- Tendermint B was written by the author of the rule monitor, and gives 10 or 11 of 12. The blind Tendermint C gives a median
+  of 7, and most of its misses are never hit. A set that is not blind overstated the result.
+- Saving first and merging on evidence raised the findings for each bug. Wrong tallies and values have no exact intervention,
+  and one such bug can give most of a draw's findings. Interventions on values are untried.
+- The final trials showed two faults. Recording a fault limit above 2^64 failed, which quarantined a task in 3 of about 55
+  campaigns. And the analysis of a script with 11,357 rules ran for over 9 minutes: replaying recorded signature checks took
+  quadratic time, which the work clock does not count. Both were fixed after the measurement.
