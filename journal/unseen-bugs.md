@@ -78,3 +78,7 @@ bd9548c's share omits the duplicate test, which it counted as search. docs/bench
 - The final trials showed two faults. Recording a fault limit above 2^64 failed, which quarantined a task in 3 of about 55
   campaigns. And the analysis of a script with 11,357 rules ran for over 9 minutes: replaying recorded signature checks took
   quadratic time, which the work clock does not count. Both were fixed after the measurement.
+- Six trials ran again after bf3a0ec, where blame goes to the violation that a fork needs: Tendermint gave 9 (was 7), Tendermint C
+  8, 7 and 10 (was 6, 10 and 7), and the unfinished trials of A and B 28 and 19. docs/benchmarks.md uses these.
+- Caching the history's digest did not help the long script, because each injection extends the history. Variants now ask the
+  plug-in, and that analysis takes 110 core-seconds. It still removes no rule, so lifting should not export such scripts.
