@@ -5,6 +5,9 @@ from collections.abc import Container, Sequence
 from itertools import islice
 from typing import NamedTuple
 
+from msgspec import structs
+
+from forkhunt.cluster.api import compute_id
 from forkhunt.cluster.coordinator import reruns
 from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState
 from forkhunt.cluster.records import ReportAdded, ReportMinimized
@@ -134,14 +137,25 @@ def add_report(state: CoordinatorState, position: Position, record: ReportAdded)
     builds = state.builds[record.build_set]
     if record.is_kept:
         reruns.keep_batch(builds, "report", position[0], record.report)
-    if record.id not in builds.reports:
-        builds.reports[record.id] = record
-        state.report_cache.clear()
-        if record.is_blocking:
-            task_id = f"minimize-{record.id}"
-            builds.add_task(
-                MinimizeTask(id=task_id, build_set=builds.id, report_id=record.id, report=record.report)
-            )
+    if (listed := builds.reports.get(record.id)) is None:
+        _list_report(builds, record)
+    elif listed.report != record.report:
+        # Concurrent records of one id can be of two bugs, and either can be the one that an admin saw.
+        for item in (listed, record):
+            variant = structs.replace(item, id=compute_id("report", item.id, item.report), is_variant=True)
+            if variant.id not in builds.reports:
+                _list_report(builds, variant)
+        builds.reports[record.id] = min(listed, record, key=lambda item: item.report)
+    state.report_cache.clear()
+
+
+def _list_report(builds: BuildState, record: ReportAdded) -> None:
+    builds.reports[record.id] = record
+    if record.is_blocking:
+        task_id = f"minimize-{record.id}"
+        builds.add_task(
+            MinimizeTask(id=task_id, build_set=builds.id, report_id=record.id, report=record.report)
+        )
 
 
 def add_minimized_report(state: CoordinatorState, position: Position, record: ReportMinimized) -> None:
