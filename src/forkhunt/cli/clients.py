@@ -91,7 +91,7 @@ def run_pack(
     validate_build_size(executable)
     pairs = [item.partition("=") for item in data or ()]
     locations = [(Path(source), path or str(Path(source).absolute())) for source, _, path in pairs]
-    write_atomically(output, pack_executable(executable, libraries or (), locations))
+    write_atomically(output, pack_executable(executable, libraries or (), locations, print_progress))
     build = load_build(output)
     print_result(build._asdict(), f"{build.digest[:16]}  {build.path}", as_json)
 

@@ -4,42 +4,45 @@ import io
 import os
 import zipfile
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from itertools import chain
 from pathlib import Path, PurePosixPath
 from typing import Final
 
 from forkhunt.model.errors import InputError
 from forkhunt.runtimes.native.elf import ELF_MAGIC, parse_elf
+from forkhunt.runtimes.native.library_search import find_library, list_rpaths
 
 # Paths in the client's file system.
 EXECUTABLE_PATH: Final = "/client"
 LIBRARY_DIRECTORY: Final = "/lib"
 
 _MAX_UNPACKED_SIZE: Final = 2 << 30
-_HOST_DIRECTORIES: Final = (
-    "/usr/lib/x86_64-linux-gnu",
-    "/lib/x86_64-linux-gnu",
-    "/usr/lib64",
-    "/usr/lib",
-    "/lib",
-)
 
 
 def pack_executable(
-    executable: Path, extra_libraries: Sequence[Path] = (), data: Sequence[tuple[Path, str]] = ()
+    executable: Path,
+    extra_libraries: Sequence[Path] = (),
+    data: Sequence[tuple[Path, str]] = (),
+    report_progress: Callable[[str], None] = lambda message: None,
 ) -> bytes:
     """Return a self-contained build of `executable`, without running it. Equal files give equal bytes.
 
-    `extra_libraries` are those that it opens with dlopen, or that are in no standard directory. `data`
+    `extra_libraries` are those that it opens with dlopen, or that the loader does not find. `data`
     has files or directories, each with its absolute path in the client's file system.
     """
     content = _read_file(executable)
-    interpreter = parse_elf(content, str(executable)).interpreter
-    if interpreter is None and not data:
+    main_elf = parse_elf(content, str(executable))
+    interpreter = main_elf.interpreter
+    if interpreter is None and not data and not extra_libraries:
         return content
     sources = {EXECUTABLE_PATH: executable} | ({interpreter: Path(interpreter)} if interpreter else {})
     sources |= {f"{LIBRARY_DIRECTORY}/{library.name}": library for library in extra_libraries}
+    overrides = {
+        name: library
+        for library in extra_libraries
+        for name in (*parse_elf(_read_file(library), str(library)).sonames, library.name)
+    }
     programs = set(sources)
     for path, source in chain.from_iterable(_list_data_files(*item) for item in data):
         if sources.setdefault(path, source) != source:
@@ -49,6 +52,9 @@ def pack_executable(
     # A library in a data directory is found there, by the run path of its dependent.
     provided = {Path(path).name for path in sources.keys() - programs} | {Path(interpreter or "").name}
     pending = list(sources)
+    # By path: the executable that loads the file, and the DT_RPATH directories of its dependents.
+    origins: dict[str, tuple[str, list[str]]] = {}
+    main_origin = EXECUTABLE_PATH, list_rpaths(main_elf, executable, ())
     output = io.BytesIO()
     with zipfile.ZipFile(output, "w") as archive:
         for path in pending:
@@ -62,17 +68,30 @@ def pack_executable(
                 sources[elf.interpreter] = Path(elf.interpreter)
                 provided.add(Path(elf.interpreter).name)
                 pending.append(elf.interpreter)
+            program, inherited_rpaths = origins.get(path, (path, []) if elf.interpreter else main_origin)
+            rpaths = list_rpaths(elf, source, inherited_rpaths)
             for name in elf.libraries:
-                library_path = f"{LIBRARY_DIRECTORY}/{name}"
-                if library_path in sources or name in provided:
+                library_path = str(PurePosixPath(LIBRARY_DIRECTORY, name))
+                # One process loads each name once, but another executable can resolve it differently.
+                is_loaded = library_path in sources and origins.get(library_path, (program,))[0] == program
+                if is_loaded or name in provided:
                     continue
                 try:
-                    sources[library_path] = _find_library(name, source, elf.search_paths)
+                    library = overrides.get(name) or find_library(name, elf, source, rpaths)
                 except InputError:
                     # A data directory can have plug-ins that the client never loads.
                     if path in programs:
                         raise
                     continue
+                if library_path in sources:
+                    if _read_file(library) != _read_file(sources[library_path]):
+                        raise InputError(
+                            f"{library} and {sources[library_path]} both have the path {library_path} "
+                            "in the build; select one with --library"
+                        )
+                    continue
+                report_progress(f"library: {name} from {library}")
+                sources[library_path], origins[library_path] = library, (program, rpaths)
                 pending.append(library_path)
                 if path in programs:
                     programs.add(library_path)
@@ -100,16 +119,6 @@ def _read_file(path: Path) -> bytes:
         return path.read_bytes()
     except OSError as error:
         raise InputError(f"{path} cannot be read: {error.strerror}") from error
-
-
-def _find_library(name: str, dependent: Path, search_paths: list[str]) -> Path:
-    origin = str(dependent.resolve().parent)
-    directories = [path.replace("${ORIGIN}", origin).replace("$ORIGIN", origin) for path in search_paths]
-    directories += _HOST_DIRECTORIES
-    for directory in directories:
-        if (candidate := Path(directory, name)).is_file():
-            return candidate
-    raise InputError(f"{dependent} needs {name}, which is in none of {', '.join(directories)}")
 
 
 def unpack_build(content: bytes, name: str) -> dict[str, bytes]:

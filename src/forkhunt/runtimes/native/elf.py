@@ -34,7 +34,9 @@ class Elf(NamedTuple):
     code_ranges: list[tuple[int, int]]
     interpreter: str | None
     libraries: list[str]
-    search_paths: list[str]
+    sonames: list[str]
+    rpaths: list[str]
+    runpaths: list[str]
 
 
 def parse_elf(content: bytes, name: str) -> Elf:
@@ -86,7 +88,7 @@ def _read_tables(file: ELFFile) -> Elf:
         ],
         interpreter=None if interpreter is None else interpreter.data().rstrip(b"\0").decode(),
         libraries=get_strings("needed"),
-        search_paths=[
-            path for text in get_strings("runpath") + get_strings("rpath") for path in text.split(":")
-        ],
+        sonames=get_strings("soname"),
+        rpaths=[path for text in get_strings("rpath") for path in text.split(":")],
+        runpaths=[path for text in get_strings("runpath") for path in text.split(":")],
     )

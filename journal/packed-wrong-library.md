@@ -1,0 +1,16 @@
+# `clients pack` stored the distribution's library
+
+**Found by** an independent model tester of the clients, runtimes and builds.
+
+**Symptom.** Two releases that compute different checksums on the host were `clean`. Both builds held the distribution's
+`libz.so.1`, not their own.
+
+**Cause.** The packer searched only the direct dependent's run path and five fixed directories. The loader also applies the
+`DT_RPATH` of every object up to the executable, `LD_LIBRARY_PATH` and `ld.so.conf`.
+
+**Fix.** `runtimes/native/library_search.py` follows the order of ld.so(8). Asking the loader itself was rejected: it selects
+`glibc-hwcaps` variants for the host's processor. Three more silent replacements are closed: `--library libz.so.1.3` did not
+satisfy `libz.so.1`, a search path with `$LIB` was skipped, and two executables with different libraries of one name shared the
+first. The command prints the source of each library.
+
+**Test.** `tests/native/test_library_search.py`, which also runs the executables on the host.

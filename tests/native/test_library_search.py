@@ -1,0 +1,103 @@
+"""`clients pack` stores the libraries that the host's loader opens."""
+
+import subprocess
+from pathlib import Path
+
+import pytest
+from program_builds import find_tool
+
+from forkhunt.model.errors import InputError
+from forkhunt.runtimes.native.archive import pack_executable, unpack_build
+
+# Each distribution has a library of this name.
+NAME = "libz.so.1"
+RPATH = "-Wl,--disable-new-dtags,-rpath,"
+RUNPATH = "-Wl,--enable-new-dtags,-rpath,"
+
+
+def compile_source(output, source, *options):
+    output.parent.mkdir(exist_ok=True)
+    command = [find_tool("gcc"), "-fPIC", "-xc", "-", "-xnone", *options, "-o", output]
+    subprocess.run(command, input=source.encode(), check=True)
+    return output
+
+
+def compile_library(path, value):
+    return compile_source(
+        path, f"int get_value(void) {{ return {value}; }}", "-shared", f"-Wl,-soname,{NAME}"
+    )
+
+
+def compile_program(path, library, *options):
+    return compile_source(
+        path, "int get_value(void); int main(void) { return get_value(); }", library, *options
+    )
+
+
+def read_packed_library(*arguments, **options):
+    return unpack_build(pack_executable(*arguments, **options), "build")[f"/lib/{NAME}"]
+
+
+@pytest.fixture
+def library(tmp_path, monkeypatch):
+    monkeypatch.delenv("LD_LIBRARY_PATH", raising=False)
+    return compile_library(tmp_path / "lib" / NAME, 7)
+
+
+def test_rpath_of_the_executable_applies_to_an_indirect_dependency(tmp_path, library):
+    source = "int get_value(void); int get_state(void) { return get_value(); }"
+    state = compile_source(
+        tmp_path / "lib/libstate.so", source, "-shared", "-Wl,-soname,libstate.so", library
+    )
+    source = "int get_state(void); int main(void) { return get_state(); }"
+    options = state, RPATH + "$ORIGIN/../lib", f"-Wl,-rpath-link,{library.parent}"
+    program = compile_source(tmp_path / "bin/daemon", source, *options)
+    assert subprocess.call(program) == 7
+    assert read_packed_library(program) == library.read_bytes()
+
+
+@pytest.mark.parametrize(("option", "expected_value"), [(RPATH, 7), (RUNPATH, 8)])
+def test_library_path_variable_follows_rpath_and_precedes_runpath(
+    tmp_path, monkeypatch, library, option, expected_value
+):
+    libraries = {7: library, 8: compile_library(tmp_path / "other" / NAME, 8)}
+    program = compile_program(tmp_path / "daemon", library, option + str(library.parent))
+    monkeypatch.setenv("LD_LIBRARY_PATH", str(tmp_path / "other"))
+    assert subprocess.call(program) == expected_value
+    assert read_packed_library(program) == libraries[expected_value].read_bytes()
+
+
+def test_library_for_another_machine_is_skipped(tmp_path, library):
+    content = library.read_bytes()
+    (tmp_path / NAME).write_bytes(content[:18] + b"\xb7" + content[19:])
+    program = compile_program(tmp_path / "daemon", library, f"{RPATH}{tmp_path}:{library.parent}")
+    assert subprocess.call(program) == 7
+    assert read_packed_library(program) == content
+
+
+def test_configured_directory_precedes_the_default_directories(tmp_path, monkeypatch, library):
+    (tmp_path / "ld.so.conf").write_text("include local*.conf\n")
+    (tmp_path / "local.conf").write_text(f"# comment\n\n{library.parent} # comment\n")
+    monkeypatch.setattr("forkhunt.runtimes.native.library_search.LOADER_CONFIG_PATH", tmp_path / "ld.so.conf")
+    assert read_packed_library(compile_program(tmp_path / "daemon", library)) == library.read_bytes()
+
+
+def test_extra_library_is_matched_by_its_soname(tmp_path, library):
+    program = compile_program(tmp_path / "daemon", library)
+    versioned = library.rename(f"{library}.3.1")
+    assert read_packed_library(program, [Path(versioned)]) == versioned.read_bytes()
+
+
+def test_search_path_with_an_unexpanded_token_is_refused(tmp_path, library):
+    program = compile_program(tmp_path / "daemon", library, RPATH + "$ORIGIN/$LIB")
+    with pytest.raises(InputError, match=r"only the loader can expand the search path .*\$LIB"):
+        pack_executable(program)
+
+
+def test_two_executables_with_different_libraries_of_one_name_are_refused(tmp_path, library):
+    other = compile_library(tmp_path / "other" / NAME, 8)
+    program = compile_program(tmp_path / "daemon", library, RPATH + str(library.parent))
+    data = [(compile_program(tmp_path / "tool", other, RPATH + str(other.parent)), "/bin/tool")]
+    with pytest.raises(InputError, match=f"both have the path /lib/{NAME}"):
+        pack_executable(program, data=data)
+    assert read_packed_library(program, [library], data) == library.read_bytes()
