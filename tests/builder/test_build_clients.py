@@ -152,6 +152,7 @@ def test_patch_can_revert_an_earlier_patch(tmp_path, clean_builds, source_lines)
         ("cometbft", "native", ["0.38.21", "0.38.11"], "consensus"),
         ("etcd", "native", ["3.6.18", "3.7.5"], "server/etcdmain"),
         ("tendermint", "wasm", ["cometbft"], "clients/tendermint/go/_additions/github.com/go-kit/log/term"),
+        ("tendermint", "wasm", ["cometbft"], "clients/tendermint/go/stubs/db"),
     ],
 )
 def test_patch_reaches_the_fetched_sources_of_one_client(tmp_path, protocol, runtime, clients, directory):

@@ -4,6 +4,7 @@ import errno
 import os
 import platform
 import re
+import secrets
 import subprocess
 import sys
 import tomllib
@@ -125,3 +126,19 @@ def test_noexec_cache_is_refused(tmp_path, temporary_cache, monkeypatch, capsys)
     assert_refusal(capsys, ["run", "absent.toml"], "noexec mount; set FORKHUNT_CACHE_DIR")
     with pytest.raises(HostError, match="noexec"):
         load_runtime(write_build(tmp_path, assemble_client("")))
+
+
+@pytest.mark.parametrize("values", ["01", "10"])
+def test_wasmtime_variable_changes_neither_a_run_nor_the_cache(tmp_path, values):
+    # The random custom section defeats the cache.
+    build = write_build(
+        tmp_path, assemble_client("unreachable") + b"\0\x21\x20" + secrets.token_hex(16).encode()
+    )
+    command = [sys.executable, "-c", RECURSION, build.path]
+    outputs = {
+        subprocess.check_output(
+            command, cwd=Path(__file__).parent, env=os.environ | {"WASMTIME_BACKTRACE_DETAILS": value}
+        )
+        for value in values
+    }
+    assert [b"unreachable" in output for output in outputs] == [True]

@@ -23,7 +23,13 @@ from forkhunt.builder.recipes import (
 )
 from forkhunt.builder.toolchains import ProgressCallback, compute_toolchain_digest, run_with_toolchain
 from forkhunt.files.atomic_file import write_atomically
-from forkhunt.files.cache import get_cache_directory, mark_used, trim_cache
+from forkhunt.files.cache import (
+    get_cache_directory,
+    mark_used,
+    read_cache_entry,
+    trim_cache,
+    write_cache_entry,
+)
 from forkhunt.model.build import Build, RuntimeName
 from forkhunt.model.campaign import CAMPAIGN_VERSION
 from forkhunt.model.errors import InputError
@@ -150,16 +156,18 @@ def _build_client(
     script = client.commands[runtime]
     directory = root / client.directory
     input_digest = _compute_input_digest(directory, script, client.toolchain)
-    cached_path = get_cache_directory("clients") / input_digest
+    # Earlier releases can share the cache, and read an entry without this suffix as the build itself.
+    cached_path = get_cache_directory("clients") / f"{input_digest}.entry"
     with FileLock(f"{cached_path}.lock"):
         mark_used(cached_path)
-        if not cached_path.exists():
+        if (content := read_cache_entry(cached_path)) is None:
             trim_cache()
             report_progress(f"building {name} ({runtime})")
             output_path = root / f"{name}.output"
             _run_command(name, client, runtime, root, {"OUTPUT": str(output_path)}, report_progress)
-            write_atomically(cached_path, output_path.read_bytes())
-    return cached_path.read_bytes()
+            content = output_path.read_bytes()
+            write_cache_entry(cached_path, content)
+    return content
 
 
 def _run_command(

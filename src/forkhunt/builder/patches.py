@@ -1,5 +1,6 @@
 """Selection of seeded bugs, and patching of a copy of the client sources."""
 
+import re
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Final, NamedTuple
@@ -14,6 +15,8 @@ NATIVE_BUG_PREFIX: Final = "native-"
 MAX_PATCH_SIZE: Final = 1 << 24
 
 _PATCH_SCRIPT: Final = 'patch -p1 --batch --forward --no-backup-if-mismatch --reject-file=- -i "$PATCH_FILE"'
+# These files are read before any patch is applied.
+_UNPATCHABLE_PATH: Final = re.compile(rb"/(clients/(?:recipes/\S+|settings\.toml|[^/]+/fetch\.sh))")
 
 
 class Patch(NamedTuple):
@@ -48,6 +51,11 @@ def resolve_patch(argument: Path | str, recipe: Recipe) -> Patch:
     clients = select_clients(recipe, [client_name] if names_client else [])
     if not path.is_file() or path.stat().st_size > MAX_PATCH_SIZE:
         raise InputError(f"patch {path} is not a regular file of at most {MAX_PATCH_SIZE} bytes")
+    if match := _UNPATCHABLE_PATH.search(b"\n".join(_read_headers(path))):
+        raise InputError(
+            f"patch {path} changes {match[1].decode(errors='replace')}, which is read before patches apply; "
+            "make that change in a checkout, and run or install forkhunt from it"
+        )
     if mentioned := _list_mentioned_clients(path, clients):
         return Patch(path, dict.fromkeys(mentioned, "."))
     upstream_directories = {
@@ -71,8 +79,12 @@ def apply_patch(patch: Patch, root: Path, report_progress: ProgressCallback) -> 
             raise InputError(f"patch {patch.path} does not apply at {location} with -p1:\n{result.stdout}")
 
 
+def _read_headers(path: Path) -> list[bytes]:
+    return [line for line in path.read_bytes().splitlines() if line.startswith((b"--- ", b"+++ "))]
+
+
 def _list_mentioned_clients(path: Path, clients: Mapping[str, ClientRecipe]) -> list[str]:
-    headers = [line for line in path.read_bytes().splitlines() if line.startswith((b"--- ", b"+++ "))]
+    headers = _read_headers(path)
     return [
         name
         for name, client in clients.items()

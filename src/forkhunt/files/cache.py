@@ -1,6 +1,7 @@
 """The per-user cache. Everything in it can be recomputed, and many processes share it."""
 
 import errno
+import hashlib
 import os
 import secrets
 import shutil
@@ -12,11 +13,13 @@ from typing import Final, NamedTuple
 
 from platformdirs import user_cache_path
 
+from forkhunt.files.atomic_file import write_atomically
 from forkhunt.files.host import HostError
 from forkhunt.model.errors import InputError
 
 DEFAULT_SIZE_LIMIT_MIB: Final = 20 << 10
 TRIM_INTERVAL_S: Final = 600
+_CHECKSUM_SIZE: Final = hashlib.sha256().digest_size
 
 
 class _Quota(NamedTuple):
@@ -71,6 +74,21 @@ def get_executable_cache_directory(*names: str) -> Path:
             "set FORKHUNT_CACHE_DIR to a directory on another mount"
         )
     return directory
+
+
+def write_cache_entry(path: Path, payload: bytes) -> None:
+    """Store `payload` at `path`, after its checksum."""
+    write_atomically(path, hashlib.sha256(payload).digest() + payload)
+
+
+def read_cache_entry(path: Path) -> bytes | None:
+    """Return the payload of `write_cache_entry`, or None if `path` is absent or corrupt."""
+    try:
+        content = path.read_bytes()
+    except FileNotFoundError:
+        return None
+    checksum, payload = content[:_CHECKSUM_SIZE], content[_CHECKSUM_SIZE:]
+    return payload if checksum == hashlib.sha256(payload).digest() else None
 
 
 def mark_used(path: Path) -> None:

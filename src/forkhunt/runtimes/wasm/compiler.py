@@ -16,7 +16,14 @@ from filelock import FileLock
 from llvmlite import binding as llvm
 
 from forkhunt.files.atomic_file import write_atomically
-from forkhunt.files.cache import get_cache_directory, get_executable_cache_directory, mark_used, trim_cache
+from forkhunt.files.cache import (
+    get_cache_directory,
+    get_executable_cache_directory,
+    mark_used,
+    read_cache_entry,
+    trim_cache,
+    write_cache_entry,
+)
 from forkhunt.files.host import check_resource_limits
 from forkhunt.model.build import Build
 from forkhunt.model.campaign import MAX_BUILD_SIZE
@@ -29,7 +36,6 @@ from forkhunt.runtimes.wasm.rewriter import Instrumentation, ModuleInfo, rewrite
 Value = TypeVar("Value")
 
 _CACHE_NAME: Final = "wasm"
-_CHECKSUM_SIZE: Final = hashlib.sha256().digest_size
 # These are nondeterministic, hold state that a snapshot would miss, or are unknown to the decoder.
 _DISABLED_FEATURES: Final = (
     "wasm_threads",
@@ -69,6 +75,8 @@ def _get_thread_pool_owner() -> int:
 
 def create_engine(*, multi_memory: bool = True, parallel: bool = False) -> wasmtime.Engine:
     """Return a deterministic engine. The arguments do not affect the machine code."""
+    # This variable changes the machine code, and wasmtime's C API has no setter that overrides it.
+    os.environ.pop("WASMTIME_BACKTRACE_DETAILS", None)
     config = wasmtime.Config()
     for feature in _DISABLED_FEATURES:
         setattr(config, feature, False)
@@ -198,17 +206,11 @@ def load_analysis(
     """Return what `analyze` makes of the content of `build`. The key is `result_type` and `variant`."""
 
     def load(path: Path) -> Value | None:
-        try:
-            content = path.read_bytes()
-        except FileNotFoundError:
-            return None
-        checksum, payload = content[:_CHECKSUM_SIZE], content[_CHECKSUM_SIZE:]
-        is_intact = checksum == hashlib.sha256(payload).digest()
-        return msgspec.msgpack.decode(payload, type=result_type) if is_intact else None
+        payload = read_cache_entry(path)
+        return None if payload is None else msgspec.msgpack.decode(payload, type=result_type)
 
     def create() -> None:
-        payload = msgspec.msgpack.encode(analyze(read_build(build)))
-        write_atomically(path, hashlib.sha256(payload).digest() + payload)
+        write_cache_entry(path, msgspec.msgpack.encode(analyze(read_build(build))))
 
     path = _get_cache_path(build, f"{result_type.__name__} {variant}", "analysis")
     return _load_or_create(path, load, create)
