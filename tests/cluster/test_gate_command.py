@@ -121,6 +121,15 @@ def test_error_leaves_no_earlier_report(cluster, tmp_path):
     assert path.read_text() == ""
 
 
+@pytest.mark.parametrize("arguments", [[], ["campaign-1", "campaign-2"]])
+def test_usage_error_leaves_no_earlier_report(tmp_path, arguments):
+    paths = tmp_path / "gate.xml", tmp_path / "gate.md"
+    for path in paths:
+        path.write_text("clean")
+    assert run_command(["gate", *arguments, "--wait", f"--junit={paths[0]}", f"--markdown={paths[1]}"]) == 2
+    assert [path.read_text() for path in paths] == ["", ""]
+
+
 def test_argument_that_is_no_id_and_no_file_names_both(cluster, capsys):
     assert run_command(["gate", "895956a6e380d7f8", "--cluster", str(cluster.directory)]) == 2
     assert "neither a campaign id nor an existing file" in capsys.readouterr().err

@@ -7,6 +7,7 @@ import typer
 
 from forkhunt.cli.bundles import EXIT_NOT_REPRODUCED, BundleArgument
 from forkhunt.cli.output import JsonOption, print_progress, print_result
+from forkhunt.files.atomic_file import PRIVATE_MODE
 from forkhunt.triage.opened_bundle import use_bundle
 
 
@@ -28,6 +29,7 @@ def run_explain(
     with use_bundle(bundle_path, prefers_minimized=not is_original) as opened:
         explanation = explain_bundle(opened, bundle_path)
     if html_path is not None:
+        html_path.touch(PRIVATE_MODE)
         html_path.write_text(render_page(explanation), encoding="utf-8")
     output = convert_explanation(opened, explanation) | {"html": html_path}
     print_result(output, format_explanation(explanation), as_json)

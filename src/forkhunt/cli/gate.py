@@ -1,8 +1,9 @@
 """`forkhunt gate`. Release scripts call it often, so it imports little."""
 
 import math
+from functools import partial
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Final
 
 import typer
 
@@ -11,7 +12,20 @@ from forkhunt.cli import output
 from forkhunt.cluster.admin.gate import query_verdict
 from forkhunt.cluster.admin.text import format_verdict
 from forkhunt.cluster.api import EXIT_CODES
+from forkhunt.files.atomic_file import PRIVATE_MODE
 from forkhunt.model.campaign import parse_duration
+
+
+def _truncate_report(path: Path | None) -> Path | None:
+    """Run before other parameters are checked, so that an error leaves no earlier `clean` report."""
+    if path is not None:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.touch(PRIVATE_MODE)
+        path.write_bytes(b"")
+    return path
+
+
+_create_report_option: Final = partial(typer.Option, metavar="FILE", callback=_truncate_report, is_eager=True)
 
 
 def query_gate(
@@ -27,18 +41,14 @@ def query_gate(
         typer.Option(metavar="DURATION", help="Implies --wait, and ends it after this time, as in 73h."),
     ] = None,
     junit_path: Annotated[
-        Path | None, typer.Option("--junit", metavar="FILE", help="Write a JUnit XML report.")
+        Path | None, _create_report_option("--junit", help="Write a JUnit XML report.")
     ] = None,
     markdown_path: Annotated[
-        Path | None, typer.Option("--markdown", metavar="FILE", help="Write a Markdown report.")
+        Path | None, _create_report_option("--markdown", help="Write a Markdown report.")
     ] = None,
     as_json: output.JsonOption = False,
 ) -> None:
     """Print the verdict, and exit with 0 (clean), 1 (blocked), 3 (incomplete) or 4 (unavailable)."""
-    for path in filter(None, (junit_path, markdown_path)):
-        # A bad path fails before the wait, and an error cannot leave an earlier `clean` report behind.
-        path.parent.mkdir(parents=True, exist_ok=True)
-        path.write_bytes(b"")
     timeout_s = parse_duration(timeout) if timeout is not None else math.inf if waits else 0.0
     client = options.create_client(directory, identity, coordinators)
     verdict = query_verdict(client, campaign, timeout_s, junit_path, markdown_path, output.print_progress)

@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Annotated, Any, Final
 import typer
 
 from forkhunt.cli.output import print_progress, print_result
+from forkhunt.files.atomic_file import PRIVATE_MODE
 from forkhunt.model.errors import InputError
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario
@@ -69,6 +70,7 @@ class Tracer:
             stack.callback(exporter.export_end)
         trace_file = sys.stdout if self._trace_path == STANDARD_OUTPUT else None
         if self._trace_path and not trace_file:
+            self._trace_path.touch(PRIVATE_MODE)
             trace_file = stack.enter_context(self._trace_path.open("w", encoding="ascii"))
 
         def print_step(step: "TraceStep") -> None:

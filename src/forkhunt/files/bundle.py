@@ -85,7 +85,9 @@ _SHARED_FIELDS: Final = [item.name for item in fields(Bundle) if item.name != "b
 
 
 def write_bundle(path: Path, bundle: Bundle) -> None:
-    """Atomically write `bundle` to `path`. Equal bundles give equal files."""
+    """Atomically write `bundle` to `path`, for its owner only. Equal bundles give equal files."""
+    if path.is_dir():
+        raise InputError(f"{path} is a directory; expected the path of a bundle file")
     manifest = _Manifest(
         version=BUNDLE_VERSION,
         builds={name: _BuildEntry(build.digest, build.runtime) for name, build in bundle.builds.items()},
@@ -93,7 +95,7 @@ def write_bundle(path: Path, bundle: Bundle) -> None:
     )
     builds = {build.digest: build for _, build in sorted(bundle.builds.items())}
     path.parent.mkdir(parents=True, exist_ok=True)
-    with create_temporary_file(path.parent, 0o666) as temporary_path:
+    with create_temporary_file(path.parent) as temporary_path:
         with zipfile.ZipFile(temporary_path, "w") as archive:
             with _create_member(archive, _MANIFEST_NAME) as member:
                 member.write(msgspec.json.encode(manifest, order="deterministic"))

@@ -1,0 +1,13 @@
+# A usage error left the previous release's gate reports
+
+**Found by** an independent model tester of the interfaces.
+
+**Symptom.** After a failed `campaign start`, the documented `forkhunt gate $id ...` had no argument. It exited with 2, and
+`gate.md` and `gate.xml` still said `clean`.
+
+**Cause.** The command's body truncated the files, and does not run after a usage error.
+
+**Fix.** Eager callbacks of the two options truncate them. The documented lines also delete the files first: under `set -e`, or
+with an option that does not parse, the command never gets that far.
+
+**Test.** `test_usage_error_leaves_no_earlier_report` in `tests/cluster/test_gate_command.py`.
