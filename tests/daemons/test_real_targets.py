@@ -63,6 +63,13 @@ def test_a_node_is_compared_after_it_catches_up(build_clients, target, expected_
     assert result.compared_counts[first] >= (12 if target == "cometbft" else 5)
 
 
+def test_etcd_member_without_any_key_of_a_revision_diverges(build_clients):
+    patch = Path(__file__).with_name("etcd-empty-history.patch")
+    simulator = load_simulator(build_clients(protocol="etcd", runtime="native", patches=[f"3.7.5={patch}"]))
+    result = simulator.run(create_scenario(simulator, heights=4))
+    assert [divergence.height for divergence in result.divergences] == [3]
+
+
 @pytest.mark.parametrize("has_wal_disk", [True, False])
 def test_cometbft_signs_twice_only_if_a_power_loss_undoes_its_signing_state(build_clients, has_wal_disk):
     campaign_path = build_clients(protocol="cometbft", runtime="native") / "campaign.toml"

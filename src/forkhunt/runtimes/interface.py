@@ -17,8 +17,8 @@ class Instance(typing.Protocol):
         int64 step(int64 context, int64 inbox_length, int64 monotonic_ns, int64 wall_ns, int64 *outbox)
 
     It returns the outbox length and stores the outbox's host address in `*outbox`, or it returns
-    `STEP_FAILED`. The runtime guarantees that the range is readable and within the ABI's limit; the
-    kernel validates the records in it.
+    `STEP_FAILED` minus the length of the whole records that preceded the failure. The runtime guarantees
+    that the range is readable and within the ABI's limit; the kernel validates the records in it.
     """
 
     context: int

@@ -5,6 +5,7 @@ from typing import Final
 from forkhunt.model import abi
 from forkhunt.model.scenario import EPOCH_MS, MAX_INSTANCES
 from forkhunt.runtimes.compilation import compile_function
+from forkhunt.runtimes.interface import STEP_FAILED
 from forkhunt.runtimes.pointers import call_function, copy_memory, load_int64, store_int64
 from forkhunt.simulator.events import (
     append_to_node,
@@ -16,7 +17,13 @@ from forkhunt.simulator.events import (
 from forkhunt.simulator.faults import add_request, fire_row
 from forkhunt.simulator.features import note_injected
 from forkhunt.simulator.hashing import mix
-from forkhunt.simulator.outputs import apply_outbox, fail_node, get_record_size, validate_outbox
+from forkhunt.simulator.outputs import (
+    apply_outbox,
+    fail_node,
+    get_record_size,
+    has_valid_outbox,
+    store_failed_outbox,
+)
 from forkhunt.simulator.shadows import store_shadow_outputs
 from forkhunt.simulator.state import (
     DELIVERY,
@@ -28,6 +35,7 @@ from forkhunt.simulator.state import (
     INPUT_CAPACITY,
     INPUT_TYPE_BASE,
     INTERRUPTED,
+    MALFORMED_OUTPUT,
     NONE,
     RESTART,
     RESTART_REQUEST,
@@ -72,22 +80,25 @@ def start_node(
 
 @compile_function
 def call_client(state: KernelState, node_index: int, length: int, skew_ms: int) -> bool:
-    """Step an instance on its filled inbox. Return whether it produced a valid outbox."""
+    """Step an instance on its filled inbox. Return whether it survived.
+
+    After a failure, its outbox has the valid records that the runtime kept.
+    """
     node = state.nodes[node_index]
     # Some language runtimes take a monotonic clock of 0 for a broken one.
     client_ms = state.now * state.time_scale
     monotonic_ns = (client_ms + 1) * _NANOSECONDS_PER_MS
     wall_ns = min(max(EPOCH_MS + client_ms + skew_ms, 0), 4 * EPOCH_MS) * _NANOSECONDS_PER_MS
     result_address = state.scratch_address
-    node.outbox_length = call_function(
-        node.step_address, node.context, length, monotonic_ns, wall_ns, result_address
-    )
-    if node.outbox_length < 0:
-        node.outbox_length = 0
-        fail_node(state, node_index, STEP_FAILURE)
-        return False
+    result = call_function(node.step_address, node.context, length, monotonic_ns, wall_ns, result_address)
     node.outbox_address = load_int64(result_address)
-    return validate_outbox(state, node_index)
+    node.outbox_length = STEP_FAILED - result if result < 0 else result
+    if not has_valid_outbox(state, node_index):
+        node.outbox_length = 0
+    elif result >= 0:
+        return True
+    fail_node(state, node_index, STEP_FAILURE if result < 0 else MALFORMED_OUTPUT)
+    return False
 
 
 @compile_function
@@ -155,13 +166,13 @@ def _step_node(state: KernelState, node_index: int) -> None:
     if call_client(state, node_index, length, skew_ms):
         apply_outbox(state, node_index)
     else:
-        node.outbox_length = 0
+        store_failed_outbox(state, node_index)
     _log_step(state, node_index, first_record)
     for shadow_index in range(node.first_shadow, node.first_shadow + node.shadow_count):
         shadow = state.nodes[shadow_index]
         if shadow.status == RUNNING:
             copy_memory(shadow.inbox_address, inbox_copy, length)
-            if call_client(state, shadow_index, length, skew_ms):
+            if call_client(state, shadow_index, length, skew_ms) or shadow.outbox_length:
                 store_shadow_outputs(state, shadow_index, node, finalized_height)
     if state.step_count < STEP_DIGEST_CAPACITY:
         state.step_digests[state.step_count] = state.digest & 0xFFFF

@@ -8,13 +8,12 @@ from forkhunt.simulator.events import store_record
 from forkhunt.simulator.faults import add_request, match_rows
 from forkhunt.simulator.features import note_transition
 from forkhunt.simulator.hashing import hash_memory, mix
-from forkhunt.simulator.network import send_message
+from forkhunt.simulator.network import send_message, store_message
 from forkhunt.simulator.state import (
     FAILED,
     FAILURE_REQUEST,
     FINALIZE_TYPE,
     HEIGHT_CAPACITY,
-    MALFORMED_OUTPUT,
     NONE,
     RUNNING,
     SYNC_TYPE,
@@ -64,8 +63,8 @@ def fail_node(state: KernelState, node_index: int, reason: int) -> None:
 
 
 @compile_function
-def validate_outbox(state: KernelState, node_index: int) -> bool:
-    """Return whether every record of the outbox is well-formed; if not, fail the node."""
+def has_valid_outbox(state: KernelState, node_index: int) -> bool:
+    """Return whether every record of the outbox is well-formed."""
     node = state.nodes[node_index]
     address, end = node.outbox_address, node.outbox_address + node.outbox_length
     while address < end:
@@ -75,7 +74,6 @@ def validate_outbox(state: KernelState, node_index: int) -> bool:
             or address + 8 + (header >> 32) > end
             or not is_valid_record(header, address + 8, state.message_size)
         ):
-            fail_node(state, node_index, MALFORMED_OUTPUT)
             return False
         address += get_record_size(header)
     return True
@@ -139,6 +137,22 @@ def _finalize(state: KernelState, node_index: int, header: int, address: int) ->
             state.unfinished_count -= height >= state.target_height
     node.finalized_height = max(node.finalized_height, height)
     match_rows(state, node_index, FINALIZE_TYPE, height, node.round_number, NONE)
+
+
+@compile_function
+def store_failed_outbox(state: KernelState, node_index: int) -> None:
+    """Store the values and votes of a step that then failed. They are checked, but change no run."""
+    node = state.nodes[node_index]
+    address, end = node.outbox_address, node.outbox_address + node.outbox_length
+    while address < end:
+        header = load_int64(address)
+        if header & 0xFFFF == abi.SEND:
+            store_message(state, node_index, address + 8, header >> 32)
+        elif header & 0xFFFF == abi.FINALIZE:
+            record_index = store_finalization(state, node_index, header, address + 8)
+            if record_index != NONE:
+                _compare_with_any_node(state, load_int64(address + 8), record_index)
+        address += get_record_size(header)
 
 
 @compile_function

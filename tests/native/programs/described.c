@@ -116,6 +116,27 @@ static int send_request(const char *request) {
     return puts(response) < 0;
 }
 
+// Build 1 logs another value than build 0, and fails in the same step.
+static void finalize_and_fail(const char *failure, int index) {
+    dprintf(1, "height=1 value=build%d\n", index);
+    if (!index) return;
+    if (!strcmp(failure, "exit")) exit(2);
+    if (!strcmp(failure, "abort")) abort();
+    if (!strcmp(failure, "log")) dprintf(2, "FATAL\n");
+    for (volatile int is_looping = !strcmp(failure, "loop"); is_looping;) continue;
+}
+
+static void serve_response(const char *headers, const char *body) {
+    int listener = open_socket(bind, "0.0.0.0");
+    listen(listener, 1);
+    for (char request[4096];;) {
+        int connection = accept(listener, NULL, NULL);
+        read(connection, request, sizeof request);
+        dprintf(connection, "HTTP/1.1 200 OK\r\n%s\r\n\r\n%s", headers, body);
+        close(connection);
+    }
+}
+
 int main(int count, char **arguments) {
     const char *mode = arguments[1], *parameter = arguments[count - 1];
     if (!strcmp(mode, "request")) return send_request(parameter);
@@ -126,6 +147,10 @@ int main(int count, char **arguments) {
     }
     if (!strcmp(mode, "serve")) {
         serve_values();
+    } else if (!strcmp(mode, "finalize_and_fail")) {
+        finalize_and_fail(parameter, getenv("BUILD") != NULL);
+    } else if (!strcmp(mode, "respond")) {
+        serve_response(arguments[2], arguments[3 + atoi(parameter)]);
     } else if (!strcmp(mode, "poll_clock")) {
         while (read_time_ms() < atol(parameter)) continue;
     } else if (!strcmp(mode, "move")) {

@@ -69,6 +69,10 @@ class NativeNode:
         self._update_timer(self._running.processes.run_step(monotonic_ns, wall_ns), monotonic_ns)
         return self._outbox.take()
 
+    def get_failed_outbox(self) -> bytes:
+        """Return the records of the step that raised ClientError, up to its last finalization."""
+        return self._outbox.get_finalized_prefix()
+
     def _update_timer(self, deadline_ns: int | None, monotonic_ns: int) -> None:
         timer_ms = None if deadline_ns is None else deadline_ns // MILLISECOND_NS
         if timer_ms == self._timer_ms:

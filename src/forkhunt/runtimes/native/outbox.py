@@ -27,6 +27,7 @@ class Outbox:
         # None means that the instance has no EVENT records.
         self.events: EventMatcher | None = None
         self._records = bytearray()
+        self._finalized_size = 0
         self._receivers: dict[bytes, list[int]] = {}
         self._queued_size = 0
 
@@ -67,9 +68,10 @@ class Outbox:
         """Append a record after the queued sends."""
         if kind != abi.STATE:
             self.flush_sends()
+        self._append(kind, argument, payload)
         if kind == abi.FINALIZE:
             self.finalized_height = max(self.finalized_height, int.from_bytes(payload[:8], "little"))
-        self._append(kind, argument, payload)
+            self._finalized_size = len(self._records)
 
     def add_events(self, events: Iterable[EventRecord]) -> None:
         """Append EVENT records. They flush no send, so the other records stay as they are."""
@@ -87,9 +89,14 @@ class Outbox:
             chunk = data[start : start + _WRITE_CHUNK_SIZE]
             self.add_record(abi.WRITE, number, struct.pack("<Q", offset + start) + chunk)
 
+    def get_finalized_prefix(self) -> bytes:
+        """Return the records up to the last FINALIZE record."""
+        return bytes(self._records[: self._finalized_size])
+
     def take(self) -> bytes:
         """Return and clear the records."""
         self.flush_sends()
         records = bytes(self._records)
         self._records.clear()
+        self._finalized_size = 0
         return records

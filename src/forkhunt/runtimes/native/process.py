@@ -214,7 +214,11 @@ class Process:
             if thread.pending_signals:
                 self._signals.deliver_pending(thread)
             words[TIME_SLICE] = time_slice
-            sandbox.resume()
+            try:
+                sandbox.resume()
+            except ClientError:
+                self._transfers.replay_log()  # A value can precede a busy loop.
+                raise
             if mappings.writable and (words[LOG_LENGTH] or sandbox.registers[RAX] not in _SILENT_CALLS):
                 mappings.collect_stores()
             if words[LOG_LENGTH]:

@@ -72,7 +72,7 @@ class HttpCall(Link):
         try:
             response.begin()
             status, body = response.status, response.read()
-        except (http.client.HTTPException, ConnectionError):
+        except (http.client.HTTPException, ConnectionError, OverflowError):
             return Response(False, b"", "no response")
         return Response(status == http.HTTPStatus.OK, body, f"status {status}, {body[:LOGGED_BODY_SIZE]!r}")
 

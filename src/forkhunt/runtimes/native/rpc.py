@@ -7,6 +7,7 @@ import base64
 import re
 from collections import deque
 from collections.abc import Callable
+from decimal import MAX_PREC, Context, Decimal, Inexact
 from string import Template
 from typing import Any, Final
 
@@ -30,6 +31,18 @@ _QUERY_TIMEOUT_NS: Final = 5 * SECOND_NS
 _RETRY_INTERVAL_NS: Final = 100 * MILLISECOND_NS
 # After a `log.applied` line, the daemon gets this long to finish its syncs. It is within the same step.
 _APPLY_DELAY_NS: Final = MILLISECOND_NS // 2
+_EXACT_CONTEXT: Final = Context(prec=MAX_PREC, traps=[Inexact])
+
+
+def _decode_fraction(text: str) -> float | msgspec.Raw:
+    """Return the JSON number `text` in a form that is equal exactly for equal numbers."""
+    number = _EXACT_CONTEXT.create_decimal(text)
+    if Decimal(repr(float(text))) == number:
+        return float(text)
+    return msgspec.Raw(str(number.normalize(_EXACT_CONTEXT)).encode())
+
+
+_JSON_DECODER: Final = msgspec.json.Decoder(float_hook=_decode_fraction)
 
 
 def _select_value(body: bytes, field: str | None) -> bytes | None:
@@ -37,10 +50,10 @@ def _select_value(body: bytes, field: str | None) -> bytes | None:
     if field is None:
         return body
     try:
-        value: Any = msgspec.json.decode(body)
+        value: Any = _JSON_DECODER.decode(body)
         for key in field.split("."):
             value = value[int(key) if isinstance(value, list) else key]
-    except msgspec.DecodeError:
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, Inexact):
         raise ClientError("malformed report: the response to the query is not JSON") from None
     except (LookupError, TypeError, ValueError):
         return None

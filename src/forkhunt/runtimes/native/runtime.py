@@ -58,10 +58,10 @@ class NativeInstance:
             records = self._node.step(self._inbox[:length], monotonic_ns, wall_ns)
         except ClientError as error:
             self._failure = self._node.console.describe_failure(str(error))
+            records = self._node.get_failed_outbox()
             self._node.stop()
-            return STEP_FAILED
         outbox_pointer[0] = self._outbox = _FFI.from_buffer(_OUTBOX_TYPE, records)
-        return len(records)
+        return STEP_FAILED - len(records) if self._failure else len(records)
 
     def _store_error(self, _type: type, error: BaseException, traceback: Any) -> None:
         self._error = error.with_traceback(traceback)

@@ -1,0 +1,16 @@
+# `query` rounded JSON numbers
+
+**Found by** an independent model tester of the clients, runtimes and builds.
+
+**Symptom.** Balances of 1000000000.00000001 and 1000000000.00000002 compared as equal. A response with a `Content-Length` of 2^64
+- 1 ended `simulate` with an internal error.
+
+**Cause.** The canonical form of a `field` was encoded from doubles. `http.client` raises `OverflowError` for that length.
+
+**Fix.** A number that the shortest form of its double does not state exactly is kept as a normalized decimal. Other numbers keep
+their encoding, and so do the values in stored bundles. The impossible length is an incomplete response.
+
+**Cost.** Two builds that print one double with different numbers of digits now diverge.
+
+**Test.** `test_json_numbers_are_compared_without_rounding` and `test_response_with_an_impossible_length_is_no_answer` in
+`tests/native/test_compared_values.py`.

@@ -1,0 +1,51 @@
+"""Each value that a daemon logs or answers is compared exactly."""
+
+import pytest
+from described_programs import LOG_PATTERN, DescribedRun
+
+from forkhunt.cli.main import run_command
+
+QUERY = 'query = { port = 7000, path = "/$height", field = "result" }'
+
+
+@pytest.mark.parametrize("failure", ["exit", "abort", "log", "loop"])
+def test_value_in_the_step_of_a_failure_is_compared(tmp_path, monkeypatch, failure):
+    if failure == "loop":
+        monkeypatch.setattr("forkhunt.runtimes.native.sandbox.STEP_CPU_SECONDS", 1.0)
+    daemon = f'{LOG_PATTERN}\nlog.failure = "FATAL"'
+    run = DescribedRun(tmp_path, f"finalize_and_fail {failure}", daemon=daemon)
+    assert [failure.node for failure in run.result.failures] == [1]
+    [divergence] = run.result.divergences
+    assert [(side.value, side.nodes) for side in divergence.sides] == [(b"build0", (0,)), (b"build1", (1,))]
+    assert run.finalized_values[1] == [b"build1"]
+
+
+def test_divergence_in_the_step_of_a_failure_is_saved_and_explained(tmp_path, capsys):
+    run, bundle = DescribedRun(tmp_path, "finalize_and_fail exit"), str(tmp_path / "bundle")
+    assert run_command(["simulate", str(run.campaign_path), str(run.scenario_path), "--output", bundle]) == 0
+    assert "Divergence at height 1" in capsys.readouterr().out
+    assert run_command(["replay", bundle]) == 0
+    assert run_command(["explain", bundle, "--html", str(tmp_path / "page.html")]) == 0
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "is_equal"),
+    [
+        ("1000000000.00000001", "1000000000.00000002", False),
+        ("1.0", f"1.{'0' * 60}1", False),
+        ("1e400", "2e400", False),
+        ("1e-400", "0.0", False),
+        ("1000000000.000000010", "1.00000000000000001e9", True),
+        ("1.50", "15e-1", True),
+    ],
+)
+def test_json_numbers_are_compared_without_rounding(tmp_path, first, second, is_equal):
+    bodies = " ".join(f'{{"result":[{number}]}}' for number in (first, second))
+    run = DescribedRun(tmp_path, f"respond Server:test {bodies} $index", daemon=QUERY)
+    assert (run.result.failures, len(run.finalized_values)) == ((), 2)
+    assert bool(run.result.divergences) != is_equal
+
+
+def test_response_with_an_impossible_length_is_no_answer(tmp_path):
+    run = DescribedRun(tmp_path, f"respond Content-Length:{2**64 - 1} 1 1 $index", daemon=QUERY)
+    assert (run.result.ending, run.logs[0][-1]) == ("stall", "forkhunt: query: no response")
