@@ -67,7 +67,7 @@ def test_submitted_scenario_turns_clean_into_blocked(cluster):
     ("behavior", "expected_codes"),
     [
         (Behavior(defect="never_finalizes"), {"minimum"}),
-        (Behavior(defect="crashes"), {"minimum", "quarantined"}),
+        (Behavior(defect="crashes"), {"minimum", "quarantined", "stopped"}),
         (Behavior(defect="fails_audits"), {"report"}),
         (Behavior(defect="fails_analysis", bugs={"a": 1}), {"report", "unreproduced"}),
         (Behavior(defect="fails_replays", bugs={"a": 1}), {"report", "unconfirmed"}),

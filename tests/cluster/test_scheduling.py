@@ -234,7 +234,9 @@ def test_no_unit_is_issued_once_running_tasks_cover_the_duration(cluster, worker
     assert worker.poll_tasks() == []
     assert cluster.admin.get_campaign(campaign).close_reason is None
     worker.complete_analysis(analysis, "bug")
-    worker.take_task(tasks.ConfirmTask)
+    for _ in range(tuning.MIN_CONFIRMATION_COUNT):
+        worker.complete_confirmation(worker.take_task(tasks.ConfirmTask))
+    worker.poll_tasks(0)
     assert cluster.admin.get_campaign(campaign).close_reason == "duration"
 
 

@@ -150,7 +150,6 @@ def test_repeated_records_change_no_verdict_or_count(directory, seed):
         assert actual_count >= expected_count
         assert verdicts[1] == verdicts[0]
     assert remove_kept_batches(actual) == remove_kept_batches(expected) != set()
-    assert actual.work_seconds == expected.work_seconds
     assert (actual.findings, actual.hit_counts) == (expected.findings, expected.hit_counts)
     assert (actual.campaigns, actual.builds) == (expected.campaigns, expected.builds)
 

@@ -51,7 +51,10 @@ class Payload(BaseRecord):
 
 
 class CampaignStarted(BaseRecord):
-    """Its builds were saved first. `id` is stored, because a later release may hash `spec` differently."""
+    """Its builds were saved first. `id` is stored, because a later release may hash `spec` differently.
+
+    `sequence_number` exceeds that of every campaign that its writer knew.
+    """
 
     id: str
     build_set: str
@@ -59,21 +62,23 @@ class CampaignStarted(BaseRecord):
     actor: str
     started_at: float
     request_id: str | None = None
+    sequence_number: int = 0
 
 
 class CampaignClosed(BaseRecord):
-    """No more units are to be issued. Those that were issued still run."""
+    """No more units are to be issued. Those that were issued still run. See also `UnitIssued`."""
 
     campaign: str
     reason: CloseReason
     elapsed_s: float
     resume_count: int = 0
+    counts_only_own_work: bool = False
 
 
 class CampaignResumed(BaseRecord):
     """The campaign was started again. The failures `attempts` no longer count toward quarantine.
 
-    It also revokes a close for failures, and the peak fleet, that have a lower `resume_count`.
+    It also revokes the peak fleet, and an early close other than a stop, that have a lower `resume_count`.
     """
 
     campaign: str
@@ -86,12 +91,14 @@ class UnitIssued(BaseRecord):
     """Saved before any worker receives `task`. `elapsed_s` is how much of its duration the campaign has used.
 
     `feature_count` is the coverage of the corpus at that time. `peak_fleet` is as in `CampaignState`.
+    Without `counts_only_own_work`, the work for other campaigns advanced `elapsed_s` too.
     """
 
     task: ExploreTask
     elapsed_s: float
     feature_count: int = 0
     peak_fleet: tuple[int, int] = (0, 0)
+    counts_only_own_work: bool = False
 
 
 class TaskAdded(BaseRecord):
@@ -105,7 +112,7 @@ class TaskCompleted(BaseRecord):
 
     `hits` counts divergences by finding id. `candidates` are the ids of the analyses that it added.
     `rechecked` are the reproductions that a recheck ran. `inconclusive_reasons` is None unless the task
-    verified a fix. A rerun ran its chunk up to `rerun_end`.
+    verified a fix. A rerun ran its chunk from `rerun_start` up to `rerun_end`.
     `stage_cpu_seconds` has the parts of `cpu_seconds` that the stages of a search took.
     Only earlier releases wrote a `dropped_hit_count`.
     """
@@ -123,16 +130,18 @@ class TaskCompleted(BaseRecord):
     dropped_hit_count: int = 0
     work_seconds: float = 0.0
     stage_cpu_seconds: dict[str, float] = {}
+    rerun_start: int | None = None
 
 
 class TaskFailed(BaseRecord):
-    """One failed `attempt`."""
+    """One failed `attempt`. That of a rerun began at the offset `rerun_start` of its chunk."""
 
     build_set: str
     task: str
     worker: str
     attempt: str
     failure: Failed
+    rerun_start: int | None = None
 
 
 class CorpusExtended(BaseRecord):

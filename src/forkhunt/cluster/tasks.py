@@ -129,9 +129,10 @@ class RecheckTask(BaseTask, tag="recheck", kw_only=True):
 
 
 class AuditTask(BaseTask, tag="audit", kw_only=True):
-    """Repeats the run in the payload at `sample`."""
+    """Repeats the run in the payload at `sample`. With a `campaign`, that run is from its search."""
 
     sample: Position
+    campaign: str | None = None
 
 
 class RerunTask(BaseTask, tag="rerun", kw_only=True):
@@ -181,6 +182,8 @@ class PollRequest(Struct):
     campaign: str | None = None
     # The `interval_s` of the worker's previous reply. It waits no longer than that for work.
     interval_s: Annotated[float, Meta(ge=0, le=600)] = 1.0
+    # The build sets whose last task on this worker met a full disk. No task of theirs waits for it.
+    failed_build_sets: list[str] = []
 
 
 class ResultLimits(Record):
@@ -327,7 +330,7 @@ Outcome = Explored | Analyzed | Confirmed | Rechecked | Audited | Minimized | Fa
 class Submission(Struct):
     """`attempt` is unique to this run of `task`, so that a repeated request counts once.
 
-    `work_seconds` is the executor time that counts toward the durations of campaigns.
+    `work_seconds` is the executor time that can count toward the duration of a campaign.
     """
 
     worker: WorkerName
@@ -382,6 +385,11 @@ def decode_batch(kind: BatchKind, payload: bytes) -> list[bytes]:
 def get_kind(task: Task | type[Task]) -> str:
     """Return the `kind` key of `task`."""
     return str(task.__struct_config__.tag)
+
+
+def count_parts(task: Task) -> int:
+    """Return the number of executors that `task` occupies."""
+    return task.part_count if isinstance(task, ExploreTask) else 1
 
 
 def get_host(worker: str) -> str:

@@ -1,13 +1,19 @@
 """How much of its duration a campaign has used (journal/gate-evidence.md)."""
 
 from forkhunt.cluster.coordinator import tuning
-from forkhunt.cluster.coordinator.state import CampaignState
+from forkhunt.cluster.coordinator.state import CampaignState, CoordinatorState
+
+
+def get_work_seconds(state: CoordinatorState, campaign: CampaignState) -> float:
+    """Return the work that uses up the duration of `campaign`. Triage does so only on blocked builds."""
+    builds = state.builds[campaign.build_set]
+    return campaign.work_seconds + (builds.triage_work_seconds if builds.saved else 0.0)
 
 
 class CampaignClock:
     """Advances by the completed work for each executor of the peak fleet, and never beyond real time.
 
-    `total_work_s` is `CoordinatorState.work_seconds`, so the work of other coordinators' workers counts too.
+    `total_work_s` is from `get_work_seconds`, so the work of other coordinators' workers counts too.
     """
 
     def __init__(self, elapsed_s: float, total_work_s: float):

@@ -2,7 +2,7 @@
 
 import time
 from collections import Counter, OrderedDict
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection
 
 from forkhunt.cluster.api import WorkerStatus
 from forkhunt.cluster.coordinator import tuning
@@ -17,9 +17,12 @@ class Fleet:
         self.leases: dict[str, str] = {}
         self.executor_count = 0
         self.unreported_cpu_seconds = 0.0
+        # The number of workers with each `PollRequest.campaign`.
+        self.campaign_filters: Counter[str | None] = Counter()
+        # Until then, further workers may still be on their way from another coordinator.
+        self.complete_at = 0.0
         self._poll_times: dict[str, float] = {}
         self._deadlines: dict[str, float] = {}
-        self._host_sizes: Counter[str] = Counter()
         # By worker: the sequence numbers of its first and latest polls.
         self._poll_spans: dict[str, tuple[int, int]] = {}
         self._poll_count = 0
@@ -41,7 +44,7 @@ class Fleet:
         interval_s = max(self.poll_interval_s, poll.interval_s)
         self._poll_times[poll.worker] = now = time.monotonic()
         self._deadlines[poll.worker] = now + tuning.MISSED_POLL_LIMIT * interval_s
-        self._host_sizes[get_host(poll.worker)] += 1
+        self.campaign_filters[poll.campaign] += 1
         self.executor_count += poll.executor_count
         self.unreported_cpu_seconds += poll.unreported_cpu_seconds
         self.leases.update(dict.fromkeys(poll.held, poll.worker))
@@ -83,26 +86,27 @@ class Fleet:
             expired.append(self._remove_worker(worker))
         return expired
 
-    def is_suitable(self, worker: str, avoided_workers: Collection[str]) -> bool:
-        """Return whether `worker` is as far from `avoided_workers` as any: by machine, then by process."""
+    def is_suitable(
+        self, worker: str, avoided_workers: Collection[str], is_capable: Callable[[PollRequest], bool]
+    ) -> bool:
+        """Return whether no capable worker is farther from `avoided_workers`: by machine, then by process."""
         avoided_hosts = {get_host(other) for other in avoided_workers}
-        if _has_other_key(self._host_sizes, avoided_hosts):
-            return get_host(worker) not in avoided_hosts
-        return worker not in avoided_workers or not _has_other_key(self.workers, avoided_workers)
+
+        def get_distance(name: str) -> int:
+            return (get_host(name) not in avoided_hosts) + (name not in avoided_workers)
+
+        if get_host(worker) not in avoided_hosts:
+            return True
+        farther = (poll for name, poll in self.workers.items() if get_distance(name) > get_distance(worker))
+        return time.monotonic() >= self.complete_at and not any(map(is_capable, farther))
 
     def _remove_worker(self, worker: str) -> PollRequest:
         poll = self.workers.pop(worker)
         del self._poll_times[worker], self._deadlines[worker], self._poll_spans[worker]
-        self._host_sizes[host := get_host(worker)] -= 1
-        if not self._host_sizes[host]:
-            del self._host_sizes[host]
+        self.campaign_filters -= Counter([poll.campaign])
         self.executor_count -= poll.executor_count
         self.unreported_cpu_seconds -= poll.unreported_cpu_seconds
         for task_id in poll.held:
             if self.leases.get(task_id) == worker:
                 del self.leases[task_id]
         return poll
-
-
-def _has_other_key(keys: Iterable[str], excluded: Collection[str]) -> bool:
-    return any(key not in excluded for key in keys)

@@ -1,6 +1,7 @@
 """The release gate. It ignores merges, and gives `clean` only with no finding and no blocking reason."""
 
 import heapq
+import math
 from collections import ChainMap
 from collections.abc import Iterator
 from itertools import islice
@@ -94,19 +95,22 @@ def find_blocking_reasons(state: CoordinatorState, campaign: CampaignState) -> I
 
 def _find_early_close(campaign: CampaignState) -> Iterator[Reason]:
     spec = campaign.spec
-    if campaign.close_reason not in ("stopped", "failures"):
+    if campaign.close_reason is None:
         return
-    if spec.duration_s is not None:
-        is_early = campaign.elapsed_s < spec.duration_s
+    is_early = campaign.is_below_limit()
+    if campaign.close_reason == "duration":
+        missing_s = math.ceil(campaign.compute_missing_work_s())
+        progress = f"other work had used up its duration; core-seconds of search missing: {missing_s:,}"
+    elif spec.duration_s is not None:
         progress = f"{campaign.elapsed_s:,.0f} of {spec.duration_s:,.10g} s"
     elif spec.scenario_limit is not None:
-        is_early = campaign.explored_count < spec.scenario_limit
         progress = f"{campaign.explored_count:,} of {spec.scenario_limit:,} scenarios"
     else:
         is_early = "stopped" not in campaign.closes
         progress = f"{campaign.explored_count:,} scenarios"
     if is_early:
-        event = "was stopped" if campaign.close_reason == "stopped" else "was closed by failed units"
+        events = {"stopped": "was stopped", "duration": "was closed"}
+        event = events.get(campaign.close_reason, "was closed by failed units")
         subject = compute_id("stop", campaign.id, campaign.close_reason)
         yield Reason("stopped", f"the campaign {event} after {progress}", subject)
 

@@ -17,7 +17,19 @@ def apply_legacy_record(state: CoordinatorState, position: Position, record: rec
         case records.DuplicateKept(build_set=""):
             # Its build set is that of the next completion in `stream`.
             state.unassigned_duplicates.setdefault(stream, []).append(record)
+        case records.UnitIssued(counts_only_own_work=False):
+            _add_counted_work(state, stream, record.task.campaign, record.elapsed_s)
+            return False
+        case records.CampaignClosed(counts_only_own_work=False, reason="duration"):
+            _add_counted_work(state, stream, record.campaign, record.elapsed_s)
+            return False
+        case records.CampaignClosed(reason="duration"):
+            # Its writer saw the missing search done. Repeated units can give others a slightly lower sum.
+            state.campaigns[record.campaign].counted_work.clear()
+            return False
         case records.TaskCompleted():
+            if not reruns.is_rerun_id(record.task) and not record.task.startswith("audit-"):
+                state.work_seconds[stream] = state.work_seconds.get(stream, 0.0) + record.work_seconds
             builds = state.builds[record.build_set]
             for duplicate in state.unassigned_duplicates.pop(stream, ()):
                 reruns.keep_batch(builds, "reproduction", stream, duplicate.reproduction)
@@ -29,3 +41,11 @@ def apply_legacy_record(state: CoordinatorState, position: Position, record: rec
         case _:
             return False
     return True
+
+
+def _add_counted_work(state: CoordinatorState, stream: int, campaign_id: str, elapsed_s: float) -> None:
+    """The clock that gave `elapsed_s` counted all work in `stream` since it last read 0."""
+    campaign, end = state.campaigns[campaign_id], state.work_seconds.get(stream, 0.0)
+    if campaign.spec.duration_s is not None:
+        start, _ = campaign.counted_work.get(stream, (0.0, 0.0))
+        campaign.counted_work[stream] = start if elapsed_s else end, end

@@ -4,11 +4,13 @@ import math
 import random
 from collections import Counter
 from collections.abc import Iterator
-from itertools import chain, dropwhile, islice
+from itertools import islice
+from typing import Final
 
 from forkhunt.cluster.api import compute_id
 from forkhunt.cluster.coordinator import reruns, tuning
 from forkhunt.cluster.coordinator.fleet import Fleet
+from forkhunt.cluster.coordinator.shares import Shares, count_reruns
 from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState
 from forkhunt.cluster.records import CloseReason
 from forkhunt.cluster.tasks import (
@@ -20,44 +22,49 @@ from forkhunt.cluster.tasks import (
     MinimizeTask,
     PollRequest,
     RecheckTask,
+    RerunTask,
     ResultLimits,
     ScenarioTask,
     Task,
 )
 
-
-def find_urgent_tasks(state: CoordinatorState, fleet: Fleet) -> Iterator[Task]:
-    """Yield the unleased tasks that precede new exploration, by priority."""
-    for builds in state.builds.values():
-        yield from _find_confirmations(builds, fleet)
-    for builds in state.builds.values():
-        yield from _find_analyses(builds, fleet, 0)
-    active = _find_active_builds(state)
-    for task_type in (RecheckTask, ScenarioTask, MinimizeTask, ExploreTask, AuditTask):
-        for builds in state.builds.values():
-            # Another recheck cannot change the verdict of blocked builds.
-            if task_type is not RecheckTask or builds.id in active or not builds.saved:
-                yield from _find_unleased(builds, task_type, fleet)
-    old_limit = max(1, fleet.executor_count // tuning.EXECUTORS_PER_OLD_RERUN)
-    limit = max(tuning.MIN_URGENT_RERUN_COUNT, fleet.executor_count // 2)
-    yield from _find_reruns(state, fleet, limit, old_limit)
-    yield from _find_regenerations(state, fleet, is_urgent=True)
+_PLAIN_TASK_TYPES: Final = (RecheckTask, ScenarioTask, MinimizeTask, ExploreTask, AuditTask)
+# The order of `find_urgent_tasks`.
+TASK_ORDER: Final = (ConfirmTask, AnalyzeTask, *_PLAIN_TASK_TYPES, RerunTask)
 
 
-def find_spare_tasks(state: CoordinatorState, fleet: Fleet) -> Iterator[Task]:
-    """Yield the unleased tasks for executors that would otherwise be idle."""
-    active = _find_active_builds(state)
-    for builds in state.builds.values():
-        # A close or a backlog stops the search, so the fleet would wait for a few executors.
-        is_stalled = builds.id not in active or (
-            builds.saved and _is_large(fleet) and _has_backlog(builds, fleet)
-        )
-        yield from _find_analyses(builds, fleet, fleet.executor_count // (1 if is_stalled else 8))
-    for task_type in (ExploreTask, RecheckTask):
-        for builds in state.builds.values():
+def find_urgent_tasks(
+    state: CoordinatorState, fleet: Fleet, shares: Shares, builds: BuildState
+) -> Iterator[Task]:
+    """Yield the unleased tasks of `builds` that precede its new units, by priority."""
+    yield from _find_confirmations(builds, fleet)
+    yield from _find_analyses(builds, fleet, 0)
+    for task_type in _PLAIN_TASK_TYPES:
+        # Another recheck cannot change the verdict of blocked builds.
+        if task_type is not RecheckTask or shares.is_awaited(builds) or not builds.saved:
             yield from _find_unleased(builds, task_type, fleet)
-    yield from _find_reruns(state, fleet, None, fleet.executor_count)
-    yield from _find_regenerations(state, fleet, is_urgent=False)
+    # These limits leave executors to the search.
+    is_searching = builds.id in shares.open_campaigns
+    limit = fleet.executor_count // (2 if is_searching else 1)
+    yield from _find_reruns(state, fleet, shares, builds, max(tuning.MIN_URGENT_RERUN_COUNT, limit))
+    # The releases before the first omitted hit must not slow the campaign that has those hits.
+    if builds.digest_key in shares.current_keys or builds.id in shares.ids_since_omission:
+        yield from _find_regenerations(state, fleet, builds, limit)
+
+
+def find_spare_tasks(
+    state: CoordinatorState, fleet: Fleet, shares: Shares, builds: BuildState
+) -> Iterator[Task]:
+    """Yield the unleased tasks of `builds` for executors that would otherwise be idle."""
+    # A close or a backlog stops the search, so the fleet would wait for a few executors.
+    is_stalled = builds.id not in shares.open_campaigns or (
+        builds.saved and _is_large(fleet) and _has_backlog(builds, fleet)
+    )
+    yield from _find_analyses(builds, fleet, fleet.executor_count // (1 if is_stalled else 8))
+    for task_type in (ExploreTask, RecheckTask):
+        yield from _find_unleased(builds, task_type, fleet)
+    yield from _find_reruns(state, fleet, shares, builds, fleet.executor_count)
+    yield from _find_regenerations(state, fleet, builds, fleet.executor_count)
 
 
 def choose_result_limits(state: CoordinatorState, fleet: Fleet, task: Task) -> ResultLimits:
@@ -83,10 +90,20 @@ def choose_result_limits(state: CoordinatorState, fleet: Fleet, task: Task) -> R
 def can_run_task(state: CoordinatorState, fleet: Fleet, poll: PollRequest, task: Task) -> bool:
     """Return whether the worker of `poll` should take `task`."""
     builds = state.builds[task.build_set]
-    if not isinstance(task, TRIAGE_TASK_TYPES) and not _is_served(state, poll.campaign, builds):
-        return False
+
+    def is_accepted(other: PollRequest) -> bool:
+        return isinstance(task, TRIAGE_TASK_TYPES) or _is_served(state, other.campaign, builds)
+
     avoided = {*task.avoided_workers, *(failure.worker for failure in builds.failures.get(task.id, ()))}
-    return fleet.is_suitable(poll.worker, avoided)
+    return is_accepted(poll) and fleet.is_suitable(
+        poll.worker, avoided, lambda other: is_accepted(other) and builds.id not in other.failed_build_sets
+    )
+
+
+def is_duration_over(campaign: CampaignState, elapsed_s: float) -> bool:
+    """Return whether `campaign` has a duration, and needs no further search at `elapsed_s`."""
+    duration_s = campaign.spec.duration_s
+    return duration_s is not None and elapsed_s >= duration_s and not campaign.compute_missing_work_s()
 
 
 def get_close_reason(campaign: CampaignState, elapsed_s: float) -> CloseReason | None:
@@ -97,12 +114,12 @@ def get_close_reason(campaign: CampaignState, elapsed_s: float) -> CloseReason |
         >= tuning.MIN_QUARANTINED_UNITS_TO_CLOSE + campaign.completed_unit_count
     ):
         return "failures"
-    if spec.duration_s is not None and elapsed_s >= spec.duration_s and campaign.next_part:
+    if is_duration_over(campaign, elapsed_s) and campaign.next_part:
         return "duration"
     is_exhausted = campaign.explored_count + campaign.reserved_count >= (spec.scenario_limit or math.inf)
     # An open unit can end below its `scenario_limit`, which frees the rest of `reserved_count`.
     if is_exhausted and campaign.open_unit_count == campaign.quarantined_unit_count:
-        return "scenarios"
+        return "failures" if campaign.is_below_limit() else "scenarios"
     return None
 
 
@@ -176,10 +193,6 @@ def compute_unit_id(campaign_id: str, stream: int, first_part: int) -> str:
     return compute_id("unit", campaign_id, stream, first_part)
 
 
-def _find_active_builds(state: CoordinatorState) -> set[str]:
-    return {campaign.build_set for campaign in state.campaign_index.open}
-
-
 def _is_served(state: CoordinatorState, campaign_filter: str | None, builds: BuildState) -> bool:
     if campaign_filter is None:
         return True
@@ -199,55 +212,38 @@ def _has_backlog(builds: BuildState, fleet: Fleet) -> bool:
     return len(builds.get_tasks(AnalyzeTask)) >= max(tuning.MIN_CANDIDATE_BACKLOG, 2 * count)
 
 
-def _find_reruns(state: CoordinatorState, fleet: Fleet, limit: int | None, old_limit: int) -> Iterator[Task]:
-    """Yield unleased reruns. At most `limit` run at once, and `old_limit` on builds that are not current."""
-    campaign_filters = {poll.campaign for poll in fleet.workers.values()}
-    current_keys = reruns.find_current_keys(state)
-    current: list[Iterator[Task | None]] = []
-    old: list[Iterator[Task | None]] = []
-    # Their reruns can change only the status of findings, and must not delay another verdict.
-    blocked: list[Iterator[Task | None]] = []
-    for builds in reversed(state.builds.values()):
-        # Each hit of an unknown cause is a candidate to analyze, so reruns pause on a backlog and ramp up.
-        is_held_back = builds.get_tasks(RecheckTask) or _has_backlog(builds, fleet)
-        is_served = any(_is_served(state, campaign_id, builds) for campaign_id in campaign_filters)
-        if is_served and not is_held_back and not reruns.is_superseded(state, builds, current_keys):
-            window = tuning.INITIAL_UNIT_WINDOW + builds.completed_rerun_count
-            tasks = islice(reruns.find_reruns(state, builds, fleet.leases), window)
-            (old if builds.digest_key not in current_keys else blocked if builds.saved else current).append(
-                tasks
-            )
-    ordered = chain(*current, islice(chain(*old), old_limit), *blocked)
-    return filter(None, islice(ordered, limit))
+def _has_workers(state: CoordinatorState, fleet: Fleet, builds: BuildState) -> bool:
+    return any(_is_served(state, campaign_id, builds) for campaign_id in fleet.campaign_filters)
 
 
-def _find_regenerations(state: CoordinatorState, fleet: Fleet, *, is_urgent: bool) -> Iterator[Task]:
-    """Yield unleased reruns of omitted hits, for the current builds first, and then for the latest."""
-    # The releases before the first omitted hit must not slow the campaign that has those hits.
-    recent = {
-        builds.id for builds in dropwhile(lambda item: not item.count_hits("unit"), state.builds.values())
-    }
-    if not recent:
-        return
-    campaign_filters = {poll.campaign for poll in fleet.workers.values()}
-    current_keys = reruns.find_current_keys(state)
-    for builds in sorted(state.builds.values(), key=lambda item: item.digest_key in current_keys)[::-1]:
-        if not is_urgent:
-            limit = fleet.executor_count
-        elif builds.digest_key in current_keys:
-            limit = fleet.executor_count // 2
-        else:
-            limit = max(1, fleet.executor_count // tuning.EXECUTORS_PER_OLD_RERUN) * (builds.id in recent)
-        if (
-            limit
-            and any(_is_served(state, campaign_id, builds) for campaign_id in campaign_filters)
-            # This work is cheaper, and can block the builds.
-            and not any(map(builds.get_tasks, (RecheckTask, *TRIAGE_TASK_TYPES)))
-            and reruns.list_regenerations(state, builds)
-        ):
-            limit = min(limit, tuning.INITIAL_UNIT_WINDOW + builds.completed_rerun_count)
-            free_count = max(0, limit - sum(map(reruns.is_rerun_id, fleet.leases)))
-            yield from islice(reruns.find_regeneration_tasks(state, builds, fleet.leases), free_count)
+def _find_reruns(
+    state: CoordinatorState, fleet: Fleet, shares: Shares, builds: BuildState, limit: int
+) -> Iterator[Task]:
+    """Yield unleased reruns on `builds`, of which at most `limit` run at once."""
+    # Each hit of an unknown cause is a candidate to analyze, so reruns pause on a backlog and ramp up.
+    is_held_back = builds.get_tasks(RecheckTask) or _has_backlog(builds, fleet)
+    if (
+        not is_held_back
+        and _has_workers(state, fleet, builds)
+        and not reruns.is_superseded(state, builds, shares.current_keys)
+    ):
+        limit = min(limit, tuning.INITIAL_UNIT_WINDOW + builds.completed_rerun_count)
+        yield from filter(None, islice(reruns.find_reruns(state, builds, fleet.leases), limit))
+
+
+def _find_regenerations(
+    state: CoordinatorState, fleet: Fleet, builds: BuildState, limit: int
+) -> Iterator[Task]:
+    """Yield unleased reruns of omitted hits on `builds`, until `limit` reruns run there."""
+    if (
+        _has_workers(state, fleet, builds)
+        # This work is cheaper, and can block the builds.
+        and not any(map(builds.get_tasks, (RecheckTask, *TRIAGE_TASK_TYPES)))
+        and reruns.list_regenerations(state, builds)
+    ):
+        limit = min(limit, tuning.INITIAL_UNIT_WINDOW + builds.completed_rerun_count)
+        free_count = max(0, limit - count_reruns(fleet.leases, builds))
+        yield from islice(reruns.find_regeneration_tasks(state, builds, fleet.leases), free_count)
 
 
 def _find_unleased(builds: BuildState, task_type: type[Task], fleet: Fleet) -> Iterator[Task]:

@@ -4,12 +4,13 @@ A record arrives once, after all that its writer had seen. Concurrent records ar
 every order must give the same verdicts and the same findings.
 """
 
+import bisect
 from collections.abc import Iterable
 
 from msgspec import structs
 
 from forkhunt.cluster import records
-from forkhunt.cluster.api import Decision
+from forkhunt.cluster.api import Decision, compute_id
 from forkhunt.cluster.coordinator import findings, reports, reruns, tuning
 from forkhunt.cluster.coordinator.corpus import evict_generations
 from forkhunt.cluster.coordinator.coverage import apply_coverage
@@ -17,7 +18,9 @@ from forkhunt.cluster.coordinator.migrations import apply_legacy_record
 from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState, Feed
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import (
+    TRIAGE_TASK_TYPES,
     AnalyzeTask,
+    AuditTask,
     ConfirmTask,
     ExploreTask,
     KnownCause,
@@ -44,14 +47,18 @@ def apply_record(state: CoordinatorState, position: Position, record: records.Lo
             campaign.closes[record.reason] = max(campaign.closes.get(record.reason, 0), record.resume_count)
             campaign.elapsed_s = max(campaign.elapsed_s, record.elapsed_s)
             _update_close_reason(state, campaign)
+            state.usage.unsettled_ids.add(campaign.build_set)
+            _update_unsettled_ids(state, state.builds[campaign.build_set])
         case records.CampaignResumed():
             _resume_campaign(state, record)
         case records.UnitIssued():
-            _issue_unit(state, record)
+            _issue_unit(state, stream, record)
         case records.TaskAdded():
             _add_stored_task(state, stream, record.task)
         case records.TaskCompleted():
             _complete_task(state, record)
+            state.usage.add_cpu_seconds(record.build_set, record.cpu_seconds)
+            _update_unsettled_ids(state, state.builds[record.build_set])
         case records.TaskFailed():
             _fail_task(state, record)
         case records.CorpusExtended():
@@ -80,7 +87,8 @@ def apply_record(state: CoordinatorState, position: Position, record: records.Lo
         case records.HitsOmitted(hits=hits):
             reruns.keep_batch(state.builds[hits.unit.build_set], "unit", stream, position, hits.hit_count)
         case records.CandidateUnreproduced():
-            state.builds[record.build_set].unreproduced.setdefault(record.task, record.message)
+            messages = state.builds[record.build_set].unreproduced
+            messages[record.task] = min(record.message, messages.get(record.task, record.message))
         case records.ReportAdded():
             reports.add_report(state, position, record)
             if record.is_blocking:
@@ -97,8 +105,11 @@ def apply_record(state: CoordinatorState, position: Position, record: records.Lo
 
 
 def _start_campaign(state: CoordinatorState, record: records.CampaignStarted) -> None:
-    campaign = CampaignState(record.id, record.spec, record.build_set, record.started_at)
-    state.campaigns.setdefault(record.id, campaign).request_ids.update(filter(None, [record.request_id]))
+    new = CampaignState(record.id, record.spec, record.build_set, record.started_at, record.sequence_number)
+    campaign = state.campaigns.setdefault(record.id, new)
+    # The earlier of two copies can be a refused attempt that was saved late.
+    campaign.sequence_number, campaign.started_at, _ = max(campaign.get_start_order(), new.get_start_order())
+    campaign.request_ids.update(filter(None, [record.request_id]))
     state.invalidate_campaign_index()
     derived_id = record.spec.get_id()
     state.stored_campaign_ids[derived_id] = min(
@@ -112,11 +123,20 @@ def _start_campaign(state: CoordinatorState, record: records.CampaignStarted) ->
             findings.update_recheck(state, builds, finding)
 
 
+def _update_unsettled_ids(state: CoordinatorState, builds: BuildState) -> None:
+    if builds.id not in state.usage.unsettled_ids or any(builds.tasks.values()):
+        return
+    if builds.saved or not reruns.count_tasks(state, builds):
+        state.usage.unsettled_ids.remove(builds.id)
+
+
 def _update_close_reason(state: CoordinatorState, campaign: CampaignState) -> None:
     reasons = [
         reason
         for reason, resume_count in campaign.closes.items()
-        if reason != "failures" or resume_count >= campaign.resume_count
+        if resume_count >= campaign.resume_count
+        or reason == "stopped"
+        or (reason != "failures" and not campaign.is_below_limit())
     ]
     campaign.close_reason = min(reasons, default=None)
     state.invalidate_campaign_index()
@@ -147,6 +167,8 @@ def _add_stored_task(state: CoordinatorState, stream: int, task: Task) -> None:
     if task.id not in state.added_ids:
         state.added_ids.add(task.id)
         builds.add_task(task)
+        if isinstance(task, ScenarioTask):
+            state.usage.unsettled_ids.add(builds.id)
         if isinstance(task, AnalyzeTask) and task.rerun_of:
             builds.unexplained_reruns[task.id] = task.rerun_of
 
@@ -158,11 +180,10 @@ def _announce_report(
     _extend_feed(state, added.build_set, position, KnownCause(added.id, report=known))
 
 
-def _issue_unit(state: CoordinatorState, record: records.UnitIssued) -> None:
+def _issue_unit(state: CoordinatorState, stream: int, record: records.UnitIssued) -> None:
     task = record.task
     campaign = state.campaigns[task.campaign]
-    if task.first_part < campaign.next_part:
-        campaign.repeated_units.add(task.id)
+    campaign.unique_scenarios.streams[task.id] = stream
     campaign.next_part = max(campaign.next_part, task.first_part + task.part_count)
     campaign.elapsed_s = max(campaign.elapsed_s, record.elapsed_s)
     campaign.peak_fleet = max(campaign.peak_fleet, record.peak_fleet)
@@ -182,7 +203,7 @@ def _complete_task(state: CoordinatorState, record: records.TaskCompleted) -> No
     if isinstance(task, RerunTask) and not reruns.complete_rerun(state, builds, task, record.rerun_end):
         task = None
     is_new_cause = any(finding not in builds.hits for finding in record.hits)
-    findings.count_hits(state, builds, record.hits, is_repeated=task is None)
+    _count_hits(state, builds, record, is_repeated=task is None)
     if record.rechecked and not findings.complete_recheck(state, builds, record):
         return
     if task is None:
@@ -193,15 +214,18 @@ def _complete_task(state: CoordinatorState, record: records.TaskCompleted) -> No
         builds.cpu_seconds[kind] = builds.cpu_seconds.get(kind, 0.0) + seconds
     builds.over_budget_fork_count += record.statistics.over_budget_fork_count
     builds.dropped_hit_count += record.dropped_hit_count
-    # The hits of an earlier campaign must not use up the time that was planned for the search.
-    state.work_seconds += 0.0 if isinstance(task, RerunTask) else record.work_seconds
+    builds.triage_work_seconds += record.work_seconds if isinstance(task, TRIAGE_TASK_TYPES) else 0.0
     match task:
+        case AuditTask(campaign=str(campaign_id)):
+            state.campaigns[campaign_id].work_seconds += record.work_seconds
         case RerunTask():
             builds.completed_rerun_count += 1
         case ExploreTask() | ScenarioTask():
             campaign = state.campaigns[task.campaign]
             campaign.feature_count = state.count_features(campaign)
             _count_unit(campaign, task, record, task.id in builds.quarantined)
+            if campaign.closes and campaign.close_reason is None:
+                _update_close_reason(state, campaign)
         case AnalyzeTask():
             if record.hits:
                 builds.unexplained_reruns.pop(task.id, None)
@@ -217,6 +241,21 @@ def _complete_task(state: CoordinatorState, record: records.TaskCompleted) -> No
     builds.remove_task(task.id)
 
 
+def _count_hits(
+    state: CoordinatorState, builds: BuildState, record: records.TaskCompleted, *, is_repeated: bool
+) -> None:
+    """Count the most hits of any completion of a task. They differ if its chunk or the known causes grew."""
+    hits = record.hits
+    # The units of blocked builds are too many to remember, and each pins its inputs.
+    if hits and not (builds.saved and record.task.startswith("unit-")):
+        offset = record.rerun_end if record.rerun_start is None else (record.rerun_start,)
+        counted = builds.task_hits.setdefault(compute_id("hits", record.task, offset, record.rechecked), {})
+        hits = {finding: max(0, count - counted.get(finding, 0)) for finding, count in hits.items()}
+        counted.update({finding: counted.get(finding, 0) + count for finding, count in hits.items()})
+        is_repeated = False
+    findings.count_hits(state, builds, hits, is_repeated=is_repeated)
+
+
 def _count_unit(
     campaign: CampaignState,
     task: ExploreTask | ScenarioTask,
@@ -224,13 +263,15 @@ def _count_unit(
     was_quarantined: bool,
 ) -> None:
     statistics = record.statistics
-    if task.id in campaign.repeated_units:
-        campaign.repeated_units.remove(task.id)
-        statistics = structs.replace(statistics, unique_scenario_count=0)
+    if isinstance(task, ExploreTask):
+        parts = range(task.first_part, task.first_part + task.part_count)
+        count = campaign.unique_scenarios.complete_unit(task.id, parts, statistics.unique_scenario_count)
+        statistics = structs.replace(statistics, unique_scenario_count=count)
     campaign.statistics = add_statistics([campaign.statistics, statistics])
     campaign.unit_cpu_seconds += record.cpu_seconds
     campaign.hit_count += sum(record.hits.values())
     if isinstance(task, ExploreTask):
+        campaign.work_seconds += record.work_seconds
         campaign.explored_count += statistics.scenario_count
         campaign.reserved_count -= (task.scenario_limit or 0) * task.part_count
         campaign.open_unit_count -= 1
@@ -244,9 +285,11 @@ def _fail_task(state: CoordinatorState, record: records.TaskFailed) -> None:
     task = reruns.find_task(state, builds, record.task)
     if task is None or record.attempt in builds.retried_attempts:
         return
+    if isinstance(task, RerunTask) and record.rerun_start not in (None, task.start):
+        return  # A concurrent completion would have removed this failure, had it been applied later.
     failures = builds.failures.setdefault(task.id, [])
     if all(failure.attempt != record.attempt for failure in failures):
-        failures.append(record)
+        bisect.insort(failures, record, key=lambda failure: failure.attempt)
     if len(failures) >= tuning.MAX_ATTEMPTS and task.id not in builds.quarantined:
         builds.quarantined[task.id] = builds.get_tasks(type(task)).pop(task.id, task)
         if isinstance(task, ExploreTask):

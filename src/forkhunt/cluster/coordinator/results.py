@@ -136,12 +136,15 @@ class _SubmissionWriter:
         submission, builds = self._submission, self._builds
         statistics = Statistics()
         candidates: Iterable[Reproduction] = ()
-        details: dict[str, Any] = {}
+        rerun_start = submission.task.start if isinstance(submission.task, RerunTask) else None
+        details: dict[str, Any] = {"rerun_start": rerun_start}
         if isinstance(submission.outcome, Failed):
             message = submission.outcome.message[:MAX_MESSAGE_LENGTH]
             failure, task_id = structs.replace(submission.outcome, message=message), submission.task.id
             self._log.append_record(
-                records.TaskFailed(builds.id, task_id, submission.worker, submission.attempt, failure)
+                records.TaskFailed(
+                    builds.id, task_id, submission.worker, submission.attempt, failure, rerun_start
+                )
             )
             return
         match submission.task, submission.outcome:
@@ -409,13 +412,16 @@ class _SubmissionWriter:
             )
 
     def _add_audits(self, samples: Iterable[AuditSample]) -> None:
+        unit = self._submission.task
+        campaign = unit.campaign if isinstance(unit, ExploreTask) else None
         for sample in samples:
-            task_id = compute_id("audit", self._builds.id, sample)
+            task_id = compute_id("audit", self._builds.id, sample, campaign)
             if task_id not in self._state.added_ids and self._audit_bucket.take_token():
                 task = AuditTask(
                     id=task_id,
                     build_set=self._builds.id,
                     avoided_workers=(self._submission.worker,),
                     sample=self._log.append_payload(sample),
+                    campaign=campaign,
                 )
                 self._log.append_record(records.TaskAdded(task))

@@ -4,20 +4,24 @@ import asyncio
 import secrets
 import time
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import filterfalse
 
 from forkhunt.cluster import records
 from forkhunt.cluster.coordinator import planner, reruns, tuning
-from forkhunt.cluster.coordinator.clock import CampaignClock
+from forkhunt.cluster.coordinator.clock import CampaignClock, get_work_seconds
 from forkhunt.cluster.coordinator.fleet import Fleet
 from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.results import save_confirmed_occurrences
-from forkhunt.cluster.coordinator.state import CampaignState, CoordinatorState
+from forkhunt.cluster.coordinator.shares import Shares
+from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState
 from forkhunt.cluster.tasks import (
+    TRIAGE_TASK_TYPES,
     Assignment,
+    AuditTask,
     ExploreTask,
     Failed,
     PollReply,
@@ -25,6 +29,7 @@ from forkhunt.cluster.tasks import (
     RecheckTask,
     RerunTask,
     Task,
+    count_parts,
 )
 from forkhunt.model.errors import UnavailableError
 
@@ -52,7 +57,8 @@ class Scheduler:
         self._last_issued_at: dict[str, float] = {}
         # By id: when this scheduler first saw another's unit without a lease, oldest first.
         self._foreign_units: dict[str, float] = {}
-        self._idle_count = 0
+        # By campaign filter: the executors that the last pass left without a task.
+        self._idle_counts: Counter[str | None] = Counter()
         self._last_pass_at = time.monotonic()
         self._takeover_at: float | None = None
 
@@ -61,10 +67,8 @@ class Scheduler:
         self._expire_workers()
         if not self.fleet.workers:
             # Another coordinator may have served the workers, and counted their work, in the meantime.
-            self._clocks = {
-                key: CampaignClock(self.get_elapsed_s(key), self._state.work_seconds) for key in self._clocks
-            }
-            self._idle_count = 0
+            self._clocks = {key: self._create_clock(self._state.campaigns[key]) for key in self._clocks}
+            self._idle_counts.clear()
             self._takeover_at = None
             self._last_pass_at = time.monotonic()
         self.fleet.register_poll(poll)
@@ -123,6 +127,9 @@ class Scheduler:
         self._expire_workers()
         return len(self.fleet.workers), self.fleet.executor_count
 
+    def _create_clock(self, campaign: CampaignState) -> CampaignClock:
+        return CampaignClock(self.get_elapsed_s(campaign.id), get_work_seconds(self._state, campaign))
+
     def _get_waiters(self) -> list[_Waiter]:
         return [waiter for waiter in self._waiters.values() if not waiter.reply.done()]
 
@@ -137,13 +144,11 @@ class Scheduler:
         waiters = [waiter for waiter in waiters if self.fleet.workers.get(waiter.poll.worker) is waiter.poll]
         has_records = self._close_campaigns()
         takes_over = self._can_take_over()
-        if takes_over:
-            urgent_tasks = planner.find_urgent_tasks(self._state, self.fleet)
-            self._assign_tasks(filterfalse(self._can_be_running_elsewhere, urgent_tasks), waiters)
-        has_records |= self._issue_units(waiters)
-        if takes_over:
-            self._assign_tasks(planner.find_spare_tasks(self._state, self.fleet), waiters)
-        self._idle_count = sum(max(0, waiter.free_count) for waiter in waiters)
+        if idle := [waiter for waiter in waiters if waiter.free_count > 0]:
+            has_records |= self._assign_work(idle, takes_over=takes_over)
+        self._idle_counts.clear()
+        for waiter in idle:
+            self._idle_counts[waiter.poll.campaign] += waiter.free_count
         if has_records:
             await self._log.save_records()
         for waiter in waiters:
@@ -157,6 +162,8 @@ class Scheduler:
             # The interval that the previous coordinator gave reflects the size of the whole fleet.
             interval_s = max((poll.interval_s for poll in self.fleet.workers.values()), default=0.0)
             self._takeover_at = time.monotonic() + (2 * interval_s if has_tasks else 0)
+            if any(any(builds.tasks.values()) for builds in self._state.builds.values()):
+                self.fleet.complete_at = time.monotonic() + tuning.FAILOVER_POLL_COUNT * interval_s
         return time.monotonic() >= self._takeover_at
 
     def _can_be_running_elsewhere(self, task: Task) -> bool:
@@ -194,9 +201,8 @@ class Scheduler:
         step_s = min(now - self._last_pass_at, 2 * self.fleet.poll_interval_s)
         self._last_pass_at = now
         executor_counts = self.fleet.count_concurrent_executors()
-        work_s = self._state.work_seconds
         self._clocks = {
-            campaign.id: self._clocks.get(campaign.id) or CampaignClock(campaign.elapsed_s, work_s)
+            campaign.id: self._clocks.get(campaign.id) or self._create_clock(campaign)
             for campaign in self._state.campaign_index.open
             if not executor_counts.keys().isdisjoint([None, campaign.id])
         }
@@ -204,91 +210,131 @@ class Scheduler:
         for campaign_id, clock in self._clocks.items():
             campaign = self._state.campaigns[campaign_id]
             clock.observe_fleet(campaign, executor_counts[None] + executor_counts[campaign.id])
+            idle_count = self._idle_counts[None] + self._idle_counts[campaign.id]
+            work_s = get_work_seconds(self._state, campaign)
             # The first units also load the builds and, with an empty cache, compile the simulator.
-            clock.advance_time(step_s if campaign.completed_unit_count else 0.0, self._idle_count, work_s)
+            clock.advance_time(step_s if campaign.completed_unit_count else 0.0, idle_count, work_s)
             elapsed_s = self.get_elapsed_s(campaign.id)
             if reason := planner.get_close_reason(campaign, elapsed_s):
                 self._log.append_record(
-                    records.CampaignClosed(campaign.id, reason, elapsed_s, campaign.resume_count)
+                    records.CampaignClosed(
+                        campaign.id, reason, elapsed_s, campaign.resume_count, counts_only_own_work=True
+                    )
                 )
                 has_closed = True
         return has_closed
 
-    def _assign_tasks(self, tasks: Iterable[Task], waiters: Sequence[_Waiter]) -> None:
-        idle = [waiter for waiter in waiters if waiter.free_count > 0]
-        for task in tasks if idle else ():
-            for waiter in idle:
-                if planner.can_run_task(self._state, self.fleet, waiter.poll, task):
-                    self._assign_task(task, waiter)
-                    # Rotation spreads consecutive tasks, such as two confirmations, over the workers.
-                    idle.remove(waiter)
-                    idle += [waiter] if waiter.free_count > 0 else []
-                    break
-            if not idle:
-                return
+    def _assign_work(self, idle: list[_Waiter], *, takes_over: bool) -> bool:
+        """Give tasks to `idle`, which loses its busy waiters. Return whether a unit was issued."""
+        state, fleet = self._state, self.fleet
+        shares = Shares(state, fleet)
 
-    def _assign_task(self, task: Task, waiter: _Waiter) -> None:
+        def find_urgent_tasks(builds: BuildState) -> Iterator[Task]:
+            tasks = planner.find_urgent_tasks(state, fleet, shares, builds) if takes_over else ()
+            return filterfalse(self._can_be_running_elsewhere, tasks)
+
+        has_issued = self._divide_executors(idle, shares, find_urgent_tasks, shares.open_campaigns)
+        if takes_over and idle:
+            self._divide_executors(idle, shares, partial(planner.find_spare_tasks, state, fleet, shares), {})
+        return has_issued
+
+    def _divide_executors(
+        self,
+        idle: list[_Waiter],
+        shares: Shares,
+        find_tasks: Callable[[BuildState], Iterator[Task]],
+        campaigns: Mapping[str, Sequence[CampaignState]],
+    ) -> bool:
+        """Let the build sets take turns. Each gets its tasks, and then new units of its `campaigns`."""
+        queues = {key: find_tasks(builds) for key, builds in self._state.builds.items()}
+        units = {key: self._issue_units(items, idle) for key, items in campaigns.items()}
+        # None stands for a new unit.
+        heads = {key: head for key, queue in queues.items() if (head := next(queue, None)) or key in units}
+
+        def get_rank(key: str) -> tuple[float, ...]:
+            head, order = heads[key], planner.TASK_ORDER
+            return *shares.get_usage(key), order.index(type(head)) if head else len(order)
+
+        has_issued = False
+        while idle and heads:
+            if task := heads[key := min(heads, key=get_rank)]:
+                suitable = (
+                    item for item in idle if planner.can_run_task(self._state, self.fleet, item.poll, task)
+                )
+                if waiter := next(suitable, None):
+                    self._assign_task(task, waiter, idle)
+                    shares.add_executors(key, count_parts(task))
+                heads[key] = next(queues[key], None)
+            elif key in units and (unit := next(units[key], None)):
+                shares.add_executors(key, unit.part_count)
+                has_issued = True
+            else:
+                del heads[key]
+        return has_issued
+
+    def _assign_task(self, task: Task, waiter: _Waiter, idle: list[_Waiter]) -> None:
         known = task.known if isinstance(task, ExploreTask) else self._state.get_snapshot(task.build_set)
         assignment = Assignment(task, self._state.builds[task.build_set].build_set, known)
         if isinstance(task, RecheckTask | RerunTask):
             assignment.origin = self._state.builds[task.origin].build_set
         assignment.limits = planner.choose_result_limits(self._state, self.fleet, task)
         waiter.assignments.append(assignment)
-        waiter.free_count -= task.part_count if isinstance(task, ExploreTask) else 1
+        waiter.free_count -= count_parts(task)
         self.fleet.grant_lease(waiter.poll, task.id)
+        # Rotation spreads consecutive tasks, such as two confirmations, over the workers.
+        idle.remove(waiter)
+        idle += [waiter] if waiter.free_count > 0 else []
 
     def _is_duration_covered(self, campaign: CampaignState) -> bool:
         """Return whether the running tasks have already worked for the rest of the duration of `campaign`.
 
         Only their completions close it. If they are lost instead, it gets units again.
         """
-        clock, duration_s = self._clocks.get(campaign.id), campaign.spec.duration_s
-        if clock is None or duration_s is None:
+        clock = self._clocks.get(campaign.id)
+        if clock is None or not planner.is_duration_over(
+            campaign, clock.predict_elapsed_s(self.fleet.unreported_cpu_seconds)
+        ):
             return False
-        if clock.predict_elapsed_s(self.fleet.unreported_cpu_seconds) < duration_s:
-            return False
-        # A poll has one CPU time for all its tasks, and `campaign` must not wait for reruns or other builds.
-        other_ids = {
-            task_id
-            for builds in self._state.builds.values()
-            if builds.id != campaign.build_set
-            for tasks in builds.tasks.values()
-            for task_id in tasks.keys() & self.fleet.leases.keys()
+        # A poll has one CPU time for all its tasks, and `campaign` must not wait for those of others.
+        own_ids = {
+            task.id
+            for tasks in self._state.builds[campaign.build_set].tasks.values()
+            for task in tasks.values()
+            if isinstance(task, TRIAGE_TASK_TYPES)
+            or (isinstance(task, ExploreTask | AuditTask) and task.campaign == campaign.id)
         }
         running_work_s = sum(
             poll.unreported_cpu_seconds
             for poll in self.fleet.workers.values()
-            if other_ids.isdisjoint(poll.held) and not any(map(reruns.is_rerun_id, poll.held))
+            if own_ids.issuperset(poll.held)
         )
-        return clock.predict_elapsed_s(running_work_s) >= duration_s
+        return planner.is_duration_over(campaign, clock.predict_elapsed_s(running_work_s))
 
-    def _issue_units(self, waiters: Sequence[_Waiter]) -> bool:
+    def _issue_units(self, campaigns: Sequence[CampaignState], idle: list[_Waiter]) -> Iterator[ExploreTask]:
+        """Issue and assign one unit of `campaigns` in each iteration, while any of `idle` accepts one."""
         planners = [
             planner.UnitPlanner(self._state, self.fleet, campaign, self._log.stream)
-            for campaign in self._state.campaign_index.open
+            for campaign in campaigns
             if planner.get_close_reason(campaign, self.get_elapsed_s(campaign.id)) is None
             and not self._is_duration_covered(campaign)
         ]
         for item in planners:
             # A stream of new campaigns must not overtake one that waits for its second unit.
             self._last_issued_at.setdefault(item.campaign.id, time.monotonic())
-        has_issued = False
         # Whether there is a unit depends only on a worker's campaign filter.
         exhausted_filters: set[str | None] = set()
-        for waiter in waiters:
-            while waiter.free_count > 0 and waiter.poll.campaign not in exhausted_filters:
-                # Open campaigns share the fleet equally, and take turns if they outnumber its executors.
-                planners.sort(key=lambda item: (item.open_unit_count, self._last_issued_at[item.campaign.id]))
-                task = next(filter(None, (item.create_unit(waiter.poll) for item in planners)), None)
-                if task is None:
-                    exhausted_filters.add(waiter.poll.campaign)
-                    break
-                feature_count = self._state.count_features(self._state.campaigns[task.campaign])
-                peak_fleet = self._clocks[task.campaign].peak_fleet
-                self._log.append_record(
-                    records.UnitIssued(task, self.get_elapsed_s(task.campaign), feature_count, peak_fleet)
-                )
-                self._assign_task(task, waiter)
-                self._last_issued_at[task.campaign] = time.monotonic()
-                has_issued = True
-        return has_issued
+        while waiter := next((item for item in idle if item.poll.campaign not in exhausted_filters), None):
+            # The campaigns divide the share of their builds equally, and take turns if it is too small.
+            planners.sort(key=lambda item: (item.open_unit_count, self._last_issued_at[item.campaign.id]))
+            task = next(filter(None, (item.create_unit(waiter.poll) for item in planners)), None)
+            if task is None:
+                exhausted_filters.add(waiter.poll.campaign)
+                continue
+            feature_count = self._state.count_features(self._state.campaigns[task.campaign])
+            elapsed_s, peak_fleet = self.get_elapsed_s(task.campaign), self._clocks[task.campaign].peak_fleet
+            self._log.append_record(
+                records.UnitIssued(task, elapsed_s, feature_count, peak_fleet, counts_only_own_work=True)
+            )
+            self._assign_task(task, waiter, idle)
+            self._last_issued_at[task.campaign] = time.monotonic()
+            yield task

@@ -147,8 +147,9 @@ class Coordinator:
 
     async def _list_campaigns(self, call: Call) -> api.CampaignList:
         await self.log.synchronize()
-        statuses = await asyncio.gather(*(self._read_status(key, call) for key in self.state.campaigns))
-        return api.CampaignList(sorted(statuses, key=lambda status: status.started_at))
+        campaigns = sorted(self.state.campaigns.values(), key=CampaignState.get_start_order)
+        statuses = await asyncio.gather(*(self._read_status(item.id, call) for item in campaigns))
+        return api.CampaignList(statuses)
 
     async def _get_campaign(self, call: Call) -> api.CampaignStatus:
         return await self._read_status(call.request.match_info["campaign"], call)
@@ -224,12 +225,13 @@ class Coordinator:
         elif message := spec.build_set.describe_repeated_build():
             raise RequestError(400, message)
         else:
+            sequence_number = len(self.state.campaigns) + 1
             for build in spec.build_set.builds.values():
                 await self._builds.save_build(build.digest)
             build_set = spec.build_set.get_id()
             await self._save_record(
                 records.CampaignStarted(
-                    campaign_id, build_set, spec, call.identity.name, time.time(), request_id
+                    campaign_id, build_set, spec, call.identity.name, time.time(), request_id, sequence_number
                 ),
                 call,
             )
@@ -244,7 +246,13 @@ class Coordinator:
             for task_id in builds.quarantined
             for failure in builds.failures[task_id]
         )
-        has_effect = bool(attempts or (campaign.close_reason in (None, "failures") and campaign.next_part))
+        # An earlier release could close a campaign below its limit.
+        is_unfinished = campaign.close_reason in (None, "failures") or (
+            "stopped" not in campaign.closes
+            and campaign.is_below_limit()
+            and not self.state.builds[campaign.build_set].saved
+        )
+        has_effect = bool(attempts or (is_unfinished and campaign.next_part))
         # Even a request without an effect is recorded, because a late copy of it could have one.
         if has_effect or request_id:
             resume_count = campaign.resume_count + has_effect

@@ -1,5 +1,6 @@
 """The result of applying the log's records with `reducer.py`. A checkpoint is a copy of it."""
 
+import math
 from collections.abc import Iterable
 from functools import cached_property
 from itertools import pairwise
@@ -10,6 +11,7 @@ from msgspec import Struct, field, msgpack
 from forkhunt.cluster.api import BuildSet, CampaignSpec, Decision, compute_id
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.coverage import CoverageHistory
+from forkhunt.cluster.coordinator.seeds import UniqueScenarios
 from forkhunt.cluster.records import (
     BackupRestored,
     CloseReason,
@@ -62,6 +64,7 @@ class CampaignState(Struct):
     spec: CampaignSpec
     build_set: str
     started_at: float
+    sequence_number: int = 0
     elapsed_s: float = 0.0
     close_reason: CloseReason | None = None
     statistics: Statistics = Statistics()
@@ -71,8 +74,7 @@ class CampaignState(Struct):
     open_unit_count: int = 0
     completed_unit_count: int = 0
     quarantined_unit_count: int = 0
-    # Unfinished units whose seeds another coordinator also issued. Their scenarios are not unique.
-    repeated_units: set[str] = set()
+    unique_scenarios: UniqueScenarios = field(default_factory=UniqueScenarios)
     timeline: Timeline = field(default_factory=Timeline)
     unit_cpu_seconds: float = 0.0
     # The coverage of the corpus after the campaign's last unit. Later campaigns extend that corpus.
@@ -87,6 +89,26 @@ class CampaignState(Struct):
     peak_fleet: tuple[int, int] = (0, 0)
     # By client name.
     coverage: dict[str, CoverageHistory] = {}
+    # The sum of `Submission.work_seconds` over its units and their audits.
+    work_seconds: float = 0.0
+    # By stream: the range of `CoordinatorState.work_seconds` that an earlier release counted as its own.
+    counted_work: dict[int, tuple[float, float]] = {}
+
+    def get_start_order(self) -> tuple[int, float, str]:
+        """Return a key that sorts campaigns oldest first. Only earlier releases need the wall clock."""
+        return self.sequence_number, self.started_at, self.id
+
+    def compute_missing_work_s(self) -> float:
+        """Return the search that is missing because an earlier release counted other work instead."""
+        planned_s = (self.spec.duration_s or 0.0) * max(1, self.peak_fleet[1]) * tuning.FULL_RATE_SHARE
+        counted_s = min(planned_s, math.fsum(end - start for start, end in self.counted_work.values()))
+        return max(0.0, tuning.FULL_RATE_SHARE * counted_s - self.work_seconds)
+
+    def is_below_limit(self) -> bool:
+        """Return whether the campaign has a duration or a scenario limit that it has yet to reach."""
+        if self.spec.duration_s is not None:
+            return self.elapsed_s < self.spec.duration_s or self.compute_missing_work_s() > 0
+        return self.explored_count < (self.spec.scenario_limit or 0)
 
     def get_corpus_name(self) -> str:
         """Return the corpus's name. It leaves out the digests, so that later releases inherit it."""
@@ -154,6 +176,10 @@ class BuildState(Struct):
     # The causes of the saved findings, in the client names of this set.
     causes: dict[str, Cause] = {}
     hits: dict[str, int] = {}
+    # The most hits that any completion of a task had, by a key from `reducer._count_hits`.
+    task_hits: dict[str, dict[str, int]] = {}
+    # The sum of `Submission.work_seconds` over the tasks of `TRIAGE_TASK_TYPES`.
+    triage_work_seconds: float = 0.0
     first_hit_cpu_seconds: dict[str, float] = {}
     rechecks: dict[str, Recheck] = {}
     # The keys of `rechecks`, by task id.
@@ -255,6 +281,23 @@ class CampaignIndex(NamedTuple):
     latest: list[CampaignState]
 
 
+class Usage(Struct):
+    """Hints for the division of the fleet (shares.py). They depend on the order of the records."""
+
+    # By build set: its part of about the last `tuning.USAGE_WINDOW_S` CPU seconds.
+    cpu_seconds: dict[str, float] = {}
+    # The build sets that have had tasks ever since a campaign on them closed or got a scenario.
+    unsettled_ids: set[str] = set()
+
+    def add_cpu_seconds(self, build_set: str, seconds: float) -> None:
+        """Count a completed task of `build_set`."""
+        decay = math.exp(-seconds / tuning.USAGE_WINDOW_S)
+        self.cpu_seconds = {key: value * decay for key, value in self.cpu_seconds.items()}
+        self.cpu_seconds[build_set] = (
+            self.cpu_seconds.get(build_set, 0.0) + (1 - decay) * tuning.USAGE_WINDOW_S
+        )
+
+
 class CoordinatorState(Struct, dict=True):
     """`findings` holds the first saved occurrence of each finding, and `finding_ids` its sorted keys."""
 
@@ -279,8 +322,13 @@ class CoordinatorState(Struct, dict=True):
     added_ids: set[str] = set()
     # The stored ids of campaigns, by the id that this release derives from their specs.
     stored_campaign_ids: dict[str, str] = {}
-    # The sum of `Submission.work_seconds` over all completed tasks but reruns.
-    work_seconds: float = 0.0
+    # By stream: the sum of `TaskCompleted.work_seconds` without reruns and audits (migrations.py).
+    work_seconds: dict[int, float] = {}
+
+    @cached_property
+    def usage(self) -> Usage:
+        """No verdict reads it, and no checkpoint has it."""
+        return Usage()
 
     @cached_property
     def report_cache(self) -> dict[object, Any]:
@@ -290,7 +338,7 @@ class CoordinatorState(Struct, dict=True):
     @cached_property
     def campaign_index(self) -> CampaignIndex:
         """Keeps the cost of a poll independent of the closed campaigns. No checkpoint has it."""
-        ordered = sorted(self.campaigns.values(), key=lambda item: (item.started_at, item.id))
+        ordered = sorted(self.campaigns.values(), key=CampaignState.get_start_order)
         latest = {item.spec.build_set.protocol: item for item in ordered}
         open_campaigns = [item for item in self.campaigns.values() if item.close_reason is None]
         return CampaignIndex(open_campaigns, list(latest.values()))

@@ -38,6 +38,8 @@ POLLS_PER_SECOND: Final = 500
 MIN_POLL_INTERVAL_S: Final = 1.0
 # A worker loses its leases after this many intervals, so that a few slow polls repeat no work.
 MISSED_POLL_LIMIT: Final = 5
+# After this many intervals, all workers have followed the first one to another coordinator.
+FAILOVER_POLL_COUNT: Final = 5
 # A lease can expire for reasons unrelated to its task, so this many expiries count as one failure.
 LOST_LEASES_PER_FAILURE: Final = 4
 # In a large fleet, polls are collected for up to this long and served together.
@@ -47,6 +49,8 @@ PASS_INTERVAL_PER_WORKER_S: Final = 0.0001
 MAX_ATTEMPTS: Final = 3
 # A duration advances in real time from this fraction of the peak fleet on. The rest is time between tasks.
 FULL_RATE_SHARE: Final = 0.9
+# In CPU seconds: how long a build set's use of the fleet counts against it. Longer than most tasks.
+USAGE_WINDOW_S: Final = 60.0
 
 # The events of one unit: about three core-seconds.
 BASE_EVENT_BUDGET: Final = 3_000_000

@@ -96,6 +96,7 @@ class Agent:
         # The executors that each held task still needs.
         self._demands: dict[str, int] = {}
         self._prefetched_ids: set[str] = set()
+        self._failed_build_sets: set[str] = set()
         self._suspended_count = 0
         self._consecutive_failure_count = 0
         self._has_capacity = asyncio.Event()
@@ -118,7 +119,7 @@ class Agent:
                 reply = await call_with_retries(self._send_poll, MAX_POLL_RETRY_DELAY_S)
                 for assignment in reply.assignments:
                     if (task := assignment.task).id not in self._demands:
-                        self._demands[task.id] = _count_parts(task)
+                        self._demands[task.id] = tasks.count_parts(task)
                         self._prefetched_ids.add(task.build_set)
                         group.create_task(self._run_assignment(assignment))
                 for build_set in reply.upcoming_builds:
@@ -152,12 +153,13 @@ class Agent:
             unreported_cpu_seconds=self._pool.get_unreported_cpu_seconds(),
             campaign=self._campaign,
             interval_s=self._link.poll_interval_s,
+            failed_build_sets=list(self._failed_build_sets),
         )
         return await self._link.send_poll(poll)
 
     async def _run_assignment(self, assignment: Assignment) -> None:
         task = assignment.task
-        part_count = _count_parts(task)
+        part_count = tasks.count_parts(task)
         results = await asyncio.gather(*(self._run_part(assignment, part) for part in range(part_count)))
         outcomes = [result.outcome for result in results]
         cpu_seconds = sum(result.cpu_seconds for result in results)
@@ -171,7 +173,10 @@ class Agent:
         if assignment.limits.thins_samples and isinstance(outcome, Explored):
             outcome = self._thinner.thin_samples(task.build_set, outcome)
         # Without a submission, the next poll releases the lease, and the task is assigned again.
-        if not (isinstance(outcome, Failed) and outcome.full_directory):
+        if isinstance(outcome, Failed) and outcome.full_directory:
+            self._failed_build_sets.add(task.build_set)
+        else:
+            self._failed_build_sets.discard(task.build_set)
             work_seconds = sum(result.work_seconds for result in results)
             outcome = await self._submit(task, outcome, cpu_seconds, work_seconds)
         del self._demands[task.id]
@@ -195,7 +200,7 @@ class Agent:
         work_seconds = min(time.monotonic() - started_at, MAX_SLOWDOWN * cpu_seconds + WORK_MARGIN_S)
         if isinstance(outcome, Explored):
             outcome = pack_part(outcome, part, assignment.limits)
-        if _count_parts(task) > 1 and isinstance(outcome, Explored):
+        if tasks.count_parts(task) > 1 and isinstance(outcome, Explored):
             outcome = await self._submit_discoveries(assignment, outcome)
         if self._demands[task.id] > 1:
             self._demands[task.id] -= 1
@@ -247,7 +252,7 @@ class Agent:
         """Save a part's candidates, corpus and bulky hits without waiting for its unit. Return the rest."""
         task, result = assignment.task, outcome.result
         hit_size = sum(len(batch.data) for batch in outcome.hit_batches)
-        batches = outcome.hit_batches if hit_size * _count_parts(task) > MAX_MERGED_HIT_SIZE else ()
+        batches = outcome.hit_batches if hit_size * tasks.count_parts(task) > MAX_MERGED_HIT_SIZE else ()
         # In a large fleet, a request for each part's entries would cost more than their delay does.
         has_urgent_entries = result.corpus and assignment.limits.corpus_size is None
         if not (result.candidates or has_urgent_entries or batches):
@@ -290,10 +295,6 @@ class Agent:
         self._suspended_count += 1
         await asyncio.sleep(FIRST_FAILURE_DELAY_S * 2**doublings)
         self._suspended_count -= 1
-
-
-def _count_parts(task: tasks.Task) -> int:
-    return task.part_count if isinstance(task, ExploreTask) else 1
 
 
 def _get_inputs(task: tasks.Task) -> Sequence[Position]:

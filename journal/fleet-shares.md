@@ -1,0 +1,22 @@
+# Rechecks and triage starved the search and the reruns
+
+**Found by** an independent model tester of the cluster, who traced the failing long history check. Its 3 executors had spent about 1,200 CPU
+seconds on rechecks, 13 on searching the correct builds and 4 on reruns.
+
+**Cause.** Tasks had one order of priority across all builds. Each finding adds a recheck to every build set, so the lower kinds never ran.
+Omitted hits also had no executor in a busy fleet of one.
+
+**Fix.** The order now holds within one build set, and build sets take turns (`coordinator/shares.py`).
+
+| Builds | Share |
+|---|---|
+| Not blocked, and open, latest or not yet settled | One each |
+| The same, but blocked | One together: their verdict is final, and each of their hits is a rerun for all others |
+| All older ones | A third of one, together |
+
+The next executor goes to the share with the fewest, and then to that with the least recent CPU time. Leases alone cannot divide one
+executor. CPU time alone reacts only when a task ends. The times come from the log, so a failover keeps them.
+
+**Cost.** Triage gets less than the whole fleet while other builds have work.
+
+**Tests.** `tests/cluster/test_fleet_shares.py`, and [the long history check](history-check.md).

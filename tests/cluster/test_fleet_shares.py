@@ -1,0 +1,96 @@
+"""No campaign's work starves another's, or uses up its duration."""
+
+from collections import Counter
+
+import fake_engine
+import pytest
+from cluster_harness import ScriptedWorker, ThreadCluster
+from fake_engine import Behavior
+
+from forkhunt.cluster import tasks
+from forkhunt.cluster.coordinator import tuning
+from forkhunt.model.work import Analysis, DuplicateHits, ExploreResult, RecheckResult, Statistics
+
+PASSED = tasks.Explored(ExploreResult(fake_engine.create_statistics(1)))
+OUTCOMES = {
+    "analyze": tasks.Analyzed(Analysis(fake_engine.create_cause("bug"))),
+    "recheck": tasks.Rechecked(RecheckResult(Statistics())),
+}
+
+
+@pytest.fixture(autouse=True)
+def keep_leases(monkeypatch):
+    monkeypatch.setattr(tuning, "MISSED_POLL_LIMIT", 10_000)
+
+
+def run_tasks(worker: ScriptedWorker, task_count: int, unit_work_s: float = 1.0) -> Counter[str]:
+    """Run tasks on one executor, and count them by kind. Each takes three CPU seconds."""
+    counts: Counter[str] = Counter()
+    for _ in range(task_count):
+        [task] = worker.poll_tasks()
+        counts[kind := tasks.get_kind(task)] += 1
+        work_seconds = unit_work_s if kind == "explore" else 1.0
+        worker.submit_outcome(task, OUTCOMES.get(kind, PASSED), work_seconds, cpu_seconds=3.0)
+    return counts
+
+
+def get_elapsed_s(cluster: ThreadCluster, worker: ScriptedWorker, campaign: str) -> float:
+    worker.poll_tasks(0)
+    return cluster.connect_client(worker.coordinator).get_campaign(campaign).elapsed_s
+
+
+def add_candidates(cluster: ThreadCluster, worker: ScriptedWorker) -> str:
+    campaign = cluster.start_campaign(Behavior(salt=1), duration_s=3600)
+    candidates = tuple(fake_engine.create_reproduction(b"%d" % index, "bug") for index in range(20))
+    outcome = tasks.Explored(ExploreResult(Statistics(), candidates=candidates))
+    worker.submit_outcome(worker.take_task(tasks.ExploreTask), outcome, work_seconds=0.0)
+    return campaign
+
+
+def test_triage_of_other_builds_gets_half_of_an_executor_and_uses_up_no_duration(cluster, worker):
+    add_candidates(cluster, worker)
+    campaign = cluster.start_campaign(duration_s=3600)
+    counts = run_tasks(worker, 12, unit_work_s=0.0)
+    assert counts == {"analyze": 6, "rerun": 1, "explore": 5}
+    assert get_elapsed_s(cluster, worker, campaign) == 0
+    run_tasks(worker, 2)
+    assert get_elapsed_s(cluster, worker, campaign) > 0
+
+
+def test_own_triage_uses_up_no_duration_while_the_builds_can_become_clean(cluster, worker):
+    campaign = add_candidates(cluster, worker)
+    assert run_tasks(worker, 2) == {"analyze": 2}
+    assert get_elapsed_s(cluster, worker, campaign) == 0
+
+
+def test_submitted_scenarios_and_another_search_of_the_same_builds_use_up_no_duration(cluster, worker):
+    campaign = cluster.start_campaign(duration_s=3600)
+    run_tasks(worker, 1, unit_work_s=0.0)
+    worker.take_task(tasks.ExploreTask)
+    cluster.start_campaign(seed=1)
+    cluster.admin.submit_scenarios(campaign, [b"scenario"])
+    assert run_tasks(worker, 2) == {"submitted": 1, "explore": 1}
+    assert get_elapsed_s(cluster, worker, campaign) == 0
+
+
+def test_rechecks_on_old_releases_do_not_starve_the_search(cluster, worker):
+    for salt in range(1, 9):
+        cluster.admin.stop_campaign(cluster.start_campaign(Behavior(salt=salt)))
+    cluster.start_campaign(Behavior(bugs={"bug": 1}))
+    worker.complete_unit(worker.take_task(tasks.ExploreTask), "bug")
+    worker.complete_analysis(worker.take_task(tasks.AnalyzeTask), "bug")
+    for _ in range(tuning.MIN_CONFIRMATION_COUNT):
+        worker.complete_confirmation(worker.take_task(tasks.ConfirmTask))
+    assert Counter(map(tasks.get_kind, worker.poll_tasks(8))) == {"recheck": 2, "explore": 6}
+
+
+def test_closed_campaign_keeps_its_share_until_it_has_settled(cluster, worker):
+    cluster.start_campaign(scenario_limit=4)
+    last_unit = worker.take_task(tasks.ExploreTask)
+    cluster.start_campaign(Behavior(salt=1))
+    hits = tuple(b"%d" % index for index in range(10 * tasks.MAX_BATCH_LENGTH))
+    duplicate = DuplicateHits("a", len(hits), fake_engine.create_reproduction(b"0", "a"), hits)
+    outcome = tasks.Explored(ExploreResult(Statistics(), duplicates=(duplicate,)))
+    worker.submit_outcome(worker.take_task(tasks.ExploreTask), outcome)
+    worker.complete_unit(last_unit)
+    assert Counter(map(tasks.get_kind, worker.poll_tasks(8))) == {"rerun": 4, "explore": 4}

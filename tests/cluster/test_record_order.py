@@ -1,0 +1,193 @@
+"""Every order of applying concurrent records gives the same verdicts and counts."""
+
+import random
+from itertools import chain
+from typing import NamedTuple
+
+import fake_engine
+import pytest
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from forkhunt.cluster import api, records, tasks
+from forkhunt.cluster.coordinator import checkpoint, gate, planner, reruns, seeds, views
+from forkhunt.cluster.coordinator.fleet import Fleet
+from forkhunt.cluster.coordinator.reducer import apply_record
+from forkhunt.cluster.coordinator.state import CampaignState, CoordinatorState
+from forkhunt.cluster.streams import Lengths, covers_lengths
+from forkhunt.model.campaign import GateOptions
+
+STREAMS = (1, 2, 3)
+SCENARIO_LIMIT = 60
+
+
+class WrittenRecord(NamedTuple):
+    record: records.LogRecord
+    dependencies: Lengths
+
+
+def apply_streams(
+    state: CoordinatorState,
+    streams: dict[int, list[WrittenRecord]],
+    lengths: Lengths,
+    generator: random.Random,
+) -> None:
+    """Apply the records up to `lengths`, in a random order that respects their dependencies."""
+    weights = {stream: generator.random() ** 4 for stream in streams}
+    while ready := [
+        stream
+        for stream, length in lengths.items()
+        if (index := state.applied.get(stream, 0)) < length
+        and covers_lengths(state.applied, streams[stream][index].dependencies)
+    ]:
+        [stream] = generator.choices(ready, [weights[item] for item in ready])
+        index = state.applied.get(stream, 0)
+        apply_record(state, (stream, index), streams[stream][index].record)
+        state.applied[stream] = index + 1
+
+
+class ConcurrentWriters:
+    """Three coordinators that schedule at once. Each sees only the saved records of the others."""
+
+    def __init__(self, seed: int):
+        self.streams: dict[int, list[WrittenRecord]] = {stream: [] for stream in STREAMS}
+        self._random = random.Random(seed)
+        self._states = {stream: CoordinatorState() for stream in STREAMS}
+        self._saved: Lengths = {}
+        self._assigned: list[tasks.Task] = []
+        self._stream = STREAMS[0]
+
+    def run_step(self) -> None:
+        self._stream = self._random.choice(STREAMS)
+        state = self._states[self._stream]
+        apply_streams(state, self.streams, self._saved, self._random)
+        if not state.campaigns or self._random.random() < 0.05:
+            self._start_campaign(state)
+        else:
+            weights = {self._schedule: 6, self._assign_again: 4, self._end_task: 12, self._resume: 0.5}
+            [action] = self._random.choices(list(weights), list(weights.values()))
+            action(state, self._random.choice(list(state.campaigns.values())))
+        if self._random.random() < 0.4:
+            self._saved[self._stream] = len(self.streams[self._stream])
+
+    def _append_record(self, record: records.LogRecord) -> None:
+        state, stream = self._states[self._stream], self.streams[self._stream]
+        stream.append(WrittenRecord(record, dict(state.applied)))
+        apply_streams(state, self.streams, {self._stream: len(stream)}, self._random)
+
+    def _start_campaign(self, state: CoordinatorState) -> None:
+        index = self._random.randrange(2)
+        builds = {
+            "alpha": api.BuildReference(f"{index}" * 64, "wasm"),
+            "beta": api.BuildReference("b" * 64, "wasm"),
+        }
+        spec = api.CampaignSpec(
+            api.BuildSet("fake", 1, builds),
+            scenario_limit=SCENARIO_LIMIT,
+            gate=GateOptions(min_unique_scenarios=SCENARIO_LIMIT),
+        )
+        if spec.get_id() not in state.campaigns:
+            ids = spec.get_id(), spec.build_set.get_id()
+            self._append_record(
+                records.CampaignStarted(
+                    *ids, spec, "admin", self._random.random(), None, len(state.campaigns) + 1
+                )
+            )
+
+    def _schedule(self, state: CoordinatorState, campaign: CampaignState) -> None:
+        if campaign.close_reason:
+            return
+        fleet, executor_count = Fleet(), self._random.choice([2, 5, 200])
+        fleet.register_poll(poll := tasks.PollRequest("host/1", executor_count, executor_count, []))
+        if reason := planner.get_close_reason(campaign, 0.0):
+            self._append_record(records.CampaignClosed(campaign.id, reason, 0.0, campaign.resume_count, True))
+        elif unit := planner.UnitPlanner(state, fleet, campaign, self._stream).create_unit(poll):
+            self._append_record(records.UnitIssued(unit, 0.0, counts_only_own_work=True))
+            self._assigned.append(unit)
+
+    def _assign_again(self, state: CoordinatorState, campaign: CampaignState) -> None:
+        builds = state.builds[campaign.build_set]
+        if choices := list(
+            chain(builds.get_tasks(tasks.ExploreTask).values(), reruns.find_reruns(state, builds))
+        ):
+            self._assigned += [self._random.choice(choices)] * self._random.choice([1, 1, 3])
+
+    def _end_task(self, state: CoordinatorState, _: CampaignState) -> None:
+        if not self._assigned:
+            return
+        task = self._assigned.pop(self._random.randrange(len(self._assigned)))
+        # A worker gets a task only once the records behind it are saved.
+        while task.build_set not in state.builds or not self._is_known(state, task):
+            stream = self._random.choice(STREAMS)
+            self._saved[stream] = len(self.streams[stream])
+            apply_streams(state, self.streams, self._saved, self._random)
+        start = task.start if isinstance(task, tasks.RerunTask) else None
+        if self._random.random() < 0.5:
+            attempt = f"{self._random.random()}"
+            self._append_record(
+                records.TaskFailed(task.build_set, task.id, "host/1", attempt, tasks.Failed(attempt), start)
+            )
+            return
+        record = records.TaskCompleted(task.build_set, task.id, "host/1", 0.0, rerun_start=start)
+        if isinstance(task, tasks.RerunTask):
+            hit_count = sum(index % 4 == 0 for _, index in task.batches)
+            hits = {"finding": hit_count} if hit_count else {}
+            self._append_record(replace(record, hits=hits, rerun_end=task.start + len(task.batches)))
+            return
+        if self._random.random() < 0.5:
+            position = self._stream, len(self.streams[self._stream])
+            self._append_record(records.HitsKept(task.build_set, position, 1))
+        # A unit is a pure function of its inputs, and its event budget can end it below its limit.
+        count = min(task.scenario_limit, random.Random(task.id).randint(5, 40)) * task.part_count
+        self._append_record(replace(record, statistics=fake_engine.create_statistics(count)))
+
+    def _is_known(self, state: CoordinatorState, task: tasks.Task) -> bool:
+        if isinstance(task, tasks.RerunTask):
+            current = reruns.find_task(state, state.builds[task.build_set], task.id)
+            has_batches = all(index < state.applied.get(stream, 0) for stream, index in task.batches)
+            return has_batches and (current is None or current.start >= task.start)
+        applied = (item for stream, length in state.applied.items() for item in self.streams[stream][:length])
+        return any(
+            isinstance(item.record, records.UnitIssued) and item.record.task == task for item in applied
+        )
+
+    def _resume(self, state: CoordinatorState, campaign: CampaignState) -> None:
+        builds = state.builds[campaign.build_set]
+        attempts = tuple(failure.attempt for key in builds.quarantined for failure in builds.failures[key])
+        self._append_record(records.CampaignResumed(campaign.id, campaign.resume_count + 1, attempts))
+
+
+def describe_campaigns(state: CoordinatorState) -> list[object]:
+    """Return what readers get, and the hit counts."""
+    statuses = []
+    for campaign in sorted(state.campaigns.values(), key=CampaignState.get_start_order):
+        verdict = gate.evaluate_gate(state, campaign)
+        verdict.reasons.sort(key=lambda reason: reason.message)
+        statuses.append(views.describe_campaign(state, campaign, verdict, None))
+    return [*statuses, state.hit_counts]
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_any_order_of_concurrent_records_gives_the_same_verdicts_and_counts(seed, monkeypatch):
+    # With one bit, the few units of this test share blocks, as those of a long campaign do.
+    monkeypatch.setattr(seeds, "SIGNIFICANT_BIT_COUNT", seeds.SIGNIFICANT_BIT_COUNT if seed % 2 else 1)
+    writers, generator = ConcurrentWriters(seed), random.Random(seed)
+    restarted = CoordinatorState()
+    for _ in range(10):
+        for _ in range(30):
+            writers.run_step()
+        lengths = {stream: len(items) for stream, items in writers.streams.items()}
+        restarted = checkpoint.decode_checkpoint(checkpoint.compress_checkpoint(msgpack.encode(restarted)))
+        apply_streams(restarted, writers.streams, lengths, generator)
+        for _ in range(3):
+            apply_streams(state := CoordinatorState(), writers.streams, lengths, generator)
+            assert describe_campaigns(state) == describe_campaigns(restarted)
+
+
+def test_unique_scenarios_of_a_long_campaign_are_exact_and_need_little_memory():
+    unique, total = seeds.UniqueScenarios(), 0
+    for index in range(20_000):
+        unique.streams["unit"] = index // 777
+        total += unique.complete_unit("unit", range(3 * index, 3 * index + 3), 100)
+    assert total == 2_000_000
+    assert len(unique.blocks) < 2500

@@ -1,0 +1,70 @@
+"""A task avoids its finder's machine only while another machine can run it."""
+
+import errno
+import os
+from types import SimpleNamespace
+
+import msgspec
+from cluster_harness import ScriptedWorker
+from fake_engine import Behavior
+
+from forkhunt.cluster import tasks
+from forkhunt.cluster.coordinator import server, tuning
+from forkhunt.cluster.transport.blobs import BlobStore
+
+
+def add_confirmations(cluster, worker) -> None:
+    cluster.start_campaign(Behavior(salt=1), scenario_limit=4)
+    worker.complete_unit(worker.take_task(tasks.ExploreTask), "bug")
+    worker.complete_analysis(worker.take_task(tasks.AnalyzeTask), "bug")
+
+
+def test_machine_with_a_full_disk_does_not_keep_a_finding_from_being_saved(cluster, monkeypatch):
+    write_blob = BlobStore.write_blob
+
+    async def fail_on_one_worker(store, digest, chunks):
+        if "worker-1" in store._directory.parts:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        await write_blob(store, digest, chunks)
+
+    monkeypatch.setattr(BlobStore, "write_blob", fail_on_one_worker)
+    cluster.start_worker("worker-1", 2)
+    cluster.start_worker("worker-0")
+    campaign = cluster.start_campaign(Behavior(bugs={"hot": 1}), scenario_limit=1)
+    assert cluster.wait_until_settled(campaign).verdict.verdict == "blocked"
+
+
+def test_worker_of_another_campaign_does_not_hold_back_an_audit(cluster, worker, monkeypatch):
+    monkeypatch.setattr(tuning, "MISSED_POLL_LIMIT", 10_000)
+    other = cluster.start_campaign(Behavior(salt=1))
+    cluster.admin.stop_campaign(other)
+    poll = tasks.PollRequest("dedicated/1", 1, 0, [], campaign=other)
+    cluster.send_request("coordinator-0", "worker", "POST", "/v1/work/poll", msgspec.json.encode(poll))
+    cluster.start_worker("worker-0")
+    assert cluster.wait_until_settled(cluster.start_campaign(scenario_limit=4)).verdict.verdict == "clean"
+
+
+def test_finder_that_fails_over_first_does_not_confirm_its_own_finding(cluster, worker, monkeypatch):
+    add_confirmations(cluster, worker)
+    monkeypatch.setattr(tuning, "FAILOVER_POLL_COUNT", 10_000, raising=False)
+    assert ScriptedWorker(cluster, coordinator="coordinator-1").poll_tasks(2) == []
+    remote = ScriptedWorker(cluster, "remote/1", "coordinator-1")
+    assert list(map(tasks.get_kind, remote.poll_tasks(2))) == ["confirm", "confirm"]
+
+
+def test_only_machine_confirms_its_own_finding_after_a_failover(cluster, worker):
+    add_confirmations(cluster, worker)
+    assert ScriptedWorker(cluster, coordinator="coordinator-1").take_task(tasks.ConfirmTask).avoided_workers
+
+
+def test_wall_clock_does_not_decide_which_builds_are_the_latest(cluster, worker, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(server, "time", SimpleNamespace(time=lambda: 4e9))
+        first = worker.save_finding("first")
+    second = worker.save_finding("second")
+    worker.poll_tasks(0)
+    cluster.admin.submit_scenarios(first, [b"scenario"])
+    statuses = cluster.admin.list_campaigns()
+    assert [status.id for status in statuses] == [first, second]
+    # Blocked builds owe reruns only while they are the latest.
+    assert (statuses[1].task_counts, statuses[1].is_settled) == ({"rerun": 1}, False)
