@@ -146,7 +146,7 @@ def test_many_divergences_of_experiments_give_few_scenarios_and_no_candidate(div
     with observe_task(engine.simulator, has_stored_hit=True) as builder:
         for seed in range(50):
             assert engine.simulator.run(structs.replace(scenario, seed=seed)).divergences
-    assert (len(builder.incidental_scenarios), builder.hits.candidates) == (1, [])
+    assert (len(builder.sink.list_kept_scenarios()), builder.hits.candidates) == (1, [])
 
 
 def test_task_cannot_hide_runs_in_a_nested_task(clean_simulator):

@@ -135,11 +135,7 @@ class EscalationStage:
         unit = self._unit
         self._count_bursts(target.suspicion, 1)
         for scenario in generate_burst(self._generator, target):
-            ran_scenario, result = unit.run_scenario(scenario)
-            # The violation is a blocking report already, so skip the costly attribution of a stall after it.
-            if result.violations and not result.divergences:
-                result = result._replace(ending="finished")
-            causes = unit.counter.add_run(ran_scenario, result, is_unique=False, is_small=True)
+            causes = unit.counter.add_run(*unit.run_scenario(scenario), is_unique=False, is_small=True)
             if any(
                 cause is None or (cause.is_fork and target.suspicion.client in cause.clients)
                 for cause in causes

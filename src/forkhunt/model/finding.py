@@ -108,7 +108,8 @@ class Report(Record):
     the run which gave the report. `inputs` and `minimized_inputs` are as in `Reproduction`. Minimization adds
     a `cause` if it finds evidence inside the build. If the evidence cannot tell builds apart, `client` is
     None and `suspects` has them all. One that `is_variant` is stored beside its duplicates, since it can have
-    another cause. `trigger` and `minimized_message` describe `minimized_scenario`.
+    another cause. `trigger` and `minimized_message` describe `minimized_scenario`. One that `is_shadow_only`
+    did not recur without shadows, or with its build on the node.
     """
 
     kind: ReportKind
@@ -126,6 +127,7 @@ class Report(Record):
     is_variant: bool = False
     trigger: Trigger = Trigger()
     minimized_message: str = ""
+    is_shadow_only: bool = False
 
     @property
     def identity(self) -> "KnownReport":
@@ -140,7 +142,7 @@ class Report(Record):
     @property
     def needs_shadows(self) -> bool:
         """Whether a plain run of the scenario does not show the report."""
-        return self.kind in ("deviation", "value_difference")
+        return self.is_shadow_only or self.kind in ("deviation", "value_difference")
 
     @property
     def is_blocking(self) -> bool:

@@ -227,8 +227,8 @@ class RecheckResult(Record):
 class RerunRequest(Record):
     """Runs `scenarios` that first ran on other builds, whose `digests` are by client name.
 
-    Hits need only the plain runs. A submitted scenario or that of a report also needs `has_shadows`, and a
-    report a search around its scenarios for `event_budget`. Such `reports` also run on their `old_builds`.
+    Each also runs with shadows. `has_shadows` marks submitted scenarios and those of reports, and a report
+    gets a search around its scenarios for `event_budget`. Such `reports` also run on their `old_builds`.
     """
 
     scenarios: tuple[bytes, ...]
@@ -245,7 +245,7 @@ class RerunRequest(Record):
 class Observations(Record):
     """What the runs of a task showed besides its result.
 
-    `hit_scenarios` diverged in experiments on a hit. Other builds rerun them, but they get no analysis.
+    `hit_scenarios` showed a problem that no candidate or report has. Other builds rerun them.
     `inconclusive_reasons` say why a report that a rerun did not show again is still not fixed.
     """
 

@@ -122,7 +122,8 @@ class SamplingSimulator(Simulator):
 
     def run(self, scenario: Scenario, **options: Any) -> RunResult:
         # A probed run may have to be repeated, and a trace cannot be streamed twice.
-        node_share = 0.0 if options.get("on_step") else self._get_node_share()
+        # Probes are in the ordinary module, so a probed node would not run the sanitized variant.
+        node_share = 0.0 if options.get("on_step") or scenario.sanitized else self._get_node_share()
         if (
             node_share < 1
             and len(scenario.clients) >= _LARGE_NODE_COUNT

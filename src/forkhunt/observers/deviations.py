@@ -22,7 +22,7 @@ from forkhunt.simulator.releases import get_comparable_group
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.run import NEVER, Run
 from forkhunt.simulator.simulator import Observer, Simulator
-from forkhunt.simulator.state import FAILED, MAX_SHADOWS, NONE
+from forkhunt.simulator.state import FAILED, NONE
 from forkhunt.simulator.trace import TraceStep
 
 ALL_NODES: Final = range(MAX_NODES)
@@ -37,10 +37,10 @@ def get_first_deviations(deviations: Iterable[Deviation]) -> dict[int, Deviation
 
 
 def choose_shadows(simulator: Simulator, client: str) -> tuple[str, ...]:
-    """Return the builds that can shadow a node of `client`: the next comparable ones by name."""
+    """Return the builds that can shadow a node of `client`: the comparable ones, from the next by name."""
     names = get_comparable_group(simulator, client)
     index = names.index(client)
-    return (names[index + 1 :] + names[:index])[:MAX_SHADOWS]
+    return names[index + 1 :] + names[:index]
 
 
 def run_with_shadows(
@@ -77,10 +77,10 @@ def run_with_shadows(
 
 
 def observe_deviations(run: Run, result: RunResult) -> RunResult:
-    """Add the `deviations` of every node to `result`, in time order, and the `shadow_deviations`."""
+    """Add the `deviations` of every node to `result`, in time order, and what only shadows did."""
     deviations: list[Deviation] = []
     shadow_deviations: list[Deviation] = []
-    for node, (outputs, shadows) in enumerate(_list_node_outputs(run, skips_failed=bool(result.failures))):
+    for node, (outputs, shadows) in enumerate(_list_node_outputs(run)):
         digests = set(outputs["digest"].tolist())
         if all(set(table["digest"].tolist()) == digests for table in shadows.values()):
             continue
@@ -88,32 +88,33 @@ def observe_deviations(run: Run, result: RunResult) -> RunResult:
         is_honest = run.memory.nodes["is_honest"][node]
         deviations += (
             deviation
-            for deviation in _compare_node(run, outputs, shadows)
+            for deviation in _compare_node(run, node, outputs, shadows)
             if is_honest or (deviation.behavior.is_finalization and not deviation.is_decisive)
         )
-        if is_honest and run.memory.statuses[node] != FAILED:
+        if is_honest:
             shadow_deviations += _compare_shadows(run, node, outputs, shadows)
     deviations.sort(key=lambda deviation: deviation.time_ms)
-    return result._replace(deviations=tuple(deviations), shadow_deviations=tuple(shadow_deviations))
+    return result._replace(
+        deviations=tuple(deviations),
+        shadow_deviations=tuple(shadow_deviations),
+        shadow_failures=tuple(run.shadow_failures),
+    )
 
 
 def _compare_shadows(
     run: Run, node: int, outputs: Table, shadows: Mapping[str, Table]
 ) -> Iterator[Deviation]:
-    """Yield a height at which shadows decide otherwise than `node`, and each one's first decisive output."""
-    if decision := _find_value_difference(run, outputs, shadows, is_other_decision=True):
-        yield decision
+    """Yield where shadows decide otherwise than `node`, and each one's first decisive output."""
+    yield from _list_value_differences(run, outputs, shadows, is_other_decision=True)
     tables = {**shadows, run.client_names[run.memory.nodes["client"][node]]: outputs}
     for name, table in shadows.items():
         peers = {other: tables[other] for other in sorted(tables) if other != name}
-        decisive = (
-            deviation for deviation in _compare_until_decisive(run, table, peers) if deviation.is_decisive
-        )
+        decisive = (item for item in _compare_until_decisive(run, node, table, peers) if item.is_decisive)
         yield from (deviation._replace(node=node) for deviation in islice(decisive, 1))
 
 
 def list_symmetric_deviations(run: Run, node: int) -> list[Deviation]:
-    """Return the deviating proposals, votes and finalizations of `node` and of its running shadows."""
+    """Return the deviating proposals, votes and finalizations of `node` and of its shadows."""
     if not (shadows := run.get_shadows(node)):
         return []
     memory, protocol, records = run.memory, run.protocol, run.memory.get_records()
@@ -124,7 +125,6 @@ def list_symmetric_deviations(run: Run, node: int) -> list[Deviation]:
     outputs = {
         run.client_names[memory.nodes["client"][index]]: records[records["node"] == index]
         for index in (node, *shadows)
-        if memory.statuses[index] != FAILED
     }
     if len({frozenset(table["digest"].tolist()) for table in outputs.values()}) < 2:
         return []
@@ -132,7 +132,7 @@ def list_symmetric_deviations(run: Run, node: int) -> list[Deviation]:
         deviation._replace(node=node)
         for client, table in outputs.items()
         for deviation in _compare_node(
-            run, table, {name: outputs[name] for name in sorted(outputs) if name != client}
+            run, node, table, {name: outputs[name] for name in sorted(outputs) if name != client}
         )
     ]
 
@@ -195,46 +195,58 @@ def _read_finalizations(outputs: Table) -> dict[int, Finalization]:
     return {report.height: report for report in reports}
 
 
-def _find_value_difference(
+def _list_value_differences(
     run: Run, outputs: Table, shadows: Mapping[str, Table], *, is_other_decision: bool
-) -> Deviation | None:
-    """Return the first finalization in `outputs` at whose height a shadow has another value, of that kind."""
+) -> Iterator[Deviation]:
+    """Yield the finalizations in `outputs` at whose height a shadow first has another value, of that kind."""
     is_finalization = outputs["kind"] == abi.FINALIZE
     finalizations = {name: table[table["kind"] == abi.FINALIZE] for name, table in shadows.items()}
     records, counterparts = outputs[is_finalization], dict[str, dict[int, Finalization]]()
+    compared = set(shadows)
     for index, names in _find_unmatched_outputs(records, finalizations):
+        if compared.isdisjoint(names):
+            continue
         counterparts = counterparts or {name: _read_finalizations(table) for name, table in shadows.items()}
         actual = decode_finalization(0, "", read_payload(records[index]))
-        reports = {name: by_height.get(actual.height) for name, by_height in counterparts.items()}
+        reports = {name: counterparts[name].get(actual.height) for name in shadows if name in compared}
         differing = {
             name: other
             for name in names
-            if (other := reports[name])
+            if (other := reports.get(name))
             and other.value != actual.value
             and compare_values(run.protocol, other, actual).is_other_decision == is_other_decision
         }
         if differing:
+            compared -= differing.keys()
             peers = [name for name, other in reports.items() if other and other.value == actual.value]
             deviation = _create_deviation(
                 run, records[index], peers, {name: shadows[name] for name in differing}
             )
-            return deviation._replace(
+            yield deviation._replace(
                 behavior=compare_values(run.protocol, next(iter(differing.values())), actual)
             )
-    return None
 
 
-def _compare_node(run: Run, outputs: Table, shadows: Mapping[str, Table]) -> list[Deviation]:
+def _compare_node(run: Run, node: int, outputs: Table, shadows: Mapping[str, Table]) -> list[Deviation]:
     """Return a node's deviations. One decision has one value, whatever the builds have sent before."""
-    deviations = list(_compare_until_decisive(run, outputs, shadows))
-    if (execution := _find_value_difference(run, outputs, shadows, is_other_decision=False)) is None:
-        # Finalizations with equal values can differ in their details.
-        return [deviation for deviation in deviations if not deviation.is_execution]
-    return deviations if any(deviation.is_execution for deviation in deviations) else [*deviations, execution]
+    differences = _list_value_differences(run, outputs, shadows, is_other_decision=False)
+    executions = {item.height: item for item in differences}
+    # Finalizations with equal values can differ in their details.
+    deviations = [
+        item
+        for item in _compare_until_decisive(run, node, outputs, shadows)
+        if not item.is_execution or item.height in executions
+    ]
+    heights = {item.height for item in deviations if item.is_execution}
+    return [*deviations, *(item for item in executions.values() if item.height not in heights)]
 
 
-def _compare_until_decisive(run: Run, outputs: Table, shadows: Mapping[str, Table]) -> Iterator[Deviation]:
-    """A shadow is compared up to a differing proposal, vote or decision."""
+def _compare_until_decisive(
+    run: Run, node: int, outputs: Table, shadows: Mapping[str, Table]
+) -> Iterator[Deviation]:
+    """A shadow is compared up to a differing proposal, vote or decision, or until it fails."""
+    failures = (*run.failures, *run.shadow_failures)
+    failure_times_ms = {failure.client: failure.time_ms for failure in failures if failure.node == node}
     protocol, digests = run.protocol, outputs["digest"].tolist()
     leading_types = [protocol.message_types[name] for name in protocol.round_steps[:1]]
     compared = list(shadows)
@@ -249,7 +261,11 @@ def _compare_until_decisive(run: Run, outputs: Table, shadows: Mapping[str, Tabl
         end_times_ms = end_times_ms or {
             name: _find_first_mismatch_time(protocol, shadows[name], set(digests)) for name in shadows
         }
-        compared = [name for name in compared if end_times_ms[name] >= time_ms]
+        compared = [
+            name
+            for name in compared
+            if end_times_ms[name] >= time_ms and failure_times_ms.get(name, NEVER) > time_ms
+        ]
         is_send = record["kind"] == abi.SEND
         # A shadow that has already decided this height has nothing more to send for it.
         peers = [name for name in compared if not (is_send and _has_decided(shadows[name], height, time_ms))]

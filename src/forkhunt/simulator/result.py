@@ -60,6 +60,8 @@ class RunResult(NamedTuple):
     deviations: tuple[Deviation, ...] = ()
     # What only shadows voted for or decided. It had no effect on the run.
     shadow_deviations: tuple[Deviation, ...] = ()
+    # Each names the node whose inputs the shadow got.
+    shadow_failures: tuple[ClientFailure, ...] = ()
     leaders: Mapping[int, Mapping[int, int]] | None = None
 
     def get_divergence(self, height: int) -> Divergence | None:

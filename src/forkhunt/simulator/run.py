@@ -41,9 +41,11 @@ _DISK_OPERATION_WORK: Final = 2
 _EXT4_OPERATION_WORK: Final = 15
 # A failed client never restarts.
 _FAILED_DOWN_MS: Final = 1 << 40
+# The end of the message of a failure at a limit that all nodes and shadows share.
+CAPACITY_SUFFIX: Final = "the capacity of a run"
 _FAILURE_MESSAGES: Final = {
     state.MALFORMED_OUTPUT: "malformed outbox record",
-    state.OVERSIZED_FILES: "files exceed the capacity of a run",
+    state.OVERSIZED_FILES: f"files exceed {CAPACITY_SUFFIX}",
 }
 
 
@@ -217,10 +219,12 @@ class Run:
         return True
 
     def add_failure(self, node: int, message: str) -> None:
-        """Record a client failure."""
+        """Record a client failure. That of a shadow names the shadowed node."""
         client = self.client_names[self.memory.nodes["client"][node]]
         failures = self.failures if node < self.memory["instance_count"] else self.shadow_failures
-        failures.append(ClientFailure(node, client, self.memory["now"], message))
+        failures.append(
+            ClientFailure(self._shadowed_nodes.get(node, node), client, self.memory["now"], message)
+        )
 
     def close(self) -> None:
         """Stop every instance."""

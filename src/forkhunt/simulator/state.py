@@ -7,12 +7,13 @@ from typing import Annotated, Final
 import numpy as np
 
 from forkhunt.model import abi
+from forkhunt.model.campaign import MAX_BUILDS
 from forkhunt.model.scenario import MAX_ATOMS, MAX_HEIGHTS, MAX_INSTANCES
 from forkhunt.model.settings import MAX_MESSAGE_SIZE
 from forkhunt.runtimes.record_types import create_record_type
 
 NONE: Final = -1
-MAX_SHADOWS: Final = 3
+MAX_SHADOWS: Final = MAX_BUILDS - 1
 WHEEL_SIZE: Final = 1 << 10
 EVENT_CAPACITY: Final = 1 << 22
 RECORD_CAPACITY: Final = 1 << 23

@@ -15,7 +15,7 @@ from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.memory import read_payload
 from forkhunt.simulator.oracle import FaultModel, Finalization, Judgement, Wipe, judge_finalizations
 from forkhunt.simulator.result import Ending, RunResult
-from forkhunt.simulator.run import Run
+from forkhunt.simulator.run import CAPACITY_SUFFIX, Run
 from forkhunt.simulator.step_log import KernelStepLog
 
 
@@ -97,7 +97,7 @@ def summarize_run(run: Run, reason: int) -> RunResult:
     memory = run.memory
     nodes = memory.nodes[: memory["instance_count"]]
     if reason == state.EXHAUSTED:
-        run.add_failure(int(nodes["output_size"].argmax()), "output exceeds the capacity of a run")
+        run.add_failure(int(nodes["output_size"].argmax()), f"output exceeds {CAPACITY_SUFFIX}")
     is_counted = (nodes["is_honest"] != 0) & (nodes["status"] != state.FAILED)
     heights = dict(
         zip(np.flatnonzero(is_counted).tolist(), nodes["finalized_height"][is_counted].tolist(), strict=True)

@@ -4,14 +4,14 @@ A crash within a step cuts each build's file operations at another point, so bui
 different states. Between steps, everything that a build has published is durable, and they cannot.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from msgspec import structs
 
 from forkhunt.model.behavior import Deviation
 from forkhunt.model.scenario import Crash, Match, Rule, Scenario
-from forkhunt.observers.deviations import get_first_deviations, run_with_shadows
+from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.rule_table import is_timed
 from forkhunt.simulator.simulator import Simulator
@@ -30,22 +30,35 @@ def _is_crash_within_step(rule: Rule, node: int) -> bool:
     return isinstance(rule, Crash) and node in rule.nodes and not is_timed(rule)
 
 
-def _has_equal_inputs(scenario: Scenario, deviation: Deviation) -> bool:
-    """Test whether the node of `deviation` crashes only between steps."""
-    return not any(_is_crash_within_step(rule, deviation.node) for rule in scenario.rules)
+def has_equal_inputs(scenario: Scenario, node: int) -> bool:
+    """Test whether `node` crashes only between steps."""
+    return not any(_is_crash_within_step(rule, node) for rule in scenario.rules)
 
 
-def list_confirmed_deviations(scenario: Scenario, result: RunResult) -> Iterator[Deviation]:
-    """Yield each node's first vote or decision, if any, that at most half of the builds would make."""
-    first_deviations = get_first_deviations(item for item in result.deviations if item.is_consensus)
-    for deviation in reversed(first_deviations.values()):
-        if len(deviation.clients) <= len(deviation.other_clients) and _has_equal_inputs(scenario, deviation):
+def list_leading_deviations(deviations: Iterable[Deviation]) -> list[Deviation]:
+    """Return the first vote or decision of each node, height and pair of sides. Others are its effects."""
+    leading: dict[object, Deviation] = {}
+    for item in deviations:
+        if item.is_consensus:
+            leading.setdefault((item.node, item.height, item.clients, item.other_clients), item)
+    return list(leading.values())
+
+
+def list_confirmed_deviations(
+    scenario: Scenario, result: RunResult, *, of_shadows: bool = False
+) -> Iterator[Deviation]:
+    """Yield the leading votes and decisions that at most half of the builds would make, also `of_shadows`."""
+    votes = (item for item in result.shadow_deviations if of_shadows and not item.behavior.is_other_decision)
+    for deviation in (*list_leading_deviations(result.deviations), *votes):
+        if len(deviation.clients) <= len(deviation.other_clients) and has_equal_inputs(
+            scenario, deviation.node
+        ):
             yield deviation
 
 
 def _move_crashes_between_steps(simulator: Simulator, scenario: Scenario, node: int) -> Scenario:
     """Return `scenario` in which `node` crashes after each step in which it crashed."""
-    if not any(_is_crash_within_step(rule, node) for rule in scenario.rules):
+    if has_equal_inputs(scenario, node):
         return scenario
     times_ms: list[int] = []
 
@@ -100,7 +113,11 @@ def confirm_deviation(
             else replace_client(scenario, (deviation.node,), client)
         )
         variant = _move_crashes_between_steps(simulator, variant, deviation.node)
-        for confirmed in list_confirmed_deviations(variant, run_with_shadows(simulator, variant)):
+        # An earlier deviation of that build must not stand in for this one.
+        for confirmed in sorted(
+            list_confirmed_deviations(variant, run_with_shadows(simulator, variant)),
+            key=lambda item: (item.behavior != deviation.behavior, item.height != deviation.height),
+        ):
             if confirmed.client == client and confirmed.is_minority:
                 return ConfirmedDeviation(variant, confirmed)
             if confirmed.client == client:

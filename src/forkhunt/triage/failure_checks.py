@@ -3,7 +3,7 @@
 A correct client's work grows with its state and its inbox, so a scenario can exhaust any fixed fuel limit.
 """
 
-from collections.abc import Callable, Container
+from collections.abc import Callable, Collection, Container, Iterator
 from functools import lru_cache
 from typing import Any, cast
 
@@ -49,23 +49,51 @@ def is_out_of_fuel(simulator: Simulator, failure: ClientFailure) -> bool:
     )
 
 
-def retry_with_fuel(
+def _retry_with_fuel(
     simulator: Simulator,
     scenario: Scenario,
+    failures: Collection[ClientFailure],
+    on_step: Callable[[TraceStep], None] | None,
+) -> RunResult:
+    """Run `scenario` with much more fuel on the node of each of `failures`."""
+    crash_counts = range(sum(isinstance(rule, Crash) for rule in scenario.rules) + 1)
+    seeds = {derive_seed(scenario.seed, item.node, count) for item in failures for count in crash_counts}
+    runtimes = {
+        name: cast("Runtime", _RetryRuntime(cast("WasmRuntime", simulator.runtimes[name]), seeds))
+        for name in {failure.client for failure in failures}
+    }
+    return simulator.copy_with_runtimes(runtimes).run(scenario, on_step=on_step)
+
+
+def generate_fuel_retries(
+    simulator: Simulator,
+    scenario: Scenario,
+    result: RunResult,
     failure: ClientFailure,
     on_step: Callable[[TraceStep], None] | None = None,
-) -> RunResult:
-    """Run `scenario` with much more fuel on the node of `failure`, which `is_out_of_fuel`."""
-    # Only one node gets the fuel, which bounds the cost of an endless loop.
-    crash_count = sum(isinstance(rule, Crash) for rule in scenario.rules)
-    seeds = {derive_seed(scenario.seed, failure.node, count) for count in range(crash_count + 1)}
-    runtime = _RetryRuntime(cast("WasmRuntime", simulator.runtimes[failure.client]), seeds)
-    return simulator.copy_with_runtimes({failure.client: cast("Runtime", runtime)}).run(
-        scenario, on_step=on_step
-    )
+) -> Iterator[tuple[dict[int, ClientFailure], RunResult]]:
+    """Yield runs with more fuel on more and more nodes, each with the failures of those nodes.
+
+    The first has only the node of `failure`, which `is_out_of_fuel`. That bounds the cost of an endless loop.
+    """
+    # Another build that is out of fuel in `result` gets retries of its own.
+    other_clients = {item.client for item in result.failures if is_out_of_fuel(simulator, item)}
+    other_clients.discard(failure.client)
+    retried: dict[int, ClientFailure] = {}
+    further = {failure.node: failure}
+    while further and further.keys().isdisjoint(retried):
+        retried = retried | further
+        retry = _retry_with_fuel(simulator, scenario, retried.values(), on_step)
+        yield retried, retry
+        further = {
+            item.node: item
+            for item in retry.failures
+            if is_out_of_fuel(simulator, item) and item.client not in other_clients
+        }
 
 
-def _is_deep(scenario: Scenario, result: RunResult) -> bool:
+def is_deep_run(scenario: Scenario, result: RunResult) -> bool:
+    """Test whether the nodes of `result` can have enough state for a slow step."""
     node_count = len(scenario.clients)
     return (
         result.output_size >= tuning.DEEP_NODE_OUTPUT_SIZE * node_count
@@ -73,22 +101,50 @@ def _is_deep(scenario: Scenario, result: RunResult) -> bool:
     )
 
 
+def _list_problems(simulator: Simulator, result: RunResult) -> set[tuple[str, ...]]:
+    """Return the client and the kind of each problem in `result`, other than running out of fuel."""
+    failures = (failure for failure in result.failures if not is_out_of_fuel(simulator, failure))
+    return {
+        *((failure.client, failure.message) for failure in failures),
+        *((violation.client, *violation.get_key()) for violation in result.violations),
+        *((finalization.client,) for finalization in result.contradictions),
+    }
+
+
+def find_blocking_failure(
+    simulator: Simulator, scenario: Scenario, result: RunResult, failure: ClientFailure
+) -> ClientFailure | None:
+    """Return `failure` or another of `result` with its first line, unless all of those are slow steps.
+
+    A slow step has much work and, with more fuel, ends and uncovers no problem.
+    """
+    if not is_out_of_fuel(simulator, failure):
+        return failure
+    large_steps: set[tuple[int, int]] = set()
+
+    def record_step(step: TraceStep) -> None:
+        # With this many inputs, a retry has no more than the ordinary limit for each.
+        if len(step.inputs) >= tuning.RETRY_FUEL_FACTOR:
+            large_steps.add((step.node, step.time_ms))
+
+    is_deep = is_deep_run(scenario, result)
+    retries = generate_fuel_retries(simulator, scenario, result, failure, None if is_deep else record_step)
+    for retried, retry in retries:
+        nodes = {item.node for item in retry.failures if item.node in retried}
+        if not is_deep:
+            nodes.update(node for node, item in retried.items() if (node, item.time_ms) not in large_steps)
+        if nodes or _list_problems(simulator, retry) - _list_problems(simulator, result):
+            similar = (
+                item
+                for item in result.failures
+                if item.node in nodes and item.client == failure.client and is_out_of_fuel(simulator, item)
+            )
+            return next(similar, failure)
+    return None
+
+
 def is_failure_blocking(
     simulator: Simulator, scenario: Scenario, result: RunResult, failure: ClientFailure
 ) -> bool:
-    """Return False only for a step with much work that, with more fuel, ends and shows nothing wrong."""
-    if not is_out_of_fuel(simulator, failure):
-        return True
-    input_counts = [0]
-
-    def count_inputs(step: TraceStep) -> None:
-        if (step.node, step.time_ms) == (failure.node, failure.time_ms):
-            input_counts.append(len(step.inputs))
-
-    is_deep = _is_deep(scenario, result)
-    retry = retry_with_fuel(simulator, scenario, failure, None if is_deep else count_inputs)
-    # With this many inputs, the retry had no more than the ordinary limit for each.
-    has_much_work = is_deep or max(input_counts) >= tuning.RETRY_FUEL_FACTOR
-    has_failed = any(other.node == failure.node for other in retry.failures)
-    is_unsafe = bool(retry.contradictions or retry.violations) and not result.divergences
-    return has_failed or is_unsafe or not has_much_work
+    """Test whether `find_blocking_failure` finds any."""
+    return find_blocking_failure(simulator, scenario, result, failure) is not None

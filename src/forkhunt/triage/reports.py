@@ -16,7 +16,7 @@ from forkhunt.simulator.releases import count_clients
 from forkhunt.simulator.result import ClientFailure, RunResult, SelfDisagreement
 from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator
 from forkhunt.triage.deviation_checks import get_minority_client, list_confirmed_deviations, list_suspects
-from forkhunt.triage.failure_checks import is_out_of_fuel, retry_with_fuel
+from forkhunt.triage.failure_checks import generate_fuel_retries, is_out_of_fuel
 from forkhunt.triage.stalls import Stall, StallReason, keep_unsynced_writes
 from forkhunt.triage.substitution import create_uniform_scenario, substitute_client
 
@@ -101,6 +101,12 @@ def identify_difference(difference: ValueDifference) -> KnownReport:
     return create_identity("value_difference", f"{' or '.join(suspects)}: {' / '.join(labels)}", suspects)
 
 
+def identify_failure(failure: ClientFailure) -> KnownReport:
+    """Return the identity of the report on `failure`."""
+    first_line = failure.message.partition("\n")[0]
+    return KnownReport("client_failure", f"{failure.client}: {first_line}", failure.client)
+
+
 def identify_violation(violation: Violation) -> KnownReport:
     """Return the identity of the report on `violation`. An equivocation has a kind of its own."""
     suspects = sorted({violation.client, *violation.other_suspects})
@@ -134,18 +140,13 @@ def list_stall_references(simulator: Simulator, scenario: Scenario, report: Repo
 
 def list_evident_reports(result: RunResult) -> Iterator[tuple[KnownReport, ReportEvidence]]:
     """Yield the identity and evidence of each report that needs no experiment."""
-    for failure in result.failures:
-        first_line = failure.message.partition("\n")[0]
-        yield KnownReport("client_failure", f"{failure.client}: {first_line}", failure.client), failure
+    for failure in (*result.failures, *result.shadow_failures):
+        yield identify_failure(failure), failure
     # After a fork, a correct node that restarts can follow the other branch. The finding names the cause.
     fork_heights = [fork.height for fork in (*result.divergences, *result.over_budget_forks)]
-    unexplained = (
-        finalization
-        for finalization in result.contradictions
-        if all(finalization.height < height for height in fork_heights)
-    )
-    if finalization := next(unexplained, None):
-        yield KnownReport("self_contradiction", finalization.client, finalization.client), finalization
+    for finalization in result.contradictions:
+        if all(finalization.height < height for height in fork_heights):
+            yield KnownReport("self_contradiction", finalization.client, finalization.client), finalization
     for violation in result.violations:
         yield identify_violation(violation), violation
 
@@ -157,9 +158,10 @@ def run_report_scenario(simulator: Simulator, scenario: Scenario, report: Report
     if report.kind == "value_difference" and not is_report_shown(scenario, result, report):
         failures = {failure.client: failure for failure in reversed(result.failures)}.values()
         retries = (
-            retry_with_fuel(simulator, scenario, failure)
+            retry
             for failure in failures
             if is_out_of_fuel(simulator, failure)
+            for _, retry in generate_fuel_retries(simulator, scenario, result, failure)
         )
         return next((retry for retry in retries if retry.divergences), result)
     return result
@@ -167,7 +169,7 @@ def run_report_scenario(simulator: Simulator, scenario: Scenario, report: Report
 
 def find_reported_deviation(scenario: Scenario, result: RunResult, report: Report) -> Deviation | None:
     """Return the deviation in `result` that has the key of `report`."""
-    for deviation in list_confirmed_deviations(scenario, result):
+    for deviation in list_confirmed_deviations(scenario, result, of_shadows=report.is_shadow_only):
         # A report names the node's client, or all suspects.
         if report.key in (
             _create_deviation_key([deviation.client], deviation),

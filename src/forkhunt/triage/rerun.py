@@ -83,7 +83,7 @@ def rerun_scenarios(builder: UnitResultBuilder, request: RerunRequest) -> None:
             continue
         parents |= variants
         for variant, result in runs:
-            builder.add_rerun(variant, result, has_shadows=request.has_shadows)
+            builder.add_rerun(variant, result)
     cost_limit = builder.compute_cost() + request.event_budget
     neighbors = generate_neighbors(simulator, list(parents), request.seed)
     # One divergence settles the verdict, and every further hit would have to run on all other builds.
@@ -93,4 +93,4 @@ def rerun_scenarios(builder: UnitResultBuilder, request: RerunRequest) -> None:
         and not (builder.hits.candidates or builder.hits.duplicates)
     ):
         _, variant = next(neighbors)
-        builder.add_rerun(variant, simulator.run(variant), has_shadows=request.has_shadows)
+        builder.add_rerun(variant, simulator.run(variant))

@@ -1,31 +1,40 @@
 """The one place that decides what the runs of a task mean for the verdict (journal/observation-sink.md).
 
-The simulator publishes every run, so the sink also sees those of experiments. It keeps one observation of
-each identity, and follows them up between runs. Those checks publish their own runs in turn.
+The simulator publishes every run, so the sink also sees those of experiments. It notes one observation of
+each identity, and follows them up after each run of the search. Those checks publish their own runs in turn.
+If other evidence makes a check unnecessary for these builds, its scenario is kept for later ones to rerun.
 """
 
-from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from functools import partial
+from typing import NamedTuple
 
 from msgspec import structs
 
 from forkhunt.model.behavior import Behavior, Deviation, ValueDifference
+from forkhunt.model.failures import list_failure_frames
 from forkhunt.model.finding import Cause, KnownReport
 from forkhunt.model.scenario import Scenario
-from forkhunt.observers.deviations import get_first_deviations, run_with_shadows
+from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.observers.symptoms import list_symptoms
 from forkhunt.runtimes.interface import Runtime
 from forkhunt.runtimes.wasm.probes import ProbedRuntime
 from forkhunt.runtimes.work_clock import is_work_excluded
 from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.publication import Observation, PublishedRun, PublishedSession, listen_to_runs
+from forkhunt.simulator.releases import list_comparable_groups
 from forkhunt.simulator.result import ClientFailure, Hit, RunResult
-from forkhunt.simulator.run import get_crashing_nodes
+from forkhunt.simulator.run import CAPACITY_SUFFIX, get_crashing_nodes, get_faulty_nodes
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.triage import reports, tuning
-from forkhunt.triage.deviation_checks import confirm_deviation
-from forkhunt.triage.failure_checks import is_failure_blocking
+from forkhunt.triage import reports
+from forkhunt.triage.deviation_checks import (
+    confirm_deviation,
+    has_equal_inputs,
+    list_confirmed_deviations,
+    list_leading_deviations,
+)
+from forkhunt.triage.failure_checks import find_blocking_failure, is_deep_run, is_out_of_fuel
 from forkhunt.triage.reports import ObservedReport, ReportEvidence
 from forkhunt.triage.reproduction import attach_report_inputs
 from forkhunt.triage.self_disagreement import find_self_disagreement
@@ -34,8 +43,13 @@ from forkhunt.triage.stalls import Stall
 from forkhunt.triage.substitution import has_exact_shadows, replace_client
 from forkhunt.triage.variants import ReportFilter, VariantPolicy
 
-# The plug-in's labels for how the values differ, and the clients of the smallest side.
-_Symptom = tuple[frozenset[str], tuple[str, ...]]
+
+class _Symptom(NamedTuple):
+    """The plug-in's `labels` for how values differ at `height`, and the `clients` of the smallest side."""
+
+    labels: frozenset[str]
+    clients: tuple[str, ...]
+    height: int
 
 
 def _list_labels(behavior: Behavior) -> frozenset[str]:
@@ -45,6 +59,14 @@ def _list_labels(behavior: Behavior) -> frozenset[str]:
 def _convert_deviation(deviation: Deviation) -> ValueDifference:
     sides = deviation.clients, deviation.other_clients
     return ValueDifference(deviation.node, deviation.height, *sides, deviation.behavior)
+
+
+def _is_difference_shown(difference: ValueDifference, symptoms: Iterable[_Symptom]) -> bool:
+    labels, sides = (
+        _list_labels(difference.behavior),
+        (set(difference.clients), set(difference.other_clients)),
+    )
+    return any(symptom.labels == labels and set(symptom.clients) in sides for symptom in symptoms)
 
 
 class ObservationSink:
@@ -64,26 +86,23 @@ class ObservationSink:
         self._known_causes = known_causes
         # Variants limit waivers, and no waiver helps builds that have a finding.
         self._filter = ReportFilter(known_reports, "none" if known_causes else variant_policy)
-        self._checks: dict[KnownReport, Callable[[], None]] = {}
-        self._attempt_counts: Counter[KnownReport] = Counter()
-        self._differences: dict[KnownReport, tuple[PublishedRun, ValueDifference]] = {}
-        self._session: PublishedSession | None = None
+        # By identity, and by what else tells apart the observations of one run.
+        self._checks: dict[tuple[KnownReport, object], Callable[[], None]] = {}
+        self._differences: list[tuple[PublishedRun, ValueDifference]] = []
+        self._sessions: dict[tuple[KnownReport, int], tuple[PublishedSession, ValueDifference]] = {}
         self._divergences: dict[_Symptom, tuple[PublishedRun, Divergence]] = {}
+        # The scenarios that diverged since the last `triage_run`.
+        self._recent_scenarios: dict[_Symptom, Scenario] = {}
         self._claimed_symptoms: set[_Symptom] = set()
+        self._script_scenarios: list[Scenario] = []
+        self._kept_scenarios: list[Scenario] = []
 
     def add_observation(self, observation: Observation) -> None:
         """The listener of a task. It only takes notes, whose number is bounded by that of the identities."""
-        # Only the first task of a process fills a cache, so such runs count only if the verdict needs them.
-        if is_work_excluded() and self._has_hit():
+        if isinstance(observation, PublishedSession):
+            self._note_session(observation)
             return
         result = observation.result
-        if isinstance(observation, PublishedSession):
-            has_difference = result.divergences or any(
-                deviation.is_execution for deviation in result.deviations
-            )
-            if has_difference and not self._session and self._are_task_builds(observation.runtimes):
-                self._session = observation
-            return
         evident_reports = list(reports.list_evident_reports(result))
         if (
             not (evident_reports or result.divergences or result.deviations or result.shadow_deviations)
@@ -91,34 +110,62 @@ class ObservationSink:
             or not self._are_task_builds(observation.runtimes)
         ):
             return
-        for identity, _ in evident_reports:
-            self._schedule_check(identity, observation, self._check_evident_report)
+        if is_work_excluded() and self._has_hit():
+            # Only the first task of a process fills a cache, and a unit must give equal hits in any process.
+            # The analyses that precede the first known cause have the same runs.
+            if not self._known_causes:
+                self._kept_scenarios.append(observation.scenario)
+            return
+        first_evidence: dict[tuple[KnownReport, object], ReportEvidence] = {}
+        for identity, evidence in evident_reports:
+            first_evidence.setdefault((identity, self._get_detail(evidence)), evidence)
+        for key, evidence in first_evidence.items():
+            self._schedule_check(*key, observation, partial(self._check_evident_report, evidence))
         for divergence in result.divergences:
             self._note_divergence(observation, divergence)
-        if not result.divergences:
-            self._note_deviations(observation)
+        self._note_deviations(observation)
+
+    def add_script(self, scenario: Scenario) -> None:
+        """Take the `scenario` of a new script that showed a problem, which its stage may never follow up."""
+        self._script_scenarios.append(scenario)
+        self._kept_scenarios.append(scenario)
+
+    @contextmanager
+    def triage_run(self, simulator: Simulator, scenario: Scenario, result: RunResult) -> Iterator[None]:
+        """Follow up a run that is no experiment. Within the block, the caller makes its divergences hits."""
+        self.add_observation(PublishedRun(simulator.protocol, simulator.runtimes, scenario, result))
+        for divergence in result.divergences:
+            self.claim_divergence(divergence)
+        # The stage also ran these with shadows, probes or a sanitizer, or for more heights.
+        self._kept_scenarios += self._recent_scenarios.values()
+        self.run_checks()
+        self.check_stall(simulator, scenario, result)
+        yield
+        self._recent_scenarios.clear()
 
     def claim_divergence(self, divergence: Divergence) -> None:
-        """Record that the task's result has `divergence` as a hit, which stands for those like it."""
+        """Record that the result has `divergence` as a hit. It stands for like ones of experiments."""
         symptom = self._classify_divergence(divergence)
         self._claimed_symptoms.add(symptom)
         self._divergences.pop(symptom, None)
+        self._recent_scenarios.pop(symptom, None)
 
     def run_checks(self) -> None:
-        """Follow up the observations so far, and those of the checks themselves, once for each identity."""
-        checked = set()
+        """Follow up the observations so far, and those of the checks themselves, once for each key."""
+        checked: set[object] = set()
         while self._checks:
-            check = self._checks.pop(identity := next(iter(self._checks)))
-            if identity not in checked:
-                checked.add(identity)
-                check()
+            # The runs of one check must not replace the observation of another.
+            checks, self._checks = self._checks, {}
+            for key, check in checks.items():
+                if key not in checked:
+                    checked.add(key)
+                    check()
 
     def start_submitted_scenario(self) -> None:
         """Report what the next runs show even if earlier ones had the same symptom."""
         self.run_checks()
         if not self._known_causes:
             self._filter.allow_repetitions()
-        self._attempt_counts.clear()
 
     def check_stall(self, simulator: Simulator, scenario: Scenario, result: RunResult) -> None:
         """Attribute a stall in `result`. Only the caller knows that the nodes had a chance to finish."""
@@ -142,11 +189,11 @@ class ObservationSink:
 
     def take_new_hits(self) -> Iterator[tuple[Simulator, Hit]]:
         """Yield and claim each divergence whose labels no claimed one has, as a run that a replay repeats."""
-        self._check_session()
+        self._check_scripts()
         while True:
             self.run_checks()
-            claimed_labels = {labels for labels, _ in self._claimed_symptoms}
-            symptom = next((item for item in self._divergences if item[0] not in claimed_labels), None)
+            claimed_labels = {symptom.labels for symptom in self._claimed_symptoms}
+            symptom = next((item for item in self._divergences if item.labels not in claimed_labels), None)
             if symptom is None:
                 return
             run, divergence = self._divergences[symptom]
@@ -162,17 +209,20 @@ class ObservationSink:
                 self._report_difference(run, self._convert_divergence(divergence))
                 del self._divergences[symptom]
 
-    def finish(self) -> list[Scenario]:
-        """Report the differences that no hit shows. Return scenarios of the divergences that nobody took."""
+    def finish(self) -> None:
+        """Report the differences that no hit or known cause shows."""
+        self._check_scripts()
         self.run_checks()
-        shown = {*self._claimed_symptoms, *self._divergences}
-        shown.update((_list_labels(cause.behavior), cause.clients) for cause in self._known_causes)
-        for run, difference in list(self._differences.values()):
-            sides = set(difference.clients), set(difference.other_clients)
-            labels = _list_labels(difference.behavior)
-            if not any(other == labels and set(clients) in sides for other, clients in shown):
+        causes = [_Symptom(_list_labels(cause.behavior), cause.clients, 0) for cause in self._known_causes]
+        symptoms = [*self._claimed_symptoms, *self._divergences, *causes]
+        for run, difference in list(self._differences):
+            if not _is_difference_shown(difference, symptoms):
                 self._report_difference(run, difference)
-        return [run.scenario for run, _ in self._divergences.values()]
+
+    def list_kept_scenarios(self) -> list[Scenario]:
+        """Return the scenarios that later builds must rerun: no hit or report has all that they showed."""
+        unclaimed = (run.scenario for run, _ in self._divergences.values())
+        return list(dict.fromkeys([*self._kept_scenarios, *unclaimed]))
 
     def _has_hit(self) -> bool:
         return bool(self._known_causes or self._claimed_symptoms)
@@ -202,25 +252,40 @@ class ObservationSink:
 
     def _classify_divergence(self, divergence: Divergence) -> _Symptom:
         symptom = list_symptoms(self._simulator.protocol, divergence)[0]
-        return _list_labels(symptom.difference), symptom.side.clients
+        return _Symptom(_list_labels(symptom.difference), symptom.side.clients, divergence.height)
 
     def _schedule_check(
-        self, identity: KnownReport, run: PublishedRun, check: Callable[[PublishedRun, KnownReport], None]
+        self,
+        identity: KnownReport,
+        detail: object,
+        run: PublishedRun,
+        check: Callable[[PublishedRun, KnownReport], None],
     ) -> None:
         def run_check() -> None:
             if self._filter.needs_check(identity, run.scenario):
                 with self._filter.charge_check(identity):
                     check(run, identity)
+            else:
+                self._kept_scenarios.append(run.scenario)
 
-        if self._attempt_counts[identity] < tuning.MAX_CONFIRMATION_ATTEMPTS:
-            self._checks[identity] = run_check
+        self._checks[identity, detail] = run_check
 
     def _note_divergence(self, run: PublishedRun, divergence: Divergence) -> None:
         symptom = self._classify_divergence(divergence)
+        self._recent_scenarios[symptom] = run.scenario
         if symptom not in self._claimed_symptoms:
             shortest, _ = self._divergences.setdefault(symptom, (run, divergence))
             if run.result.event_count < shortest.result.event_count:
                 self._divergences[symptom] = run, divergence
+
+    def _note_session(self, session: PublishedSession) -> None:
+        result = session.result
+        differences = [_convert_deviation(item) for item in result.deviations if item.is_execution]
+        differences += map(self._convert_divergence, result.divergences)
+        if differences and self._are_task_builds(session.runtimes):
+            for difference in differences:
+                key = reports.identify_difference(difference), difference.height
+                self._sessions.setdefault(key, (session, difference))
 
     def _note_deviations(self, run: PublishedRun) -> None:
         for deviation in run.result.deviations:
@@ -228,66 +293,116 @@ class ObservationSink:
                 self._note_difference(run, _convert_deviation(deviation))
         if not has_exact_shadows(self._simulator):
             return
-        decisions = [item for item in run.result.shadow_deviations if item.behavior.is_other_decision]
-        for deviation in decisions:
-            # A shadow that recovers another state casts other votes, and counts them.
-            if deviation.node not in get_crashing_nodes(run.scenario):
-                self._note_difference(run, _convert_deviation(deviation))
-        first_deviations = get_first_deviations(item for item in run.result.deviations if item.is_consensus)
+        votes = list_leading_deviations(run.result.deviations)
         for deviation in run.result.shadow_deviations:
-            if deviation not in decisions:
-                first_deviations.setdefault(deviation.node, deviation)
-        for deviation in first_deviations.values():
+            if not deviation.behavior.is_other_decision:
+                votes.append(deviation)
+            # A shadow that recovers another state casts other votes, and counts them.
+            elif deviation.node not in get_crashing_nodes(run.scenario):
+                self._note_difference(run, _convert_deviation(deviation))
+        by_identity: dict[KnownReport, dict[int, Deviation]] = {}
+        # Those without a crash within a step are the likeliest to be confirmed.
+        for deviation in sorted(votes, key=lambda item: not has_equal_inputs(run.scenario, item.node)):
             identity = reports.widen_suspects(
                 self._simulator, reports.identify_deviation(deviation), deviation
             )
-            self._schedule_check(identity, run, partial(self._check_deviation, deviation))
+            by_identity.setdefault(identity, {}).setdefault(deviation.node, deviation)
+        for identity, deviations in by_identity.items():
+            self._schedule_check(identity, None, run, partial(self._check_deviations, deviations.values()))
 
     def _note_difference(self, run: PublishedRun, difference: ValueDifference) -> None:
-        identity = reports.identify_difference(difference)
-        # A stored report does not end the attempts: it can be waived, and a finding cannot.
-        if self._attempt_counts[identity] < tuning.MAX_CONFIRMATION_ATTEMPTS:
-            self._checks[identity] = partial(self._lift_difference, run, identity, difference)
+        key = reports.identify_difference(difference), difference.height
+        self._checks[key] = partial(self._lift_difference, run, difference)
 
-    def _check_evident_report(self, run: PublishedRun, identity: KnownReport) -> None:
-        simulator, result = self._repeat_plainly(run)
-        evident_reports = reports.list_evident_reports(result)
-        if (evidence := next((item for other, item in evident_reports if other == identity), None)) is None:
-            return
-        if isinstance(evidence, ClientFailure) and not is_failure_blocking(
-            simulator, run.scenario, result, evidence
-        ):
-            identity = structs.replace(identity, kind="slow_step")
-        self._add_report(simulator, identity, run.scenario, evidence)
+    def _get_detail(self, evidence: ReportEvidence) -> tuple[str, ...]:
+        """Return what tells apart two pieces of `evidence` with one identity. Fuel runs out anywhere."""
+        if isinstance(evidence, ClientFailure) and not is_out_of_fuel(self._simulator, evidence):
+            return list_failure_frames(evidence.message)
+        return ()
 
-    def _check_deviation(self, deviation: Deviation, run: PublishedRun, identity: KnownReport) -> None:
-        self._attempt_counts[identity] += 1
+    def _find_evidence(
+        self, result: RunResult, identity: KnownReport, seen: ReportEvidence
+    ) -> ReportEvidence | None:
+        """Return the first evidence of `identity` in `result`, if possible with the detail of `seen`."""
+        matches = (item for other, item in reports.list_evident_reports(result) if other == identity)
+        return min(matches, key=lambda item: self._get_detail(item) != self._get_detail(seen), default=None)
+
+    def _check_evident_report(self, seen: ReportEvidence, run: PublishedRun, identity: KnownReport) -> None:
+        simulator, scenario, is_valid = self._get_simulator(run), run.scenario, run.has_shadows
+        if isinstance(seen, ClientFailure) and seen in run.result.shadow_failures:
+            # A faulty node can receive messages that were forged with its own key.
+            is_honest = seen.node not in get_faulty_nodes(scenario)
+            is_valid = is_honest and has_exact_shadows(simulator) and has_equal_inputs(scenario, seen.node)
+            scenario = replace_client(scenario, (seen.node,), seen.client)
+            result = simulator.run(scenario)
+        else:
+            _, result = self._repeat_plainly(run)
+        evidence = self._find_evidence(result, identity, seen)
+        if not evidence or scenario != run.scenario:
+            self._kept_scenarios.append(run.scenario)
+        if isinstance(evidence, ClientFailure):
+            failure = find_blocking_failure(simulator, scenario, result, evidence)
+            identity = identity if failure else structs.replace(identity, kind="slow_step")
+            evidence = failure or evidence
+        if evidence:
+            self._add_report(simulator, identity, scenario, evidence)
+        elif is_valid:
+            self._report_with_shadows(simulator, run.scenario, identity, seen)
+
+    def _report_with_shadows(
+        self, simulator: Simulator, scenario: Scenario, identity: KnownReport, seen: ReportEvidence
+    ) -> None:
+        """With shadows, a build gets one input in each step, or another build's timeouts. Both are legal."""
+        result = run_with_shadows(simulator, scenario)
+        evidence = self._find_evidence(result, identity, seen)
+        if isinstance(evidence, ClientFailure):
+            if evidence.message.endswith(CAPACITY_SUFFIX):
+                return
+            if is_out_of_fuel(simulator, evidence) and is_deep_run(scenario, result):
+                identity = structs.replace(identity, kind="slow_step")
+        if evidence:
+            self._add_report(simulator, identity, scenario, evidence, is_shadow_only=True)
+
+    def _check_deviations(
+        self, deviations: Collection[Deviation], run: PublishedRun, identity: KnownReport
+    ) -> None:
         simulator = self._get_simulator(run)
-        if confirmed := confirm_deviation(simulator, run.scenario, deviation):
-            self._add_report(simulator, reports.identify_deviation(confirmed.deviation), *confirmed)
+        for deviation in deviations:
+            if confirmed := confirm_deviation(simulator, run.scenario, deviation):
+                self._add_report(simulator, reports.identify_deviation(confirmed.deviation), *confirmed)
+                return
+        # A build draws other timeouts on a node, and so can miss the inputs that it got as a shadow.
+        for deviation in list_confirmed_deviations(run.scenario, run.result, of_shadows=True):
+            if deviation in deviations:
+                self._add_report(simulator, identity, run.scenario, deviation, is_shadow_only=True)
+                return
 
-    def _check_session(self) -> None:
-        """The script stages export only some sessions. Do so if the task would otherwise have no hit."""
-        session, self._session = self._session, None
-        if session is None or self._has_hit() or self._divergences:
-            return
-        run = PublishedRun(session.protocol, session.runtimes, session.export_scenario(), session.result)
-        for divergence in run.result.divergences[:1]:
-            self._note_difference(run, self._convert_divergence(divergence))
-        for deviation in run.result.deviations:
-            if deviation.is_execution:
-                self._note_difference(run, _convert_deviation(deviation))
+    def _check_scripts(self) -> None:
+        """The script stages follow up only some scripts. Do so for the others, until there is a hit."""
+        sessions, self._sessions = self._sessions, {}
+        for session, difference in sessions.values():
+            run = PublishedRun(session.protocol, session.runtimes, session.export_scenario(), session.result)
+            if self._has_hit():
+                self._kept_scenarios.append(run.scenario)
+            else:
+                self._note_difference(run, difference)
+        while self._script_scenarios and not (self._has_hit() or self._divergences):
+            scenario = self._script_scenarios.pop()
+            add_deviations(self._simulator, scenario, self._simulator.run(scenario))
+            self.run_checks()
 
-    def _lift_difference(self, run: PublishedRun, identity: KnownReport, difference: ValueDifference) -> None:
+    def _lift_difference(self, run: PublishedRun, difference: ValueDifference) -> None:
         """Put a build of each side on the node, so that the oracle compares it with the other nodes."""
-        self._attempt_counts[identity] += 1
+        self._kept_scenarios.append(run.scenario)
+        # A stored report does not end the attempts: it can be waived, and a finding cannot.
+        is_shown = _is_difference_shown(difference, [*self._claimed_symptoms, *self._divergences])
         simulator = self._get_simulator(run)
         variants = (
             replace_client(run.scenario, (difference.node,), side[0])
             for side in sorted((difference.clients, difference.other_clients), key=len)
         )
-        if not any(simulator.run(variant).divergences for variant in variants):
-            self._differences.setdefault(identity, (run, difference))
+        if is_shown or not any(simulator.run(variant).divergences for variant in variants):
+            self._differences.append((run, difference))
 
     def _convert_divergence(self, divergence: Divergence) -> ValueDifference:
         side, behavior = list_symptoms(self._simulator.protocol, divergence)[0]
@@ -307,12 +422,18 @@ class ObservationSink:
         )
 
     def _add_report(
-        self, simulator: Simulator, identity: KnownReport, scenario: Scenario, evidence: ReportEvidence
+        self,
+        simulator: Simulator,
+        identity: KnownReport,
+        scenario: Scenario,
+        evidence: ReportEvidence,
+        *,
+        is_shadow_only: bool = False,
     ) -> None:
         identity = reports.widen_suspects(simulator, identity, evidence)
         if not self._filter.needs_check(identity, scenario):
             return
-        report = reports.create_report(identity, scenario)
+        report = structs.replace(reports.create_report(identity, scenario), is_shadow_only=is_shadow_only)
         failure_message = evidence.message if isinstance(evidence, ClientFailure) else ""
         if not self._filter.is_explained(simulator, report, failure_message):
             self._filter.add_identity(identity)
@@ -337,6 +458,6 @@ def collect_reports(simulator: Simulator, scenario: Scenario, result: RunResult)
 
 def add_deviations(simulator: Simulator, scenario: Scenario, result: RunResult) -> RunResult:
     """Return `result` with the deviations of a second run with shadows, unless it already diverges."""
-    if result.divergences or not has_exact_shadows(simulator):
+    if result.divergences or not list_comparable_groups(simulator):
         return result
     return result._replace(deviations=run_with_shadows(simulator, scenario).deviations)

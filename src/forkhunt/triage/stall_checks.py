@@ -5,7 +5,7 @@ from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.reports import STALL_KINDS, create_report
 from forkhunt.triage.stalls import Stall, attribute_stall, is_stalled
-from forkhunt.triage.substitution import substitute_client
+from forkhunt.triage.substitution import replace_client, substitute_client
 from forkhunt.triage.variants import ReportFilter
 
 
@@ -26,6 +26,10 @@ def examine_stall(
         substituted_result = result if substituted == scenario else simulator.run(substituted)
         if is_stalled(substituted_result):
             return attribute_stall(simulator, substituted, substituted_result, others)
+        # A failure on one node must not hide a halt of the same build on others.
+        repaired = replace_client(scenario, {failure.node for failure in result.failures}, others[0])
+        if repaired not in (scenario, substituted) and is_stalled(repaired_result := simulator.run(repaired)):
+            return examine_stall(simulator, repaired, repaired_result, report_filter)
     # Only builds that fail or are known to stall are suspects, but this stall can have another cause.
     stored = filter(report_filter.is_stored, known_stalls)
     identity = min(stored, key=lambda known: (known.kind != result.ending, known.key), default=None)

@@ -113,8 +113,10 @@ class ScriptSearch:
         self.lift_reproducer(self._random.choices(states, weights)[0])
 
     def add_executions(self, executions: Iterable[Execution]) -> None:
-        """Follow up one symptom of each build in each of `executions`."""
+        """Pass reportable `executions` to the counter, and follow up one symptom of each build."""
         for execution in executions:
+            if any(_is_reportable(execution, item.symptom) for item in execution.observations):
+                self._counter.add_script(execution.export_scenario())
             for observation in _select_observations(execution):
                 self._add_observation(execution, observation)
         self._counter.counts["script_count"] = self._executor.execution_count
@@ -250,7 +252,7 @@ class ScriptSearch:
         """Run `scenario` on the unchanged builds, and hand it to the counter. Return whether it diverges."""
         simulator = self._counter.simulator
         result = simulator.run(scenario)
-        if not result.failures and not result.divergences:
+        if not result.divergences:
             honest = set(range(len(scenario.clients))).difference(scenario.byzantine)
             result = result._replace(deviations=run_with_shadows(simulator, scenario, honest).deviations)
         # A script can leave nodes in states from which the protocol does not recover, which is no stall.

@@ -1,0 +1,50 @@
+# Evidence that was dropped because something else blocked
+
+**Found by** an independent model tester of the verdicts, a model audit of the code, and a reading of every place between a run
+and the submitted result.
+
+## How it showed
+
+C had two rare bugs, which one scenario of the search reached: another state root on a shadow at height 4, and a divergence at
+height 9. The first release had a finding for height 9 only. The next fixed that one, and was `clean`. Without the second bug, it was `blocked`.
+
+## Cause
+
+The sink asked whether the verdict on *these* builds needed an observation. It did not if the task had a hit, the builds had a known
+cause, or a report had that identity. But the other bug gets fixed or waived, and the next release then has nothing to rerun.
+
+## Fix
+
+A check can still be skipped, but its scenario is then stored with the hits, and later builds rerun hits with shadows too.
+
+| Dropped before | Now |
+|---|---|
+| Every deviation of a run that also diverged | Followed up as in any other run |
+| What only shadows show in the scenario of a hit | The rerun repeats it with shadows, unless it diverges again |
+| A shadow's other value with the symptom of a hit or a known cause | Its scenario is kept |
+| A deviation or value difference after three attempts in a task | No limit |
+| A deviation whose last node failed the confirmation | Each node is tried, those without a crash within a step first |
+| An occurrence of a stored report that got no check | Its scenario is kept |
+| A run of the search that diverged only with shadows, probes or a sanitizer, after a hit with its symptom | Its scenario is kept |
+| Divergences of experiments beyond four in a task | One for each symptom and height, without a limit |
+| Scripts, if the builds had any hit, or their group had a reproducer | Each new script with a problem is kept. Without a hit, it also runs as a scenario. |
+| The runs that record the passing traces for triage | Kept by the analyses that precede the first known cause |
+| A stall in a burst that had a violation | Attributed as any other |
+| Shadows of an exported script in which a node failed | They run |
+| A second build's contradiction in one run | Reported |
+| A halt of a build that also failed on another node | Only the failed nodes are replaced in a second test |
+
+## Cost
+
+A hit that no longer diverges now runs a second time, with every other comparable build as a shadow. Builds with a frequent
+deviation or failure store more scenarios.
+
+## What remains
+
+A minimization has thousands of diverging runs. Of those with one symptom at one height, only the hit or the shortest is stored.
+Storing all would make every later release repeat every analysis.
+
+## Tests
+
+`tests/simulator/test_masked_evidence.py`, `test_rerun_of_a_hit_finds_the_other_value_of_a_shadow` in
+`tests/triage/test_second_bugs.py`, and the property test `tests/gate/test_added_bug.py`.

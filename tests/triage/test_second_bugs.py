@@ -1,0 +1,59 @@
+"""Real builds with two problems, or with one that only a particular way to run them shows."""
+
+from pathlib import Path
+
+import pytest
+from msgspec import structs
+
+from forkhunt.files.loading import load_scenario
+from forkhunt.model.scenario import Inject, Match, Scenario
+from forkhunt.model.scenario_codec import encode_scenario
+from forkhunt.model.work import RerunRequest
+
+DIRECTORY = Path(__file__).parent
+TRANSFER = DIRECTORY / "scenarios/transfer-without-c.toml"
+
+
+@pytest.fixture
+def load_patched(build_clients, load_engine):
+    return lambda name: load_engine(build_clients(patches=[DIRECTORY / "patches" / f"{name}.patch"]))
+
+
+def create_injection(time_ms, node, data):
+    return Inject(at=Match(time_ms=time_ms), sender=0, receivers=(node,), data=data)
+
+
+def create_flood(time_ms, node):
+    return tuple(create_injection(time_ms, node, f"{index:04x}") for index in range(400))
+
+
+@pytest.mark.parametrize(
+    ("rules", "expected_kind", "expected_node"),
+    [((create_injection(100, 2, "deadbeef"),), "client_failure", 2), (create_flood(100, 2), "slow_step", 1)],
+    ids=["endless loop", "second slow step"],
+)
+def test_slow_step_on_one_node_does_not_excuse_another_node(
+    load_patched, rules, expected_kind, expected_node
+):
+    clients = ("go", "c", "c", "c", "rust", "go", "rust", "go")
+    rules = create_flood(5, 1) + rules
+    scenario = Scenario(
+        version=1, protocol="nerova", heights=3, clients=clients, stakes=(1,) * 8, rules=rules
+    )
+    reports = load_patched("endless-loop").run_scenarios([encode_scenario(scenario)], ()).reports
+    assert {(report.kind, report.client) for report in reports} == {(expected_kind, "c")}
+    assert f"node {expected_node} " in reports[0].message
+
+
+def test_submitted_scenario_runs_on_the_sanitized_variant_without_shadows(load_patched, monkeypatch):
+    engine = load_patched("heap-overread")
+    monkeypatch.setattr(type(engine.simulator.protocol), "has_comparable_outputs", False)
+    scenario = structs.replace(load_scenario(TRANSFER), clients=("go", "rust", "c", "go"), sanitized=True)
+    reports = engine.run_scenarios([encode_scenario(scenario)], ()).reports
+    assert {report.key for report in reports} == {"c: trap: unreachable in move_funds"}
+
+
+def test_rerun_of_a_hit_finds_the_other_value_of_a_shadow(load_patched):
+    engine = load_patched("rare-credit")
+    request = RerunRequest((encode_scenario(load_scenario(TRANSFER)),), engine.simulator.digests)
+    assert [("c",) in candidate.clients for candidate in engine.rerun(request).candidates] == [True]
