@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from forkhunt.files.bundle import BUNDLE_VERSION
+from forkhunt.files.bundle import BUNDLE_VERSION, read_bundle
 from forkhunt.simulator.simulator import SIMULATOR_VERSION
 
 DIRECTORY = Path(__file__).parent / "bundles"
@@ -34,3 +34,6 @@ def test_stored_bundle_replays_100_of_100(path, options, time_zone, hash_seed):
     )
     report = json.loads(process.stdout)
     assert (report["diverged"], report["replay_count"], report["reproduced_count"]) == (True, 100, 100)
+    # No simulator version has changed a run of WebAssembly builds.
+    bundle = read_bundle(path)
+    assert report["trace_digest"] == (bundle.minimized if options else bundle.original).trace_digest

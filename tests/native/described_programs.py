@@ -30,9 +30,14 @@ class DescribedRun:
     """The build also has the program as /bin/tool. `logs` and `finalized_values` are by node."""
 
     def __init__(
-        self, directory: Path, arguments: str, scenario: str = "", daemon: str = LOG_PATTERN
+        self,
+        directory: Path,
+        arguments: str,
+        scenario: str = "",
+        daemon: str = LOG_PATTERN,
+        source: Path = PROGRAMS / "described.c",
     ) -> None:
-        program = compile_c(PROGRAMS / "described.c")
+        program = compile_c(source)
         (directory / "build").write_bytes(pack_executable(program, data=[(program, "/bin/tool")]))
         self.campaign_path, self.scenario_path = directory / "campaign.toml", directory / "scenario.toml"
         self.campaign_path.write_text(f"{CAMPAIGN}arguments = {json.dumps(arguments.split())}\n{daemon}")

@@ -9,6 +9,7 @@ from forkhunt.model.finding import Report
 from forkhunt.model.formatter import format_indexes, format_nodes
 from forkhunt.model.scenario import Scenario
 from forkhunt.simulator.result import ClientFailure, RunResult
+from forkhunt.simulator.simulator import SIMULATOR_VERSION
 from forkhunt.triage.fix_verification import FixCheck, FixReason, FixReasonKind
 from forkhunt.triage.opened_bundle import OpenBundle
 from forkhunt.triage.replay import Replay
@@ -79,6 +80,14 @@ def describe_replay(opened: OpenBundle, replay: Replay) -> tuple[dict[str, Any],
     elif is_own_builds and opened.reproduction and not output["diverged"]:
         height = opened.reproduction.height
         lines.append(f"The divergence at height {height} comes later; the run reaches it without --stop-at.")
+    recorded = opened.reproduction or opened.bundle.report
+    is_missed = is_own_builds and not reproduced_count and result.ending != "stopped"
+    if is_missed and recorded is not None and recorded.simulator_version != SIMULATOR_VERSION:
+        lines.append(
+            f"The bundle is from simulator version {recorded.simulator_version or 1}, and this is version "
+            f"{SIMULATOR_VERSION}. A corrected system call can remove a false result or shift a real one; "
+            "the release that saved the bundle still replays it."
+        )
     if opened.scenario.crash_model == "weak":
         lines.append('The scenario has crash_model = "weak"; `forkhunt explain` says whether that is needed.')
     if check is None:

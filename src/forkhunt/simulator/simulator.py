@@ -23,7 +23,7 @@ from forkhunt.simulator.summary import has_honest_fork, summarize_run
 from forkhunt.simulator.trace import TraceStep, read_step
 
 # Rises whenever an existing scenario could run differently (docs/formats.md).
-SIMULATOR_VERSION: Final = 1
+SIMULATOR_VERSION: Final = 2
 MAX_BUILDS: Final = 62
 _EVENT_WORK: Final = 0.05
 

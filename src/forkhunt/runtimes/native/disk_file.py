@@ -26,7 +26,7 @@ class DiskFile(File, ABC):
         super().__init__(bytearray(content), stat.S_IFREG | permissions)
         self._outbox = outbox
         self.minimum_size = 0
-        # Called with the offset and the new bytes of each change.
+        # Called with the offset and the new bytes before each change.
         self.observers: list[Callable[[int, bytes], None]] = []
 
     @abstractmethod
@@ -72,10 +72,10 @@ class DiskFile(File, ABC):
             data = data[: max(len(data.rstrip(b"\0")), len(self.content) - offset)]
         if data:
             self._extend_content(offset + len(data))
-            self.content[offset : offset + len(data)] = data
-            self._store_write(offset, data)
             for observer in self.observers:
                 observer(offset, data)
+            self.content[offset : offset + len(data)] = data
+            self._store_write(offset, data)
         if end > self.get_size():
             self._store_size(end)
         self._outbox.add_file_event("write", self.get_path())

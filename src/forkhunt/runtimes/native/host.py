@@ -88,6 +88,7 @@ class Host:
         if (
             bound is None
             or not bound.reference_count
+            or bound.is_input_closed
             or bound.local_address.host not in ("0.0.0.0", address.host)
         ):
             return None

@@ -19,6 +19,10 @@ class PageFlags:
         self._flags = [0]
         self.charged_size = 0
 
+    def get_flags(self, address: int) -> int:
+        """Return the flags of the page at `address`."""
+        return self._flags[bisect_right(self._starts, address) - 1]
+
     def has_any(self, address: int, size: int, mask: int) -> bool:
         """Return whether each of the `size` bytes has one of the flags in `mask`."""
         index = bisect_right(self._starts, address)

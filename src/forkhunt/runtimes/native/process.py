@@ -177,6 +177,7 @@ class Process:
         scheduler, registers, words = self.scheduler, self._sandbox.registers, self._sandbox.words
         self._next_check_count = min(self._next_check_count, self.call_count + _CHECK_INTERVAL)
         self._reset_cpu_time()
+        self._memory.mappings.compared_size = 0
         scheduler.follow_wall_clock()
         while (thread := scheduler.pick_thread(horizon_ns)) is not None:
             wait, result = thread.wait, None

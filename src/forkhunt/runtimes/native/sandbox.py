@@ -10,7 +10,7 @@ import struct
 import subprocess
 import time
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Final
 
 from forkhunt.runtimes.memory_files import create_memory_file
@@ -25,7 +25,7 @@ from forkhunt.runtimes.native.confinement import (
 )
 from forkhunt.runtimes.native.errors import ClientError, SandboxError, SystemCallError
 from forkhunt.runtimes.native.listener import Listener
-from forkhunt.runtimes.native.pages import READABLE, PageFlags
+from forkhunt.runtimes.native.pages import CHARGED, READABLE, PageFlags
 from forkhunt.runtimes.native.stub import CLIENT_TURN
 from forkhunt.runtimes.work_clock import WORK_PER_SECOND, charge_work
 
@@ -111,10 +111,13 @@ class Sandbox:
         if self._host_calls:
             self._finish_host_calls()
 
+    def _create_kill_error(self) -> SandboxError:
+        return SandboxError(f"the host killed client process {self._child.pid}; is it out of memory?")
+
     def _check_alive(self) -> None:
         status = self._child.poll()
         if status == -signal.SIGKILL:
-            raise SandboxError(f"the host killed client process {self._child.pid}; is it out of memory?")
+            raise self._create_kill_error()
         if status is not None:
             raise ClientError(f"terminated by the sandbox with {signal.Signals(-status).name}")
 
@@ -132,6 +135,14 @@ class Sandbox:
         elif self._read_cpu_time() > self._cpu_deadline:
             charge_work(STEP_CPU_SECONDS * WORK_PER_SECOND)
             raise ClientError(BUSY_LOOP_MESSAGE)
+
+    @contextlib.contextmanager
+    def exclude_cpu_time(self) -> Iterator[None]:
+        """Keep the supervisor's work in the block, which Linux would not do, out of the limit."""
+        start = time.thread_time()
+        yield
+        if self._cpu_deadline is not None:
+            self._cpu_deadline += time.thread_time() - start
 
     def _read_cpu_time(self) -> float:
         # The clock id is that of clock_getcpuclockid. Expensive calls burn the supervisor's time instead.
@@ -191,8 +202,7 @@ class Sandbox:
             data = os.pread(self._memory, size, address)
         except OSError:
             raise SystemCallError(errno.EFAULT) from None
-        if len(data) != size:
-            raise SystemCallError(errno.EFAULT)
+        self._check_transfer(len(data), size)
         return data
 
     def write(self, address: int, data: bytes | bytearray) -> None:
@@ -201,14 +211,24 @@ class Sandbox:
             raise SystemCallError(errno.EFAULT)
         self.write_unchecked(address, data)
 
+    def write_charged(self, address: int, data: bytes) -> None:
+        """Overwrite mapped memory, and count it toward the memory limit even if it is not writable."""
+        start, end = address & -stub.PAGE_SIZE, address + len(data) + stub.PAGE_SIZE - 1 & -stub.PAGE_SIZE
+        self.change_pages(start, end, lambda flags: flags | CHARGED)
+        self.write_unchecked(address, data)
+
     def write_unchecked(self, address: int, data: bytes | bytearray) -> None:
         """Overwrite mapped memory, whatever its protection is."""
         try:
             written_size = os.pwrite(self._memory, data, address)
         except OSError:
             raise SystemCallError(errno.EFAULT) from None
-        if written_size != len(data):
-            raise SystemCallError(errno.EFAULT)
+        self._check_transfer(written_size, len(data))
+
+    def _check_transfer(self, size: int, expected_size: int) -> None:
+        if size != expected_size:
+            # A bad address gives EIO. Only the memory file of a dead process transfers nothing.
+            raise SystemCallError(errno.EFAULT) if size else self._create_kill_error()
 
     def read_words(self, address: int, count: int) -> tuple[int, ...]:
         """Return `count` signed 64-bit integers."""

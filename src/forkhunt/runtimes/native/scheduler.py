@@ -50,6 +50,8 @@ class Wait(Struct, frozen=True):
     is_restartable: bool
     # The deadline is a time of the wall clock, and moves when that jumps.
     follows_wall_clock: bool
+    # A transfer that has moved bytes returns their count instead of an error, and never restarts.
+    get_transferred_size: Callable[[], int] | None
 
 
 class Thread:
@@ -66,6 +68,7 @@ class Thread:
         self.result: int | None = None
         self.clear_id_address = 0
         self.robust_list_address = 0
+        self.name = b"client"
         self.cpu_time_ns = 0
         self.signal_mask = 0
         self.pending_signals = 0
@@ -159,11 +162,20 @@ class ThreadScheduler:
         timeout_result: int = 0,
         is_restartable: bool = False,
         follows_wall_clock: bool = False,
+        get_transferred_size: Callable[[], int] | None = None,
     ) -> None:
         """Suspend the current thread until one of `queues` is woken, or until `deadline_ns`."""
         self._suspend(
             self.current,
-            Wait(attempt, queues, deadline_ns, timeout_result, is_restartable, follows_wall_clock),
+            Wait(
+                attempt,
+                queues,
+                deadline_ns,
+                timeout_result,
+                is_restartable,
+                follows_wall_clock,
+                get_transferred_size,
+            ),
         )
 
     def yield_thread(self, result: int) -> None:
@@ -196,6 +208,8 @@ class ThreadScheduler:
                 self._suspend(thread, wait)
                 return None
         thread.wait = None
+        if result < 0 and wait.get_transferred_size is not None:
+            return wait.get_transferred_size() or result
         return result
 
     def expire_deadlines(self) -> None:

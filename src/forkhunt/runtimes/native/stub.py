@@ -133,6 +133,8 @@ _SOURCE: Final = f"""
     jne check_socket_call
     cmp ecx, 20                     # SO_RCVTIMEO
     je notify
+    cmp ecx, 21                     # SO_SNDTIMEO
+    je notify
     xor eax, eax
     cmp {_word(LOGS_SOCKET_OPTIONS)}, 0
     je answer

@@ -1,5 +1,6 @@
 """A node's directory tree, which all its processes share."""
 
+import errno
 import posixpath
 import stat
 from abc import ABC, abstractmethod
@@ -8,6 +9,7 @@ from itertools import count
 from typing import Final
 
 from forkhunt.runtimes.native.disk_file import DiskFile
+from forkhunt.runtimes.native.errors import SystemCallError
 from forkhunt.runtimes.native.linux.files import Directory, File, HardLink
 from forkhunt.runtimes.native.outbox import Outbox
 
@@ -112,6 +114,14 @@ class Volume(ABC):
         """Rename `link`, and replace any entry that has the new name."""
         self._move_link(link, directory, name)
         self.outbox.add_file_event("rename", directory.entries[name].get_path())
+
+    def create_unlinked(self, directory: Directory, file: File) -> None:
+        """Create `file` as O_TMPFILE does. By default, answer as a file system without that flag."""
+        raise SystemCallError(errno.EOPNOTSUPP)
+
+    def exchange_links(self, first: HardLink, second: HardLink) -> None:
+        """Swap two files as RENAME_EXCHANGE does. By default, answer as a file system without that flag."""
+        raise SystemCallError(errno.EINVAL)
 
     def set_permissions(self, file: File, permissions: int) -> None:
         """Change the mode."""

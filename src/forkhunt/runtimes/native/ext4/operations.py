@@ -22,7 +22,10 @@ class BaseOperation(Struct, array_like=True, tag=str.lower, gc=False):
 
 
 class Create(BaseOperation):
-    """Links the inode as `name` in `directory`. A new one gets `mode`, and a symbolic link's `content`."""
+    """Links the inode as `name` in `directory`. A new one gets `mode`, and a symbolic link's `content`.
+
+    An empty `name` creates the inode without a link.
+    """
 
     directory: int
     name: bytes
@@ -48,6 +51,10 @@ class Rename(Remove):
     new_directory: int
     new_name: bytes
     new_path: bytes
+
+
+class Exchange(Rename):
+    """Also moves the inode of `new_name` to `name`."""
 
 
 class Chmod(BaseOperation):
@@ -87,7 +94,20 @@ class Syncfs(BaseOperation):
     disk: int
 
 
-Operation = Create | Install | Remove | Rename | Chmod | Write | Truncate | Flush | Fsync | Fdatasync | Syncfs
+Operation = (
+    Create
+    | Install
+    | Remove
+    | Rename
+    | Exchange
+    | Chmod
+    | Write
+    | Truncate
+    | Flush
+    | Fsync
+    | Fdatasync
+    | Syncfs
+)
 ContentOperation = Write | Truncate | Flush
 
 _ENCODER: Final = msgspec.msgpack.Encoder()

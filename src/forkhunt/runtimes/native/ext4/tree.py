@@ -10,6 +10,7 @@ from msgspec import Struct
 from forkhunt.runtimes.native.ext4.operations import (
     Chmod,
     Create,
+    Exchange,
     Install,
     Operation,
     Remove,
@@ -88,9 +89,13 @@ class Tree(Struct, array_like=True):
                     inodes[number] = Inode(operation.mode, operation.disk)
                     inodes[number].write(0, operation.content)
                     self.last_number = max(self.last_number, number)
-                inodes[operation.directory].entries[operation.name] = number
+                if operation.name:
+                    inodes[operation.directory].entries[operation.name] = number
                 if isinstance(operation, Install):
                     self.origins.append((number, operation.directory, operation.name))
+            case Exchange():
+                source, target = inodes[operation.directory].entries, inodes[operation.new_directory].entries
+                source[operation.name], target[operation.new_name] = target[operation.new_name], number
             case Remove():
                 del inodes[operation.directory].entries[operation.name]
                 if isinstance(operation, Rename):

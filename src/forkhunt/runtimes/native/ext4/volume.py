@@ -130,6 +130,20 @@ class Ext4Volume(Volume):
         link.directory.has_unsynced_records = directory.has_unsynced_records = True
         HardLink(link.file, directory, name).attach()
 
+    def create_unlinked(self, directory: Directory, file: File) -> None:
+        file.disk = directory.disk
+        self._log_link(operations.Create, directory, "", file)
+
+    def exchange_links(self, first: HardLink, second: HardLink) -> None:
+        self.install_file(second.file)
+        source = self.install_file(first.directory), encode_path(first.name)
+        target = self.install_file(second.directory), encode_path(second.name)
+        self.log_operation(operations.Exchange, first.file, *source, *target, encode_path(second.get_path()))
+        for link, other in (first, second), (second, first):
+            HardLink(other.file, link.directory, link.name).attach()
+            link.directory.has_unsynced_records = True
+        self.outbox.add_file_event("rename", second.get_path())
+
     def _set_mode(self, file: File, mode: int) -> None:
         self.log_operation(operations.Chmod, file, mode)
         file.mode = mode

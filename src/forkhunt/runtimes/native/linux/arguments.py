@@ -53,11 +53,12 @@ def gather(sandbox: Sandbox, vectors: Vectors) -> bytes:
     return b"".join([sandbox.read(address, size) for address, size in vectors])
 
 
-def scatter(sandbox: Sandbox, vectors: Vectors, data: bytes) -> None:
-    """Fill `vectors` with as much of `data` as fits."""
-    offset = 0
+def scatter(sandbox: Sandbox, vectors: Vectors, data: bytes, start: int = 0) -> None:
+    """Fill `vectors`, after their first `start` bytes, with as much of `data` as fits."""
+    offset = -start
     for address, size in vectors:
-        sandbox.write(address, data[offset : offset + size])
+        if offset + size > 0:
+            sandbox.write(address + max(0, -offset), data[max(0, offset) : offset + size])
         offset += size
         if offset >= len(data):
             return

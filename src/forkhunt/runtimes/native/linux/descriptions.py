@@ -19,7 +19,15 @@ DESCRIPTOR_LIMIT: Final = 4096
 class FileDescription:
     """Anything that a descriptor refers to. A 64-node run has 8,000 of these, so they are kept small."""
 
-    __slots__ = ("flags", "receive_timeout_ns", "reference_count", "slot", "waiters", "watches")
+    __slots__ = (
+        "flags",
+        "receive_timeout_ns",
+        "reference_count",
+        "send_timeout_ns",
+        "slot",
+        "waiters",
+        "watches",
+    )
 
     def __init__(self, flags: int = 0) -> None:
         self.flags = flags
@@ -27,7 +35,7 @@ class FileDescription:
         self.waiters: WaitQueue = []
         self.watches: tuple[Watch, ...] = ()
         self.slot: DescriptorSlot | None = None
-        self.receive_timeout_ns = 0
+        self.receive_timeout_ns = self.send_timeout_ns = 0
 
     def get_events(self) -> int:
         """Return the poll events that hold now."""

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from typing import Final
 
 from forkhunt.runtimes.native.disk_file import DiskFile
-from forkhunt.runtimes.native.errors import SystemCallError
+from forkhunt.runtimes.native.errors import DeniedCallError, SystemCallError
 from forkhunt.runtimes.native.linux.arguments import gather, limit_size, read_vectors, scatter, to_int32
 from forkhunt.runtimes.native.linux.descriptions import DescriptorTable
 from forkhunt.runtimes.native.linux.files import Directory, File, OpenFile, encode_path
@@ -25,6 +25,7 @@ _VOLUME_STATUS: Final = struct.pack("<7q8x2q40x", 0xEF53, 4096, *[1 << 28] * 3, 
 _DIRECTORY_ENTRY: Final = struct.Struct("<QqHB")
 _MAX_OFFSET: Final = 1 << 62
 _KEEP_SIZE, _PUNCH_HOLE, _ZERO_RANGE = 0x01, 0x02, 0x10
+_RWF_HIPRI, _RWF_DSYNC, _RWF_SYNC, _RWF_NOWAIT, _RWF_APPEND = 0x01, 0x02, 0x04, 0x08, 0x10
 
 
 class FileSystem:
@@ -78,6 +79,34 @@ class FileSystem:
             number, offset, gather(self._sandbox, read_vectors(self._sandbox, address, count))
         )
 
+    def sys_preadv2(
+        self, number: int, address: int, count: int, offset: int, _: int, flags: int
+    ) -> int | None:
+        # A file is always in the page cache, so only a read of a stream can wait.
+        is_file = isinstance(self._descriptors.get(number), OpenFile)
+        if to_int32(flags) & ~(_RWF_HIPRI | _RWF_NOWAIT * is_file):
+            raise DeniedCallError(f"flags {to_int32(flags):#x}")
+        if offset == -1:
+            return self._transfers.sys_readv(number, address, count)
+        return self.sys_preadv(number, address, count, offset)
+
+    def sys_pwritev2(
+        self, number: int, address: int, count: int, offset: int, _: int, flags: int
+    ) -> int | None:
+        if to_int32(flags) & ~(_RWF_HIPRI | _RWF_DSYNC | _RWF_SYNC | _RWF_APPEND):
+            raise DeniedCallError(f"flags {to_int32(flags):#x}")
+        if offset == -1 and not isinstance(self._descriptors.get(number), OpenFile):
+            return self._transfers.sys_writev(number, address, count)
+        description = self._get_file(number, os.O_RDONLY)
+        data = gather(self._sandbox, read_vectors(self._sandbox, address, count))
+        start = description.position if offset == -1 else _check_offset(offset)
+        end = description.write_at(description.file.get_size() if flags & _RWF_APPEND else start, data)
+        if offset == -1:
+            description.position = end
+        if flags & (_RWF_DSYNC | _RWF_SYNC):
+            description.file.sync(is_data_only=not flags & _RWF_SYNC)
+        return len(data)
+
     def _get_offset(self, description: OpenFile, address: int) -> int:
         """Return the offset at `address`, or the file position for a null pointer."""
         return _check_offset(self._sandbox.read_words(address, 1)[0]) if address else description.position
@@ -120,7 +149,7 @@ class FileSystem:
             self._set_offset(source, address, offset + (written_size or 0))
             return written_size
 
-        return self._transfers.complete(target, attempt)
+        return self._transfers.complete(target, attempt, target.send_timeout_ns)
 
     def sys_lseek(self, number: int, offset: int, whence: int, *_: int) -> int:
         description, whence = self._get_file(number), to_int32(whence)

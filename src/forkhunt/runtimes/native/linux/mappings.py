@@ -6,11 +6,13 @@ import numpy as np
 from msgspec import Struct
 
 from forkhunt.runtimes.native.disk_file import DiskFile
-from forkhunt.runtimes.native.pages import CHARGED
+from forkhunt.runtimes.native.errors import UnsupportedError
 from forkhunt.runtimes.native.sandbox import Sandbox
 from forkhunt.runtimes.native.stub import PAGE_SIZE
 
 _CHUNK_SIZE: Final = 1 << 18
+# Comparisons are not the client's CPU time, so this bounds the duration of a step instead.
+MAX_COMPARED_SIZE: Final = 128 << 30
 
 
 class Mapping(Struct, eq=False):
@@ -42,10 +44,20 @@ class Mapping(Struct, eq=False):
         start, end = max(address, self.start), min(address + len(data), self.end)
         if start < end:
             self.sandbox.flush_host_calls()
-            self.sandbox.change_pages(
-                start & -PAGE_SIZE, end + PAGE_SIZE - 1 & -PAGE_SIZE, lambda flags: flags | CHARGED
-            )
-            self.sandbox.write_unchecked(start, data[start - address : end - address])
+            self.sandbox.write_charged(start, data[start - address : end - address])
+
+    def follow_file(self, offset: int, data: bytes) -> None:
+        """Show the `data` that the file is about to get, except in private pages that the client changed."""
+        if self.is_shared or not self.is_writable:
+            self.show_change(offset, data)
+            return
+        self.sandbox.flush_host_calls()
+        end_offset = min(offset + len(data), self.offset + self.end - self.start)
+        for page_offset in range(max(offset & -PAGE_SIZE, self.offset), end_offset, PAGE_SIZE):
+            page = self.sandbox.read_unchecked(self.start + page_offset - self.offset, PAGE_SIZE)
+            if page == self.file.read(page_offset, PAGE_SIZE).ljust(PAGE_SIZE, b"\0"):
+                start = max(offset, page_offset)
+                self.show_change(start, data[start - offset : page_offset + PAGE_SIZE - offset])
 
     def load(self) -> None:
         """Fill memory that holds zeros."""
@@ -53,10 +65,14 @@ class Mapping(Struct, eq=False):
             self.offset, bytes(self.file.content[self.offset : self.offset + self.end - self.start])
         )
 
+    def get_file_size(self) -> int:
+        """Return how many bytes of the range are within the file."""
+        return max(0, min(self.end - self.start, self.file.get_size() - self.offset))
+
     def list_stores(self) -> list[tuple[int, bytes]]:
         """Return the offset and content of the changed part of each page that differs from the file."""
         stores = []
-        end_offset = min(self.offset + self.end - self.start, self.file.get_size())
+        end_offset = self.offset + self.get_file_size()
         for offset in range(self.offset, end_offset, _CHUNK_SIZE):
             expected = self.file.read(offset, min(_CHUNK_SIZE, end_offset - offset))
             actual = self.sandbox.read_unchecked(self.start + offset - self.offset, len(expected))
@@ -68,12 +84,16 @@ class Mapping(Struct, eq=False):
 
 
 class Mappings:
-    """`writable` lists the shared mappings through which the client can change a file."""
+    """`writable` lists the shared mappings through which the client can change a file.
+
+    The caller resets `compared_size` at each step.
+    """
 
     def __init__(self, sandbox: Sandbox) -> None:
         self._sandbox = sandbox
         self._mappings: list[Mapping] = []
         self.writable: list[Mapping] = []
+        self.compared_size = 0
 
     def find_overlapping(self, start: int, end: int) -> list[Mapping]:
         """Return the mappings that have an address in the range."""
@@ -82,16 +102,15 @@ class Mappings:
     def add(self, mapping: Mapping) -> None:
         """Start to keep `mapping` and its file equal."""
         self._mappings.append(mapping)
-        if mapping.is_shared:
-            mapping.file.observers.append(mapping.show_change)
-            if mapping.is_writable:
-                self.writable.append(mapping)
+        mapping.file.observers.append(mapping.follow_file)
+        if mapping.is_shared and mapping.is_writable:
+            self.writable.append(mapping)
 
     def allow_stores(self, mapping: Mapping) -> None:
         """Note that a part of `mapping` has become writable."""
         if mapping.is_shared and not mapping.is_writable:
-            mapping.is_writable = True
             self.writable.append(mapping)
+        mapping.is_writable = True
 
     def remove_range(self, start: int, end: int) -> None:
         """Forget the addresses from `start` to before `end`, before they are unmapped."""
@@ -100,14 +119,21 @@ class Mappings:
                 self.collect_stores()
                 self.writable.remove(mapping)
             self._mappings.remove(mapping)
-            if mapping.is_shared:
-                mapping.file.observers.remove(mapping.show_change)
+            mapping.file.observers.remove(mapping.follow_file)
             for part in filter(None, (mapping.cut(0, start), mapping.cut(end, mapping.end))):
                 self.add(part)
 
     def collect_stores(self) -> None:
         """Turn the client's stores into writes, which also shows them in the files' other mappings."""
         self._sandbox.flush_host_calls()
-        for mapping, stores in [(mapping, mapping.list_stores()) for mapping in self.writable]:
+        self.compared_size += sum(mapping.get_file_size() for mapping in self.writable)
+        if self.compared_size > MAX_COMPARED_SIZE:
+            raise UnsupportedError(
+                f"one step needs over {MAX_COMPARED_SIZE} bytes of comparisons to find the stores to "
+                "writable shared mappings (mmap); make the daemon map smaller files"
+            )
+        with self._sandbox.exclude_cpu_time():
+            changes = [(mapping, mapping.list_stores()) for mapping in self.writable]
+        for mapping, stores in changes:
             for offset, data in stores:
                 mapping.file.write(offset, data)

@@ -6,14 +6,16 @@ import os
 from bisect import bisect_left, bisect_right
 from typing import Final
 
+from msgspec.structs import replace
+
 from forkhunt.runtimes.native.confinement import ARCH_SET_CPUID, IMAGE_DESCRIPTOR, MAP_FLAGS
 from forkhunt.runtimes.native.disk_file import DiskFile
 from forkhunt.runtimes.native.errors import ClientError, DeniedCallError
-from forkhunt.runtimes.native.linux.arguments import limit_size
+from forkhunt.runtimes.native.linux.arguments import limit_size, to_int32
 from forkhunt.runtimes.native.linux.descriptions import DescriptorTable
 from forkhunt.runtimes.native.linux.files import OpenFile
 from forkhunt.runtimes.native.linux.mappings import Mapping, Mappings
-from forkhunt.runtimes.native.pages import CHARGED, READABLE
+from forkhunt.runtimes.native.pages import CHARGED
 from forkhunt.runtimes.native.processor import has_cpuid_faulting
 from forkhunt.runtimes.native.sandbox import Sandbox
 from forkhunt.runtimes.native.stub import CLIENT_END, CLIENT_START, PAGE_SIZE
@@ -22,6 +24,8 @@ READ_WRITE: Final = mmap.PROT_READ | mmap.PROT_WRITE
 _PROTECTION_MASK: Final = 7
 _MAP_FIXED, _MAP_32BIT, _MAP_FIXED_NOREPLACE = 0x10, 0x40, 0x100000
 _MS_SYNC: Final = 4
+_MREMAP_MAYMOVE: Final = 1
+_COPY_SIZE: Final = 1 << 18
 _HEAP_START: Final = 0x6000_0000_0000
 
 
@@ -140,9 +144,50 @@ class Memory:
         self._sandbox.change_pages(address, end, lambda _: 0)
         return 0
 
-    def sys_mremap(self, address: int, *_: int) -> int:
-        # Callers then copy. musl finds the end of the main stack by the change from ENOMEM to EFAULT.
-        return -errno.ENOMEM if self._sandbox.pages.has_any(address, 1, READABLE) else -errno.EFAULT
+    def sys_mremap(self, address: int, old_size: int, size: int, flags: int, *_: int) -> int:
+        if to_int32(flags) & ~_MREMAP_MAYMOVE or not old_size:
+            raise DeniedCallError(f"flags {to_int32(flags):#x} and old size {old_size}")
+        if address % PAGE_SIZE or not 0 < size < CLIENT_END:
+            return -errno.EINVAL
+        old_size, size = round_up(old_size), round_up(size)
+        old_end = address + old_size
+        protection = self._sandbox.pages.get_flags(address) & _PROTECTION_MASK
+        # musl finds the end of the main stack by the change from ENOMEM to EFAULT, here at its guard page.
+        is_stack_probe = not protection and not flags & _MREMAP_MAYMOVE and size > old_size
+        if is_stack_probe or not self._is_uniform(address, old_end, is_mapped=True):
+            return -errno.EFAULT
+        if size <= old_size:
+            self.sys_munmap(address + size, old_size - size)
+            return address
+        start = address
+        if self._is_uniform(old_end, address + size, is_mapped=False):
+            self.map_range(old_end, address + size, protection)
+        elif flags & _MREMAP_MAYMOVE:
+            start = self.find_free_range(size)
+            self.map_range(start, start + size, protection)
+            self._copy_range(address, start, old_size)
+        else:
+            return -errno.ENOMEM
+        parts = [
+            mapping.cut(address, old_end) for mapping in self.mappings.find_overlapping(address, old_end)
+        ]
+        self.mappings.remove_range(address, old_end)
+        if start != address:
+            self.sys_munmap(address, old_size)
+        for part in filter(None, parts):
+            end = start + (size if part.end == old_end else part.end - address)
+            self.mappings.add(moved := replace(part, start=start + part.start - address, end=end))
+            if added := moved.cut(start + old_size, end):
+                added.load()
+        return start
+
+    def _copy_range(self, source: int, target: int, size: int) -> None:
+        """Copy `size` bytes to memory that holds zeros."""
+        self._sandbox.flush_host_calls()
+        for offset in range(0, size, _COPY_SIZE):
+            data = self._sandbox.read_unchecked(source + offset, min(_COPY_SIZE, size - offset))
+            if data != bytes(len(data)):
+                self._sandbox.write_charged(target + offset, data)
 
     def sys_mincore(self, address: int, size: int, vector_address: int, *_: int) -> int:
         if not self._is_uniform(address, address + round_up(size), is_mapped=True):

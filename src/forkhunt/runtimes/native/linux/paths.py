@@ -2,6 +2,7 @@
 
 import errno
 import os
+import re
 import stat
 from typing import Final, NamedTuple
 
@@ -24,7 +25,7 @@ from forkhunt.runtimes.native.volume import Volume
 
 _AT_FDCWD: Final = -100
 _AT_SYMLINK_NOFOLLOW, _AT_REMOVEDIR, _AT_SYMLINK_FOLLOW, _AT_EMPTY_PATH = 0x100, 0x200, 0x400, 0x1000
-_RENAME_NOREPLACE: Final = 1
+_RENAME_NOREPLACE, _RENAME_EXCHANGE = 1, 2
 _STATUS_FLAGS: Final = os.O_ACCMODE | os.O_APPEND | os.O_NONBLOCK | os.O_SYNC
 _MAX_NAME_SIZE: Final = 255
 _MAX_SYMLINK_COUNT: Final = 40
@@ -142,12 +143,17 @@ class Paths:
         return file
 
     def sys_openat(self, number: int, address: int, flags: int, mode: int, *_: int) -> int:
-        if flags & os.O_TMPFILE == os.O_TMPFILE:
-            return -errno.EOPNOTSUPP
         is_exclusive = bool(flags & os.O_CREAT and flags & os.O_EXCL)
         location = self._resolve(number, address, not (flags & os.O_NOFOLLOW or is_exclusive))
-        if is_exclusive or (location.file is None and flags & os.O_CREAT):
-            file: File = self._volume.create_disk_file(permissions=stat.S_IMODE(mode & 0o7777 & ~self._umask))
+        permissions = stat.S_IMODE(mode & 0o7777 & ~self._umask)
+        if flags & os.O_TMPFILE == os.O_TMPFILE:
+            if not isinstance(directory := location.get_file(), Directory):
+                return -errno.ENOTDIR
+            file: File = self._volume.create_disk_file(permissions=permissions)
+            self._volume.create_unlinked(directory, file)
+            flags &= ~os.O_TMPFILE
+        elif is_exclusive or (location.file is None and flags & os.O_CREAT):
+            file = self._volume.create_disk_file(permissions=permissions)
             self._create(location, file)
         else:
             file = location.get_file()
@@ -187,7 +193,13 @@ class Paths:
     def sys_linkat(
         self, old_number: int, old_address: int, number: int, address: int, flags: int, _: int
     ) -> int:
-        file = self._resolve(old_number, old_address, bool(flags & _AT_SYMLINK_FOLLOW)).get_file()
+        # open(2) links a file of O_TMPFILE through this path.
+        if match := re.fullmatch(r"/proc/self/fd/([0-9]{1,9})", self._sandbox.read_string(old_address)):
+            file = self._get_start(int(match[1]))
+        else:
+            file = self._find(
+                old_number, old_address, flags | (0 if flags & _AT_SYMLINK_FOLLOW else _AT_SYMLINK_NOFOLLOW)
+            )
         location = self._resolve(number, address)
         if location.file is not None:
             return -errno.EEXIST
@@ -215,8 +227,7 @@ class Paths:
     def sys_renameat2(
         self, old_number: int, old_address: int, number: int, address: int, flags: int, _: int
     ) -> int:
-        # Like a file system without RENAME_EXCHANGE and RENAME_WHITEOUT.
-        if to_int32(flags) & ~_RENAME_NOREPLACE:
+        if to_int32(flags) not in (0, _RENAME_NOREPLACE, _RENAME_EXCHANGE):
             return -errno.EINVAL
         link, location = self._resolve(old_number, old_address).get_link(), self._resolve(number, address)
         if link.file.disk != location.directory.disk:
@@ -225,10 +236,13 @@ class Paths:
             return -errno.EEXIST
         if location.file is link.file:
             return 0
-        if isinstance(link.file, Directory) and f"{location.directory.get_path()}/".startswith(
-            f"{link.file.get_path()}/"
-        ):
+        if _is_ancestor(link.file, location.directory):
             return -errno.EINVAL
+        if flags & _RENAME_EXCHANGE:
+            if _is_ancestor(location.get_file(), link.directory):
+                return -errno.EINVAL
+            self._volume.exchange_links(link, location.get_link())
+            return 0
         if location.file is not None:
             _check_removal(location.get_link().file, isinstance(link.file, Directory))
         self._check_new_entry(location, link.file)
@@ -327,6 +341,10 @@ class Paths:
             return -errno.ERANGE
         self._sandbox.write(address, path)
         return len(path)
+
+
+def _is_ancestor(file: File, directory: Directory) -> bool:
+    return isinstance(file, Directory) and f"{directory.get_path()}/".startswith(f"{file.get_path()}/")
 
 
 def _check_removal(file: File, expects_directory: bool) -> None:

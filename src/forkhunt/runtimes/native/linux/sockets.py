@@ -39,6 +39,12 @@ _DEFAULT_OPTIONS: Final[Options] = {
     KEEPALIVE_IDLE: (7200,),
     KEEPALIVE_INTERVAL: (75,),
     KEEPALIVE_COUNT: (9,),
+    (socket.SOL_SOCKET, socket.SO_REUSEADDR): (0,),
+    (socket.IPPROTO_TCP, socket.TCP_NODELAY): (0,),
+}
+_TIMEOUT_ATTRIBUTES: Final[Mapping[tuple[int, int], str]] = {
+    (socket.SOL_SOCKET, socket.SO_RCVTIMEO): "receive_timeout_ns",
+    (socket.SOL_SOCKET, socket.SO_SNDTIMEO): "send_timeout_ns",
 }
 
 
@@ -90,7 +96,16 @@ class Link:
 class Socket(Stream):
     """A stream socket. `backlog` is set while it listens, and `error` is the pending SO_ERROR."""
 
-    __slots__ = ("backlog", "error", "is_connecting", "link", "local_address", "options", "remote_address")
+    __slots__ = (
+        "backlog",
+        "error",
+        "is_closed",
+        "is_connecting",
+        "link",
+        "local_address",
+        "options",
+        "remote_address",
+    )
     socket_type = socket.SOCK_STREAM
 
     def __init__(self, flags: int = 0, sink: Sink | None = None) -> None:
@@ -99,7 +114,7 @@ class Socket(Stream):
         self.remote_address: Address | None = None
         self.backlog: deque[Socket] | None = None
         self.link: Link | None = None
-        self.is_connecting = False
+        self.is_connecting = self.is_closed = False
         self.error = 0
         self.options = _DEFAULT_OPTIONS
 
@@ -107,6 +122,8 @@ class Socket(Stream):
         """Let the process accept `connection` from this listening socket."""
         assert self.backlog is not None
         connection._set_options(self.options)
+        connection.receive_timeout_ns = self.receive_timeout_ns
+        connection.send_timeout_ns = self.send_timeout_ns
         self.backlog.append(connection)
         self.notify()
 
@@ -114,7 +131,7 @@ class Socket(Stream):
         word_count = len(_DEFAULT_OPTIONS.get((level, name), ()))
         if word_count and len(value) >= 4 * word_count:
             words = struct.unpack_from(f"<{word_count}i", value)
-            if level == socket.SOL_SOCKET or words[0] > 0:
+            if not _DEFAULT_OPTIONS[level, name][0] or words[0] > 0:
                 self._set_options({**self.options, (level, name): words})
 
     def _set_options(self, options: Options) -> None:
@@ -142,7 +159,7 @@ class Socket(Stream):
         if self.sink is not None or self.peer is not None:
             events = Stream.get_events(self) | (POLLERR if self.error else 0)
             return events if self.is_writable() else events & ~POLLOUT
-        if self.backlog is None:
+        if self.backlog is None or self.is_input_closed:
             return POLLOUT | POLLHUP
         return POLLIN if self.backlog else 0
 
@@ -160,6 +177,9 @@ class Socket(Stream):
     def write(self, data: bytes) -> int | None:
         if self.error:
             raise SystemCallError(self.take_error())
+        if (peer := self._get_loopback_peer()) and peer.is_closed and not self.is_output_closed:
+            self.fail(0)  # The closed peer answers with a reset.
+            return len(data)
         if self.link is None or self.is_output_closed:
             return Stream.write(self, data)
         if not self.is_writable():
@@ -168,17 +188,26 @@ class Socket(Stream):
         self.update_slot()
         return size
 
+    def _get_loopback_peer(self) -> "Socket | None":
+        """Return the other end of a TCP connection within the node."""
+        return self.peer if self.remote_address is not None and isinstance(self.peer, Socket) else None
+
     def shut_down(self, closes_input: bool, closes_output: bool) -> None:
+        while closes_input and self.backlog:
+            self.backlog.popleft().close(is_accepted=False)
         if closes_output and self.link is not None:
             self.link.close_output()
+        if self._get_loopback_peer():
+            # TCP tells the peer only about the end of the writes.
+            self.is_input_closed |= closes_input
+            closes_input = False
         Stream.shut_down(self, closes_input, closes_output)
 
-    def close(self) -> None:
-        while self.backlog:
-            self.backlog.popleft().close()
+    def close(self, is_accepted: bool = True) -> None:
+        self.is_closed = True
         if self.link is not None:
             self.link.close()
-        elif isinstance(self.peer, Socket) and self.resets_on_close():
+        elif isinstance(self.peer, Socket) and (self.resets_on_close() or self.unread or not is_accepted):
             self.peer.fail(errno.ECONNRESET)
         Stream.close(self)
 
@@ -239,7 +268,7 @@ class DatagramSocket(Socket):
 
 
 class Sockets:
-    """Options other than SO_RCVTIMEO and `_DEFAULT_OPTIONS` are ignored, and a backlog has no limit."""
+    """Options other than the timeouts and `_DEFAULT_OPTIONS` are ignored, and a backlog has no limit."""
 
     def __init__(
         self, sandbox: Sandbox, descriptors: DescriptorTable, transfers: Transfers, network: SocketNetwork
@@ -322,14 +351,14 @@ class Sockets:
 
         def attempt() -> int | None:
             if not backlog:
-                return None
+                return -errno.EINVAL if listener.is_input_closed else None
             self._store_address(backlog[0].encode_remote_address(), address, length_address)
             backlog[0].flags = get_creation_flags(flags)
             accepted_number = self._descriptors.add(backlog[0])
             backlog.popleft()
             return accepted_number
 
-        return self._transfers.complete(listener, attempt)
+        return self._transfers.complete(listener, attempt, listener.receive_timeout_ns)
 
     def sys_accept(self, number: int, address: int, length_address: int, *_: int) -> int | None:
         return self.sys_accept4(number, address, length_address, 0)
@@ -351,7 +380,10 @@ class Sockets:
         if target.is_connecting and target.flags & os.O_NONBLOCK:
             return -errno.EINPROGRESS
         return self._transfers.complete(
-            target, lambda: None if target.is_connecting else -target.take_error()
+            target,
+            lambda: None if target.is_connecting else -target.take_error(),
+            target.send_timeout_ns,
+            timeout_error=errno.EINPROGRESS,
         )
 
     def sys_shutdown(self, number: int, direction: int, *_: int) -> int:
@@ -368,9 +400,9 @@ class Sockets:
 
     def sys_setsockopt(self, number: int, level: int, option: int, address: int, size: int, _: int) -> int:
         target = self._get(number)
-        if (level, option) == (socket.SOL_SOCKET, socket.SO_RCVTIMEO):
+        if attribute := _TIMEOUT_ATTRIBUTES.get((level, option)):
             seconds, microseconds = self._sandbox.read_words(address, 2)
-            target.receive_timeout_ns = seconds * SECOND_NS + microseconds * 1000
+            setattr(target, attribute, seconds * SECOND_NS + microseconds * 1000)
         elif not self._network.has_weak_model and (level, option) in _DEFAULT_OPTIONS:
             target.set_option(level, option, self._sandbox.read(address, min(size & 0xFFFFFFFF, 8)))
         return 0
@@ -378,15 +410,21 @@ class Sockets:
     def sys_getsockopt(
         self, number: int, level: int, option: int, address: int, length_address: int, _: int
     ) -> int:
+        target = self._get(number)
         values = {
-            socket.SO_TYPE: self._get(number).socket_type,
+            socket.SO_TYPE: target.socket_type,
+            socket.SO_ACCEPTCONN: target.backlog is not None,
             socket.SO_SNDBUF: BUFFER_SIZE,
             socket.SO_RCVBUF: BUFFER_SIZE,
         }
         value = values.get(option, 0) if level == socket.SOL_SOCKET else 0
         if (level, option) == (socket.SOL_SOCKET, socket.SO_ERROR):
-            value = self._get(number).take_error()
-        self._store_sized(value.to_bytes(4, "little"), address, length_address)
+            value = target.take_error()
+        words = target.options.get((level, option), (value,))
+        data = struct.pack(f"<{len(words)}i", *words)
+        if attribute := _TIMEOUT_ATTRIBUTES.get((level, option)):
+            data = struct.pack("<2q", *divmod(getattr(target, attribute) // 1000, 1_000_000))
+        self._store_sized(data, address, length_address)
         return 0
 
     def _send(self, number: int, data: bytes, flags: int, name_address: int) -> int | None:
@@ -409,24 +447,41 @@ class Sockets:
         return self._send(number, data, flags, name_address)
 
     def _receive(
-        self, number: int, vectors: Vectors, flags: int, name_address: int, length_address: int
+        self,
+        number: int,
+        vectors: Vectors,
+        flags: int,
+        name_address: int,
+        length_address: int,
+        flags_address: int = 0,
     ) -> int | None:
         target = self._get(number)
-        size = sum([size for _, size in vectors])
-        waits_for_all = flags & socket.MSG_WAITALL and not isinstance(target, DatagramSocket)
+        size, received_size = sum([size for _, size in vectors]), 0
+        is_datagram, may_block = isinstance(target, DatagramSocket), not flags & socket.MSG_DONTWAIT
+        is_blocking = may_block and not target.flags & os.O_NONBLOCK
+        waits_for_all = flags & socket.MSG_WAITALL and is_blocking and not is_datagram
+        read = target.peek if flags & socket.MSG_PEEK else target.read
 
         def attempt() -> int | None:
-            if waits_for_all and len(target.unread) < size and not target.is_input_closed:
-                return None
+            nonlocal received_size
+            if received_size and target.is_input_closed and not target.unread:
+                return received_size  # A pending error is for the next call.
             source = target.get_source()
-            data = target.peek(size) if flags & socket.MSG_PEEK else target.read(size)
-            if data is None:
+            if (data := read(_MAX_DATAGRAM_SIZE if is_datagram else size - received_size)) is None:
                 return None
-            scatter(self._sandbox, vectors, data)
+            scatter(self._sandbox, vectors, data, received_size)
+            total_size = received_size + len(data)
+            if waits_for_all and total_size < size and not target.is_input_closed:
+                received_size = 0 if flags & socket.MSG_PEEK else total_size
+                return None
             self._store_address(_encode_address(source), name_address, length_address)
-            return len(data)
+            if flags_address and total_size > size:
+                self._sandbox.write_uint32(flags_address, socket.MSG_TRUNC)
+            return total_size if flags & socket.MSG_TRUNC else min(total_size, size)
 
-        return self._transfers.complete(target, attempt, not flags & socket.MSG_DONTWAIT)
+        return self._transfers.complete(
+            target, attempt, target.receive_timeout_ns, may_block, lambda: received_size
+        )
 
     def sys_recvfrom(
         self, number: int, address: int, size: int, flags: int, name_address: int, length_address: int
@@ -435,7 +490,7 @@ class Sockets:
 
     def sys_recvmsg(self, number: int, header_address: int, flags: int, *_: int) -> int | None:
         name_address, _length, vector_address, vector_count = self._sandbox.read_words(header_address, 4)
-        # No control messages and no flags.
+        # No control messages, and so far no flags.
         self._sandbox.write(header_address + 40, bytes(12))
         vectors = read_vectors(self._sandbox, vector_address, vector_count)
-        return self._receive(number, vectors, flags, name_address, header_address + 8)
+        return self._receive(number, vectors, flags, name_address, header_address + 8, header_address + 48)

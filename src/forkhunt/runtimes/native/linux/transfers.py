@@ -58,17 +58,32 @@ class Transfers:
                 stream.update_slot()
 
     def complete(
-        self, description: FileDescription, attempt: Callable[[], int | None], may_block: bool = True
+        self,
+        description: FileDescription,
+        attempt: Callable[[], int | None],
+        timeout_ns: int,
+        may_block: bool = True,
+        get_transferred_size: Callable[[], int] | None = None,
+        timeout_error: int = errno.EAGAIN,
     ) -> int | None:
-        """Return the result of `attempt`, blocking on `description` while that is None."""
+        """Return the result of `attempt`, blocking on `description` while that is None.
+
+        A `timeout_ns` of 0 is no timeout.
+        """
         result = attempt()
         if result is not None:
             return result
         if description.flags & os.O_NONBLOCK or not may_block:
             return -errno.EAGAIN
-        timeout_ns = description.receive_timeout_ns
         deadline_ns = self.scheduler.get_time() + timeout_ns if timeout_ns else None
-        self.scheduler.block(attempt, (description.waiters,), deadline_ns, -errno.EAGAIN, not timeout_ns)
+        self.scheduler.block(
+            attempt,
+            (description.waiters,),
+            deadline_ns,
+            -timeout_error,
+            not timeout_ns,
+            get_transferred_size=get_transferred_size,
+        )
         return None
 
     def send(self, description: FileDescription, data: bytes, may_block: bool = True) -> int | None:
@@ -86,7 +101,9 @@ class Transfers:
             written_size += size
             return None if is_blocking and written_size < len(data) else written_size
 
-        return self.complete(description, attempt, may_block)
+        return self.complete(
+            description, attempt, description.send_timeout_ns, may_block, lambda: written_size
+        )
 
     def _receive(self, number: int, vectors: Vectors) -> int | None:
         description = self._descriptors.get(number)
@@ -100,7 +117,7 @@ class Transfers:
             scatter(self._sandbox, vectors, data)
             return len(data)
 
-        return self.complete(description, attempt)
+        return self.complete(description, attempt, description.receive_timeout_ns)
 
     def sys_read(self, number: int, address: int, size: int, *_: int) -> int | None:
         return self._receive(number, [(address, limit_size(size))])

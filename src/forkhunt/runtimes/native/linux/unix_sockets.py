@@ -90,7 +90,7 @@ class UnixSockets(Sockets):
         listener = self._find_bound(self._paths.find_file(decode_path(name[:-1])) if name[0] else name)
         if target.peer is not None:
             return -errno.EISCONN
-        if listener is None or listener.backlog is None:
+        if listener is None or listener.backlog is None or listener.is_input_closed:
             return -errno.ECONNREFUSED
         accepted = UnixSocket()
         accepted.name = listener.name

@@ -1,0 +1,225 @@
+/* Checks that hold on Linux. The argument selects one. It uses loopback and the working directory. */
+#define _GNU_SOURCE
+#include <arpa/inet.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/time.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#define CHECK(condition) \
+    if (!(condition)) fprintf(stderr, "line %d: %s, errno %d\n", __LINE__, #condition, errno), exit(1)
+#define FAILS(call, code) CHECK((long)(call) == -1 && errno == code)
+#define READ_WRITE (PROT_READ | PROT_WRITE)
+
+static int ends[2], listener;
+static struct sockaddr_in address;
+static char sent[1 << 20], received[2 << 20];
+static const struct timeval TIMEOUT = {0, 20000};
+
+static int connect_client(void) {
+    return connect(ends[0] = socket(AF_INET, SOCK_STREAM, 0), (void *)&address, sizeof address);
+}
+
+static void open_listener(void) {
+    address = (struct sockaddr_in){AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+    CHECK(bind(listener = socket(AF_INET, SOCK_STREAM, 0), (void *)&address, sizeof address) == 0);
+    CHECK(listen(listener, 4) == 0 && getsockname(listener, (void *)&address, &(socklen_t){16}) == 0);
+}
+
+static void connect_ends(void) {
+    open_listener();
+    CHECK(connect_client() == 0 && (ends[1] = accept(listener, NULL, NULL)) >= 0);
+}
+
+static int wait_for_events(int descriptor, int events) {
+    struct pollfd entry = {descriptor, events};
+    return poll(&entry, 1, -1), entry.revents;
+}
+
+static void *send_buffer(void *argument) {
+    for (long size = 0, result; size < sizeof sent; size += result > 0 ? result : 0) {
+        result = write(ends[1], sent + size, sizeof sent - size);
+        CHECK(result > 0 || errno == EAGAIN || errno == EINTR);
+    }
+    return close(ends[1]), NULL;
+}
+
+/* Returns once the sender is blocked in the middle of a write. `option` is a timeout of its socket, or 0. */
+static pthread_t start_sender(int option) {
+    pthread_t thread;
+    for (int index = 0; index < sizeof sent; index++) sent[index] = index % 251;
+    CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0);
+    CHECK(!option || setsockopt(ends[1], SOL_SOCKET, option, &TIMEOUT, sizeof TIMEOUT) == 0);
+    pthread_create(&thread, NULL, send_buffer, NULL);
+    return wait_for_events(ends[0], POLLIN), thread;
+}
+
+static void verify_stream(void) {
+    long size = 0;
+    usleep(100000);
+    for (long result; (result = read(ends[0], received + size, sizeof received - size)) > 0;) size += result;
+    CHECK(size == sizeof sent && !memcmp(sent, received, size));
+}
+
+static void handle_signal(int number) {}
+
+static void check_write_with_receive_timeout(void) { start_sender(SO_RCVTIMEO), verify_stream(); }
+
+static void check_interrupted_write(void) {
+    for (int restarts = 0; restarts < 2; restarts++) {
+        sigaction(SIGUSR1, &(struct sigaction){.sa_handler = handle_signal, .sa_flags = restarts * SA_RESTART}, NULL);
+        pthread_kill(start_sender(0), SIGUSR1), verify_stream();
+    }
+}
+
+static void check_send_timeout(void) {
+    start_sender(SO_SNDTIMEO), verify_stream();
+    CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0);
+    CHECK(setsockopt(ends[1], SOL_SOCKET, SO_SNDTIMEO, &TIMEOUT, sizeof TIMEOUT) == 0);
+    while (write(ends[1], sent, sizeof sent) > 0) continue;
+    CHECK(errno == EAGAIN);
+}
+
+static void check_wait_all(void) {
+    struct iovec vectors[] = {{received, 1000}, {received + 1000, sizeof sent - 1010}};
+    start_sender(0);
+    CHECK(recvmsg(ends[0], &(struct msghdr){.msg_iov = vectors, .msg_iovlen = 2}, MSG_WAITALL) == sizeof sent - 10);
+    CHECK(!memcmp(sent, received, sizeof sent - 10) && recv(ends[0], received, 20, MSG_WAITALL) == 10);
+    CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0 && write(ends[1], "ab", 2) == 2);
+    CHECK(recv(ends[0], received, 9, MSG_WAITALL | MSG_DONTWAIT) == 2 && write(ends[1], "c", 1) == 1);
+    CHECK(setsockopt(ends[0], SOL_SOCKET, SO_RCVTIMEO, &TIMEOUT, sizeof TIMEOUT) == 0);
+    CHECK(recv(ends[0], received, 9, MSG_WAITALL) == 1 && received[0] == 'c');
+}
+
+static void check_loopback_close(void) {
+    connect_ends(), close(ends[0]);
+    CHECK(wait_for_events(ends[1], POLLIN | POLLRDHUP) == (POLLIN | POLLRDHUP));
+    CHECK(send(ends[1], "a", 1, MSG_NOSIGNAL) == 1 && wait_for_events(ends[1], 0) & POLLHUP);
+    FAILS(send(ends[1], "a", 1, MSG_NOSIGNAL), EPIPE);
+    connect_ends(), write(ends[0], "a", 1), wait_for_events(ends[1], POLLIN), close(ends[1]);
+    FAILS(read(ends[0], received, 1), ECONNRESET);
+    connect_client(), wait_for_events(listener, POLLIN), close(listener);
+    FAILS(read(ends[0], received, 1), ECONNRESET);
+}
+
+static void *accept_connection(void *argument) {
+    FAILS(accept(listener, NULL, NULL), EINVAL);
+    return NULL;
+}
+
+static void check_listener_shutdown(void) {
+    pthread_t thread;
+    open_listener(), pthread_create(&thread, NULL, accept_connection, NULL), usleep(20000);
+    CHECK(shutdown(listener, SHUT_RDWR) == 0 && pthread_join(thread, NULL) == 0);
+}
+
+static void check_socket_options(void) {
+    struct timeval timeout;
+    int value = 1;
+    open_listener();
+    CHECK(setsockopt(listener, IPPROTO_TCP, TCP_NODELAY, &value, sizeof value) == 0);
+    CHECK(setsockopt(listener, SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){600}, sizeof timeout) == 0);
+    CHECK(connect_client() == 0 && (ends[1] = accept(listener, NULL, NULL)) >= 0);
+    CHECK(getsockopt(ends[1], IPPROTO_TCP, TCP_NODELAY, &value, &(socklen_t){4}) == 0 && value == 1);
+    CHECK(getsockopt(ends[1], SOL_SOCKET, SO_RCVTIMEO, &timeout, &(socklen_t){16}) == 0 && timeout.tv_sec == 600);
+}
+
+static void check_truncated_datagram(void) {
+    struct msghdr header = {.msg_iov = &(struct iovec){received, 2}, .msg_iovlen = 1};
+    int descriptor = socket(AF_INET, SOCK_DGRAM, 0);
+    address = (struct sockaddr_in){AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+    CHECK(bind(descriptor, (void *)&address, 16) == 0 && getsockname(descriptor, (void *)&address, &(socklen_t){16}) == 0);
+    CHECK(sendto(descriptor, "abcde", 5, 0, (void *)&address, 16) == 5);
+    CHECK(recv(descriptor, received, 1, MSG_PEEK | MSG_TRUNC) == 5);
+    CHECK(recvmsg(descriptor, &header, 0) == 2 && header.msg_flags == MSG_TRUNC && !strcmp(received, "ab"));
+}
+
+static void check_remapping(void) {
+    int file = open("mapped", O_RDWR | O_CREAT, 0600);
+    CHECK(pwrite(file, "f", 1, 8192) == 1);
+    for (int is_file = 0; is_file < 2; is_file++) {
+        char *old = mmap(NULL, 8192, READ_WRITE, is_file ? MAP_SHARED : MAP_PRIVATE | MAP_ANONYMOUS, file, 0);
+        old[0] = 'a';
+        FAILS(mremap(old, 4096, 12288, 0), ENOMEM);
+        char *moved = mremap(old, 4096, 12288, MREMAP_MAYMOVE);
+        CHECK(moved != MAP_FAILED && moved != old && moved[0] == 'a' && moved[8192] == is_file * 'f');
+        moved[1] = 'b', moved[4096] = 'c';
+        CHECK(mremap(moved, 12288, 4096, 0) == moved && mremap(moved, 4096, 8192, 0) == moved);
+        CHECK(!strcmp(moved, "ab") && moved[4096] == is_file * 'c');
+        moved[4097] = 'd';
+    }
+    CHECK(pread(file, received, 8192, 0) == 8192 && !strcmp(received, "ab") && !strcmp(received + 4096, "cd"));
+}
+
+static void check_private_mapping(void) {
+    int file = open("mapped", O_RDWR | O_CREAT, 0600);
+    CHECK(ftruncate(file, 8192) == 0);
+    volatile char *view = mmap(NULL, 8192, PROT_READ, MAP_PRIVATE, file, 0);
+    volatile char *copy = mmap(NULL, 8192, READ_WRITE, MAP_PRIVATE, file, 0);
+    copy[0] = 'p';
+    CHECK(pwrite(file, "xy", 2, 4095) == 2 && view[4095] == 'x' && view[4096] == 'y' && !view[0]);
+    CHECK(copy[0] == 'p' && !copy[4095] && copy[4096] == 'y');
+}
+
+static void check_vector_flags(void) {
+    int file = open("log", O_RDWR | O_CREAT, 0600);
+    struct iovec source = {"ab", 2}, target = {received, 9};
+    CHECK(syscall(SYS_pwritev2, file, &source, 1, -1L, 0L, 2 /* RWF_DSYNC */) == 2);
+    CHECK(syscall(SYS_pwritev2, file, &source, 1, 0L, 0L, 16 /* RWF_APPEND */) == 2);
+    CHECK(syscall(SYS_preadv2, file, &target, 1, 1L, 0L, 0) == 3 && !strcmp(received, "bab"));
+    CHECK(syscall(SYS_preadv2, file, &target, 1, -1L, 0L, 0) == 2 && lseek(file, 0, SEEK_CUR) == 4);
+}
+
+static void check_thread_name(void) {
+    CHECK(pthread_setname_np(pthread_self(), "main") == 0);
+    CHECK(prctl(PR_GET_NAME, received) == 0 && !strcmp(received, "main"));
+}
+
+static int read_first_byte(const char *path) { return read(open(path, O_RDONLY), received, 1) == 1 ? received[0] : -1; }
+
+/* A second start checks what the first one synced. */
+static void check_temporary_file(void) {
+    if (access("started", F_OK)) {
+        int file = open(".", O_TMPFILE | O_RDWR, 0600);
+        CHECK(write(open(".", O_TMPFILE | O_RDWR, 0600), "u", 1) == 1 && write(file, "t", 1) == 1 && fsync(file) == 0);
+        sprintf(sent, "/proc/self/fd/%d", file);
+        CHECK(linkat(AT_FDCWD, sent, AT_FDCWD, "linked", AT_SYMLINK_FOLLOW) == 0 && fsync(creat("started", 0600)) == 0);
+    }
+    CHECK(read_first_byte("linked") == 't');
+}
+
+static void check_exchange(void) {
+    if (access("started", F_OK)) {
+        for (const char *name = "a\0b\0"; *name; name += 2)
+            CHECK(write(open(name, O_CREAT | O_WRONLY | O_SYNC, 0600), name, 1) == 1);
+        FAILS(syscall(SYS_renameat2, AT_FDCWD, "a", AT_FDCWD, "absent", 2 /* RENAME_EXCHANGE */), ENOENT);
+        CHECK(syscall(SYS_renameat2, AT_FDCWD, "a", AT_FDCWD, "b", 2) == 0 && fsync(creat("started", 0600)) == 0);
+    }
+    CHECK(read_first_byte("a") == 'b' && read_first_byte("b") == 'a');
+}
+
+static void log_beside_large_mapping(void) {
+    int file = open("database", O_RDWR | O_CREAT, 0600);
+    CHECK(ftruncate(file, 64 << 20) == 0 && mmap(NULL, 64 << 20, READ_WRITE, MAP_SHARED, file, 0) != MAP_FAILED);
+    for (int index = 0; index < 200; index++) dprintf(2, "line %d\n", index);
+}
+
+int main(int argument_count, char **arguments) {
+#define RUN(function) if (!strcmp(arguments[1], #function)) function(), dprintf(1, "done\n")
+    RUN(check_write_with_receive_timeout); RUN(check_interrupted_write); RUN(check_send_timeout);
+    RUN(check_wait_all); RUN(check_loopback_close); RUN(check_listener_shutdown); RUN(check_socket_options);
+    RUN(check_truncated_datagram); RUN(check_remapping); RUN(check_private_mapping); RUN(check_vector_flags);
+    RUN(check_thread_name); RUN(check_temporary_file); RUN(check_exchange); RUN(log_beside_large_mapping);
+    while (access("/client", F_OK) == 0) pause();
+}

@@ -1,0 +1,60 @@
+"""Transfers, sockets, mappings and files of a described daemon, against the host's kernel."""
+
+import re
+import subprocess
+
+import pytest
+from described_programs import DescribedRun, format_crash
+from program_builds import PROGRAMS, compile_c
+
+from forkhunt.cli.main import run_command
+from forkhunt.runtimes.native import sandbox
+from forkhunt.runtimes.native.errors import SandboxError, UnsupportedError
+
+SOURCE = PROGRAMS / "kernel_calls.c"
+# The file system of the host's temporary directory can lack these features of ext4.
+EXT4_CHECKS = ["check_temporary_file", "check_exchange"]
+CHECKS = [name for name in re.findall(r"RUN\((check_\w+)\)", SOURCE.read_text()) if name not in EXT4_CHECKS]
+
+
+@pytest.mark.parametrize("function", CHECKS)
+def test_calls_behave_as_on_the_host_kernel(tmp_path, function):
+    assert subprocess.check_output([compile_c(SOURCE), function], cwd=tmp_path) == b"done\n"
+    assert DescribedRun(tmp_path, function, source=SOURCE).logs == {0: ["done"], 1: ["done"]}
+
+
+@pytest.mark.parametrize("function", EXT4_CHECKS)
+def test_synced_ext4_operation_survives_a_power_loss(tmp_path, function):
+    assert DescribedRun(tmp_path, function, format_crash(), source=SOURCE).logs[0] == ["done", "done"]
+
+
+def test_replay_explains_a_false_report_of_simulator_version_1(capsys):
+    # Commit b9eb912 saved this client failure of `check_interrupted_write`.
+    assert run_command(["replay", str(PROGRAMS.parent / "repeated-bytes.bundle")]) == 3
+    assert "The bundle is from simulator version 1" in capsys.readouterr().out
+
+
+def test_comparison_of_a_large_mapping_is_no_busy_loop(start_probe, monkeypatch):
+    # Each comparison takes one second of the supervisor's CPU time.
+    durations = []
+    monkeypatch.setattr(sandbox.time, "thread_time", lambda: sum(durations))
+    monkeypatch.setattr(sandbox, "_UNMETERED_SECONDS", 0)
+    monkeypatch.setattr(
+        "forkhunt.runtimes.native.linux.mappings.Mapping.list_stores", lambda _: durations.append(1) or []
+    )
+    assert start_probe("log_beside_large_mapping", compile_c(SOURCE)).read_lines()[-1] == "done"
+    assert sum(durations) > sandbox.STEP_CPU_SECONDS
+
+
+def test_limit_of_comparisons_blames_no_client(start_probe, monkeypatch):
+    monkeypatch.setattr("forkhunt.runtimes.native.linux.mappings.MAX_COMPARED_SIZE", 1 << 28)
+    with pytest.raises(UnsupportedError, match="writable shared mappings"):
+        start_probe("log_beside_large_mapping", compile_c(SOURCE))
+
+
+def test_process_that_the_host_kills_within_a_call_is_no_client_failure(start_probe):
+    process_sandbox = start_probe("idle").instance._node._running.processes.daemon._sandbox
+    process_sandbox._child.kill()
+    process_sandbox._child.wait()
+    with pytest.raises(SandboxError, match="the host killed client process"):
+        process_sandbox.read_unchecked(process_sandbox.registers[sandbox.stub.RIP], 1)
