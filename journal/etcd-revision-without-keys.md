@@ -9,6 +9,7 @@ divergence.
 height.
 
 **Fix.** The value is all of the response after its header, so revision 1 is compared too. Only a compaction is skipped.
+Matching the raw body failed: the two releases differ in whitespace. An empty `field` gives the canonical JSON.
 
 **Cost.** The description is part of a digest, so `clients build` gives new etcd digests.
 

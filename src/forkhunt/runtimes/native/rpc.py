@@ -51,7 +51,7 @@ def _select_value(body: bytes, field: str | None) -> bytes | None:
         return body
     try:
         value: Any = _JSON_DECODER.decode(body)
-        for key in field.split("."):
+        for key in field.split(".") if field else ():
             value = value[int(key) if isinstance(value, list) else key]
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, Inexact):
         raise ClientError("malformed report: the response to the query is not JSON") from None
