@@ -14,8 +14,6 @@ from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.simulator import create_simulator
 
 CAMPAIGN = """\
-version = 1
-protocol = "daemon"
 builds.a = { path = "build", runtime = "native" }
 builds.b = { path = "build", runtime = "native", daemon.environment.BUILD = "b" }
 [daemon]
@@ -23,7 +21,7 @@ directories = ["/data"]
 disks = ["/wal"]
 """
 LOG_PATTERN = r"log.finalized = 'height=(?P<height>\d+) value=(?P<value>\w+)'"
-SCENARIO = 'version = 1\nprotocol = "daemon"\nheights = 2\nclients = ["a", "b"]\nstakes = [1, 1]\n'
+SCENARIO = 'heights = 2\nclients = ["a", "b"]\nstakes = [1, 1]\n'
 
 
 class DescribedRun:
@@ -36,13 +34,17 @@ class DescribedRun:
         scenario: str = "",
         daemon: str = LOG_PATTERN,
         source: Path = PROGRAMS / "described.c",
+        protocol: str = "daemon",
     ) -> None:
         program = compile_c(source)
         (directory / "build").write_bytes(pack_executable(program, data=[(program, "/bin/tool")]))
         self.campaign_path, self.scenario_path = directory / "campaign.toml", directory / "scenario.toml"
-        self.campaign_path.write_text(f"{CAMPAIGN}arguments = {json.dumps(arguments.split())}\n{daemon}")
-        self.scenario_path.write_text(SCENARIO + scenario)
-        self.simulator = create_simulator(load_protocol("daemon"), load_campaign(self.campaign_path)[1])
+        header = f'version = 1\nprotocol = "{protocol}"\n'
+        self.campaign_path.write_text(
+            f"{header}{CAMPAIGN}arguments = {json.dumps(arguments.split())}\n{daemon}"
+        )
+        self.scenario_path.write_text(header + SCENARIO + scenario)
+        self.simulator = create_simulator(load_protocol(protocol), load_campaign(self.campaign_path)[1])
         self.scenario, self.logs = load_scenario(self.scenario_path), defaultdict(list)
         self.finalized_values = defaultdict(list)
         self.result = self.simulator.run(self.scenario, on_step=self._record_step)

@@ -46,6 +46,24 @@ def test_json_numbers_are_compared_without_rounding(tmp_path, first, second, is_
     assert bool(run.result.divergences) != is_equal
 
 
+@pytest.mark.parametrize(
+    ("block_id", "other_id", "expected_rules"),
+    [
+        ("bafy2bzace3c6ef372", "bafy2bzacedeadbeef", ["equivocation"]),
+        ("bafy2bzace3c6ef372", "bafy2bzace3c", []),
+        ("0x" + "ab" * 32, "0x" + "ab" * 32, []),
+    ],
+)
+def test_logged_votes_are_compared_by_all_their_common_characters(
+    tmp_path, block_id, other_id, expected_rules
+):
+    vote = r"(?P<height>\d+) (?P<round>\d+) (?P<value>\w+)"
+    daemon = f"{LOG_PATTERN}\nlog.prevote = 'prevote {vote}'\nlog.precommit = 'precommit {vote}'"
+    run = DescribedRun(tmp_path, f"vote {block_id} {other_id}", daemon=daemon, protocol="bft-daemon")
+    assert run.result.finalized_heights == {0: 1, 1: 1}
+    assert [violation.rule for violation in run.result.violations] == expected_rules
+
+
 def test_response_with_an_impossible_length_is_no_answer(tmp_path):
     run = DescribedRun(tmp_path, f"respond Content-Length:{2**64 - 1} 1 1 $index", daemon=QUERY)
     assert (run.result.ending, run.logs[0][-1]) == ("stall", "forkhunt: query: no response")

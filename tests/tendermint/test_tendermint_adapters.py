@@ -240,6 +240,15 @@ def test_plugin_signs_certificates_that_the_clients_accept(engine):
     assert trace.values[2] == trace.values[3] != trace.values[0]
 
 
+def test_receiver_of_a_certificate_without_redundant_fields_breaks_no_rule(build_clients, load_engine):
+    directory = build_clients(protocol="tendermint", patches=[Path(__file__).with_name("omit-block.patch")])
+    partition = Partition(at=Match(time_ms=1), nodes=(3,), duration_ms=2000)
+    scenario = create_scenario(("cometbft",) * 3 + ("malachite",), partition, heights=3)
+    result = load_engine(directory).simulator.run(scenario)
+
+    assert (result.ending, result.violations) == ("finished", ())
+
+
 def test_corrupt_messages_are_rejected(run_cluster):
     rules = [
         Corrupt(at=Match(2, type=name), offset=offset, delete_count=count, insert=insert)

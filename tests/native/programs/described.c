@@ -126,6 +126,13 @@ static void finalize_and_fail(const char *failure, int index) {
     for (volatile int is_looping = !strcmp(failure, "loop"); is_looping;) continue;
 }
 
+// Logs votes for the block `id`, and finalizes it. Build 1 also prevotes `other_id`.
+static void log_votes(const char *id, const char *other_id) {
+    dprintf(1, "prevote 1 0 %s\nprevote 1 0 %s\n", id, getenv("BUILD") ? other_id : id), usleep(10000);
+    dprintf(1, "precommit 1 0 %s\n", id), usleep(10000);
+    dprintf(1, "height=1 value=%s\n", id), pause();
+}
+
 static void serve_response(const char *headers, const char *body) {
     int listener = open_socket(bind, "0.0.0.0");
     listen(listener, 1);
@@ -149,6 +156,8 @@ int main(int count, char **arguments) {
         serve_values();
     } else if (!strcmp(mode, "finalize_and_fail")) {
         finalize_and_fail(parameter, getenv("BUILD") != NULL);
+    } else if (!strcmp(mode, "vote")) {
+        log_votes(arguments[2], parameter);
     } else if (!strcmp(mode, "respond")) {
         serve_response(arguments[2], arguments[3 + atoi(parameter)]);
     } else if (!strcmp(mode, "poll_clock")) {

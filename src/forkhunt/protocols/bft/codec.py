@@ -135,4 +135,9 @@ class VoteCodec(ABC):
 
         The default suits vote lists that hold whole votes, and looks for one at every offset.
         """
-        return message, *_compile_vote_pattern(self.vote_prefixes, self.vote_size).findall(message)
+        whole_votes = _compile_vote_pattern(self.vote_prefixes, self.vote_size).findall(message)
+        return message, *whole_votes, *self.list_implied_votes(message)
+
+    def list_implied_votes(self, message: bytes) -> list[bytes]:
+        """Return the correctly signed votes that a client derives from entries which are no whole votes."""
+        return []

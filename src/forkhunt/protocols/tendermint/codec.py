@@ -1,7 +1,7 @@
 """The messages of spec/tendermint-adapter.md, as the adversary of `protocols/bft` builds them."""
 
 import struct
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from typing import Final, get_args
 
 from forkhunt.model.scenario import MAX_UINT64
@@ -85,9 +85,9 @@ class TendermintCodec(VoteCodec):
             parts += (_COMMIT_HEADER.pack(commit.round, commit.block, len(commit.votes)), *commit.votes)
         return b"".join(parts)
 
-    def list_signed_parts(self, message: bytes) -> Iterable[bytes]:
+    def list_implied_votes(self, message: bytes) -> list[bytes]:
         """Clients verify a certificate's entry against the certificate's fields, and not against its own."""
-        parts = list(super().list_signed_parts(message))
+        parts = []
         for code, height, round_number, block, entries in self._list_certificates(message):
             for offset in range(0, len(entries) - _VOTE.size + 1, _VOTE.size):
                 entry = entries[offset : offset + _VOTE.size]

@@ -3,11 +3,13 @@
 import ctypes
 import threading
 from collections.abc import Callable, Collection, Mapping, Sequence
+from functools import cache
 from typing import Final, NamedTuple, cast
 
 import numpy as np
 from msgspec import structs
 
+from forkhunt.model import abi
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import MAX_UINT64, Scenario
 from forkhunt.model.violation import EQUIVOCATION, StepLog, Violation
@@ -24,6 +26,7 @@ from forkhunt.simulator.step_log import KernelStepLog
 ALL_RULES: Final = frozenset(RULE_NAMES)
 _MAX_CACHED_SIZE: Final = 1 << 20
 _LOGGED_VALUE_SIZE: Final = 8
+_END_OF_IMPLIED_VOTES: Final = NONE.to_bytes(8, "little", signed=True)
 # The work of a run, of an injected vote, and of a step in the context of a violation.
 _RUN_WORK, _VOTE_WORK, _STEP_WORK = 80, 3, 20
 
@@ -82,8 +85,29 @@ def check_signed_votes(
     injected = b"".join(len(votes).to_bytes(8, "little") + votes for votes in vote_lists)
     charge_work(_VOTE_WORK * len(injected) // codec.vote_size)
     _memory.state["injected_address"] = get_address(injected)
+    _memory.state["implied_address"] = get_address(_END_OF_IMPLIED_VOTES)
     checks = _run_checks(protocol, scenario, kernel_log, options, layout)
+    # Decoding every certificate is slow, so only a run with a failed check pays for it.
+    if checks and (implied := _encode_implied_votes(kernel_log, codec)):
+        implied += _END_OF_IMPLIED_VOTES
+        _memory.state["injected_address"] = get_address(injected)
+        _memory.state["implied_address"] = get_address(implied)
+        checks = _run_checks(protocol, scenario, kernel_log, options, layout)
     return [describe_violation(protocol, check, reader, _format_block_id) for check in checks]
+
+
+def _encode_implied_votes(log: KernelStepLog, codec: VoteCodec) -> bytes:
+    """Return the votes that the nodes' own messages imply, each after the index of its record."""
+    if type(codec).list_implied_votes is VoteCodec.list_implied_votes:
+        return b""
+    records, list_votes = log.memory.get_records(), cache(codec.list_implied_votes)
+    is_sent = (records["kind"] == abi.SEND) & (records["input_type"] != NONE)
+    is_list = (records["header"] >> 32 > codec.vote_size) & (records["node"] < log.memory["instance_count"])
+    return b"".join(
+        index.to_bytes(8, "little") + vote
+        for index in np.flatnonzero(is_sent & is_list).tolist()
+        for vote in list_votes(read_payload(records[index]))
+    )
 
 
 def check_logged_votes(

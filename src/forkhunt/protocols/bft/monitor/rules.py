@@ -278,12 +278,14 @@ def check_votes(monitor: MonitorState, node: int) -> None:
 
 
 @compile_function
-def check_finalization(monitor: MonitorState, node: int, height: int, value_address: int) -> None:
+def check_finalization(
+    monitor: MonitorState, node: int, height: int, value_address: int, value_size: int
+) -> None:
     """A node finalizes a block only with a quorum of precommits for it in one round."""
-    view, value = get_view(monitor, height, node), hash_memory(value_address, monitor.value_size)
+    view, value = get_view(monitor, height, node), hash_memory(value_address, value_size)
     if not view.is_finalized or view.finalized_value != value:
         view.is_finalized, view.finalized_value = 1, value
-        checked_tally = intern_tally(monitor, monitor.precommit_type, height, 0, value_address)
+        checked_tally = intern_tally(monitor, monitor.precommit_type, height, 0, value_address, value)
         if checked_tally:
             _require_quorum(monitor, node, FINALIZE_QUORUM_RULE, checked_tally, 0, _MAX_ROUND)
             check_votes(monitor, node)

@@ -112,6 +112,8 @@ class MonitorState:
     vote_size: int
     signer_offset: int
     value_size: int
+    # A logged id can be the start of a longer text, which follows it. Every such text has this many bytes.
+    text_size: int
     nil_value: int
     prevote_type: int
     precommit_type: int
@@ -122,6 +124,7 @@ class MonitorState:
     height_count: int
     indexed_record_count: int
     injected_address: int
+    implied_address: int
     tally_count: int
     group_count: int
     view_count: int

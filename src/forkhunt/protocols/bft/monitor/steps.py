@@ -6,7 +6,13 @@ import numpy as np
 from forkhunt.model import abi
 from forkhunt.protocols.bft.monitor.rules import cast_vote, check_finalization, check_votes, get_view
 from forkhunt.protocols.bft.monitor.state import FORGED, MONITOR_STATE, MonitorState, MonitorStates
-from forkhunt.protocols.bft.monitor.tallies import get_bit, get_vote, index_records, is_single_vote
+from forkhunt.protocols.bft.monitor.tallies import (
+    get_bit,
+    get_text_size,
+    get_vote,
+    index_records,
+    is_single_vote,
+)
 from forkhunt.runtimes.compilation import compile_entry, compile_function
 from forkhunt.runtimes.pointers import load_uint32
 from forkhunt.simulator.hashing import hash_memory
@@ -36,6 +42,19 @@ def _enter_next_height(monitor: MonitorState, node: int, report: StoredRecord) -
 
 
 @compile_function
+def _check_report(monitor: MonitorState, node: int, report: StoredRecord) -> None:
+    value_size = load_uint32(report.address + 8)
+    detail_offset = abi.VALUE_OFFSET + value_size + 8 * load_uint32(report.address + 12)
+    # A long logged value is compared by its hash, and only the detail has its text.
+    if 0 < monitor.text_size <= (report.header >> 32) - detail_offset:
+        check_finalization(monitor, node, report.height, report.address + detail_offset, monitor.text_size)
+    elif value_size >= monitor.value_size:
+        check_finalization(
+            monitor, node, report.height, report.address + abi.VALUE_OFFSET, monitor.value_size
+        )
+
+
+@compile_function
 def _check_outputs(state: KernelState, monitor: MonitorState, step: Step) -> None:
     node = int(step.node)
     for index in range(step.first_record, step.record_end):
@@ -51,9 +70,8 @@ def _check_outputs(state: KernelState, monitor: MonitorState, step: Step) -> Non
     check_votes(monitor, node)
     for index in range(step.first_record, step.record_end):
         report = state.records[index]
-        is_checked = report.kind == abi.FINALIZE and monitor.precommit_type != NONE
-        if is_checked and load_uint32(report.address + 8) >= monitor.value_size:
-            check_finalization(monitor, node, report.height, report.address + abi.VALUE_OFFSET)
+        if report.kind == abi.FINALIZE and monitor.precommit_type != NONE:
+            _check_report(monitor, node, report)
 
 
 @compile_function
@@ -83,6 +101,19 @@ def _find_silent_nodes(state: KernelState, monitor: MonitorState, vote_type: int
 
 
 @compile_function
+def _find_text_size(state: KernelState, monitor: MonitorState) -> int:
+    """Return the size of the shortest text of a vote. Two builds can log different prefixes of one value."""
+    shortest_size = 0
+    for index in range(0 if monitor.vote_size else state.record_count):
+        record = state.records[index]
+        if record.kind == abi.SEND and record.input_type != NONE:
+            size = get_text_size(state, monitor, record)
+            if size and (size < shortest_size or not shortest_size):
+                shortest_size = size
+    return shortest_size
+
+
+@compile_function
 def _reset_monitor(state: KernelState, monitor: MonitorState) -> None:
     monitor.height_count = min(state.highest_output_height + 1, HEIGHT_CAPACITY)
     for height in range(monitor.height_count + 1):
@@ -92,6 +123,7 @@ def _reset_monitor(state: KernelState, monitor: MonitorState) -> None:
         node_state = monitor.nodes[node]
         node_state.last_step = node_state.restart_step = node_state.check_step = NONE
         node_state.reports_weights = 0
+    monitor.text_size = _find_text_size(state, monitor)
     monitor.silent_prevoters = _find_silent_nodes(state, monitor, monitor.prevote_type)
     monitor.silent_precommitters = _find_silent_nodes(state, monitor, monitor.precommit_type)
     monitor.tally_count = monitor.view_count = monitor.check_count = 1

@@ -36,10 +36,10 @@ def get_vote(monitor: MonitorState, tally_index: int, node: int) -> NodeVote:
 
 @compile_function
 def intern_tally(
-    monitor: MonitorState, vote_type: int, height: int, round_number: int, value_address: int
+    monitor: MonitorState, vote_type: int, height: int, round_number: int, value_address: int, value: int
 ) -> int:
     """Return the index of that tally, which is created if it is new. Return 0 if a table is full."""
-    value, height_index = hash_memory(value_address, monitor.value_size), monitor.heights[height]
+    height_index = monitor.heights[height]
     index = _find_tally(monitor, vote_type, height, round_number, value)
     if index:
         return index
@@ -96,7 +96,21 @@ def is_single_vote(state: KernelState, monitor: MonitorState, record: StoredReco
 
 
 @compile_function
-def _add_vote(state: KernelState, monitor: MonitorState, address: int, sender: int, origin: int) -> None:
+def get_text_size(state: KernelState, monitor: MonitorState, record: StoredRecord) -> int:
+    """Return the size of the text after a logged vote's id, or 0 unless that text starts with the id."""
+    address, size = (
+        record.address + state.value_offset,
+        (record.header >> 32) - state.value_offset - _WORD_SIZE,
+    )
+    if monitor.vote_size or size < _WORD_SIZE or not is_single_vote(state, monitor, record):
+        return 0
+    return int(size) if load_int64(address) == load_int64(address + _WORD_SIZE) else 0
+
+
+@compile_function
+def _add_vote(
+    state: KernelState, monitor: MonitorState, address: int, sender: int, origin: int, has_text: bool
+) -> None:
     """Add the vote at `address` to the groups of the current record, if it is correctly signed.
 
     A client signs its own votes correctly, and Python has verified the injected ones. Any other vote is
@@ -108,13 +122,16 @@ def _add_vote(state: KernelState, monitor: MonitorState, address: int, sender: i
     vote_type, height = load_uint8(address + state.type_offset), load_int64(address + state.height_offset)
     round_number, value_address = load_uint32(address + state.round_offset), address + state.value_offset
     signature = load_int64(address + max(monitor.vote_size - _WORD_SIZE, 0))
+    if has_text:
+        value = hash_memory(value_address + _WORD_SIZE, monitor.text_size)
+    else:
+        value = hash_memory(value_address, monitor.value_size)
     if origin == FORGED or signer == sender:
-        tally_index = intern_tally(monitor, vote_type, height, round_number, value_address)
+        tally_index = intern_tally(monitor, vote_type, height, round_number, value_address, value)
         vote = get_vote(monitor, tally_index, signer)
         if vote.origin == UNSEEN or (vote.origin == LISTED and origin == SENT):
             vote.origin, vote.signature = origin, signature
     else:
-        value = hash_memory(value_address, monitor.value_size)
         tally_index = _find_tally(monitor, vote_type, height, round_number, value)
         vote = get_vote(monitor, tally_index, signer)
     # A node can also list a corrupt vote in its own name, so that signature is not a reference.
@@ -142,15 +159,20 @@ def _index_message(state: KernelState, monitor: MonitorState, record: StoredReco
             monitor.injected_address = start + load_int64(monitor.injected_address)
             for address in range(start, monitor.injected_address, vote_size):
                 if _has_vote_header(state, monitor, address):
-                    _add_vote(state, monitor, address, sender, FORGED)
+                    _add_vote(state, monitor, address, sender, FORGED, False)
     elif is_single_vote(state, monitor, record):
-        _add_vote(state, monitor, record.address, sender, SENT)
+        _add_vote(state, monitor, record.address, sender, SENT, get_text_size(state, monitor, record) > 0)
     elif vote_size and monitor.prevote_type != NONE:
         # A match can overlap a real vote, so no offset is skipped.
         for address in range(record.address, record.address + (record.header >> 32) - vote_size + 1):
             # Any small number before zeros looks like a vote of height 0.
             if _has_vote_header(state, monitor, address) and load_int64(address + state.height_offset):
-                _add_vote(state, monitor, address, sender, LISTED)
+                _add_vote(state, monitor, address, sender, LISTED, False)
+        while load_int64(monitor.implied_address) == monitor.indexed_record_count:
+            address = monitor.implied_address + _WORD_SIZE
+            monitor.implied_address = address + vote_size
+            if _has_vote_header(state, monitor, address):
+                _add_vote(state, monitor, address, sender, LISTED, False)
 
 
 @compile_function
@@ -158,6 +180,7 @@ def index_records(state: KernelState, monitor: MonitorState, record_end: int) ->
     """Create the groups of the records below `record_end`.
 
     `monitor.injected_address` has, for each injected message, a byte count and its correctly signed votes.
+    `monitor.implied_address` has each implied vote after the index of its record, and then NONE.
     """
     while monitor.indexed_record_count < record_end:
         record = state.records[monitor.indexed_record_count]
