@@ -36,6 +36,8 @@ TIMEOUT_S = 60
 STORAGE_NODES = ("storage-0", "storage-1", "storage-2")
 COORDINATORS = ("coordinator-0", "coordinator-1", "coordinator-2")
 
+fake_engine.accept_fake_scenarios()
+
 
 def wait_until(get_value: Callable[[], T | None]) -> T:
     """Return the first true value of `get_value`."""

@@ -69,6 +69,16 @@ def write_builds(directory: Path, behavior: Behavior) -> dict[str, Build]:
     return builds
 
 
+def accept_fake_scenarios() -> None:
+    """Let this process's coordinators take this engine's scenarios, which are arbitrary bytes."""
+    from forkhunt.cluster.coordinator import validation
+
+    validate_scenarios = validation.validate_scenarios
+    validation.validate_scenarios = lambda scenarios, build_set: (
+        None if build_set.protocol == "fake" else validate_scenarios(scenarios, build_set)
+    )
+
+
 def create_cause(bug: str) -> Cause:
     return Cause(
         bug,

@@ -4,6 +4,7 @@ import pytest
 from described_cluster import LOG_PATTERN
 
 from forkhunt.explain.rules import format_rules
+from forkhunt.files.loading import load_campaign, load_scenario
 from forkhunt.files.plugins import load_protocol
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Crash, Hold, Match, Reset, Scenario, Skew
@@ -89,3 +90,19 @@ def test_an_invalid_trigger_is_refused(protocol, rule, message):
     scenario = Scenario(version=1, protocol=protocol, clients=("a",), stakes=(1,), rules=(rule,))
     with pytest.raises(InputError, match=message):
         validate_scenario(scenario, load_protocol(protocol))
+
+
+def test_event_name_in_a_scenario_file_ignores_case_and_must_exist(cluster, tmp_path):
+    builds = load_campaign(cluster.write_campaign(daemon=f"{LOG_PATTERN}\nlog.events.snapshot = 'saved'"))[1]
+
+    def load_event(name):
+        path = tmp_path / "scenario.toml"
+        path.write_text(
+            'version = 1\nprotocol = "bft-daemon"\nclients = ["a"]\nstakes = [1]\n'
+            f'rules = [{{ action = "crash", nodes = [0], at = {{ event = "{name}" }} }}]\n'
+        )
+        return load_scenario(path, builds, lambda: builds).rules[0].at.event
+
+    assert load_event("Snapshot") == "snapshot"
+    with pytest.raises(InputError, match="no daemon description has the event 'snapshto'; events: snapshot"):
+        load_event("snapshto")

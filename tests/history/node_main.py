@@ -36,6 +36,10 @@ def run_node() -> None:
         from history.recording_worker import record_acknowledgements
 
         record_acknowledgements()
+    if sys.argv[1] == "coordinator":
+        from cluster.fake_engine import accept_fake_scenarios
+
+        accept_fake_scenarios()
     if variant := os.environ.get(VARIANT_VARIABLE):
         from history.broken_variants import VARIANTS
 

@@ -6,7 +6,7 @@ from urllib.parse import urljoin
 
 import pytest
 from cluster_harness import STORAGE_NODES, ScriptedWorker
-from fake_engine import COVERAGE
+from fake_engine import COVERAGE, create_statistics
 from playwright.sync_api import Error, expect
 
 from forkhunt.cluster import api, tasks
@@ -42,6 +42,19 @@ def test_blocked_campaign_shows_untrusted_text_as_text(cluster, start_proxy, pag
     assert all(requested.startswith(urljoin(url, "/")) for requested in requested_urls)
     with pytest.raises(Error, match="TrustedHTML"):
         page.evaluate("document.body.innerHTML = '<b>markup</b>'")
+
+
+def test_largest_scenario_limit_is_shown_with_its_verdict(cluster, start_proxy, page):
+    worker = ScriptedWorker(cluster)
+    cluster.start_campaign(scenario_limit=2**63 - 1)
+    for _ in range(3):
+        worker.submit_outcome(
+            worker.take_task(tasks.ExploreTask), tasks.Explored(ExploreResult(create_statistics(1)))
+        )
+    page.goto(start_proxy())
+
+    expect(page.locator("#progress")).to_contain_text(re.compile(r"Time left\d{10,}h"))
+    expect(page.locator("#verdict-name")).to_have_text("incomplete")
 
 
 def test_findings_are_paged_filtered_and_limited_to_the_reader(cluster, start_proxy, page):

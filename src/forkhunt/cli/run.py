@@ -131,8 +131,9 @@ def describe_result(result: CampaignResult) -> dict[str, Any]:
     """Return the JSON object of `forkhunt run`."""
     status = result.status
     return {
-        **structs.asdict(status.verdict),
         **structs.asdict(status.statistics),
+        # Its `over_budget_fork_count` covers every campaign on the builds.
+        **structs.asdict(status.verdict),
         "cpu_seconds": round(result.cpu_seconds, 2),
         "wall_seconds": round(result.wall_seconds, 2),
         "cpu_seconds_by_kind": {kind: round(seconds, 2) for kind, seconds in status.cpu_seconds.items()},

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Final
 
 import msgspec
+from msgspec import structs
 
 from forkhunt.files.build_settings import apply_settings, read_settings
 from forkhunt.files.documents import open_document
@@ -60,7 +61,7 @@ def load_scenario(
     """Return the TOML or JSON scenario at `path`.
 
     With `client_names`, it is about to run: it can name only those, and the plug-in must encode it.
-    `get_builds` is called only for a message that needs more than the default `message_size`.
+    `get_builds` is called only for a daemon's event, or a message above the default `message_size`.
     """
     with open_document(path, MAX_SCENARIO_SIZE) as document:
         name = next((value for key, value in document.items() if key.lower() == "protocol"), None)
@@ -72,6 +73,7 @@ def load_scenario(
             validate_clients(scenario, client_names)
             validate_encoding(scenario, protocol)
             validate_injection_sizes(scenario, get_builds)
+            scenario = _resolve_event_names(scenario, get_builds)
         return scenario
 
 
@@ -83,13 +85,19 @@ def load_build(path: Path, runtime: RuntimeName | None = None) -> Build:
     if not path.is_file():
         raise InputError(f"build {path} does not exist or is not a regular file")
     validate_build_size(path)
+    actual = read_runtime(path, runtime, str(path))
+    return Build(compute_file_digest(path), actual, path.resolve())
+
+
+def read_runtime(path: Path, runtime: RuntimeName | None, name: str) -> RuntimeName:
+    """Return the runtime of the build at `path`, which must be `runtime`, if given. `name` is for errors."""
     with path.open("rb") as file:
         magic_number = file.read(4)
     actual = RUNTIMES_BY_MAGIC_NUMBER.get(magic_number)
     if actual is None or runtime not in (None, actual):
         expected = runtime or "wasm or native"
-        raise InputError(f"build {path} is not a {expected} build: it starts with {magic_number!r}")
-    return Build(compute_file_digest(path), actual, path.resolve())
+        raise InputError(f"build {name} is not a {expected} build: it starts with {magic_number!r}")
+    return actual
 
 
 def validate_build_size(path: Path) -> None:
@@ -110,6 +118,22 @@ def validate_injection_sizes(scenario: Scenario, get_builds: Callable[[], Mappin
             if size > (limit := min(sizes, default=limit)):
                 message = f"has {size} bytes, but execution.message_size is {limit}"
                 raise FieldError(("rules", index, "data"), message)
+
+
+def _resolve_event_names(scenario: Scenario, get_builds: Callable[[], Mapping[str, Build]]) -> Scenario:
+    """Return `scenario` with the descriptions' spelling of each event, or raise `FieldError`."""
+    if all(rule.at.event is None for rule in scenario.rules):
+        return scenario
+    descriptions = filter(None, (read_settings(build).daemon for build in get_builds().values()))
+    names = sorted({name for description in descriptions for name in description.log.get_event_patterns()})
+    rules = list(scenario.rules)
+    for index, rule in enumerate(rules):
+        if rule.at.event is not None:
+            if (event := rule.at.event.lower()) not in names:
+                message = f"no daemon description has the event {rule.at.event!r}; events: {', '.join(names)}"
+                raise FieldError(("rules", index, "at", "event"), message)
+            rules[index] = structs.replace(rule, at=structs.replace(rule.at, event=event))
+    return structs.replace(scenario, rules=tuple(rules))
 
 
 def _validate_templates(campaign: Campaign, protocol: Protocol) -> None:

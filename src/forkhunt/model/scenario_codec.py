@@ -54,14 +54,19 @@ def fill_crash_model(scenario: Scenario, protocol: Protocol, default: CrashModel
     return scenario
 
 
-def decode_scenario(data: bytes, protocol: Protocol) -> Scenario:
-    """Return the validated scenario that `encode_scenario` encoded as `data`."""
+def decode_structure(data: bytes) -> Scenario:
+    """Return the encoded scenario `data`, with only the types of its fields checked."""
     try:
-        scenario = _DECODER.decode(data)
+        return _DECODER.decode(data)
     except msgspec.DecodeError as error:
         raise create_field_error(error) from None
     except (RecursionError, UnicodeDecodeError) as error:
         raise InputError(f"the scenario encoding is corrupt: {error}") from None
+
+
+def decode_scenario(data: bytes, protocol: Protocol) -> Scenario:
+    """Return the validated scenario that `encode_scenario` encoded as `data`."""
+    scenario = decode_structure(data)
     validate_scenario(scenario, protocol)
     return _convert_payloads(fill_crash_model(scenario, protocol, "weak"), protocol)
 

@@ -26,13 +26,11 @@ from forkhunt.model.scenario import (
 )
 
 
-def validate_scenario(scenario: Scenario, protocol: Protocol) -> None:
-    """Raise `FieldError` for the first field that contradicts another field or `protocol`."""
+def validate_header(scenario: Scenario, protocol_name: str) -> None:
+    """Raise `FieldError` for the first field outside the rules that contradicts another field."""
     validate_version(scenario.version, SCENARIO_VERSION)
-    if scenario.protocol != protocol.name:
-        raise FieldError(("protocol",), f"expected {protocol.name!r}, got {scenario.protocol!r}")
-    if scenario.crash_model is not None and not protocol.has_file_system:
-        raise FieldError(("crash_model",), f"protocol {protocol.name!r} has only the disk of the client ABI")
+    if scenario.protocol != protocol_name:
+        raise FieldError(("protocol",), f"expected {protocol_name!r}, got {scenario.protocol!r}")
     node_count = len(scenario.clients)
     if len(scenario.stakes) != node_count:
         raise FieldError(
@@ -45,8 +43,15 @@ def validate_scenario(scenario: Scenario, protocol: Protocol) -> None:
     for node in scenario.twins:
         if node not in scenario.byzantine:
             raise FieldError(("twins",), f"node {node} is not in byzantine")
+
+
+def validate_scenario(scenario: Scenario, protocol: Protocol) -> None:
+    """Raise `FieldError` for the first field that contradicts another field or `protocol`."""
+    validate_header(scenario, protocol.name)
+    if scenario.crash_model is not None and not protocol.has_file_system:
+        raise FieldError(("crash_model",), f"protocol {protocol.name!r} has only the disk of the client ABI")
     for index, rule in enumerate(scenario.rules):
-        _validate_rule(rule, node_count + len(scenario.twins), protocol, ("rules", index))
+        _validate_rule(rule, len(scenario.clients) + len(scenario.twins), protocol, ("rules", index))
         if isinstance(rule, Inject):
             _validate_sender(rule.sender, scenario, protocol, ("rules", index, "sender"))
 

@@ -14,7 +14,7 @@ from aiohttp import web
 
 from forkhunt.cluster import api, records
 from forkhunt.cluster.config import READERS, WORKERS, Cluster, Role
-from forkhunt.cluster.coordinator import checkpoint, decisions, gate, views
+from forkhunt.cluster.coordinator import checkpoint, decisions, gate, validation, views
 from forkhunt.cluster.coordinator.builds import BuildCache
 from forkhunt.cluster.coordinator.feeds import FeedServer
 from forkhunt.cluster.coordinator.log import ReplicatedLog
@@ -40,7 +40,6 @@ from forkhunt.cluster.transport.blobs import DIGEST_ROUTE
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.peers import Peer, connect_storage, create_session
 from forkhunt.cluster.transport.serving import Call, Route, serve_routes
-from forkhunt.model.campaign import CAMPAIGN_VERSION, convert_campaign
 from forkhunt.model.finding import Report, Reproduction
 
 ADMINS: Final[tuple[Role, ...]] = ("admin",)
@@ -217,7 +216,7 @@ class Coordinator:
     async def _start_campaign(self, call: Call) -> api.CampaignStatus:
         spec = await call.read_body(api.CampaignSpec)
         request_id = call.read_query(_StartQuery).request_id
-        _validate_spec(spec)
+        validation.validate_spec(spec)
         await self.log.synchronize()
         campaign_id = self.state.resolve_campaign_id(spec.get_id())
         if campaign_id in self.state.campaigns:
@@ -226,7 +225,8 @@ class Coordinator:
             raise RequestError(400, message)
         else:
             sequence_number = len(self.state.campaigns) + 1
-            for build in spec.build_set.builds.values():
+            for name, build in spec.build_set.builds.items():
+                validation.validate_runtime(name, build, await self._builds.fetch_build(build.digest))
                 await self._builds.save_build(build.digest)
             build_set = spec.build_set.get_id()
             await self._save_record(
@@ -270,6 +270,7 @@ class Coordinator:
     async def _submit_scenarios(self, call: Call) -> api.CampaignStatus:
         request = await call.read_body(api.SubmitRequest)
         campaign = await self._read_campaign(call)
+        await asyncio.to_thread(validation.validate_scenarios, request.scenarios, campaign.spec.build_set)
         for scenario in dict.fromkeys(request.scenarios):
             task_id = api.compute_id("submitted", campaign.id, scenario)
             if task_id not in self.state.added_ids:
@@ -319,19 +320,3 @@ class Coordinator:
 
     async def _read_feed(self, call: Call) -> FeedPage:
         return await self._feeds.read_page(await call.read_body(FeedRequest))
-
-
-def _validate_spec(spec: api.CampaignSpec) -> None:
-    """Apply the rules of a campaign file, because a request need not come from one."""
-    if spec.duration_s is not None and spec.scenario_limit is not None:
-        raise RequestError(400, "set either duration_s or scenario_limit, not both")
-    document = {
-        "version": CAMPAIGN_VERSION,
-        "protocol": spec.build_set.protocol,
-        "builds": {
-            name: {"path": build.digest, "runtime": build.runtime}
-            for name, build in spec.build_set.builds.items()
-        },
-        "search": msgspec.json.decode(msgspec.json.encode(spec.search)),
-    }
-    convert_campaign(document)

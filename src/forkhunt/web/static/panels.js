@@ -4,6 +4,9 @@ import { summarizeError } from "./api.js";
 import { createBadge, createBar, createElement, createStatistic, setChildren } from "./dom.js";
 import { formatCompact, formatCount, formatDate, formatDuration, formatLimit, formatQuantity, sumValues } from "./format.js";
 
+// A date is shown without its year, and JavaScript cannot represent every later one.
+const SECONDS_PER_YEAR = 365 * 86400;
+
 // The number of live workers, or null if it is unknown.
 let workerCount = null;
 
@@ -11,7 +14,8 @@ function createTimeLeft({ remaining_s: remaining, close_reason: closeReason, ela
   if (closeReason !== null) return createStatistic("Time left", "none", `closed: ${closeReason}`);
   if (remaining === null) return createStatistic("Time left", "unknown", spec.scenario_limit ? "until units have finished" : "it runs until it is stopped");
   // The duration advances only while workers complete work, and triage follows it.
-  const detail = elapsed && workerCount !== 0 ? `until ${formatDate(Date.now() / 1000 + remaining)}, then triage` : "counted once workers search";
+  const end = remaining > SECONDS_PER_YEAR ? "over a year" : `until ${formatDate(Date.now() / 1000 + remaining)}`;
+  const detail = elapsed && workerCount !== 0 ? `${end}, then triage` : "counted once workers search";
   return createStatistic("Time left", formatDuration(remaining), detail);
 }
 

@@ -1,0 +1,50 @@
+"""Applies the rules of campaign and scenario files to requests, which need not come from a file."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+
+from forkhunt.cluster.api import BuildReference, BuildSet, CampaignSpec
+from forkhunt.cluster.transport.errors import RequestError
+from forkhunt.files.loading import read_runtime
+from forkhunt.model.campaign import CAMPAIGN_VERSION, convert_campaign
+from forkhunt.model.errors import InputError
+from forkhunt.model.scenario_codec import decode_structure
+from forkhunt.model.scenario_validation import validate_clients, validate_header
+
+
+def validate_spec(spec: CampaignSpec) -> None:
+    """Raise an error with status 400 unless a campaign file can give `spec`."""
+    if spec.duration_s is not None and spec.scenario_limit is not None:
+        raise RequestError(400, "set either duration_s or scenario_limit, not both")
+    for name in (spec.build_set.protocol, *spec.build_set.builds):
+        if name != name.lower():
+            raise RequestError(400, f"expected the name {name!r} in lower case")
+    document = {
+        "version": CAMPAIGN_VERSION,
+        "protocol": spec.build_set.protocol,
+        "builds": {
+            name: {"path": build.digest, "runtime": build.runtime}
+            for name, build in spec.build_set.builds.items()
+        },
+        "search": msgspec.json.decode(msgspec.json.encode(spec.search)),
+    }
+    if convert_campaign(document).search != spec.search:
+        raise RequestError(400, "expected the client names of search in lower case")
+
+
+def validate_runtime(name: str, build: BuildReference, path: Path) -> None:
+    """Raise an error with status 400 unless the file at `path` is for the `runtime` of `build`."""
+    read_runtime(path, build.runtime, repr(name))
+
+
+def validate_scenarios(scenarios: Sequence[bytes], build_set: BuildSet) -> None:
+    """Apply the checks that need no plug-in, which only workers must have."""
+    for index, data in enumerate(scenarios):
+        try:
+            scenario = decode_structure(data)
+            validate_header(scenario, build_set.protocol)
+            validate_clients(scenario, build_set.builds)
+        except InputError as error:
+            raise RequestError(400, f"scenarios[{index}]: {error}") from None
