@@ -242,6 +242,7 @@ def fill_storage(directory: Path, history: Iterator[records.LogRecord]) -> None:
         store.append_entries(
             [Entry(1, index, records.encode_entry(item, {})) for index, item in enumerate(history)]
         )
+        store.set_disk_state("complete")
     for index in (1, 2):
         shutil.copy(directory / "storage-0" / DATABASE_NAME, directory / f"storage-{index}")
 

@@ -146,6 +146,7 @@ def write_store(directory: Path, arguments: argparse.Namespace) -> None:
     with closing(LogStore(directory)) as store:
         while batch := list(itertools.islice(entries, 20_000)):
             store.append_entries(batch)
+        store.set_disk_state("complete")
     process.join()
 
 

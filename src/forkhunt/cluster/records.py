@@ -262,7 +262,7 @@ class DecisionMade(BaseRecord):
 
 
 class BackupRestored(BaseRecord):
-    """Whatever was saved after the backup of `created_at` is lost."""
+    """Whatever was saved after the backup of `created_at` is lost. It is 0 for a loss without a restore."""
 
     id: str
     created_at: float

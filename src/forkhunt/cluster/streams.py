@@ -1,5 +1,6 @@
 """The log's streams. Each coordinator process appends to one of its own."""
 
+import secrets
 from collections.abc import Iterable, Mapping
 from typing import Annotated
 
@@ -18,6 +19,11 @@ class Entry(Struct, frozen=True, array_like=True):
     stream: Index
     index: Index
     data: bytes
+
+
+def create_stream_id() -> int:
+    """Return the id of a new stream. A stream is never continued by another process."""
+    return secrets.randbits(53)
 
 
 def covers_lengths(lengths: Mapping[int, int], required: Mapping[int, int]) -> bool:

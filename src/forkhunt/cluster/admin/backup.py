@@ -4,8 +4,8 @@ import asyncio
 import secrets
 import shutil
 import time
-from collections.abc import Sequence
-from contextlib import closing
+from collections.abc import Iterator, Sequence
+from contextlib import closing, contextmanager
 from functools import partial
 from pathlib import Path
 from typing import Final, Literal
@@ -15,15 +15,15 @@ import msgspec
 from forkhunt.cluster import records
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.config import Cluster
-from forkhunt.cluster.coordinator.log import create_stream_id
 from forkhunt.cluster.host import disk
 from forkhunt.cluster.storage.builds import find_build_references
-from forkhunt.cluster.storage.log_store import DATABASE_NAME, CorruptDatabaseError, LogStore
+from forkhunt.cluster.storage.database import RESTORE_STAGING_NAME, open_database
+from forkhunt.cluster.storage.log_store import DATABASE_NAME, WAL_NAME, CorruptDatabaseError, LogStore
 from forkhunt.cluster.storage.messages import PullReply, PullRequest
-from forkhunt.cluster.streams import Entry, Lengths, covers_lengths
+from forkhunt.cluster.streams import Entry, Lengths, covers_lengths, create_stream_id
 from forkhunt.cluster.transport.blobs import BlobStore
 from forkhunt.cluster.transport.peers import Peer, call_hedged, connect_storage, create_session
-from forkhunt.files.atomic_file import PRIVATE_MODE, commit_file, sync_path, write_atomically
+from forkhunt.files.atomic_file import PRIVATE_MODE, commit_file, name_full_disk, sync_path, write_atomically
 from forkhunt.model.errors import InputError, UnavailableError
 
 MANIFEST_NAME: Final = "backup.json"
@@ -40,7 +40,7 @@ class Manifest(msgspec.Struct, forbid_unknown_fields=True):
 
 
 def create_backup(cluster: Cluster, identity: str, directory: Path) -> Manifest:
-    """Copy everything that is saved into the new `directory`, while the cluster runs."""
+    """Copy everything that is saved into the empty `directory` while the cluster runs, and verify it."""
     _require_empty_directory(directory)
     # A coordinator's prefix is saved, and includes every record that one of its records refers to.
     manifest = Manifest(1, time.time(), ClusterClient(cluster, identity).get_health().lengths, [])
@@ -50,43 +50,94 @@ def create_backup(cluster: Cluster, identity: str, directory: Path) -> Manifest:
             nodes, store = connect_storage(session, cluster), BlobStore(directory / "builds")
             with closing(LogStore(directory)) as log:
                 manifest.builds = sorted(await _copy_entries(nodes, log, manifest.lengths))
+                log.flush_wal()
             for digest in manifest.builds:
                 await call_hedged(
                     nodes, partial(Peer.download_blob, digest=digest, store=store), HEDGE_DELAY_S
                 )
 
-    asyncio.run(copy_data())
+    with _report_corruption(directory):
+        asyncio.run(copy_data())
+        _verify_data(directory, manifest.lengths, manifest.builds)
     write_atomically(directory / MANIFEST_NAME, msgspec.json.encode(manifest), PRIVATE_MODE)
     return manifest
 
 
 def restore_backup(backup: Path, directory: Path) -> str:
-    """Create a storage node's `directory` from `backup`. Return the subject that an admin must waive."""
-    _require_empty_directory(directory)
+    """Fill a storage node's empty `directory` from `backup`. Return the subject that an admin must waive."""
     try:
         manifest = msgspec.json.decode((backup / MANIFEST_NAME).read_bytes(), type=Manifest)
-    except msgspec.DecodeError as error:
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InputError(f"{backup / MANIFEST_NAME}: {error}") from None
     record = records.BackupRestored(f"restore-{secrets.token_hex(8)}", manifest.created_at)
-    # The data appears only together with the record that forbids `clean`.
-    staging = directory.with_name(f"{directory.name}.{record.id}")
-    try:
-        disk.create_directory(staging / "builds")
-        for name in (DATABASE_NAME, *(f"builds/{Path(digest).name}" for digest in manifest.builds)):
+    entry = Entry(create_stream_id(), 0, records.encode_entry(record, manifest.lengths))
+    with _report_corruption(backup), _stage_restore(directory) as staging:
+        names = [DATABASE_NAME, *(f"builds/{Path(digest).name}" for digest in manifest.builds)]
+        # After a failed write, earlier releases left part of a backup in its write-ahead log.
+        for name in names + [WAL_NAME] * (backup / WAL_NAME).exists():
+            (staging / name).touch(PRIVATE_MODE)
             sync_path(shutil.copyfile(backup / name, staging / name))
-        store = BlobStore(staging / "builds")
-        with closing(LogStore(staging)) as log:
-            is_intact = all(asyncio.run(store.verify_blob(digest)) for digest in manifest.builds)
-            lengths = {stream: log.count_intact_entries(stream, 0) for stream in manifest.lengths}
-            if not is_intact or not covers_lengths(lengths, manifest.lengths):
-                raise CorruptDatabaseError("a checksum differs, or data is missing")
-            log.append_entries([Entry(create_stream_id(), 0, records.encode_entry(record, manifest.lengths))])
-        commit_file(staging, directory)
+        with closing(open_database(staging)) as log:
+            log.append_entries([entry])
+            log.set_disk_state("restored")
+            log.flush_wal()
+        _verify_data(staging, {**manifest.lengths, entry.stream: 1}, manifest.builds)
+    return record.id
+
+
+def _verify_data(directory: Path, lengths: Lengths, digests: Sequence[str]) -> None:
+    """Raise `CorruptDatabaseError` unless a node that starts on `directory` finds just this, intact."""
+    referenced: set[str] = set()
+    with closing(LogStore(directory)) as log:
+        log.verify_structure()
+        try:
+            for stream in log.lengths:
+                referenced |= find_build_references(log.read_intact_entries(stream, 0))
+        except UnavailableError as error:  # A record of a later release.
+            raise InputError(str(error)) from None
+        if log.damaged or log.lengths != {stream: length for stream, length in lengths.items() if length}:
+            raise CorruptDatabaseError(f"the intact records are not those that {MANIFEST_NAME} counts")
+    store = BlobStore(directory / "builds")
+    asyncio.run(store.verify_all_blobs())
+    if missing := referenced.union(digests) - store.digests:
+        raise CorruptDatabaseError(f"build {min(missing)} is damaged or missing")
+
+
+@contextmanager
+def _report_corruption(backup: Path) -> Iterator[None]:
+    try:
+        yield
     except CorruptDatabaseError as error:
         raise InputError(f"backup {backup} is corrupt: {error}") from None
-    finally:
-        shutil.rmtree(staging, ignore_errors=True)
-    return record.id
+
+
+@contextmanager
+def _stage_restore(directory: Path) -> Iterator[Path]:
+    """Yield a directory whose files then move to `directory`. It is inside, for a mount point's sake."""
+    staging, is_new = directory / RESTORE_STAGING_NAME, not directory.exists()
+    leftovers = (RESTORE_STAGING_NAME, "builds") if staging.exists() else ()
+    _require_empty_directory(directory, disk.LOCK_NAME, *leftovers)
+    with disk.lock_directory(directory), name_full_disk(directory):
+        # A node or another restore may have written since the first check, which spares a foreign directory.
+        _require_empty_directory(directory, disk.LOCK_NAME, *leftovers)
+        try:
+            _delete_directories(directory / "builds", staging)
+            disk.create_directory(staging / "builds")
+            yield staging
+            # The database moves last, with the record that forbids `clean`. No node starts before that.
+            for name in ("builds", DATABASE_NAME):
+                commit_file(staging / name, directory / name)
+        except BaseException:
+            (directory / DATABASE_NAME).unlink(missing_ok=True)
+            _delete_directories(directory if is_new else directory / "builds")
+            raise
+        finally:
+            _delete_directories(staging)
+
+
+def _delete_directories(*paths: Path) -> None:
+    for path in paths:
+        shutil.rmtree(path, ignore_errors=True)
 
 
 async def _copy_entries(nodes: Sequence[Peer], log: LogStore, lengths: Lengths) -> set[str]:
@@ -106,6 +157,7 @@ async def _copy_entries(nodes: Sequence[Peer], log: LogStore, lengths: Lengths) 
     return digests
 
 
-def _require_empty_directory(directory: Path) -> None:
-    if directory.exists() and any(directory.iterdir()):
+def _require_empty_directory(directory: Path, *ignored_names: str) -> None:
+    # A new ext4 file system has lost+found.
+    if directory.exists() and {path.name for path in directory.iterdir()} - {"lost+found", *ignored_names}:
         raise InputError(f"{directory} is not empty")

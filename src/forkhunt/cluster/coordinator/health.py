@@ -55,7 +55,7 @@ def get_node_statuses(cluster: Cluster, identity: str) -> list[NodeStatus]:
                 status.state, status.record_count = "ready", sum(health.lengths.values())
                 status.worker_count, status.executor_count = health.worker_count, health.executor_count
                 registrations.extend([(*item, status) for item in health.workers.items()])
-        except UnavailableError as error:
+        except (UnavailableError, msgspec.DecodeError) as error:
             status.error = str(error)
         return status
 

@@ -6,7 +6,6 @@ their writer had applied. One loop serves all callers, so concurrent reads and w
 
 import asyncio
 import logging
-import secrets
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterable, Sequence
@@ -33,6 +32,7 @@ from forkhunt.cluster.streams import (
     Lengths,
     Position,
     covers_lengths,
+    create_stream_id,
     intersect_lengths,
     unite_lengths,
 )
@@ -45,11 +45,6 @@ T = TypeVar("T")
 
 
 _logger = logging.getLogger(__name__)
-
-
-def create_stream_id() -> int:
-    """Return the id of a new stream. A stream is never continued by another process."""
-    return secrets.randbits(53)
 
 
 class ReplicatedLog:

@@ -39,11 +39,13 @@ async def recover_findings(state: CoordinatorState, log: ReplicatedLog, stored: 
             continue
         forms = list(dict.fromkeys([occurrence.original, occurrence.minimized]))
         has_forms = all(index < stored.get(stream, 0) for stream, index in forms)
-        if not has_forms or (builds is None and occurrence.build_set not in campaigns):
+        # A tombstone is an empty payload.
+        payloads = await log.read_payloads(forms) if has_forms else [b""]
+        if not all(payloads) or (builds is None and occurrence.build_set not in campaigns):
             _logger.warning("%s is lost: its scenario or its campaign was not restored", occurrence.finding)
             continue
         # A later backup holds applied records only, so it would lack payloads that are orphans.
-        copies = [log.append_record(records.Payload(data)) for data in await log.read_payloads(forms)]
+        copies = [log.append_record(records.Payload(data)) for data in payloads]
         if builds is None:
             log.append_record(campaigns[occurrence.build_set])
         occurrence = structs.replace(occurrence, original=copies[0], minimized=copies[-1])

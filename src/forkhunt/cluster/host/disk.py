@@ -16,6 +16,7 @@ from forkhunt.model.errors import InputError
 FULL_DIRECTORY_FIELD: Final = "full_directory"
 # With less, a node that fails is taken to have failed for lack of space.
 MIN_FREE_SIZE: Final = 1 << 20
+LOCK_NAME: Final = "lock"
 
 # struct flock on 64-bit Linux: type, whence, start, length, pid.
 _FLOCK: Final = struct.Struct("hhqqi4x")
@@ -35,6 +36,11 @@ def delete_temporary_files(directory: Path) -> None:
     """Delete the partial files that a killed process left in `directory`, which the caller has locked."""
     for path in directory.glob("*.tmp"):
         path.unlink()
+
+
+def evict_cached_pages(descriptor: int) -> None:
+    """Make the next reads of a synced file come from the disk, whose damage the page cache would hide."""
+    os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 def log_full_disk(directory: Path | str) -> None:
@@ -70,7 +76,7 @@ def require_free_space(directory: Path) -> None:
 def lock_directory(directory: Path) -> Iterator[None]:
     """Create `directory` and hold its lock. The kernel releases the lock when the process dies."""
     create_directory(directory)
-    with (directory / "lock").open("a") as file:
+    with (directory / LOCK_NAME).open("a") as file:
         try:
             fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except (BlockingIOError, PermissionError):
@@ -81,7 +87,7 @@ def lock_directory(directory: Path) -> Iterator[None]:
 def get_lock_owner(directory: Path) -> int | None:
     """Return the id of the other process that holds the lock of `directory`, if any."""
     try:
-        with (directory / "lock").open() as file:
+        with (directory / LOCK_NAME).open() as file:
             reply = fcntl.fcntl(file, fcntl.F_GETLK, _FLOCK.pack(fcntl.F_WRLCK, 0, 0, 0, 0))
     except FileNotFoundError:
         return None

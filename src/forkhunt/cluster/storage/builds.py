@@ -1,7 +1,7 @@
 """A storage node's builds: which of them it needs, their verification, and their repair from its peers."""
 
 import logging
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -32,9 +32,13 @@ def find_build_references(entries: Iterable[Entry]) -> set[str]:
 
 
 class BuildReplica:
-    """Holds every build that a peer holds or a record names, unless no node has an intact copy."""
+    """Holds every build that a peer holds or a record names, unless no node has an intact copy.
 
-    def __init__(self, directory: Path):
+    `revoke_votes` is called when a build that this node may have acknowledged cannot be repaired.
+    """
+
+    def __init__(self, directory: Path, revoke_votes: Callable[[], None]):
+        self._revoke_votes = revoke_votes
         self.blobs = BlobStore(directory)
         self._referenced: set[str] = set()
         # Both peers answered that they have no intact copy of these referenced builds.
@@ -68,7 +72,9 @@ class BuildReplica:
                 self._lost.discard(digest)
             except RequestError:
                 # Waiting cannot bring it back, and would refuse the upload that can.
-                self.blobs.damaged.discard(digest)
+                if digest in self.blobs.damaged:
+                    self.blobs.damaged.remove(digest)
+                    self._revoke_votes()
                 if digest in referenced and digest not in self._lost:
                     self._lost.add(digest)
                     _logger.error("no storage node has an intact copy of build %s; upload it again", digest)

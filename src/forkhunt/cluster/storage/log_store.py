@@ -1,37 +1,50 @@
 """A storage node's entries and crash vector, in SQLite, each with a checksum."""
 
+import asyncio
 import errno
+import os
 import sqlite3
 import struct
+import threading
 import zlib
 from collections.abc import Iterable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
-from typing import Final
+from typing import Final, cast
 
 from forkhunt.cluster.host import disk
-from forkhunt.cluster.storage.messages import PAGE_SIZE, CrashVector
+from forkhunt.cluster.storage.messages import PAGE_SIZE, CrashVector, DiskState, merge_crash_vectors
 from forkhunt.cluster.streams import Entry, Lengths, Position
-from forkhunt.files.atomic_file import create_full_disk_error, sync_path
+from forkhunt.files.atomic_file import PRIVATE_MODE, create_full_disk_error, name_full_disk, sync_path
 from forkhunt.model.errors import InputError
 
 DATABASE_NAME: Final = "log.sqlite"
+WAL_NAME: Final = f"{DATABASE_NAME}-wal"
+DATABASE_PAGE_SIZE: Final = 4096
 FORMAT_VERSION: Final = 1
 
-_SCHEMA: Final = f"""
-    BEGIN;
-    CREATE TABLE entries (
+# Stored databases have exactly this text. A later format must change it, because `user_version` has no
+# checksum: with this schema, another version counts as damage.
+_TABLE_DEFINITION: Final = """CREATE TABLE entries (
         stream INTEGER, entry_index INTEGER, data BLOB, checksum INTEGER, PRIMARY KEY (stream, entry_index)
-    );
-    PRAGMA user_version = {FORMAT_VERSION};
-    COMMIT;
-"""
-# The crash vector is the only entry of this stream, which no peer can name.
-_VECTOR_STREAM: Final = -1
+    )"""
+_SCHEMA: Final = f"BEGIN; {_TABLE_DEFINITION}; PRAGMA user_version = {FORMAT_VERSION}; COMMIT;"
+_WRITE_VERSION_OFFSET: Final = 18
+# The crash vector and the disk state are the entries of this stream, which no peer can name.
+_METADATA_STREAM: Final = -1
 _VECTOR: Final = struct.Struct("<3Q")
 _KEY: Final = struct.Struct("<qq")
 # Counted for each entry of a page, so that a page of tiny entries is bounded too.
 _ENTRY_OVERHEAD: Final = 256
+# The statements are constant, and `lengths` keeps keys unique, so the last two mean damage as well.
+_CORRUPTION_CODES: Final = (
+    sqlite3.SQLITE_CORRUPT,
+    sqlite3.SQLITE_NOTADB,
+    sqlite3.SQLITE_TOOBIG,
+    sqlite3.SQLITE_ERROR,
+    sqlite3.SQLITE_CONSTRAINT,
+)
+_READ_ERROR_CODES: Final = (sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_SHORT_READ)
 
 
 class CorruptDatabaseError(Exception):
@@ -47,46 +60,68 @@ class LogStore:
     """Every method commits before it returns, and `lengths` counts committed entries only."""
 
     def __init__(self, directory: Path):
+        self.directory = directory
         self.lengths: Lengths = {}
         # Entries that failed verification. They are never returned.
         self.damaged: set[Position] = set()
         self.crash_vector: CrashVector = (0, 0, 0)
-        path = directory / DATABASE_NAME
-        self._directory = directory
-        with self._convert_errors():
-            self._connection = sqlite3.connect(path)
-        try:
-            self._load_database(path)
-        except BaseException:
-            self.close()
-            raise
+        self.disk_state: DiskState = "incomplete"
+        self._path = directory / DATABASE_NAME
+        self._snapshot_lock = asyncio.Lock()
+        with ExitStack() as stack, name_full_disk(directory), self._convert_errors():
+            # This outlives the connection, because closing any descriptor of a file releases its locks.
+            self._descriptor = os.open(self._path, os.O_RDWR | os.O_CREAT, PRIVATE_MODE)
+            stack.callback(os.close, self._descriptor)
+            disk.evict_cached_pages(self._descriptor)
+            self._verify_header()
+            self._connection = stack.enter_context(closing(sqlite3.connect(self._path)))
+            self._load_database()
+            self._resources = stack.pop_all()
 
     def close(self) -> None:
         """Close the database."""
-        self._connection.close()
+        self._resources.close()
 
     def merge_crash_vector(self, other: CrashVector) -> None:
         """Raise each incarnation to at least that in `other`, durably."""
-        current = self.crash_vector
-        merged = (max(current[0], other[0]), max(current[1], other[1]), max(current[2], other[2]))
-        if merged != current:
-            self._write_entries([Entry(_VECTOR_STREAM, 0, _VECTOR.pack(*merged))])
-            self.crash_vector = merged
+        self._write_metadata(merge_crash_vectors(self.crash_vector, other), self.disk_state)
+
+    def set_disk_state(self, disk_state: DiskState) -> None:
+        """Change `disk_state`, durably."""
+        self._write_metadata(self.crash_vector, disk_state)
 
     def append_entries(self, entries: Iterable[Entry]) -> None:
-        """Store the entries that extend a stream or repair it. Those after a gap are ignored."""
+        """Store the entries that extend a stream. Those after a gap are ignored."""
         new_lengths: Lengths = {}
         accepted = []
         for entry in entries:
             if entry.index == new_lengths.get(entry.stream, self.lengths.get(entry.stream, 0)):
                 new_lengths[entry.stream] = entry.index + 1
                 accepted.append(entry)
-            elif (entry.stream, entry.index) in self.damaged:
-                accepted.append(entry)
         if accepted:
             self._write_entries(accepted)
             self.lengths.update(new_lengths)
-            self.damaged.difference_update((entry.stream, entry.index) for entry in accepted)
+
+    def repair_entry(self, entry: Entry) -> None:
+        """Replace a damaged entry. Verify the structure first: a damaged pointer leads to an intact row."""
+        if (position := (entry.stream, entry.index)) in self.damaged:
+            self._write_entries([entry])
+            self.damaged.remove(position)
+
+    def import_rows(self, rows: Iterable[Entry]) -> None:
+        """Store `rows` of another database, in any order. They can be read after the next open."""
+        vector, batch, size = self.crash_vector, [], 0
+        for row in rows:
+            if row.stream >= 0:
+                batch.append(row)
+                size += len(row.data) + _ENTRY_OVERHEAD
+            elif row.index == 0:
+                vector = merge_crash_vectors(vector, _VECTOR.unpack(row.data))
+            if size > PAGE_SIZE:
+                self._insert_missing_rows(batch)
+                batch, size = [], 0
+        self._insert_missing_rows(batch)
+        self.merge_crash_vector(vector)
 
     def read_page(self, cursors: Mapping[int, int]) -> list[Entry]:
         """Return about `PAGE_SIZE` bytes from `cursors` on, with a share for each stream that has more."""
@@ -129,12 +164,45 @@ class LogStore:
             ).fetchone()
         return max(index + 1, next_index or 0)
 
+    def read_intact_entries(self, stream: int, index: int) -> Iterator[Entry]:
+        """Yield the entries of `stream` from `index` on, also those after a damaged one."""
+        while index < self.lengths[stream]:
+            yield from (entries := self.read_stream(stream, index, PAGE_SIZE))
+            index = index + len(entries) if entries else self.find_next_index(stream, index)
+
     def verify_structure(self) -> None:
-        """Raise `CorruptDatabaseError` for a malformed page, even one that only a later write would read."""
+        """Raise `CorruptDatabaseError` for any damage besides that in the data or checksum of an entry."""
+        with self._convert_errors():
+            _check_integrity(self._connection)
+
+    async def verify_structure_concurrently(self) -> None:
+        """Like `verify_structure`, while the database is in use. No page cached before is read again."""
+        async with self._snapshot_lock:
+            self.flush_wal()
+            disk.evict_cached_pages(self._descriptor)
+            with self._open_transaction() as connection:
+                connection.execute("PRAGMA shrink_memory")
+                [frame_count] = connection.execute("PRAGMA wal_autocheckpoint").fetchone()
+                # Without checkpoints the file does not change, so a second connection can read it.
+                connection.execute("PRAGMA wal_autocheckpoint = 0")
+            is_cancelled = threading.Event()
+            try:
+                self._verify_header()
+                self._read_metadata()
+                await asyncio.to_thread(self._verify_snapshot, is_cancelled)
+            finally:
+                is_cancelled.set()
+                with suppress(sqlite3.ProgrammingError):  # The database was closed meanwhile.
+                    self._connection.execute(f"PRAGMA wal_autocheckpoint = {frame_count}")
+
+    def flush_wal(self) -> None:
+        """Move all commits into the database file. `close` does too, but hides a failure."""
         with self._open_transaction() as connection:
-            [result] = connection.execute("PRAGMA quick_check(1)").fetchone()
-        if result != "ok":
-            raise CorruptDatabaseError(result)
+            connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+
+    def is_file_replaced(self) -> bool:
+        """Return whether the open file was deleted or moved. SQLite would go on writing to it."""
+        return not self._path.exists() or not os.path.samestat(self._path.stat(), os.fstat(self._descriptor))
 
     def truncate_stream(self, stream: int, length: int) -> None:
         """Delete the entries of `stream` from index `length` on."""
@@ -143,32 +211,68 @@ class LogStore:
         self.lengths[stream] = length
         self.damaged = {(other, index) for other, index in self.damaged if other != stream or index < length}
 
-    def _load_database(self, path: Path) -> None:
+    def _load_database(self) -> None:
         with self._open_transaction() as connection:
             # An exclusive lock keeps the WAL index in memory, where a disk fault cannot reach it.
             connection.execute("PRAGMA locking_mode = EXCLUSIVE")
+            connection.execute(f"PRAGMA page_size = {DATABASE_PAGE_SIZE}")
             connection.execute("PRAGMA journal_mode = WAL")
             connection.execute(f"PRAGMA synchronous = {get_synchronous_mode()}")
             [version] = connection.execute("PRAGMA user_version").fetchone()
             if version == 0:
                 connection.executescript(_SCHEMA)
-            elif version != FORMAT_VERSION:
-                raise InputError(f"{path} has format version {version}; expected {FORMAT_VERSION}")
+            elif version != FORMAT_VERSION and not _has_expected_schema(connection):
+                raise InputError(f"{self._path} has format version {version}; expected {FORMAT_VERSION}")
             heads = connection.execute(
                 "SELECT stream, MAX(entry_index) FROM entries WHERE typeof(stream) = 'integer' "
                 "AND typeof(entry_index) = 'integer' AND stream >= 0 AND entry_index >= 0 GROUP BY stream"
             ).fetchall()
         # SQLite also recovers commits that a killed process wrote without an fsync. Repeating such a write
         # commits nothing, so a peer's incarnation could be confirmed and then lost (models/storage.pml).
-        sync_path(path.with_name(f"{DATABASE_NAME}-wal"))
+        with suppress(FileNotFoundError):
+            sync_path(self.directory / WAL_NAME)
         for stream, index in heads:
-            if index >= 1 << 53 or stream >= 1 << 53:
+            # SQLite takes the query's lower bounds only as the start of a range of the index.
+            if not (0 <= index < 1 << 53 and 0 <= stream < 1 << 53):
                 raise CorruptDatabaseError(f"entry {index} of stream {stream} is out of range")
             self.lengths[stream] = index + 1
             # A damaged key can feign a longer stream, so the last entry is verified at once.
             self.read_stream(stream, index, 0)
-        for data in self._select_contents(_VECTOR_STREAM, 0, 1):
-            self.crash_vector = _VECTOR.unpack(data)
+        if metadata := self._read_metadata():
+            self.crash_vector = _VECTOR.unpack(metadata[0])
+            # Earlier releases stored no state.
+            self.disk_state = cast(DiskState, metadata[1].decode()) if metadata[1:] else "complete"
+
+    def _read_metadata(self) -> list[bytes]:
+        contents = list(self._select_contents(_METADATA_STREAM, 0, 2))
+        with self._open_transaction() as connection:
+            [row_count] = connection.execute("SELECT COUNT(*) FROM entries WHERE stream < 0").fetchone()
+        if len(contents) != row_count:
+            raise CorruptDatabaseError("the crash vector or the disk state is damaged")
+        return contents
+
+    def _write_metadata(self, crash_vector: CrashVector, disk_state: DiskState) -> None:
+        if (crash_vector, disk_state) != (self.crash_vector, self.disk_state):
+            contents = (_VECTOR.pack(*crash_vector), disk_state.encode())
+            self._write_entries([Entry(_METADATA_STREAM, *item) for item in enumerate(contents)])
+            self.crash_vector, self.disk_state = crash_vector, disk_state
+
+    def _verify_header(self) -> None:
+        """Detect the damage that SQLite would report as an I/O error or a read-only file."""
+        try:
+            header = os.pread(self._descriptor, DATABASE_PAGE_SIZE, 0)
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            raise CorruptDatabaseError(f"the first page is unreadable: {error}") from None
+        if len(header) > _WRITE_VERSION_OFFSET and header[_WRITE_VERSION_OFFSET] > 2:
+            raise CorruptDatabaseError(f"the header has the write version {header[_WRITE_VERSION_OFFSET]}")
+
+    def _verify_snapshot(self, is_cancelled: threading.Event) -> None:
+        uri = f"{self._path.absolute().as_uri()}?immutable=1"
+        with self._convert_errors(), closing(sqlite3.connect(uri, uri=True)) as connection:
+            connection.set_progress_handler(is_cancelled.is_set, 1_000_000)
+            _check_integrity(connection)
 
     def _select_contents(self, stream: int, start: int, end: int) -> Iterator[bytes]:
         with self._open_transaction() as connection:
@@ -178,17 +282,27 @@ class LogStore:
                 (stream, start, end),
             )
             for index, (data, checksum) in enumerate(rows, start):
-                if data is None or checksum != _compute_checksum(stream, index, data):
+                if data is None or checksum != compute_checksum(stream, index, data):
                     return
                 yield data
 
     def _write_entries(self, entries: Iterable[Entry]) -> None:
-        rows = [
-            (entry.stream, entry.index, entry.data, _compute_checksum(entry.stream, entry.index, entry.data))
-            for entry in entries
-        ]
+        rows = list(map(_create_row, entries))
+        replaced_keys = [row[:2] for row in rows if row[0] == _METADATA_STREAM or row[:2] in self.damaged]
         with self._open_transaction() as connection:
-            connection.executemany("INSERT OR REPLACE INTO entries VALUES (?, ?, ?, ?)", rows)
+            # REPLACE would delete whichever row a damaged cell of the index points to.
+            connection.executemany(
+                "DELETE FROM entries WHERE +stream = :stream AND +entry_index = :index "
+                "AND rowid = (SELECT rowid FROM entries WHERE stream = :stream AND entry_index = :index)",
+                [{"stream": stream, "index": index} for stream, index in replaced_keys],
+            )
+            connection.executemany("INSERT INTO entries VALUES (?, ?, ?, ?)", rows)
+
+    def _insert_missing_rows(self, entries: Iterable[Entry]) -> None:
+        with self._open_transaction() as connection:
+            connection.executemany(
+                "INSERT OR IGNORE INTO entries VALUES (?, ?, ?, ?)", map(_create_row, entries)
+            )
 
     @contextmanager
     def _open_transaction(self) -> Iterator[sqlite3.Connection]:
@@ -201,18 +315,37 @@ class LogStore:
         try:
             yield
         except sqlite3.DatabaseError as error:
-            code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF
-            # The statements are constant, so a generic error means that the schema is damaged.
-            if code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR):
+            code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT)
+            if code & 0xFF in _CORRUPTION_CODES or code in _READ_ERROR_CODES:
                 raise CorruptDatabaseError(str(error)) from None
             # SQLite hides the errno of a failed open or fsync.
-            if code == sqlite3.SQLITE_FULL or not disk.has_free_space(self._directory):
-                raise create_full_disk_error(self._directory) from None
-            raise OSError(errno.EIO, str(error), str(self._directory)) from None
+            if code == sqlite3.SQLITE_FULL or not disk.has_free_space(self.directory):
+                raise create_full_disk_error(self.directory) from None
+            raise OSError(errno.EIO, str(error), str(self.directory)) from None
         except UnicodeDecodeError as error:
             # SQLite's message quotes the damaged schema.
             raise CorruptDatabaseError(str(error)) from None
 
 
-def _compute_checksum(stream: int, index: int, data: bytes) -> int:
+def compute_checksum(stream: int, index: int, data: bytes) -> int:
+    """Return the checksum of a row. It covers the key, so a row is valid at one position only."""
     return zlib.crc32(data, zlib.crc32(_KEY.pack(stream, index)))
+
+
+def _create_row(entry: Entry) -> tuple[int, int, bytes, int]:
+    return entry.stream, entry.index, entry.data, compute_checksum(entry.stream, entry.index, entry.data)
+
+
+def _has_expected_schema(connection: sqlite3.Connection) -> bool:
+    rows = connection.execute("SELECT CAST(sql AS BLOB) FROM sqlite_master").fetchall()
+    return rows == [(_TABLE_DEFINITION.encode(),), (None,)]
+
+
+def _check_integrity(connection: sqlite3.Connection) -> None:
+    [version] = connection.execute("PRAGMA user_version").fetchone()
+    if version != FORMAT_VERSION or not _has_expected_schema(connection):
+        raise CorruptDatabaseError("the schema or its version is damaged")
+    # Unlike quick_check, this compares the index with the table.
+    [result] = connection.execute("PRAGMA integrity_check(1)").fetchone()
+    if result != "ok":
+        raise CorruptDatabaseError(result)

@@ -1,6 +1,6 @@
 """The storage protocol. A node holds a prefix of every stream, so lengths describe its whole content."""
 
-from typing import Final
+from typing import Final, Literal
 
 from msgspec import Struct
 
@@ -10,6 +10,14 @@ PAGE_SIZE: Final = 4 << 20
 
 # The highest known incarnation of each storage node.
 CrashVector = tuple[int, int, int]
+# An `incomplete` disk is new, old or corrupt, so until it has caught up it can lack what its node has
+# acknowledged. A `restored` one can too, but holds the record of that.
+DiskState = Literal["complete", "incomplete", "restored"]
+
+
+def merge_crash_vectors(first: CrashVector, second: CrashVector) -> CrashVector:
+    """Return the higher incarnation of each node."""
+    return max(first[0], second[0]), max(first[1], second[1]), max(first[2], second[2])
 
 
 class Acknowledgement(Struct):
@@ -45,5 +53,8 @@ class PullReply(ExchangeReply):
 
     builds: list[str]
     is_ready: bool
-    # What the node cannot repair by itself: a full disk, or data that no node holds intact.
+    # What the node cannot repair by itself: failing writes, or data that no node holds intact.
     problems: list[str] = []
+    disk_state: DiskState = "complete"
+    # False while the node holds `crash_vector` only in memory, because its writes fail.
+    is_vector_durable: bool = True

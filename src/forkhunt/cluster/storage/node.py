@@ -4,27 +4,32 @@ import asyncio
 import logging
 import time
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Final
 
 from forkhunt.cluster.host import disk
 from forkhunt.cluster.storage.builds import BuildReplica
-from forkhunt.cluster.storage.log_store import DATABASE_NAME, CorruptDatabaseError, LogStore
+from forkhunt.cluster.storage.database import RESTORE_STAGING_NAME, quarantine_entries
+from forkhunt.cluster.storage.log_replica import LogReplica
+from forkhunt.cluster.storage.log_store import DATABASE_NAME, LogStore
+from forkhunt.cluster.storage.losses import TOMBSTONE_DATA, create_loss_entry
 from forkhunt.cluster.storage.messages import (
     PAGE_SIZE,
     Acknowledgement,
     CrashVector,
+    DiskState,
     ExchangeReply,
     ExchangeRequest,
     PullReply,
     PullRequest,
+    merge_crash_vectors,
 )
 from forkhunt.cluster.streams import Entry, Lengths, Position, covers_lengths, intersect_lengths
 from forkhunt.cluster.transport.errors import RequestError
-from forkhunt.cluster.transport.peers import DEFAULT_TIMEOUT_S, Peer, call_hedged
-from forkhunt.files.atomic_file import is_disk_full, sync_path
-from forkhunt.model.errors import UnavailableError
+from forkhunt.cluster.transport.peers import DEFAULT_TIMEOUT_S, MAX_SILENCE_S, Peer, call_hedged
+from forkhunt.files.atomic_file import is_disk_full
+from forkhunt.model.errors import InputError, UnavailableError
 
 REPAIR_INTERVAL_S: Final = 1.0
 CATCH_UP_RETRY_S: Final = 0.1
@@ -32,8 +37,6 @@ SCRUB_INTERVAL_S: Final = 3600.0
 # One scrub step blocks requests, so steps are small and spaced: at most 5 MiB a second.
 SCRUB_STEP_SIZE: Final = PAGE_SIZE // 16
 SCRUB_STEP_INTERVAL_S: Final = 0.05
-# A disk counts as full for this long after a failed write. Repair repeats that write more often.
-FULL_DISK_EXPIRY_S: Final = 5.0
 
 _logger = logging.getLogger(__name__)
 
@@ -42,82 +45,84 @@ class StorageNode:
     """Database calls run on the event loop, so a reply's crash vector and lengths are one snapshot."""
 
     def __init__(self, index: int, directory: Path, nodes: Sequence[Peer]):
+        if (directory / RESTORE_STAGING_NAME).exists() and not (directory / DATABASE_NAME).exists():
+            raise InputError(f"a restore into {directory} was interrupted; run it again")
         self.index = index
         self.directory = directory
-        self._builds = BuildReplica(directory / "builds")
+        self._builds = BuildReplica(directory / "builds", self._revoke_votes)
         self.blobs = self._builds.blobs
         disk.delete_temporary_files(directory)
+        self.log = LogReplica(directory, self._revoke_votes)
+        self._own_address = nodes[index]
         self._peers = [peer for other, peer in enumerate(nodes) if other != index]
+        self._pull_timeouts_s = dict.fromkeys(self._peers, DEFAULT_TIMEOUT_S)
         # The incarnation that has caught up. A higher one in the crash vector supersedes it.
         self._incarnation: int | None = None
-        # The database whose entries have all been read, with the builds beside it.
-        self._verified_log: LogStore | None = None
-        # Damaged entries of which neither peer has an intact copy, although one stored them.
+        # Kept over the retries of a catch-up, because each new one costs a slow peer another fsync.
+        self._chosen_incarnation: int | None = None
+        # What peers have announced. It exceeds the stored vector while writes fail.
+        self._announced_vector: CrashVector = (0, 0, 0)
+        # The database whose entries have all been read since its last repair, with the builds beside it.
+        self._verified_store: LogStore | None = None
+        self._is_structure_verified = True
+        # Damaged entries that were known before the last check of the structure, which is thus not the cause.
+        self._repairable_entries: set[Position] = set()
+        # Damaged entries of which neither peer has an intact copy, although they may have been saved.
         self._lost_entries: set[Position] = set()
-        self._full_disk_expires_at = 0.0
-        # Why a corrupt database could not be replaced.
-        self._fatal_error: OSError | None = None
-        try:
-            self._log = LogStore(directory)
-        except CorruptDatabaseError as error:
-            self._log = self._replace_database(error)
+
+    @property
+    def crash_vector(self) -> CrashVector:
+        """The highest incarnations that this process knows."""
+        return merge_crash_vectors(self.log.store.crash_vector, self._announced_vector)
 
     @property
     def is_ready(self) -> bool:
         """Whether this node can answer reads and acknowledge writes."""
-        return self._incarnation == self._log.crash_vector[self.index]
+        return self._incarnation == self.crash_vector[self.index]
 
     def close(self) -> None:
         """Close the database."""
-        self._log.close()
+        self.log.store.close()
 
     def acknowledge_request(self) -> Acknowledgement:
         """Return this node's vote, which is valid only after it has caught up."""
         if not self.is_ready:
             raise UnavailableError(f"storage node {self.index} is catching up")
-        return Acknowledgement(self.index, self._log.crash_vector)
+        return Acknowledgement(self.index, self.crash_vector)
 
     def exchange_entries(self, request: ExchangeRequest) -> ExchangeReply:
         """Serve a coordinator's write and read."""
         vote = self.acknowledge_request()
         self._append_entries(request.entries)
-        with self._use_log() as log:
+        with self.log.use_store() as store:
             cursors = dict(request.cursors)
             for entry in request.entries:
                 if entry.index == cursors.get(entry.stream, 0):
                     cursors[entry.stream] = entry.index + 1
-            return ExchangeReply(vote.node, vote.crash_vector, dict(log.lengths), log.read_page(cursors))
+            return ExchangeReply(vote.node, vote.crash_vector, dict(store.lengths), store.read_page(cursors))
 
     def serve_pull(self, request: PullRequest) -> PullReply:
         """Serve a peer, even during catch-up: otherwise two restarted nodes would wait for each other."""
-        with self._use_log() as log:
-            log.merge_crash_vector(request.crash_vector)
-            entries = [] if request.cursors is None else log.read_page(request.cursors)
-        has_damage = bool(log.damaged - self._lost_entries) or self._builds.has_repairable_damage()
+        with suppress(OSError):  # `is_vector_durable` reports it.
+            self._merge_crash_vector(request.crash_vector)
+        with self.log.use_store() as store:
+            entries = [] if request.cursors is None else store.read_page(request.cursors)
         return PullReply(
             node=self.index,
-            crash_vector=log.crash_vector,
-            lengths=dict(log.lengths),
+            crash_vector=self.crash_vector,
+            lengths=dict(store.lengths),
             entries=entries,
             builds=sorted(self.blobs.digests),
-            is_ready=self.is_ready and not has_damage,
+            is_ready=self.is_ready and self._is_log_verified() and not self._builds.has_repairable_damage(),
             problems=self._list_problems(),
+            disk_state=self._get_disk_state(),
+            is_vector_durable=self.crash_vector == store.crash_vector,
         )
-
-    @contextmanager
-    def detect_full_disk(self) -> Iterator[None]:
-        """Show a write of the block that found no space in this node's status."""
-        try:
-            yield
-        except OSError as error:
-            if is_disk_full(error):
-                self._full_disk_expires_at = time.monotonic() + FULL_DISK_EXPIRY_S
-            raise
 
     def read_entries(self, positions: Sequence[Position]) -> list[Entry]:
         """Return the entries at `positions`. Entries are immutable, so one copy is as good as any."""
-        with self._use_log() as log:
-            entries = [entry for stream, index in positions for entry in log.read_stream(stream, index, 0)]
+        with self.log.use_store() as store:
+            entries = [entry for stream, index in positions for entry in store.read_stream(stream, index, 0)]
         if len(entries) < len(positions):
             raise RequestError(404, f"storage node {self.index} lacks a requested entry")
         return entries
@@ -129,86 +134,155 @@ class StorageNode:
             for peer in self._peers:
                 group.create_task(self._repair_periodically(peer))
             while True:
-                if self._fatal_error:
-                    raise self._fatal_error
-                if not (self.directory / DATABASE_NAME).exists():
-                    # SQLite would go on acknowledging writes to the deleted file.
-                    raise RuntimeError(f"{self.directory / DATABASE_NAME} was deleted; restart this node")
+                self.log.require_database()
                 with self._postpone_on_failure():
-                    await (self._repair_entries() if self.is_ready else self.catch_up())
+                    await (self.repair_log() if self.is_ready else self.catch_up())
                 await asyncio.sleep(CATCH_UP_RETRY_S)
 
     async def catch_up(self) -> None:
         """Become ready. The disk may be old, empty or corrupt, so only both peers hold all saved data."""
-        log = self._log
-        if self._verified_log is not log:
-            with self._use_log():
-                log.verify_structure()
-            await self.blobs.verify_all_blobs()
-            await self._verify_entries(PAGE_SIZE, 0.0)
-            self._verified_log = log
+        if self._chosen_incarnation not in (None, self.crash_vector[self.index]):
+            await self._require_own_address()
         # This can drop entries, so it precedes the incarnation that revokes the votes for them.
-        await self._repair_entries()
-        incarnation = await self.choose_incarnation()
-        await self.pull_from_peers()
-        if self._log is log and log.damaged <= self._lost_entries:
-            self._incarnation = incarnation
-            _logger.info("storage node %d is ready as incarnation %d", self.index, incarnation)
+        await self.repair_log()
+        if self._chosen_incarnation != self.crash_vector[self.index]:
+            self._chosen_incarnation = await self.choose_incarnation()
+        had_data = self._has_data()
+        peer_states = await self.pull_from_peers()
+        if self._chosen_incarnation != self.crash_vector[self.index] or not self._is_log_verified():
+            return
+        if "incomplete" in peer_states:
+            if self._get_disk_state() == "restored":
+                return  # The peers must see this state, or they would record the loss a second time.
+            if self._get_disk_state() == "incomplete" and "restored" not in peer_states and self._has_data():
+                if not had_data:
+                    return  # In a new cluster, that data can be more recent than `peer_states`.
+                _logger.error("two disks were empty, old or corrupt at once, so saved data may be lost")
+                self._append_entries([create_loss_entry(self.log.store.lengths, self.blobs.digests)])
+        with self.log.use_store() as store:
+            store.set_disk_state("complete")
+        self._incarnation = self._chosen_incarnation
+        _logger.info("storage node %d is ready as incarnation %s", self.index, self._incarnation)
 
     async def choose_incarnation(self) -> int:
         """Persist and return an incarnation above any that this node or either peer has seen."""
         for peer in self._peers:
             await self._pull_page(peer, None)
-        vector = list(self._log.crash_vector)
+        vector = list(self.crash_vector)
         vector[self.index] += 1
-        self._merge_crash_vector((vector[0], vector[1], vector[2]))
+        with self.log.use_store() as store:
+            store.merge_crash_vector((vector[0], vector[1], vector[2]))
         return vector[self.index]
 
-    async def pull_from_peers(self) -> None:
-        """Copy everything that either peer holds after it has persisted the new incarnation."""
-        builds = [digest for peer in self._peers for digest in await self._pull_entries(peer)]
+    async def pull_from_peers(self) -> list[DiskState]:
+        """Copy everything that either peer holds once it knows the new incarnation. Return their states."""
+        replies = [await self._pull_entries(peer) for peer in self._peers]
+        # Two disks outlast the loss of one. A peer that forgets the incarnation learns it when it catches up.
+        if not any(reply.is_vector_durable for reply in replies):
+            raise UnavailableError("neither peer can persist the new incarnation")
+        builds = [digest for reply in replies for digest in reply.builds]
         await self._builds.fetch_missing_builds(builds, self._peers)
+        return [reply.disk_state for reply in replies]
+
+    async def repair_log(self) -> None:
+        """Repair the damaged entries, and verify the whole log after the last change."""
+        await self._repair_entries()
+        while not self._is_log_verified():
+            store = self.log.store
+            if not self._is_structure_verified:
+                await self.log.verify_structure()
+                self._is_structure_verified = True
+            await self.blobs.verify_all_blobs()
+            step_size = SCRUB_STEP_SIZE if self.is_ready else PAGE_SIZE
+            await self.log.verify_entries(step_size, 0.0, self._builds.add_references)
+            self._verified_store = store
+            await self._repair_entries()
+
+    async def scrub_data(self) -> None:
+        """Read all data from the disk, which marks or rebuilds what is damaged."""
+        await self.log.verify_structure()
+        await self.blobs.verify_all_blobs()
+        await self.log.verify_entries(SCRUB_STEP_SIZE, SCRUB_STEP_INTERVAL_S, self._builds.add_references)
+
+    def _revoke_votes(self) -> None:
+        self._incarnation = self._chosen_incarnation = None
+
+    def _is_log_verified(self) -> bool:
+        return self._verified_store is self.log.store and self.log.store.damaged <= self._lost_entries
+
+    def _has_data(self) -> bool:
+        return any(self.log.store.lengths.values()) or bool(self.blobs.digests)
+
+    def _get_disk_state(self) -> DiskState:
+        store = self.log.store
+        # A node stores its incarnation before it announces it, so only an old disk has a lower one.
+        is_old = self._announced_vector[self.index] > store.crash_vector[self.index]
+        return "incomplete" if is_old and store.disk_state == "complete" else store.disk_state
 
     def _list_problems(self) -> list[str]:
         problems = [f"build {digest} is lost" for digest in sorted(self._builds.get_lost_digests())]
-        if lost_entries := self._lost_entries & self._log.damaged:
+        if lost_entries := self._lost_entries & self.log.store.damaged:
             problems.append(f"records lost: {len(lost_entries)}")
-        if time.monotonic() < self._full_disk_expires_at:
-            problems.append(f"the disk that holds {self.directory} is full")
+        if write_error := self.log.get_write_error():
+            problems.append(write_error)
         return problems
 
-    async def _pull_entries(self, peer: Peer) -> list[str]:
-        """Copy the entries of `peer`, and return the digests of its builds."""
-        reply = await self._pull_page(peer, self._log.lengths)
-        target, builds = reply.lengths, reply.builds
-        while not covers_lengths(self._log.lengths, target):
-            reply = await self._pull_page(peer, self._log.lengths)
-            target = intersect_lengths(target, reply.lengths)
-            if not reply.entries and not covers_lengths(self._log.lengths, target):
-                await self._pull_around_damage(peer)
-        return builds
+    async def _require_own_address(self) -> None:
+        """Raise if a replacement serves this node's address. The two would supersede each other for ever."""
+        try:
+            reply = await self._own_address.post("/v1/pull", PullRequest(), PullReply)
+        except UnavailableError:
+            return
+        if reply.is_ready:
+            raise UnavailableError(f"another process is storage node {self.index}")
 
-    async def _pull_around_damage(self, damaged_peer: Peer) -> None:
-        if not (await self._pull_page(self._get_other_peer(damaged_peer), self._log.lengths)).entries:
+    async def _pull_entries(self, peer: Peer) -> PullReply:
+        """Copy the entries of `peer`, and return its first reply."""
+        first_reply = await self._pull_page(peer, self.log.store.lengths)
+        target = first_reply.lengths
+        while not covers_lengths(self.log.store.lengths, target):
+            reply = await self._pull_page(peer, self.log.store.lengths)
+            target = intersect_lengths(target, reply.lengths)
+            if not reply.entries and not covers_lengths(self.log.store.lengths, target):
+                await self._pull_around_damage(peer, target)
+        return first_reply
+
+    async def _pull_around_damage(self, damaged_peer: Peer, target: Lengths) -> None:
+        lengths = dict(self.log.store.lengths)
+        if (await self._pull_page(self._get_other_peer(damaged_peer), lengths)).entries:
+            return
+        if self._get_disk_state() != "restored":
             raise UnavailableError("a peer cannot read entries that it holds")
+        for stream, index in intersect_lengths(target, lengths).items():
+            if index < target[stream]:
+                _logger.error("entry %d of stream %d is lost, and is not in the backup", index, stream)
+                self._append_entries([Entry(stream, index, TOMBSTONE_DATA)])
 
     def _get_other_peer(self, peer: Peer) -> Peer:
         return self._peers[1 - self._peers.index(peer)]
 
     async def _pull_page(self, peer: Peer, cursors: Lengths | None) -> PullReply:
-        reply = await peer.post("/v1/pull", PullRequest(self._log.crash_vector, cursors), PullReply)
+        request, started_at = PullRequest(self.crash_vector, cursors), time.monotonic()
+        try:
+            reply = await peer.post("/v1/pull", request, PullReply, self._pull_timeouts_s[peer])
+        finally:
+            # Catch-up needs this peer, however slow its disk is.
+            duration_s = time.monotonic() - started_at
+            self._pull_timeouts_s[peer] = min(max(DEFAULT_TIMEOUT_S, 2 * duration_s), MAX_SILENCE_S)
         self._merge_crash_vector(reply.crash_vector)
         self._append_entries(reply.entries)
         return reply
 
     def _append_entries(self, entries: Sequence[Entry]) -> None:
-        with self._use_log() as log:
-            log.append_entries(entries)
+        with self.log.use_store() as store:
+            store.append_entries(entries)
         self._builds.add_references(entry.data for entry in entries)
 
     def _merge_crash_vector(self, vector: CrashVector) -> None:
-        with self._use_log() as log:
-            log.merge_crash_vector(vector)
+        self._announced_vector = merge_crash_vectors(self._announced_vector, vector)
+        with self.log.use_store() as store:
+            store.set_disk_state(self._get_disk_state())
+            store.merge_crash_vector(self._announced_vector)
 
     async def _repair_periodically(self, peer: Peer) -> None:
         while True:
@@ -216,58 +290,66 @@ class StorageNode:
             if self.is_ready:
                 builds = []
                 with self._postpone_on_failure():
-                    builds = await self._pull_entries(peer)
+                    builds = (await self._pull_entries(peer)).builds
                 with self._postpone_on_failure():
                     await self.blobs.verify_changed_blobs()
                     await self._builds.fetch_missing_builds(builds, [peer, self._get_other_peer(peer)])
 
     async def _repair_entries(self) -> None:
-        """Replace damaged entries one by one. Dropping the database would endanger the intact ones."""
+        """Replace damaged entries one by one."""
+        store = self.log.store
+        if not (damaged := set(store.damaged)) <= self._repairable_entries:
+            await self.log.verify_structure()
+        self._repairable_entries = damaged
         errors: list[UnavailableError] = []
         # A lost entry is requested too: an older copy of a peer's disk can bring it back.
-        pending = sorted(self._log.damaged, reverse=True)
-        while pending:
+        pending = sorted(damaged, reverse=True)
+        while pending and store is self.log.store:
             stream, index = position = pending.pop()
-            if position not in self._log.damaged:
+            if position not in store.damaged:
                 continue
             try:
                 await self._repair_entry(position)
             except UnavailableError as error:
                 if position not in self._lost_entries:
                     errors.append(error)
-            if position not in self._log.damaged:
+            if position not in store.damaged:
+                self._repairable_entries.discard(position)
+                self._lost_entries.discard(position)
+                self._verified_store, self._is_structure_verified = None, False
                 # Of consecutive entries that are missing, verification has marked only the first.
-                with self._use_log() as log:
-                    log.read_stream(stream, index + 1, 0)
+                with self.log.use_store() as current_store:
+                    current_store.read_stream(stream, index + 1, 0)
                 pending.append((stream, index + 1))
         if errors:
             raise errors[0]
 
     async def _repair_entry(self, position: Position) -> None:
+        async def read_entry(peer: Peer) -> list[Entry]:
+            return await peer.post("/v1/entries", [position], list[Entry], self._pull_timeouts_s[peer])
+
         try:
-            entries = await call_hedged(
-                self._peers, lambda peer: peer.post("/v1/entries", [position], list[Entry]), DEFAULT_TIMEOUT_S
-            )
+            [entry] = await call_hedged(self._peers, read_entry, DEFAULT_TIMEOUT_S)
         except RequestError:
             await self._abandon_entry(position)
         else:
-            self._append_entries(entries)
-            self._lost_entries.discard(position)
+            with self.log.use_store() as store:
+                store.repair_entry(entry)
             _logger.warning("repaired entry %d of stream %d", position[1], position[0])
 
     async def _abandon_entry(self, position: Position) -> None:
-        """Drop a damaged entry that neither peer could supply or, if it was saved, mark it as lost."""
+        """Drop a damaged entry that neither peer could supply or, if it may be saved, mark it as lost."""
         stream, index = position
         replies = [await self._pull_page(peer, None) for peer in self._peers]
         length = max(reply.lengths.get(stream, 0) for reply in replies)
-        if position not in self._log.damaged:
+        if position not in self.log.store.damaged:
             return
-        if length <= index:
-            # No peer has the entry, so it was not saved. A new incarnation revokes this node's vote for it.
-            self._incarnation = None
-            with self._use_log() as log:
-                length += log.count_intact_entries(stream, length)
-                log.truncate_stream(stream, length)
+        if length <= index and all(reply.disk_state == "complete" for reply in replies):
+            # No peer ever had the entry, so it was not saved.
+            self._revoke_votes()
+            with self.log.use_store() as store:
+                length += store.count_intact_entries(stream, length)
+                quarantine_entries(store, stream, length)
             _logger.warning("dropped the unsaved entries of stream %d from %d on", stream, length)
         elif position not in self._lost_entries:
             self._lost_entries.add(position)
@@ -279,40 +361,13 @@ class StorageNode:
             await asyncio.sleep(delay_s)
             delay_s = REPAIR_INTERVAL_S
             with self._postpone_on_failure():
-                await self.blobs.verify_all_blobs()
-                await self._verify_entries(SCRUB_STEP_SIZE, SCRUB_STEP_INTERVAL_S)
+                await self.scrub_data()
                 delay_s = SCRUB_INTERVAL_S
-
-    async def _verify_entries(self, step_size: int, step_interval_s: float) -> None:
-        """Read every entry once, which marks the damaged ones for repair."""
-        for stream, length in list(self._log.lengths.items()):
-            index = 0
-            while index < min(length, self._log.lengths.get(stream, 0)):
-                with self._use_log() as log:
-                    contents = log.read_contents(stream, index, step_size)
-                    index = index + len(contents) if contents else log.find_next_index(stream, index)
-                self._builds.add_references(contents)
-                await asyncio.sleep(step_interval_s)
-
-    @contextmanager
-    def _use_log(self) -> Iterator[LogStore]:
-        with disk.report_full_disk(), self.detect_full_disk():
-            try:
-                yield self._log
-            except CorruptDatabaseError as error:
-                self._incarnation = None
-                self._log.close()
-                try:
-                    self._log = self._replace_database(error)
-                except OSError as cause:
-                    self._fatal_error = cause
-                    raise
-                raise UnavailableError(f"storage node {self.index} has a corrupt database") from None
 
     @contextmanager
     def _postpone_on_failure(self) -> Iterator[None]:
         try:
-            with self.detect_full_disk():
+            with self.log.record_write_error():
                 yield
         except (UnavailableError, RequestError) as error:
             _logger.debug("maintenance postponed: %s", error)
@@ -321,13 +376,3 @@ class StorageNode:
             _logger.log(
                 logging.DEBUG if is_disk_full(error) else logging.ERROR, "maintenance postponed: %s", error
             )
-
-    def _replace_database(self, error: CorruptDatabaseError) -> LogStore:
-        quarantine = self.directory / f"corrupt-{time.time_ns()}"
-        _logger.error("moving the corrupt database to %s: %s", quarantine, error)
-        disk.create_directory(quarantine)
-        # The write-ahead log moves first, so that a crash cannot pair it with a new database.
-        for path in sorted(self.directory.glob(f"{DATABASE_NAME}*"), reverse=True):
-            path.rename(quarantine / path.name)
-        sync_path(self.directory)
-        return LogStore(self.directory)

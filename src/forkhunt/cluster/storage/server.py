@@ -61,7 +61,7 @@ def _create_routes(node: StorageNode) -> list[Route]:
         return web.FileResponse(path)
 
     async def write_build(call: Call) -> object:
-        with node.detect_full_disk():
+        with node.log.record_write_error():
             await node.blobs.write_blob(call.request.match_info["digest"], call.request.content.iter_any())
         return None
 
@@ -75,7 +75,11 @@ def _create_routes(node: StorageNode) -> list[Route]:
         return web.FileResponse(checkpoint_path)
 
     async def write_checkpoint(call: Call) -> object:
-        with disk.report_full_disk(), node.detect_full_disk(), create_temporary_file(node.directory) as path:
+        with (
+            disk.report_full_disk(),
+            node.log.record_write_error(),
+            create_temporary_file(node.directory) as path,
+        ):
             with path.open("wb") as file:
                 async for chunk in call.request.content.iter_any():
                     file.write(chunk)

@@ -77,8 +77,10 @@ class BlobStore:
         return None
 
     async def verify_all_blobs(self) -> None:
-        """Verify the content of every blob."""
+        """Verify the content of every blob, as it is on the disk."""
         for digest in sorted(self.digests):
+            with suppress(OSError), (self._directory / digest).open("rb") as file:
+                disk.evict_cached_pages(file.fileno())
             await self.verify_blob(digest)
 
     async def verify_changed_blobs(self) -> None:

@@ -25,6 +25,8 @@ KEEPALIVE_S: Final = 1800.0
 # One for a waiting poll and one for the rest. Without a limit, a slow server gets more and more handshakes.
 WORKER_CONNECTIONS_PER_SERVER: Final = 2
 MAX_SILENCE_S: Final = 60.0
+# In bytes a second. The kernel hides the progress of an upload, so its timeout depends on its size.
+MIN_UPLOAD_RATE: Final = 128 << 10
 MAX_ERROR_SIZE: Final = 1 << 20
 FIRST_RETRY_DELAY_S: Final = 0.02
 
@@ -64,16 +66,38 @@ class Peer:
     async def post(
         self, path: str, body: object, reply_type: type[T], timeout_s: float = DEFAULT_TIMEOUT_S
     ) -> T:
-        """Send `body` and return the decoded reply."""
-        data = aiohttp.BytesPayload(self._codec.encode(body))
-        async with self.open_request("POST", path, data, timeout_s) as response:
-            reply: T = self._codec.decode(await response.read(), type=reply_type)
-            return reply
+        """Send `body` and return the decoded reply. `timeout_s` does not count the time of a transfer."""
+        data, chunks = self._codec.encode(body), []
+        try:
+            async with (
+                asyncio.timeout(timeout_s + len(data) / MIN_UPLOAD_RATE) as timeout,
+                self.open_request("POST", path, aiohttp.BytesPayload(data)) as response,
+            ):
+                async for chunk in response.content.iter_any():
+                    chunks.append(chunk)
+                    if not timeout.expired():
+                        timeout.reschedule(asyncio.get_running_loop().time() + timeout_s)
+        except TimeoutError:
+            raise UnavailableError(f"{self._address}: timed out") from None
+        return self._decode_reply(b"".join(chunks), reply_type)
+
+    def _decode_reply(self, content: bytes, reply_type: type[T]) -> T:
+        reply: T = self._codec.decode(content, type=reply_type)
+        return reply
 
     async def download_blob(self, digest: str, store: BlobStore) -> None:
         """Copy a build from this server into `store`."""
         async with self.open_request("GET", f"/v1/builds/{digest}") as response:
             await store.write_blob(digest, response.content.iter_any())
+
+
+class _StoragePeer(Peer):
+    def _decode_reply(self, content: bytes, reply_type: type[T]) -> T:
+        """One node's damage must not end the processes that talk to it."""
+        try:
+            return super()._decode_reply(content, reply_type)
+        except msgspec.DecodeError as error:
+            raise UnavailableError(f"{self._address}: invalid reply: {error}") from None
 
 
 async def _read_error(response: aiohttp.ClientResponse) -> bytes:
@@ -105,7 +129,7 @@ def _create_socket(address: aiohttp.AddrInfoType) -> socket.socket:
 def connect_storage(session: aiohttp.ClientSession, cluster: Cluster) -> list[Peer]:
     """Return the storage nodes, by index."""
     return [
-        Peer(session, address, f"storage-{index}", msgspec.msgpack)
+        _StoragePeer(session, address, f"storage-{index}", msgspec.msgpack)
         for index, address in enumerate(cluster.storage)
     ]
 

@@ -1,0 +1,18 @@
+"""The entries with which storage nodes record that saved data is, or may be, gone."""
+
+from collections.abc import Iterable
+from typing import Final
+
+from forkhunt.cluster import records
+from forkhunt.cluster.api import compute_id
+from forkhunt.cluster.streams import Entry, Lengths, create_stream_id
+
+# Takes the position of an entry that no node holds intact after a restore, so that the later entries of its
+# stream are replicated. It depends on an entry that cannot exist, so coordinators treat them all as orphans.
+TOMBSTONE_DATA: Final = records.encode_entry(records.Payload(b""), {0: (1 << 53) - 1})
+
+
+def create_loss_entry(lengths: Lengths, digests: Iterable[str]) -> Entry:
+    """Return an entry that forbids `clean` as a restore does. Nodes with equal data give it one subject."""
+    subject = compute_id("restore", sorted(item for item in lengths.items() if item[1]), sorted(digests))
+    return Entry(create_stream_id(), 0, records.encode_entry(records.BackupRestored(subject, 0.0), {}))

@@ -1,0 +1,234 @@
+"""Backups, and the procedures of docs/deployment.md that restore one, through the commands."""
+
+import json
+import random
+import re
+import shutil
+import stat
+import subprocess
+import sys
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from cluster_harness import COORDINATORS, STORAGE_NODES, TIMEOUT_S, get_codes, wait_until
+from create_fixtures import read_entries
+from storage_harness import flip_bits
+from test_commands import call_command  # noqa: F401
+from test_full_disk import small_disk  # noqa: F401
+from test_restore import stop_after_repair, store_entry
+from test_storage_faults import damage_entries
+
+from forkhunt.cluster import records
+from forkhunt.cluster.admin import backup
+from forkhunt.cluster.storage.log_store import LogStore
+from forkhunt.cluster.storage.node import StorageNode
+from forkhunt.cluster.streams import Entry
+from forkhunt.model.errors import InputError
+
+# ruff: noqa: F811
+
+STORED_BACKUP = Path(__file__).parent / "fixtures/version-1"
+
+
+@pytest.fixture
+def call(call_command, stopped_cluster, monkeypatch):
+    monkeypatch.setenv("FORKHUNT_CLUSTER", str(stopped_cluster.directory))
+    return call_command
+
+
+def create_payload(stream, index, data=b"data"):
+    return Entry(stream, index, records.encode_entry(records.Payload(data), {}))
+
+
+def start_servers(cluster):
+    cluster.start_nodes(*STORAGE_NODES, *COORDINATORS)
+    cluster.wait_until_ready()
+    wait_until(lambda: not any(cluster.inspect_storage(name).problems for name in STORAGE_NODES))
+
+
+def assert_restored(directory, source=STORED_BACKUP):
+    [added] = set(read_entries(directory)) ^ set(read_entries(source))
+    assert isinstance(records.decode_entry(added).record, records.BackupRestored)
+    with closing(LogStore(directory)) as store:
+        store.verify_structure()
+    assert len(list(directory.glob("builds/*"))) == len(list(source.glob("builds/*")))
+
+
+def assert_clean_after_one_waiver(call, campaign, subject):
+    assert [reason["subject"] for reason in call("gate", campaign, expected_code=3)["reasons"]] == [subject]
+    call("findings", "waive", subject, "--campaign", campaign, "--reason", "accepted")
+    assert call("gate", campaign)["verdict"] == "clean"
+
+
+def test_backup_whose_checkpoint_fails_is_an_error(cluster, tmp_path):
+    """SQLite moves every 4 MB from the write-ahead log, so only the database file reaches the limit."""
+    for index in range(10):
+        store_entry(cluster, create_payload(7, index, random.Random(index).randbytes(1 << 20)))
+    wait_until(lambda: cluster.admin.get_health().lengths.get(7) == 10)
+    command = [sys.executable, "-m", "forkhunt", "cluster", "backup", tmp_path / "backup"]
+    command = ["prlimit", f"--fsize={9 << 20}", *command, "--cluster", cluster.directory]
+
+    def run_backup():
+        result = subprocess.run(command, capture_output=True, timeout=TIMEOUT_S)
+        return result if result.returncode != 4 else None
+
+    assert wait_until(run_backup).returncode == 2
+    assert not (tmp_path / "backup/backup.json").exists()
+
+
+@pytest.mark.parametrize("target", ["page", "record", "build"])
+def test_backup_that_the_disk_has_damaged_is_an_error(cluster, call, tmp_path, monkeypatch, target):
+    cluster.start_campaign()
+    directory, download_blob = tmp_path / "backup", backup.Peer.download_blob
+
+    async def download_and_damage(peer, digest, store):
+        await download_blob(peer, digest, store)
+        if store.get_path(digest).is_relative_to(directory) and len(store.digests) == 1:
+            path = store.get_path(digest) if target == "build" else directory / "log.sqlite"
+            offsets = {"page": 4103, "record": path.read_bytes().find(b"CampaignStarted"), "build": 0}
+            flip_bits(path, offsets[target], 1)
+
+    monkeypatch.setattr(backup.Peer, "download_blob", download_and_damage)
+    assert "is corrupt" in call("cluster", "backup", directory, expected_code=2)["error"]
+    assert not (directory / "backup.json").exists()
+
+
+def test_backup_and_restore_into_existing_directories_are_private(cluster, call, tmp_path):
+    cluster.start_campaign()
+    directories = [tmp_path / "backup", tmp_path / "restored"]
+    for directory in directories:
+        directory.mkdir(0o755)
+    call("cluster", "backup", directories[0])
+    call("cluster", "restore", directories[0], "--storage-dir", directories[1])
+    paths = [path for directory in directories for path in directory.rglob("*") if path.stat().st_size]
+    assert [path for path in paths if path.stat().st_mode & (stat.S_IRWXG | stat.S_IRWXO)] == []
+
+
+@pytest.mark.parametrize("offset", [0, 18, 39, 53, 63, 4103, 8192])
+def test_backup_with_a_damaged_structure_restores_every_record(call, tmp_path, offset):
+    shutil.copytree(STORED_BACKUP, tmp_path / "backup")
+    flip_bits(tmp_path / "backup/log.sqlite", offset, 1)
+    call("cluster", "restore", tmp_path / "backup", "--storage-dir", tmp_path / "restored")
+    assert_restored(tmp_path / "restored")
+
+
+def test_backup_whose_manifest_omits_a_build_is_refused(call, tmp_path):
+    path = shutil.copytree(STORED_BACKUP, tmp_path / "backup") / "backup.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"builds": []}))
+    assert "is corrupt: build" in call("cluster", "restore", path.parent, expected_code=2)["error"]
+
+
+def test_backup_that_an_earlier_release_left_in_its_write_ahead_log_is_restored(call, tmp_path):
+    (tmp_path / "open").mkdir()
+    with closing(LogStore(tmp_path / "open")) as store:
+        store.append_entries(read_entries(STORED_BACKUP))
+        for source in (STORED_BACKUP, tmp_path / "open"):
+            shutil.copytree(source, tmp_path / "backup", dirs_exist_ok=True)
+    call("cluster", "restore", tmp_path / "backup", "--storage-dir", tmp_path / "restored")
+    assert_restored(tmp_path / "restored")
+
+
+@pytest.mark.parametrize("argument", [".", "../link", "../disk"])
+def test_restore_into_a_new_file_system(call, tmp_path, monkeypatch, argument):
+    (tmp_path / "disk/lost+found").mkdir(parents=True)
+    (tmp_path / "link").symlink_to("disk")
+    inode = (tmp_path / "disk").stat().st_ino
+    monkeypatch.chdir(tmp_path / "disk")
+    call("cluster", "restore", STORED_BACKUP, "--storage-dir", argument)
+    assert_restored(tmp_path / "disk")
+    assert (tmp_path / "disk").stat().st_ino == inode
+    result = call("cluster", "restore", STORED_BACKUP, "--storage-dir", argument, expected_code=2)
+    assert "is not empty" in result["error"]
+    assert_restored(tmp_path / "disk")
+
+
+def test_restore_onto_a_mount_point(tmp_path, small_disk):
+    prefix, root = small_disk
+    command = [*prefix, sys.executable, "-m", "forkhunt", "cluster", "restore", STORED_BACKUP]
+    subprocess.run([*command, "--storage-dir", tmp_path / "disk"], check=True, timeout=TIMEOUT_S)
+    assert_restored(shutil.copytree(root, tmp_path / "copy"))
+
+
+def test_no_node_starts_on_an_interrupted_restore_and_it_can_be_repeated(call, tmp_path, monkeypatch):
+    commit_file, killed = backup.commit_file, tmp_path / "killed"
+
+    def copy_before_last_step(source, target):
+        if target.name == "log.sqlite":
+            shutil.copytree(target.parent, killed)
+        commit_file(source, target)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(backup, "commit_file", copy_before_last_step)
+        call("cluster", "restore", STORED_BACKUP)
+    with pytest.raises(InputError, match="interrupted"):
+        StorageNode(0, killed, [None] * 3)
+    call("cluster", "restore", STORED_BACKUP, "--storage-dir", killed)
+    assert_restored(killed)
+
+
+def test_documented_rollback_removes_the_records_of_a_later_release(cluster, worker, call, tmp_path):
+    campaign = worker.run_clean_campaign()
+    call("cluster", "backup", tmp_path / "backup")
+    store_entry(cluster, Entry(7, 0, b"\x93\x02\x80\x80"))
+    assert "needs a later release" in str(call("gate", campaign, expected_code=4))
+    stop_after_repair(cluster)
+
+    text = (Path(__file__).parents[2] / "docs/deployment.md").read_text()
+    emptying, restoring = re.search(r"### Rollback.*?```sh\n(.*?)\n```", text, re.DOTALL)[1].split("\n\n")
+    for script, name in [*((emptying, name) for name in STORAGE_NODES), (restoring, "storage-0")]:
+        prelude = f'DIR={cluster.directory / name}; forkhunt() {{ {sys.executable} -m forkhunt "$@"; }}\n'
+        result = subprocess.run(
+            ["sh", "-ec", prelude + script], cwd=tmp_path, check=True, stdout=subprocess.PIPE, text=True
+        )
+    start_servers(cluster)
+    assert_clean_after_one_waiver(call, campaign, result.stdout.split()[-1])
+
+
+@pytest.mark.parametrize("lost_index", [0, 1, 2])
+def test_restore_after_records_lost_keeps_later_findings(cluster, worker, call, tmp_path, lost_index):
+    clean_campaign = worker.run_clean_campaign()
+    call("cluster", "backup", tmp_path / "backup")
+    for index in range(3):
+        store_entry(cluster, create_payload(7, index))
+    blocked_campaign = worker.save_finding("bug")
+    expected = cluster.list_finding_ids()
+    stop_after_repair(cluster)
+    for name in STORAGE_NODES:
+        damage_entries(cluster, name, f"stream = 7 AND entry_index = {lost_index}")
+    cluster.start_nodes(*STORAGE_NODES)
+    wait_until(lambda: cluster.inspect_storage("storage-0").problems == ["records lost: 1"])
+
+    cluster.stop_nodes(*STORAGE_NODES)
+    cluster.erase_disk("storage-0")
+    subject = call("cluster", "restore", tmp_path / "backup")["subject"]
+    start_servers(cluster)
+    assert call("gate", blocked_campaign, expected_code=1)["findings"] == expected
+    reasons = call("gate", clean_campaign, expected_code=3)["reasons"]
+    assert [reason["subject"] for reason in reasons if reason["code"] == "restored"] == [subject]
+
+
+def test_finding_whose_scenario_is_the_lost_record_is_not_listed(cluster, worker, call, tmp_path):
+    call("cluster", "backup", tmp_path / "backup")
+    campaign = worker.save_finding("bug")
+    stop_after_repair(cluster)
+    stored = [records.decode_entry(entry).record for entry in read_entries(cluster.directory / "storage-0")]
+    [saved] = [record for record in stored if isinstance(record, records.OccurrenceSaved)]
+    for name in STORAGE_NODES:
+        damage_entries(cluster, name, "stream = {} AND entry_index = {}".format(*saved.occurrence.minimized))
+    cluster.erase_disk("storage-0")
+    call("cluster", "restore", tmp_path / "backup")
+    start_servers(cluster)
+    assert cluster.list_finding_ids() == []
+    assert "restored" in get_codes(cluster.admin.get_verdict(campaign))
+
+
+def test_two_lost_disks_forbid_clean_without_a_restore(cluster, worker, call):
+    campaign = worker.run_clean_campaign()
+    stop_after_repair(cluster)
+    for name in STORAGE_NODES[:2]:
+        cluster.erase_disk(name)
+    start_servers(cluster)
+    [reason] = cluster.admin.get_verdict(campaign).reasons
+    assert reason.code == "restored"
+    assert_clean_after_one_waiver(call, campaign, reason.subject)
