@@ -19,6 +19,7 @@ from history.events import (
     Inspection,
     Isolation,
     KnownScenarios,
+    ListedCampaign,
     Recheck,
     Replay,
     Request,
@@ -68,6 +69,7 @@ def check_history(events: Sequence[Event], clock_error_s: float = 0.0) -> list[V
         *checker.check_immutable_content(),
         *checker.check_waivers(),
         *checker.check_audit(),
+        *checker.check_agreement(),
         *checker.check_finding_reads(),
         *checker.check_inspections(),
         *checker.check_replays(),
@@ -174,6 +176,22 @@ class _Checker:
             if time < start and finding not in exported:
                 yield Violation("lost_finding", f"{finding} was shown at {time:.3f}, and cannot be exported")
 
+    def check_agreement(self) -> Iterator[Violation]:
+        """Between two equal replies of one coordinator on a campaign without work, no other differs."""
+        replies = sorted(self._select_replies("campaigns"), key=lambda reply: reply.start)
+        if not replies:
+            return
+        first, last = replies[0], replies[-1]
+        unchanged = {
+            item.id: item for item in set(first.campaigns) & set(last.campaigns) if _is_settled(item)
+        }
+        for reply in replies:
+            for item in reply.campaigns if first.end < reply.start and reply.end < last.start else ():
+                if _is_settled(item) and unchanged.get(item.id, item) != item:
+                    yield _report(
+                        "disagreement", reply, f"{item}, but {first.route} has {unchanged[item.id]}"
+                    )
+
     def check_finding_reads(self) -> Iterator[Violation]:
         """A later upload can bring a lost build back, so the audit alone would miss the loss."""
         for request in self._requests:
@@ -268,24 +286,39 @@ class _Checker:
             and request.outcome in ("ok", "refused")
         ]
 
-    def _select_unwaived_replies(self) -> list[Request]:
-        """Return the `clean` replies that ended before any report on their builds was waived."""
-        waived_at = get_earliest_times((item.builds, item.start) for item in self._select_waivers("report"))
-        return [reply for reply in self._clean_replies if reply.end < waived_at[reply.builds]]
+    def _find_unwaived_causes(
+        self, causes: Iterable[tuple[str, object, float]]
+    ) -> Iterator[tuple[Request, str]]:
+        """Yield the `clean` replies with fewer waivers than `causes`, each of which has its builds and time.
+
+        A waiver accepts one cause. The cause None can be any of the others.
+        """
+        known_at = get_earliest_times(((builds, cause), time) for builds, cause, time in causes)
+        waivers = self._select_waivers("report")
+        for reply in self._clean_replies:
+            known = {
+                key[1] for key, time in known_at.items() if key[0] == reply.builds and time < reply.start
+            }
+            waived = {
+                item.reasons for item in waivers if item.builds == reply.builds and item.start <= reply.end
+            }
+            if known and len(waived) < (count := max(1, len(known - {None}))):
+                yield reply, f"causes: {count}, waivers: {len(waived)}"
 
     def check_clean_against_reports(self) -> Iterator[Violation]:
-        """Without a waiver, `clean` is impossible from the start of a unit that gave a blocking report."""
-        units = {
-            event.unit for event in select_events(self._events, UnitFinished) if event.blocking_report_count
+        """From the start of a unit, `clean` needs a waiver for each symptom of its blocking reports."""
+        symptoms = {
+            event.unit: event.symptoms or (None,)
+            for event in select_events(self._events, UnitFinished)
+            if event.blocking_report_count
         }
-        reported_at = get_earliest_times(
-            (event.builds, event.time)
+        causes = (
+            (event.builds, symptom, event.time + self._margin_s)
             for event in select_events(self._events, UnitStarted)
-            if event.unit in units
+            for symptom in symptoms.get(event.unit, ())
         )
-        for reply in self._select_unwaived_replies():
-            if reported_at[reply.builds] + self._margin_s < reply.start:
-                yield _report("unwaived_report", reply, "a unit on these builds gave a blocking report")
+        for reply, counts in self._find_unwaived_causes(causes):
+            yield _report("unwaived_report", reply, f"units on these builds gave blocking reports; {counts}")
 
     def check_clean_against_reruns(self) -> Iterator[Violation]:
         """No scenario that was acknowledged before the request, on any builds, diverges or fails on these."""
@@ -300,18 +333,26 @@ class _Checker:
                 known_at
             ):
                 yield Violation("no_rerun", f"{count} of {len(known_at)} known scenarios ran on {builds}")
-        for kind, field, replies in (
-            ("known_divergence", "diverging", self._clean_replies),
-            ("known_failure", "failing", self._select_unwaived_replies()),
-        ):
-            times = get_earliest_times(
-                (item.builds, known_at[scenario]) for item in reruns for scenario in getattr(item, field)
-            )
-            for reply in replies:
-                if times[reply.builds] < reply.start:
-                    yield _report(
-                        kind, reply, f"a {field} scenario was acknowledged at {times[reply.builds]:.3f}"
-                    )
+        times = get_earliest_times(
+            (item.builds, known_at[scenario]) for item in reruns for scenario in item.diverging
+        )
+        for reply in self._clean_replies:
+            if times[reply.builds] < reply.start:
+                message = f"a diverging scenario was acknowledged at {times[reply.builds]:.3f}"
+                yield _report("known_divergence", reply, message)
+        witnesses = {
+            scenario
+            for event in select_events(self._events, KnownScenarios)
+            for scenario in event.scenarios
+            if event.source == "submitted"
+        }
+        causes = (
+            (item.builds, scenario if scenario in witnesses else None, known_at[scenario])
+            for item in reruns
+            for scenario in item.failing
+        )
+        for reply, counts in self._find_unwaived_causes(causes):
+            yield _report("known_failure", reply, f"acknowledged scenarios fail on these builds; {counts}")
 
     def check_clean_against_plans(self) -> Iterator[Violation]:
         """A campaign whose limit exceeds all that ran on its builds ended early, and needs a waiver."""
@@ -327,6 +368,11 @@ class _Checker:
             limit, count = limits.get(reply.campaign, 0), executed_counts[reply.builds]
             if count < limit and reply.end < waived_at[reply.campaign]:
                 yield _report("unwaived_stop", reply, f"at most {count} of {limit} scenarios ran")
+        for reply in self._select_replies("campaigns"):
+            for item in reply.campaigns:
+                is_early = item.scenario_count < limits.get(item.id, 0)
+                if item.verdict == "clean" and is_early and reply.end < waived_at[item.id]:
+                    yield _report("unwaived_stop", reply, f"{item} has the limit {limits[item.id]}")
 
     def check_scenario_counts(self) -> Iterator[Violation]:
         """A unit that ran twice counts once."""
@@ -335,6 +381,12 @@ class _Checker:
         for reply in self._select_replies("campaigns"):
             if (count := sum(item.unique_scenario_count for item in reply.campaigns)) > executed_count:
                 yield _report("double_count", reply, f"counts {count} scenarios, but {executed_count} ran")
+
+
+def _is_settled(campaign: ListedCampaign) -> bool:
+    # Coordinators can cut a long list of reasons differently.
+    has_work = any(code in ("work", "omitted_hits") for code, _ in campaign.reasons)
+    return campaign.is_closed and not has_work and len(campaign.reasons) < MAX_LIST_LENGTH
 
 
 def _shows_blocked(reply: Request) -> bool:

@@ -42,9 +42,14 @@ class ListedFinding(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class ListedCampaign(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """`reasons` has the code and subject of each reason of `verdict`."""
+
     id: str
     is_closed: bool
     unique_scenario_count: int = 0
+    scenario_count: int = 0
+    verdict: str | None = None
+    reasons: tuple[tuple[str, str], ...] = ()
 
 
 class ListedReason(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -62,8 +67,8 @@ class Request(Event):
     """A request and its reply. A refused write can still take effect.
 
     `subject` is a finding or decision id, and `content` identifies the immutable data returned for it. The
-    `subject` of a waiver is the code of its reason. A scenario of "submit" diverges on the campaign's builds,
-    and one of "submit_foreign" need not.
+    `subject` of a waiver is the code of its only item of `reasons`. A scenario of "submit" diverges on the
+    campaign's builds, and one of "submit_foreign" need not. No two submitted scenarios show the same bug.
     """
 
     operation: Literal["gate", "list", "campaigns", "status", "finding", *WRITES]
@@ -107,6 +112,8 @@ class UnitFinished(Event):
     unlisted_hit_count: int = 0
     # Scenarios of the search that `scenario_count` omits: they keep the seed of their parent.
     mutant_count: int = 0
+    # The kind and key of each blocking report.
+    symptoms: tuple[tuple[str, str], ...] = ()
 
 
 class KnownScenarios(Event):

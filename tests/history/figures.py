@@ -5,9 +5,13 @@ from collections import Counter
 from collections.abc import Sequence
 from typing import Any
 
+from msgspec.structs import replace
+
 from history.checker import is_isolated, select_events
 from history.events import (
+    COORDINATORS,
     FAILOVER,
+    STORAGE_NODES,
     WRITES,
     Event,
     Fault,
@@ -41,18 +45,27 @@ def select_overlapping(requests: Sequence[Request], fault: Fault) -> list[Reques
     return [request for request in requests if request.end > fault.start and request.start < fault.end]
 
 
+def exclude_outages(queries: Sequence[Request], faults: Sequence[Fault]) -> list[Request]:
+    """Return the part of each query before any fault of several servers, which can delay or refuse it."""
+    outages = [
+        fault
+        for fault in faults
+        if fault.kind != "wrong_clock" and len({*STORAGE_NODES, *COORDINATORS}.intersection(fault.nodes)) > 1
+    ]
+    parts = []
+    for query in queries:
+        end = min((outage.start for outage in outages if outage.end > query.start), default=math.inf)
+        if query.start < end:
+            parts.append(query if query.end <= end else replace(query, end=end, outcome="ok"))
+    return parts
+
+
 def compute_figures(events: Sequence[Event]) -> dict[str, Any]:
     """The failover time of a fault is the latency of the slowest gate query that overlapped it."""
     requests, faults = select_events(events, Request), select_events(events, Fault)
     queries = [request for request in requests if request.operation in ("gate", "list")]
     gate_queries = [query for query in queries if query.operation == "gate" and query.route == FAILOVER]
-    # A query that was sent while several nodes were down can last into the next fault.
-    outages = [fault for fault in faults if not fault.is_single]
-    answerable = [
-        query
-        for query in gate_queries
-        if not any(outage.start <= query.start < outage.end for outage in outages)
-    ]
+    answerable = exclude_outages(gate_queries, faults)
     overlapping = [select_overlapping(answerable, fault) for fault in faults if fault.is_single]
     isolations = select_events(events, Isolation)
     isolated = [request for request in requests if any(is_isolated(request, item) for item in isolations)]

@@ -118,7 +118,8 @@ class Load:
     def audit_cluster(self) -> list[str]:
         """Read everything back from every coordinator, and return the finding ids."""
         self._recorder.record_event(Audit(get_time()))
-        for route in COORDINATORS:
+        # The repeated read shows which campaigns did not change during the others.
+        for route in (*COORDINATORS, COORDINATORS[0]):
             _repeat_while_refused(self.client.list_campaigns, route)
         findings = self.read_findings(COORDINATORS)
         for decision in self._decisions:

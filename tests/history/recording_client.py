@@ -123,6 +123,7 @@ class RecordingClient:
             lambda client: {"content": client.make_decision(request).id},
             campaign,
             subject=reason.code,
+            reasons=(reason,),
         )
 
     def make_decision(self, route: str, request: api.DecisionRequest) -> Request:
@@ -167,7 +168,14 @@ def _convert(verdict: api.Verdict) -> Fields:
 
 def _convert_campaigns(statuses: Iterable[api.CampaignStatus]) -> Fields:
     campaigns = tuple(
-        ListedCampaign(item.id, item.close_reason is not None, item.statistics.unique_scenario_count)
+        ListedCampaign(
+            item.id,
+            item.close_reason is not None,
+            item.statistics.unique_scenario_count,
+            item.statistics.scenario_count,
+            item.verdict.verdict,
+            tuple(sorted((reason.code, reason.subject or "") for reason in item.verdict.reasons)),
+        )
         for item in statuses
     )
     return {"campaigns": campaigns}

@@ -60,6 +60,7 @@ class RecordingEngine:
             blocking_report_count=sum(report.is_blocking for report in result.reports),
             unlisted_hit_count=hit_count - listed_count,
             mutant_count=repeatable_count if isinstance(inputs, ExploreRequest) else 0,
+            symptoms=tuple((report.kind, report.key) for report in result.reports if report.is_blocking),
         )
         self._recorder.record_event(event)
         return result

@@ -17,6 +17,7 @@ from history.events import (
     KnownScenarios,
     ListedCampaign,
     ListedFinding,
+    ListedReason,
     Recheck,
     Recorder,
     Repair,
@@ -189,6 +190,28 @@ CASES = {
         create_waiver(3.5, "report"),
         create_waiver(2.5, "report", outcome="refused"),
     ),
+    "one waiver covers two symptoms": (
+        "unwaived_report",
+        [
+            UnitStarted("u", "b", 0),
+            UnitFinished("u", 1, blocking_report_count=2, symptoms=(("stall", "a"), ("stall", "b"))),
+            create_waiver(1, "report", reasons=(ListedReason("report", "a"),)),
+            create_gate(2, "clean"),
+        ],
+        create_waiver(1, "report", reasons=(ListedReason("report", "a"),)),
+        create_waiver(1, "report", reasons=(ListedReason("report", "b"),)),
+    ),
+    "one waiver covers the bugs of two submitted scenarios": (
+        "known_failure",
+        [
+            KnownScenarios("submitted", 0, (b"s", b"t")),
+            Rerun("b", 2, failing=(b"s", b"t")),
+            create_waiver(1, "report", reasons=(ListedReason("report", "a"),)),
+            create_gate(2, "clean"),
+        ],
+        create_waiver(3.5, "report", reasons=(ListedReason("report", "b"),)),
+        create_waiver(1, "report", reasons=(ListedReason("report", "b"),)),
+    ),
     "clean precedes the scenario limit": (
         "unwaived_stop",
         [create_request("start", 0, scenario_limit=10), UnitStarted("u", "b", 0), create_gate(2, "clean")],
@@ -303,6 +326,51 @@ def test_single_fault_is_not_charged_with_a_query_from_the_previous_outage() -> 
         ]
     )
     assert figures["failover_s"]["worst"] == 1.5
+
+
+@pytest.mark.parametrize(
+    ("kind", "nodes", "expected"),
+    [("storage_minority", ("storage-0", "storage-1"), (1.5, 0)), ("worker_kill", ("worker-0",), (7.5, 2))],
+)
+def test_query_that_waits_through_an_outage_counts_only_until_it(kind, nodes, expected) -> None:
+    figures = compute_figures(
+        [
+            Fault("kill", ("storage-0",), 3, 4, is_single=True),
+            Fault(kind, nodes, 5, 9),
+            Fault("kill", ("storage-0",), 10, 12, is_single=True),
+            Request("gate", 3.5, 11, outcome="refused"),
+            Request("gate", 11, 11.25, verdict="clean"),
+        ]
+    )
+    assert (figures["failover_s"]["worst"], figures["single_fault_refusal_count"]) == expected
+
+
+def test_coordinators_must_agree_on_a_settled_campaign() -> None:
+    def check_replies(*campaigns: ListedCampaign) -> set[str]:
+        replies = [
+            Request("campaigns", 200 + 2 * index, 201 + 2 * index, COORDINATORS[index % 3], campaigns=(item,))
+            for index, item in enumerate(campaigns)
+        ]
+        return get_kinds([*create_audit(campaigns=campaigns[:1]), *replies])
+
+    clean = ListedCampaign("c", True, 40, 80, "clean")
+    incomplete = ListedCampaign("c", True, 30, 80, "incomplete", (("minimum", ""),))
+    unsettled = ListedCampaign("c", True, 40, 80, "incomplete", (("work", ""),))
+    assert check_replies(clean, incomplete, clean, clean) == {"disagreement"}
+    assert check_replies(clean, ListedCampaign("c", True, 30, 80, "clean"), clean, clean) == {"disagreement"}
+    assert check_replies(clean, unsettled, clean, clean) == set()
+    assert check_replies(incomplete, clean, clean, clean) == set()
+
+
+def test_other_campaigns_do_not_make_up_the_scenario_limit() -> None:
+    events = [
+        create_request("start", 0, scenario_limit=10),
+        UnitStarted("u", "b", 0),
+        UnitFinished("u", 1, 99),
+    ]
+    for count, expected in (9, {"unwaived_stop"}), (10, set()):
+        campaign = ListedCampaign("c", True, count, count, "clean")
+        assert get_kinds([*events, *create_audit(campaigns=(campaign,))]) == expected
 
 
 def test_later_verdict_must_show_a_waiver() -> None:
