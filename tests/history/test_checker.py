@@ -351,7 +351,7 @@ def test_coordinators_must_agree_on_a_settled_campaign() -> None:
             Request("campaigns", 200 + 2 * index, 201 + 2 * index, COORDINATORS[index % 3], campaigns=(item,))
             for index, item in enumerate(campaigns)
         ]
-        return get_kinds([*create_audit(campaigns=campaigns[:1]), *replies])
+        return get_kinds([UnitFinished("u", 1, 40), *create_audit(campaigns=campaigns[:1]), *replies])
 
     clean = ListedCampaign("c", True, 40, 80, "clean")
     incomplete = ListedCampaign("c", True, 30, 80, "incomplete", (("minimum", ""),))

@@ -27,6 +27,18 @@ VERIFICATION_TIMING: Final = (40.0, 2.0)
 TRANSFER_TIMING: Final = (150.0, 5.0)
 
 
+class _FileBody:
+    """A request body that each attempt reads anew, so that no build is held in memory."""
+
+    def __init__(self, path: Path):
+        self._path = path
+
+    def __iter__(self) -> Iterator[bytes]:
+        with self._path.open("rb") as file:
+            while chunk := file.read(1 << 20):
+                yield chunk
+
+
 class ClusterClient:
     """Every request is idempotent, so one that is slow is also sent to the next coordinator."""
 
@@ -91,7 +103,7 @@ class ClusterClient:
             path = f"/v1/builds/{build.digest}"
             status = self._send_hedged("GET", f"{path}/status", None, VERIFICATION_TIMING)
             if not msgspec.json.decode(status, type=api.BuildStatus).is_saved:
-                self._send_hedged("PUT", path, build.path.read_bytes(), TRANSFER_TIMING)
+                self._send_hedged("PUT", path, _FileBody(build.path), TRANSFER_TIMING)
         return self._post(f"/v1/campaigns?request_id={secrets.token_hex(8)}", spec, api.CampaignStatus)
 
     def stop_campaign(self, campaign: str) -> api.CampaignStatus:
@@ -118,7 +130,9 @@ class ClusterClient:
             raise RequestError(413, f"the request has {len(data)} bytes; the limit is {api.MAX_BODY_SIZE}")
         return _decode_reply(self._send_hedged("POST", path, data, WRITE_TIMING), reply_type)
 
-    def _send_hedged(self, method: str, path: str, body: bytes | None, timing: tuple[float, float]) -> bytes:
+    def _send_hedged(
+        self, method: str, path: str, body: bytes | _FileBody | None, timing: tuple[float, float]
+    ) -> bytes:
         timeout_s, hedge_delay_s = timing
         # The first coordinator schedules: writes wake it at once, and reads stay clear of its load.
         pools = self._coordinators[::-1] if method == "GET" else self._coordinators

@@ -47,7 +47,7 @@ def apply_record(state: CoordinatorState, position: Position, record: records.Lo
             campaign.closes[record.reason] = max(campaign.closes.get(record.reason, 0), record.resume_count)
             campaign.elapsed_s = max(campaign.elapsed_s, record.elapsed_s)
             _update_close_reason(state, campaign)
-            state.usage.unsettled_ids.add(campaign.build_set)
+            state.hints.unsettled_ids.add(campaign.build_set)
             _update_unsettled_ids(state, state.builds[campaign.build_set])
         case records.CampaignResumed():
             _resume_campaign(state, record)
@@ -57,7 +57,7 @@ def apply_record(state: CoordinatorState, position: Position, record: records.Lo
             _add_stored_task(state, stream, record.task)
         case records.TaskCompleted():
             _complete_task(state, record)
-            state.usage.add_cpu_seconds(record.build_set, record.cpu_seconds)
+            state.hints.add_cpu_seconds(record.build_set, record.cpu_seconds)
             _update_unsettled_ids(state, state.builds[record.build_set])
         case records.TaskFailed():
             _fail_task(state, record)
@@ -76,6 +76,7 @@ def apply_record(state: CoordinatorState, position: Position, record: records.Lo
             findings.remove_occurrence(state.builds[record.build_set], record.occurrence)
         case records.OccurrenceSaved():
             findings.save_occurrence(state, record)
+            state.hints.ungrouped_ids.add(record.occurrence.build_set)
         case records.CauseAdded(cause=cause):
             _extend_feed(state, record.build_set, position, KnownCause(cause.signature, cause))
         case records.DuplicateKept():
@@ -124,10 +125,10 @@ def _start_campaign(state: CoordinatorState, record: records.CampaignStarted) ->
 
 
 def _update_unsettled_ids(state: CoordinatorState, builds: BuildState) -> None:
-    if builds.id not in state.usage.unsettled_ids or any(builds.tasks.values()):
+    if builds.id not in state.hints.unsettled_ids or any(builds.tasks.values()):
         return
     if builds.saved or not reruns.count_tasks(state, builds):
-        state.usage.unsettled_ids.remove(builds.id)
+        state.hints.unsettled_ids.remove(builds.id)
 
 
 def _update_close_reason(state: CoordinatorState, campaign: CampaignState) -> None:
@@ -164,11 +165,13 @@ def _add_stored_task(state: CoordinatorState, stream: int, task: Task) -> None:
         reruns.keep_batch(builds, "submitted", stream, task.scenarios)
     elif isinstance(task, AnalyzeTask) and task.rerun_of is None:
         reruns.keep_batch(builds, "reproduction", stream, task.candidate)
-    if task.id not in state.added_ids:
+    if isinstance(task, AuditTask) and task.id == compute_id("audit", task.sample):
+        builds.add_task(task)  # No other record has its id, which would take memory for ever.
+    elif task.id not in state.added_ids:
         state.added_ids.add(task.id)
         builds.add_task(task)
         if isinstance(task, ScenarioTask):
-            state.usage.unsettled_ids.add(builds.id)
+            state.hints.unsettled_ids.add(builds.id)
         if isinstance(task, AnalyzeTask) and task.rerun_of:
             builds.unexplained_reruns[task.id] = task.rerun_of
 

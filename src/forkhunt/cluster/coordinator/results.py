@@ -96,7 +96,9 @@ async def save_confirmed_occurrences(log: ReplicatedLog, state: CoordinatorState
         _logger.info("finding confirmed", extra={"finding": pending.occurrence.finding})
     if confirmed:
         await log.save_records()
-    for build_set in sorted({pending.occurrence.build_set for pending in confirmed}):
+    # The coordinator that saved a finding can have failed before its merges.
+    while state.hints.ungrouped_ids:
+        build_set = state.hints.ungrouped_ids.pop()
         if decisions := list(grouping.list_new_decisions(state, state.builds[build_set])):
             for decision in decisions:
                 log.append_record(records.DecisionMade(decision))
@@ -415,13 +417,13 @@ class _SubmissionWriter:
         unit = self._submission.task
         campaign = unit.campaign if isinstance(unit, ExploreTask) else None
         for sample in samples:
-            task_id = compute_id("audit", self._builds.id, sample, campaign)
-            if task_id not in self._state.added_ids and self._audit_bucket.take_token():
+            if self._audit_bucket.take_token():
+                position = self._log.append_payload(sample)
                 task = AuditTask(
-                    id=task_id,
+                    id=compute_id("audit", position),
                     build_set=self._builds.id,
                     avoided_workers=(self._submission.worker,),
-                    sample=self._log.append_payload(sample),
+                    sample=position,
                     campaign=campaign,
                 )
                 self._log.append_record(records.TaskAdded(task))

@@ -206,6 +206,9 @@ class Scheduler:
             for campaign in self._state.campaign_index.open
             if not executor_counts.keys().isdisjoint([None, campaign.id])
         }
+        self._last_issued_at = {
+            key: value for key, value in self._last_issued_at.items() if key in self._clocks
+        }
         has_closed = False
         for campaign_id, clock in self._clocks.items():
             campaign = self._state.campaigns[campaign_id]

@@ -35,7 +35,7 @@ class Shares:
         self.ids_since_omission = {
             builds.id for builds in dropwhile(lambda item: not item.count_hits("unit"), state.builds.values())
         }
-        self._usage = state.usage
+        self._hints = state.hints
         self._names: dict[str, str] = {}
         # By the name of a share, and by the id of a build set.
         self._executor_counts: Counter[str] = Counter()
@@ -46,7 +46,7 @@ class Shares:
             name = _BLOCKED_SHARE if builds.digest_key in blocked_keys else builds.digest_key
             self._names[builds.id] = name = name if self.is_awaited(builds) else _OLD_SHARE
             for key in name, builds.id:
-                self._cpu_seconds[key] += state.usage.cpu_seconds.get(builds.id, 0.0)
+                self._cpu_seconds[key] += state.hints.cpu_seconds.get(builds.id, 0.0)
             leased = (
                 tasks[key] for tasks in builds.tasks.values() for key in tasks.keys() & fleet.leases.keys()
             )
@@ -54,7 +54,7 @@ class Shares:
 
     def is_awaited(self, builds: BuildState) -> bool:
         """Return whether `builds` is current, or has not settled since its last campaign closed."""
-        return builds.digest_key in self.current_keys or builds.id in self._usage.unsettled_ids
+        return builds.digest_key in self.current_keys or builds.id in self._hints.unsettled_ids
 
     def add_executors(self, build_set: str, executor_count: int) -> None:
         """Count `executor_count` further executors as working for `build_set`."""

@@ -281,13 +281,15 @@ class CampaignIndex(NamedTuple):
     latest: list[CampaignState]
 
 
-class Usage(Struct):
-    """Hints for the division of the fleet (shares.py). They depend on the order of the records."""
+class SchedulingHints(Struct):
+    """What only scheduling reads. It can depend on the order of the records."""
 
     # By build set: its part of about the last `tuning.USAGE_WINDOW_S` CPU seconds.
     cpu_seconds: dict[str, float] = {}
     # The build sets that have had tasks ever since a campaign on them closed or got a scenario.
     unsettled_ids: set[str] = set()
+    # The build sets with a saved form whose merges this coordinator has yet to look for.
+    ungrouped_ids: set[str] = set()
 
     def add_cpu_seconds(self, build_set: str, seconds: float) -> None:
         """Count a completed task of `build_set`."""
@@ -318,7 +320,7 @@ class CoordinatorState(Struct, dict=True):
     # By digest key and subject.
     waivers: dict[str, dict[str, Decision]] = {}
     restores: dict[str, BackupRestored] = {}
-    # Tasks and occurrences that were ever added, other than units and rechecks.
+    # Tasks and occurrences that were ever added, other than units, audits and rechecks.
     added_ids: set[str] = set()
     # The stored ids of campaigns, by the id that this release derives from their specs.
     stored_campaign_ids: dict[str, str] = {}
@@ -326,9 +328,9 @@ class CoordinatorState(Struct, dict=True):
     work_seconds: dict[int, float] = {}
 
     @cached_property
-    def usage(self) -> Usage:
+    def hints(self) -> SchedulingHints:
         """No verdict reads it, and no checkpoint has it."""
-        return Usage()
+        return SchedulingHints()
 
     @cached_property
     def report_cache(self) -> dict[object, Any]:

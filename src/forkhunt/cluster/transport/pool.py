@@ -1,5 +1,6 @@
 """Blocking requests to one server, for programs that cannot afford to import aiohttp."""
 
+from collections.abc import Iterable
 from functools import partial
 from ssl import SSLContext
 from typing import Final
@@ -24,7 +25,9 @@ class ConnectionPool:
             *address, maxsize=MAX_IDLE_CONNECTIONS, ssl_context=tls, server_hostname=server_name
         )
 
-    def send_request(self, method: str, path: str, body: bytes | None, timeout_s: float) -> bytes:
+    def send_request(
+        self, method: str, path: str, body: bytes | Iterable[bytes] | None, timeout_s: float
+    ) -> bytes:
         """Return the body of a successful reply. The request must be idempotent. Thread-safe."""
         send = partial(
             self._pool.urlopen, method, path, body, retries=False, redirect=False, timeout=timeout_s

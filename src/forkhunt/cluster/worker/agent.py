@@ -63,7 +63,10 @@ async def serve_worker(
     """Run a worker with its cache in `directory`, which the caller has locked, until cancelled."""
     name = f"{host_name}/{secrets.token_hex(4)}"
     async with create_session(cluster, "worker") as session, pool.run_executors(), AsyncExitStack() as stack:
-        link = CoordinatorLink(connect_coordinators(session, cluster), name)
+        poll_session = await stack.enter_async_context(create_session(cluster, "worker"))
+        link = CoordinatorLink(
+            connect_coordinators(session, cluster), name, connect_coordinators(poll_session, cluster)
+        )
         port = None if peer_listener is None else peer_listener.getsockname()[1]
         builds = WorkerBuilds(name, link, session, BlobStore(directory / "builds"), port)
         agent = Agent(name, link, builds, pool, campaign, directory)

@@ -61,9 +61,13 @@ class _CachedFeed:
 
 
 class CoordinatorLink:
-    """Polls the first coordinator that works, so that workers normally agree on one scheduler."""
+    """Polls the first coordinator that works, so that workers normally agree on one scheduler.
 
-    def __init__(self, coordinators: Sequence[Peer], worker: str):
+    `poll_peers` are the same coordinators on other connections, so that no transfer delays a heartbeat.
+    """
+
+    def __init__(self, coordinators: Sequence[Peer], worker: str, poll_peers: Sequence[Peer] = ()):
+        self._poll_peers = poll_peers or coordinators
         self.poll_interval_s = 1.0
         self._coordinators = coordinators
         self._index = 0
@@ -82,7 +86,7 @@ class CoordinatorLink:
         timeout_s = (2 * poll.interval_s + POLL_MARGIN_S) * min(1 + self._failure_count, MAX_TIMEOUT_FACTOR)
         try:
             async with asyncio.timeout(timeout_s):
-                peer = self._coordinators[index]
+                peer = self._poll_peers[index]
                 reply = await self._shield_request(
                     peer, "/v1/work/poll", poll, PollReply, timeout_s + TRANSFER_TIMEOUT_S
                 )
@@ -111,7 +115,7 @@ class CoordinatorLink:
             if index < self._index or (index > self._index and is_standby_due):
                 with suppress(UnavailableError):
                     # A probe that gives up early wastes a handshake of a coordinator that is overloaded.
-                    peer = self._coordinators[index]
+                    peer = self._poll_peers[index]
                     async with peer.open_request("GET", "/v1/health", None, TRANSFER_TIMEOUT_S) as response:
                         await response.read()
                         self._index = min(self._index, index)

@@ -20,6 +20,7 @@ JOB_TIMEOUT_S: Final = 3600.0
 # An executor keeps data for each build that it loaded, and a plug-in can leak. Above this, it is replaced.
 MAX_EXECUTOR_MEMORY: Final = 1536 << 20
 # A new executor takes seconds to load its builds, and large ones need that much memory from the start.
+# A younger one is replaced only if it has gained half of the limit since its first job.
 MIN_EXECUTOR_CPU_S: Final = 600.0
 
 # numpy's BLAS would start one thread per core in every executor.
@@ -39,6 +40,7 @@ class _Executor:
     def __init__(self, process: asyncio.subprocess.Process):
         self.process = process
         self._reported_cpu_seconds = 0.0
+        self._first_job_memory: int | None = None
         # By field of `Job`: the feed that the process holds.
         self._feeds: dict[str, tuple[str, Lengths]] = {}
 
@@ -48,7 +50,9 @@ class _Executor:
 
     def exceeds_memory_limit(self) -> bool:
         size = processes.get_private_memory(self.process.pid)
-        if self._reported_cpu_seconds < MIN_EXECUTOR_CPU_S or size <= MAX_EXECUTOR_MEMORY:
+        self._first_job_memory = self._first_job_memory or size
+        has_grown = size - self._first_job_memory > MAX_EXECUTOR_MEMORY // 2
+        if size <= MAX_EXECUTOR_MEMORY or (self._reported_cpu_seconds < MIN_EXECUTOR_CPU_S and not has_grown):
             return False
         _logger.warning("replacing an executor that holds %d MiB", size >> 20)
         return True
