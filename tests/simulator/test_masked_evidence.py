@@ -19,7 +19,7 @@ from forkhunt.triage.reports import is_report_reproduced
 from forkhunt.triage.unit_result import observe_task
 
 PROTOCOL = load_protocol("nerova")
-HEIGHTS, HEIGHT_MS = 8, 100
+HEIGHTS, HEIGHT_MS, VOTE_HEIGHT = 8, 100, 7
 MALFORMED_RECORD = b"\xff" * 8
 
 
@@ -54,7 +54,8 @@ def create_client(name):
         if item.time_ms % HEIGHT_MS != ord(name) % 32:
             bug = bug.removeprefix("shadow_")
         outputs = [encode_finalization(height, bytes(16) + (name if bug == "value" else "-").encode())]
-        outputs += [encode_vote(height)] * (bug == "vote") + [MALFORMED_RECORD] * (bug == "failure")
+        has_vote = bug == "vote" or (height == VOTE_HEIGHT and bug != "omission")
+        outputs += [encode_vote(height)] * has_vote + [MALFORMED_RECORD] * (bug == "failure")
         delay_ms = (height + 1) * HEIGHT_MS + ord(name) % 32 - item.time_ms
         return outputs + [encode_timer(0, delay_ms)] * (bug != "halt" and height < HEIGHTS)
 
@@ -173,6 +174,9 @@ def test_submitted_scenario_runs_on_every_build():
         ("aaa", [(0, "a failure 4"), (0, "c vote 2")], {("client_failure", "a"), ("deviation", "c")}),
         ("aaa", [(0, "c shadow_failure 2")], {("client_failure", "c")}),
         ("aaa", [(0, "c shadow_vote 2")], {("deviation", "c")}),
+        ("aaa", [(0, "c shadow_omission 7")], {("deviation", "c")}),
+        ("aaa", [(0, "c shadow_halt 2")], {("deviation", "c")}),
+        ("aaa", [(0, "c halt 2")], {("lag", "c")}),
         ("abcc", [(2, "c failure 2"), (3, "c halt 4")], {("client_failure", "c"), ("lag", "c")}),
     ],
 )

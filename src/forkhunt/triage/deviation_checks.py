@@ -47,12 +47,14 @@ def list_leading_deviations(deviations: Iterable[Deviation]) -> list[Deviation]:
 def list_confirmed_deviations(
     scenario: Scenario, result: RunResult, *, of_shadows: bool = False
 ) -> Iterator[Deviation]:
-    """Yield the leading votes and decisions that at most half of the builds would make, also `of_shadows`."""
+    """Yield the leading votes and decisions that at most half of the builds would make.
+
+    `of_shadows` adds those that only a shadow makes, or only a shadow omits.
+    """
     votes = (item for item in result.shadow_deviations if of_shadows and not item.behavior.is_other_decision)
     for deviation in (*list_leading_deviations(result.deviations), *votes):
-        if len(deviation.clients) <= len(deviation.other_clients) and has_equal_inputs(
-            scenario, deviation.node
-        ):
+        is_own = len(deviation.clients) <= len(deviation.other_clients)
+        if (is_own or of_shadows) and has_equal_inputs(scenario, deviation.node):
             yield deviation
 
 

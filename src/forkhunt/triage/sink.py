@@ -5,7 +5,7 @@ each identity, and follows them up after each run of the search. Those checks pu
 If other evidence makes a check unnecessary for these builds, its scenario is kept for later ones to rerun.
 """
 
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from functools import partial
 from typing import NamedTuple
@@ -31,7 +31,6 @@ from forkhunt.triage import reports
 from forkhunt.triage.deviation_checks import (
     confirm_deviation,
     has_equal_inputs,
-    list_confirmed_deviations,
     list_leading_deviations,
 )
 from forkhunt.triage.failure_checks import find_blocking_failure, is_deep_run, is_out_of_fuel
@@ -364,18 +363,30 @@ class ObservationSink:
             self._add_report(simulator, identity, scenario, evidence, is_shadow_only=True)
 
     def _check_deviations(
-        self, deviations: Collection[Deviation], run: PublishedRun, identity: KnownReport
+        self, deviations: Iterable[Deviation], run: PublishedRun, identity: KnownReport
     ) -> None:
         simulator = self._get_simulator(run)
         for deviation in deviations:
             if confirmed := confirm_deviation(simulator, run.scenario, deviation):
                 self._add_report(simulator, reports.identify_deviation(confirmed.deviation), *confirmed)
                 return
-        # A build draws other timeouts on a node, and so can miss the inputs that it got as a shadow.
-        for deviation in list_confirmed_deviations(run.scenario, run.result, of_shadows=True):
-            if deviation in deviations:
-                self._add_report(simulator, identity, run.scenario, deviation, is_shadow_only=True)
+            if has_equal_inputs(run.scenario, deviation.node):
+                # On a node, a build proposes other blocks and draws other timeouts, and so gets other inputs.
+                if not self._check_halt(simulator, run.scenario, deviation):
+                    self._add_report(simulator, identity, run.scenario, deviation, is_shadow_only=True)
                 return
+
+    def _check_halt(self, simulator: Simulator, scenario: Scenario, deviation: Deviation) -> bool:
+        """Test whether the build that omits the output of `deviation` has halted, and report that instead."""
+        if len(deviation.clients) < len(deviation.other_clients):
+            return False
+        variant = replace_client(scenario, (deviation.node,), client := deviation.other_clients[0])
+        result = simulator.run(variant)
+        if result.finalized_heights.get(deviation.node, variant.heights) >= variant.heights:
+            return False
+        self.check_stall(simulator, variant, result)
+        stalls = (known for known in self._filter.list_identities() if known.kind in reports.STALL_KINDS)
+        return any(client in (known.client, *known.suspects) for known in stalls)
 
     def _check_scripts(self) -> None:
         """The script stages follow up only some scripts. Do so for the others, until there is a hit."""
