@@ -1,13 +1,13 @@
 # What shadows showed, and nobody read
 
-**Found by** an independent model tester of the verdicts, as leads, and by reading the comparison.
+**Found by** two independent model testers of the verdicts, and by reading the comparison.
 
 | How it showed | Cause | Fix |
 |---|---|---|
 | With five builds, a submitted scenario of one client never ran on the faulty fifth, and was `clean`. | A node had at most three shadows. | It has every comparable build. |
 | One client's failure hid a shadow's failure, vote or value anywhere in that run. | A failed shadow was noticed only by its missing votes, and was skipped if any node had failed. | A result lists `shadow_failures`. A build is compared up to its failure. |
 | One shadow's deviation or other value hid a later one of another shadow. | Only the first of each node was read. | The first of each node, height and pair of sides is read, and each shadow's first other value. |
-| A failure, violation or vote vanished if it did not recur in a plain run, or with its build on the node. | A report needed such a run. But a shadow gets one input in each step, and its node's timeouts. | The report `is_shadow_only`, and replays with shadows. |
+| A failure, violation, vote or omitted vote vanished if it did not recur in a plain run, or with its build on the node. | A report needed such a run. But a shadow gets one input in each step, and its node's timeouts and blocks. | The report `is_shadow_only`, and replays with shadows. |
 
 A shadow's own failure or vote counts only on an honest node that does not crash within a step, and only with exact shadows.
 

@@ -1,6 +1,7 @@
 """One problem in a run or task does not hide another, on clients whose bugs an injected message triggers."""
 
 from collections import defaultdict
+from unittest.mock import Mock
 
 import pytest
 from scripted_runtime import ScriptedRuntime, encode_finalization, encode_timer
@@ -53,11 +54,14 @@ def create_client(name):
         # Like any client, this one draws its own timeouts. A shadow gets those of its node.
         if item.time_ms % HEIGHT_MS != ord(name) % 32:
             bug = bug.removeprefix("shadow_")
+        if bug == "halt":
+            bugs[item.node][height + 1] = bug
+            return []
         outputs = [encode_finalization(height, bytes(16) + (name if bug == "value" else "-").encode())]
         has_vote = bug == "vote" or (height == VOTE_HEIGHT and bug != "omission")
         outputs += [encode_vote(height)] * has_vote + [MALFORMED_RECORD] * (bug == "failure")
         delay_ms = (height + 1) * HEIGHT_MS + ord(name) % 32 - item.time_ms
-        return outputs + [encode_timer(0, delay_ms)] * (bug != "halt" and height < HEIGHTS)
+        return outputs + [encode_timer(0, delay_ms)] * (height < HEIGHTS)
 
     return ScriptedRuntime(run_step)
 
@@ -197,3 +201,17 @@ def test_other_value_of_one_shadow_does_not_end_the_comparison_with_another():
         (3, "b"),
         (5, "c"),
     ]
+
+
+@pytest.mark.parametrize("function", ["sink.confirm_deviation", "duplicates.DuplicateFinder.match_hit"])
+def test_task_that_raises_still_has_its_observations(monkeypatch, function):
+    engine = create_engine()
+    failing, diverging = create_scenario("abc", (0, "a failure 2")), create_scenario("abc", (1, "b value 3"))
+    voting = create_scenario("abc", (0, "c vote 2"))
+    monkeypatch.setattr(f"forkhunt.triage.{function}", Mock(side_effect=RuntimeError))
+    with pytest.raises(RuntimeError):
+        engine.run_scenarios([*map(encode_scenario, (failing, diverging, voting))], ())
+    observations = engine.take_observations()
+    assert [item.scenario for item in observations.candidates] == [encode_scenario(diverging)]
+    assert [item.scenario for item in observations.reports] == [encode_scenario(failing)]
+    assert (encode_scenario(voting) in observations.hit_scenarios) == (function == "sink.confirm_deviation")

@@ -8,7 +8,7 @@ import msgspec
 import zstandard
 from msgspec import Meta, Struct, structs
 
-from forkhunt.cluster.api import BuildSet
+from forkhunt.cluster.api import MAX_BODY_SIZE, BuildSet
 from forkhunt.cluster.streams import Lengths, Position
 from forkhunt.files.migrations import decode_stored
 from forkhunt.model.finding import Cause, KnownReport, Report, Reproduction
@@ -28,6 +28,8 @@ MAX_LISTED_BUILDS: Final = 64
 MAX_SOURCE_WAIT_S: Final = 10.0
 # The scenarios in a batch of hits, and in a chunk of reruns. A chunk takes about as long as a unit.
 MAX_BATCH_LENGTH: Final = 32
+# The part of a result that cannot be split has two scenarios, each as large as the request that submitted it.
+MAX_SUBMISSION_SIZE: Final = 3 * MAX_BODY_SIZE
 
 WorkerName = Annotated[str, Meta(min_length=1, max_length=320)]
 BuildDigests = Annotated[
@@ -268,7 +270,7 @@ class HitBatch(Record):
 
 
 class Explored(Completed):
-    """Only the final result of a unit completes it and is counted.
+    """Only the final result of a unit completes it and is counted. Any task can send the others.
 
     An agent moves the scenarios of hits to `hit_batches`, or omits them as in `OmittedHits`.
     `unsampled_counts` has, by signature, the hit counts of the duplicates that it removed from `result`.
@@ -317,11 +319,13 @@ class Failed(Record, tag=True):
     """The engine raised an exception or its process died. `is_build_error`: it cannot load the builds.
 
     With `full_directory`, that directory's disk is full. Such a failure is never submitted.
+    `observations` are those of the task before it failed.
     """
 
     message: str
     is_build_error: bool = False
     full_directory: str | None = None
+    observations: Observations = Observations()
 
 
 Outcome = Explored | Analyzed | Confirmed | Rechecked | Audited | Minimized | Failed

@@ -87,6 +87,8 @@ class ObservationSink:
         self._filter = ReportFilter(known_reports, "none" if known_causes else variant_policy)
         # By identity, and by what else tells apart the observations of one run.
         self._checks: dict[tuple[KnownReport, object], Callable[[], None]] = {}
+        # The scenarios of `_checks`, until `run_checks` has run them all.
+        self._unchecked_scenarios: dict[object, Scenario] = {}
         self._differences: list[tuple[PublishedRun, ValueDifference]] = []
         self._sessions: dict[tuple[KnownReport, int], tuple[PublishedSession, ValueDifference]] = {}
         self._divergences: dict[_Symptom, tuple[PublishedRun, Divergence]] = {}
@@ -134,12 +136,14 @@ class ObservationSink:
         """Follow up a run that is no experiment. Within the block, the caller makes its divergences hits."""
         self.add_observation(PublishedRun(simulator.protocol, simulator.runtimes, scenario, result))
         for divergence in result.divergences:
-            self.claim_divergence(divergence)
+            self._recent_scenarios.pop(self._classify_divergence(divergence), None)
         # The stage also ran these with shadows, probes or a sanitizer, or for more heights.
         self._kept_scenarios += self._recent_scenarios.values()
         self.run_checks()
         self.check_stall(simulator, scenario, result)
         yield
+        for divergence in result.divergences:
+            self.claim_divergence(divergence)
         self._recent_scenarios.clear()
 
     def claim_divergence(self, divergence: Divergence) -> None:
@@ -147,7 +151,6 @@ class ObservationSink:
         symptom = self._classify_divergence(divergence)
         self._claimed_symptoms.add(symptom)
         self._divergences.pop(symptom, None)
-        self._recent_scenarios.pop(symptom, None)
 
     def run_checks(self) -> None:
         """Follow up the observations so far, and those of the checks themselves, once for each key."""
@@ -159,6 +162,7 @@ class ObservationSink:
                 if key not in checked:
                     checked.add(key)
                     check()
+        self._unchecked_scenarios.clear()
 
     def start_submitted_scenario(self) -> None:
         """Report what the next runs show even if earlier ones had the same symptom."""
@@ -218,6 +222,15 @@ class ObservationSink:
             if not _is_difference_shown(difference, symptoms):
                 self._report_difference(run, difference)
 
+    def abandon_checks(self) -> list[Hit]:
+        """After an exception, keep the scenarios that await a check. Return the hits that need no run."""
+        self._kept_scenarios += (*self._unchecked_scenarios.values(), *self._recent_scenarios.values())
+        return [
+            Hit(run.scenario, run.result, divergence)
+            for run, divergence in self._divergences.values()
+            if self._is_replayable(run) and run.protocol is self._simulator.protocol
+        ]
+
     def list_kept_scenarios(self) -> list[Scenario]:
         """Return the scenarios that later builds must rerun: no hit or report has all that they showed."""
         unclaimed = (run.scenario for run, _ in self._divergences.values())
@@ -245,9 +258,11 @@ class ObservationSink:
     def _repeat_plainly(self, run: PublishedRun) -> tuple[Simulator, RunResult]:
         """Return what a replay of `run` gives. Probes and shadows change the fuel and memory that it has."""
         simulator = self._get_simulator(run)
-        is_plain = run.runtimes == simulator.runtimes and not run.has_shadows
-        is_complete = run.result.ending != "stopped"
-        return simulator, run.result if is_plain and is_complete else simulator.run(run.scenario)
+        return simulator, run.result if self._is_replayable(run) else simulator.run(run.scenario)
+
+    def _is_replayable(self, run: PublishedRun) -> bool:
+        is_plain = run.runtimes == self._simulator.runtimes and not run.has_shadows
+        return is_plain and run.result.ending != "stopped"
 
     def _classify_divergence(self, divergence: Divergence) -> _Symptom:
         symptom = list_symptoms(self._simulator.protocol, divergence)[0]
@@ -267,14 +282,14 @@ class ObservationSink:
             else:
                 self._kept_scenarios.append(run.scenario)
 
-        self._checks[identity, detail] = run_check
+        self._checks[identity, detail], self._unchecked_scenarios[identity, detail] = run_check, run.scenario
 
     def _note_divergence(self, run: PublishedRun, divergence: Divergence) -> None:
         symptom = self._classify_divergence(divergence)
         self._recent_scenarios[symptom] = run.scenario
         if symptom not in self._claimed_symptoms:
             shortest, _ = self._divergences.setdefault(symptom, (run, divergence))
-            if run.result.event_count < shortest.result.event_count:
+            if run.result.event_count <= shortest.result.event_count:
                 self._divergences[symptom] = run, divergence
 
     def _note_session(self, session: PublishedSession) -> None:
@@ -312,6 +327,7 @@ class ObservationSink:
     def _note_difference(self, run: PublishedRun, difference: ValueDifference) -> None:
         key = reports.identify_difference(difference), difference.height
         self._checks[key] = partial(self._lift_difference, run, difference)
+        self._unchecked_scenarios[key] = run.scenario
 
     def _get_detail(self, evidence: ReportEvidence) -> tuple[str, ...]:
         """Return what tells apart two pieces of `evidence` with one identity. Fuel runs out anywhere."""

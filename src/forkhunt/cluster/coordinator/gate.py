@@ -87,6 +87,7 @@ def find_blocking_reasons(state: CoordinatorState, campaign: CampaignState) -> I
     for builds in state.get_equivalent_builds(campaign.build_set):
         yield from _find_unfinished_work(state, builds)
         yield from _find_omitted_hits(state, builds, campaign.peak_fleet[1])
+        yield from _find_dropped_hits(state, builds)
         yield from _find_unresolved_divergences(builds)
         yield from _find_inconclusive_rechecks(builds)
     for report, client, is_blocking, message in find_reports(state, campaign):
@@ -176,6 +177,15 @@ def _find_omitted_hits(state: CoordinatorState, builds: BuildState, executor_cou
         if failed_ids:
             message += f"; {len(failed_ids)} failed: {builds.failures[failed_ids[0]][-1].failure.message}"
         yield Reason("omitted_hits", message, subject)
+
+
+def _find_dropped_hits(state: CoordinatorState, builds: BuildState) -> Iterator[Reason]:
+    for origin in reruns.find_origins(state, builds):
+        if count := origin.dropped_hit_count:
+            message = (
+                f"an earlier version of forkhunt dropped {count:,} hits of other builds; they cannot be rerun"
+            )
+            yield Reason("dropped_hits", message, compute_id("dropped", origin.id, count))
 
 
 def _find_unresolved_divergences(builds: BuildState) -> Iterator[Reason]:

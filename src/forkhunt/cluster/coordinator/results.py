@@ -133,6 +133,7 @@ class _SubmissionWriter:
         if isinstance(task := submission.task, RerunTask) and not task.event_budget:
             self._rerun_of = task.origin
         self._hits: dict[str, int] = {}
+        self._has_new_occurrence = False
 
     def append_records(self, candidate: Reproduction | None, unreported_cpu_seconds: float) -> None:
         submission, builds = self._submission, self._builds
@@ -181,13 +182,16 @@ class _SubmissionWriter:
                 details.update(rechecked=task.reproductions, inconclusive_reasons=reasons)
             case AuditTask(), Audited(report=report):
                 self._add_reports([report] if report else [])
+            case _, Explored(is_final=False):
+                pass
             case task, outcome:
                 raise RequestError(400, f"a {get_kind(task)} task cannot end as {type(outcome).__name__}")
         observations = submission.outcome.observations
         self._add_duplicates(observations.duplicates)
         self._add_reports(observations.reports)
-        # Otherwise two build sets would go on rerunning each other's hits.
-        self._keep_hits(() if self._is_derived_from_rerun() else observations.hit_scenarios)
+        # Otherwise two build sets would go on rerunning each other's hits. New occurrences soon end.
+        if self._has_new_occurrence or not self._is_derived_from_rerun():
+            self._keep_hits(observations.hit_scenarios)
         candidates = (*candidates, *observations.candidates)
         cpu_seconds = sum(builds.cpu_seconds.values()) + submission.cpu_seconds + unreported_cpu_seconds
         candidate_ids = tuple(
@@ -315,6 +319,7 @@ class _SubmissionWriter:
             confirmation_count=count_confirmations([original, minimized]),
         )
         self._log.append_record(records.OccurrenceAdded(occurrence))
+        self._has_new_occurrence = True
 
     def _add_confirmations(self, task: ConfirmTask, confirmations: tuple[Confirmation, ...]) -> None:
         self._add_reports(item.report for item in confirmations if item.report)

@@ -28,6 +28,7 @@ from forkhunt.cluster.coordinator.state import CampaignState, CoordinatorState
 from forkhunt.cluster.coordinator.tracker import BuildTracker
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import (
+    MAX_SUBMISSION_SIZE,
     FeedPage,
     FeedRequest,
     PollRequest,
@@ -306,7 +307,8 @@ class Coordinator:
         return await self.scheduler.serve_poll(poll)
 
     async def _record_submission(self, call: Call) -> None:
-        submission = await call.read_body(Submission)
+        request = call.request.clone(client_max_size=MAX_SUBMISSION_SIZE)
+        submission = await call._replace(request=request).read_body(Submission)
         fleet = self.scheduler.fleet
         fleet.update_cpu_seconds(submission.worker, submission.unreported_cpu_seconds)
         await self._recorder.record_submission(submission, max(0.0, fleet.unreported_cpu_seconds))

@@ -28,9 +28,16 @@ from forkhunt.cluster.worker.builds import WorkerBuilds
 from forkhunt.cluster.worker.jobs import Job, find_full_disk
 from forkhunt.cluster.worker.link import CoordinatorLink
 from forkhunt.cluster.worker.pool import ExecutorPool
-from forkhunt.cluster.worker.results import SampleThinner, list_hits, merge_parts, pack_part
+from forkhunt.cluster.worker.results import (
+    SampleThinner,
+    get_evidence,
+    list_hits,
+    merge_parts,
+    pack_part,
+    split_outcome,
+)
 from forkhunt.model.coverage import Coverage, merge_coverage, subtract_coverage
-from forkhunt.model.work import ExploreResult
+from forkhunt.model.work import ExploreResult, Observations
 
 MAX_POLL_RETRY_DELAY_S: Final = 1.0
 FIRST_FAILURE_DELAY_S: Final = 0.05
@@ -168,11 +175,11 @@ class Agent:
         cpu_seconds = sum(result.cpu_seconds for result in results)
         outcome = outcomes[0]
         if part_count > 1:
-            outcome = merge_parts([item for item in outcomes if isinstance(item, Explored)])
+            outcome = merge_parts(list(map(get_evidence, outcomes)))
             if failure := next((item for item in outcomes if isinstance(item, Failed)), None):
                 # The unit may never complete, so the hits and reports of its other parts are saved now.
                 await self._submit(task, structs.replace(outcome, is_final=False))
-                outcome = failure
+                outcome = structs.replace(failure, observations=Observations())
         if assignment.limits.thins_samples and isinstance(outcome, Explored):
             outcome = self._thinner.thin_samples(task.build_set, outcome)
         # Without a submission, the next poll releases the lease, and the task is assigned again.
@@ -277,11 +284,12 @@ class Agent:
         if isinstance(outcome, Explored):
             coverage = subtract_coverage(outcome.result.coverage, self._saved_coverage.get(campaign, {}))
             outcome = structs.replace(outcome, result=structs.replace(outcome.result, coverage=coverage))
-        submission = tasks.Submission(
-            self._name, secrets.token_hex(8), task, outcome, cpu_seconds, unreported, work_seconds
-        )
         try:
-            await self._link.submit_result(submission)
+            for part in split_outcome(outcome):
+                submission = tasks.Submission(
+                    self._name, secrets.token_hex(8), task, part, cpu_seconds, unreported, work_seconds
+                )
+                await self._link.submit_result(submission)
         except RequestError as error:
             if not isinstance(outcome, Failed):
                 return await self._submit(task, Failed(f"the result was rejected: {error}"), cpu_seconds)

@@ -33,6 +33,7 @@ from forkhunt.model.work import (
     CorpusEntry,
     Engine,
     ExploreRequest,
+    Observations,
     RecheckRequest,
     RerunRequest,
 )
@@ -86,10 +87,11 @@ class JobRunner:
         except Exception as error:
             if failure := find_full_disk(error, get_cache_directory):
                 return failure
+            observations = engine.take_observations() if engine else Observations()
             if isinstance(error, InputError):
-                return tasks.Failed(str(error), is_build_error=engine is None)
+                return tasks.Failed(str(error), is_build_error=engine is None, observations=observations)
             traceback.print_exc()
-            return tasks.Failed(f"{type(error).__name__}: {error}")
+            return tasks.Failed(f"{type(error).__name__}: {error}", observations=observations)
 
     def _create_engine(self, protocol: str, builds: tuple[tuple[str, Build], ...]) -> Engine:
         factory: Callable[[str, Mapping[str, Build]], Engine] = resolve_name(self._factory_path)

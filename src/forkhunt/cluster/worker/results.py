@@ -5,25 +5,31 @@ A unit is a pure function, so a digest stands for the hits that it omits (journa
 
 import random
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Final
 
+import msgspec
 from msgspec import structs
 
 from forkhunt.cluster import tasks
-from forkhunt.cluster.tasks import Explored, HitBatch, ResultLimits
+from forkhunt.cluster.api import MAX_BODY_SIZE
+from forkhunt.cluster.tasks import Analyzed, Explored, Failed, HitBatch, Outcome, Rechecked, ResultLimits
 from forkhunt.model.coverage import merge_coverage
-from forkhunt.model.work import CorpusEntry, DuplicateHits, ExploreResult, Observations
+from forkhunt.model.work import CorpusEntry, DuplicateHits, ExploreResult, Observations, Statistics
 
 MAX_THINNED_SAMPLE_COUNT: Final = 2
 # A worker sends the nth sample of a class once this number to the power n of its results had that class.
 SAMPLE_INTERVAL_FACTOR: Final = 4
+_EMPTY_PART: Final = Explored(ExploreResult(Statistics()), is_final=False)
+
+
+def _list_duplicate_hits(duplicates: Iterable[DuplicateHits]) -> list[bytes]:
+    return [hit for item in duplicates for hit in item.ambiguous_scenarios + item.tied_scenarios]
 
 
 def list_hits(outcome: Explored) -> list[bytes]:
     """Return the distinct scenarios that diverged, other than the candidates."""
-    duplicates = outcome.result.duplicates
-    hits = (hit for item in duplicates for hit in item.ambiguous_scenarios + item.tied_scenarios)
+    hits = _list_duplicate_hits(outcome.result.duplicates)
     return list(dict.fromkeys([*hits, *outcome.observations.hit_scenarios]))
 
 
@@ -60,11 +66,10 @@ def _limit_corpus(entries: Sequence[CorpusEntry], size: int) -> tuple[CorpusEntr
 
 
 def merge_parts(outcomes: Sequence[Explored]) -> Explored:
-    """Merge packed `outcomes`, with one duplicate of each class and one report of each key."""
+    """Merge packed `outcomes`, with one duplicate of each class."""
     results = [outcome.result for outcome in outcomes]
-    reports = {
-        (item.kind, item.key, item.is_attributed): item for result in results for item in result.reports
-    }
+    # Two reports with one key can have different causes.
+    reports = dict.fromkeys(item for result in results for item in result.reports)
     stage_cpu_seconds: dict[str, float] = {}
     for stage, seconds in (item for outcome in outcomes for item in outcome.stage_cpu_seconds.items()):
         stage_cpu_seconds[stage] = stage_cpu_seconds.get(stage, 0.0) + seconds
@@ -73,7 +78,7 @@ def merge_parts(outcomes: Sequence[Explored]) -> Explored:
             statistics=tasks.add_statistics(result.statistics for result in results),
             corpus=tuple(entry for result in results for entry in result.corpus),
             duplicates=_merge_duplicates(item for result in results for item in result.duplicates),
-            reports=tuple(reports.values()),
+            reports=tuple(reports),
             audit_samples=results[0].audit_samples if results else (),
             coverage=merge_coverage(result.coverage for result in results),
         ),
@@ -83,6 +88,70 @@ def merge_parts(outcomes: Sequence[Explored]) -> Explored:
         stage_cpu_seconds=stage_cpu_seconds,
         observations=sum((outcome.observations for outcome in outcomes), Observations()),
     )
+
+
+def get_evidence(outcome: Outcome) -> Explored:
+    """Return `outcome` itself, or else its observations as a result that does not end its task."""
+    if isinstance(outcome, Explored):
+        return outcome
+    return structs.replace(_EMPTY_PART, observations=outcome.observations)
+
+
+def split_outcome(outcome: Outcome) -> Iterator[Outcome]:
+    """Yield what to submit for `outcome`, each in one request. Only the last ends the task."""
+    if isinstance(outcome, Failed):
+        if outcome.observations != Observations():
+            yield from split_outcome(get_evidence(outcome))
+        yield structs.replace(outcome, observations=Observations())
+    elif len(msgspec.json.encode(outcome)) <= MAX_BODY_SIZE:
+        yield outcome
+    else:
+        rest, evidence, batches = _detach_evidence(outcome)
+        parts = (
+            *(Observations(candidates=(item,)) for item in evidence.candidates),
+            *(Observations(reports=(item,)) for item in evidence.reports),
+            *(Observations(hit_scenarios=(item,)) for item in evidence.hit_scenarios),
+        )
+        yield from (structs.replace(_EMPTY_PART, observations=part) for part in parts)
+        for batch in batches:
+            hits = tasks.decompress_items(batch.data)
+            for group in [hits] if len(batch.data) <= MAX_BODY_SIZE else ([hit] for hit in hits):
+                yield structs.replace(_EMPTY_PART, hit_batches=tasks.create_hit_batches(group))
+        yield rest
+
+
+def _detach_evidence(outcome: Outcome) -> tuple[Outcome, Observations, tuple[HitBatch, ...]]:
+    """Return `outcome` without its lists of scenarios, and the evidence in those. Samples are dropped."""
+    evidence, batches = (
+        outcome.observations,
+        tasks.create_hit_batches(_list_duplicate_hits(outcome.observations.duplicates)),
+    )
+    others = structs.replace(evidence, candidates=(), duplicates=(), reports=(), hit_scenarios=())
+    match outcome:
+        case Explored(result=result):
+            evidence += Observations(result.candidates, reports=result.reports)
+            batches += outcome.hit_batches
+            counts = Counter(outcome.unsampled_counts) + _count_hits(result.duplicates)
+            result = structs.replace(
+                result, corpus=(), candidates=(), duplicates=(), reports=(), audit_samples=()
+            )
+            outcome = structs.replace(outcome, result=result, hit_batches=(), unsampled_counts=dict(counts))
+        case Rechecked(result=recheck):
+            # The first candidate stays, since the finding is `inconclusive` until its analysis.
+            evidence += Observations(recheck.candidates[1:], reports=recheck.reports)
+            recheck = structs.replace(recheck, candidates=recheck.candidates[:1], reports=())
+            outcome = structs.replace(outcome, result=recheck)
+        case Analyzed(analysis=analysis):
+            evidence += Observations(analysis.candidates)
+            outcome = structs.replace(outcome, analysis=structs.replace(analysis, candidates=()))
+    return structs.replace(outcome, observations=others), evidence, batches
+
+
+def _count_hits(duplicates: Iterable[DuplicateHits]) -> Counter[str]:
+    counts: Counter[str] = Counter()
+    for item in duplicates:
+        counts[item.signature] += item.hit_count
+    return counts
 
 
 def _merge_duplicates(duplicates: Iterable[DuplicateHits]) -> tuple[DuplicateHits, ...]:
@@ -123,9 +192,6 @@ class SampleThinner:
         )
         self._sample_counts.update(chosen := by_rarity[:MAX_THINNED_SAMPLE_COUNT])
         sampled = tuple(map(duplicates.pop, chosen))
-        counts: Counter[str] = Counter()
-        for item in duplicates.values():
-            counts[item.signature] += item.hit_count
         # A later release thus reruns some hits of every class at once, however late the class appeared.
         batches: tuple[HitBatch, ...] = tasks.create_hit_batches(
             item.sample.scenario for item in sampled if outcome.omitted_count
@@ -134,5 +200,5 @@ class SampleThinner:
             outcome,
             result=structs.replace(outcome.result, duplicates=sampled),
             hit_batches=outcome.hit_batches + batches,
-            unsampled_counts=dict(counts),
+            unsampled_counts=dict(_count_hits(duplicates.values())),
         )
