@@ -70,12 +70,12 @@ def write_builds(directory: Path, behavior: Behavior) -> dict[str, Build]:
 
 
 def accept_fake_scenarios() -> None:
-    """Let this process's coordinators take this engine's scenarios, which are arbitrary bytes."""
+    """Let this process's coordinators take this engine's scenarios, which are not JSON."""
     from forkhunt.cluster.coordinator import validation
 
     validate_scenarios = validation.validate_scenarios
-    validation.validate_scenarios = lambda scenarios, build_set: (
-        None if build_set.protocol == "fake" else validate_scenarios(scenarios, build_set)
+    validation.validate_scenarios = lambda scenarios, build_set: validate_scenarios(
+        [scenario for scenario in scenarios if scenario.startswith(b"{")], build_set
     )
 
 
