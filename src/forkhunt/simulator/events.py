@@ -20,6 +20,9 @@ from forkhunt.simulator.state import (
 # chunk holds the index of the next chunk in its `time`. Index 0 is never allocated, and stands for none.
 _CHUNK_SIZE: Final = 16
 _LINK: Final = _CHUNK_SIZE - 1
+# Correct clients retransmit for as long as a fault lasts. Only a flood may use up the rest of the capacity.
+_MAX_BUFFERED_CHUNK_COUNT: Final = EVENT_CAPACITY // _CHUNK_SIZE // 4
+_MAX_QUEUE_TIME_MS: Final = 1000
 
 
 @compile_function
@@ -33,7 +36,14 @@ def _allocate_chunk(state: KernelState) -> int:
         state.event_top = chunk + _CHUNK_SIZE
     else:
         state.is_exhausted = 1
+    state.chunk_count += 1
     return chunk
+
+
+@compile_function
+def is_overflowing(state: KernelState, time: int) -> bool:
+    """Test whether a message that must wait until `time` is lost, as it would be in a full socket buffer."""
+    return bool(state.chunk_count > _MAX_BUFFERED_CHUNK_COUNT and time > state.now + _MAX_QUEUE_TIME_MS)
 
 
 @compile_function
@@ -65,6 +75,7 @@ def pop_event(state: KernelState, queue: Queue) -> None:
         queue.queue_head = 0 if head == queue.queue_tail else link.time
         link.time = state.free_chunk
         state.free_chunk = head & ~_LINK
+        state.chunk_count -= 1
     else:
         queue.queue_head = head
 

@@ -3,7 +3,7 @@
 from forkhunt.model import abi
 from forkhunt.runtimes.compilation import compile_function
 from forkhunt.runtimes.pointers import load_int64, load_uint8, load_uint32
-from forkhunt.simulator.events import pack_header, schedule_event, store_record
+from forkhunt.simulator.events import is_overflowing, pack_header, schedule_event, store_record
 from forkhunt.simulator.faults import is_target, match_rows
 from forkhunt.simulator.features import note_send
 from forkhunt.simulator.hashing import mix, scale_hash
@@ -49,7 +49,8 @@ def _hash_position(state: KernelState, record: StoredRecord) -> int:
 
 @compile_function
 def _schedule_arrival(state: KernelState, time: int, kind: int, receiver: int, record_index: int) -> None:
-    schedule_event(state, time + -time % state.batch_ms, kind, receiver, record_index)
+    if not is_overflowing(state, max(time, state.nodes[receiver].paused_until)):
+        schedule_event(state, time + -time % state.batch_ms, kind, receiver, record_index)
 
 
 @compile_function

@@ -11,7 +11,7 @@ from forkhunt.model.violation import NO_HEIGHT, Violation
 from forkhunt.simulator.oracle import Divergence, Finalization
 
 # "lag": some honest nodes finalized every height, and others had not when the run timed out.
-# "stall": none had. "stopped": the caller's event limit ended the run.
+# "stall": none had. "stopped": the caller's event limit, or the simulator's capacity, ended the run.
 Ending = Literal["finished", "lag", "stall", "stopped"]
 
 
@@ -52,6 +52,8 @@ class RunResult(NamedTuple):
     violations: tuple[Violation, ...] = ()
     # The bytes of all nodes' outputs.
     output_size: int = 0
+    # The run was too long for the rule monitor to read all its steps, or for the simulator to finish it.
+    is_truncated: bool = False
     # The named log lines and the file operations of described daemons.
     events: tuple[DaemonEvent, ...] = ()
     # Only for described daemons: when each of `fired_rules` started.

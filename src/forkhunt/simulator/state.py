@@ -217,6 +217,7 @@ class KernelState:
     is_exhausted: int
     event_top: int
     free_chunk: int
+    chunk_count: int
     record_count: int
     arena_address: int
     arena_size: int

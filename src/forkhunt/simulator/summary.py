@@ -3,6 +3,7 @@
 import ctypes
 from itertools import compress
 from operator import itemgetter
+from typing import Final
 
 import numpy as np
 
@@ -17,6 +18,10 @@ from forkhunt.simulator.oracle import FaultModel, Finalization, Judgement, Wipe,
 from forkhunt.simulator.result import Ending, RunResult
 from forkhunt.simulator.run import CAPACITY_SUFFIX, Run
 from forkhunt.simulator.step_log import KernelStepLog
+
+# Far beyond any run of the search. At 64 nodes, a height has about 130 of the 8 million records.
+_LONG_RUN_MS: Final = 3_600_000
+_LONG_RUN_HEIGHTS: Final = 20_000
 
 
 def _list_finalizations(run: Run, conflict_height: int) -> list[tuple[int, Finalization]]:
@@ -92,11 +97,19 @@ def _list_compared_clients(run: Run) -> list[int]:
     return list(compress(heights["clients"].tolist(), value_sizes))
 
 
+def _has_flood(run: Run) -> bool:
+    """Test whether `run`, which has used up its capacity, was too short for correct clients to do so."""
+    return run.memory["now"] < _LONG_RUN_MS and run.memory["highest_height"] < _LONG_RUN_HEIGHTS
+
+
 def summarize_run(run: Run, reason: int) -> RunResult:
     """Return the result of `run`, which the kernel ended for `reason`."""
     memory = run.memory
     nodes = memory.nodes[: memory["instance_count"]]
-    if reason == state.EXHAUSTED:
+    is_truncated = memory["logged_step_count"] < memory["step_count"]
+    if reason == state.EXHAUSTED and not _has_flood(run):
+        reason, is_truncated = state.STOPPED, True
+    elif reason == state.EXHAUSTED:
         run.add_failure(int(nodes["output_size"].argmax()), f"output exceeds {CAPACITY_SUFFIX}")
     is_counted = (nodes["is_honest"] != 0) & (nodes["status"] != state.FAILED)
     heights = dict(
@@ -129,6 +142,7 @@ def summarize_run(run: Run, reason: int) -> RunResult:
         violations=tuple(run.protocol.find_violations(run.scenario, log)),
         output_size=int(nodes["output_size"].sum()),
         over_budget_forks=judgement.over_budget_forks,
+        is_truncated=is_truncated,
         events=read_daemon_events(memory) if run.protocol.has_connections else (),
         rule_start_times=read_start_times(memory) if run.protocol.has_connections else {},
         faulty_finalized_heights={

@@ -152,9 +152,7 @@ def _find_unfinished_work(state: CoordinatorState, builds: BuildState) -> Iterat
             yield Reason("work", f"divergences that await confirmation: {count}")
     if builds.incomplete_reruns:
         subject = compute_id("rejected", builds.id, sorted(builds.incomplete_reruns))
-        message = (
-            "the plug-in rejects earlier hits or submitted scenarios, so they did not run on these builds"
-        )
+        message = "scenarios are unchecked: the plug-in rejects them, or they exceed the simulator's limits"
         yield Reason("rejected", message, subject)
     for task_id in (key for key, item in builds.quarantined.items() if not reruns.is_regeneration(item)):
         failures = builds.failures[task_id]
