@@ -38,3 +38,14 @@ def test_power_so_far(earlier, expected):
     decoder = RecordDecoder(load_protocol("tendermint"), SCENARIO)
     lines = format_node_view(events, decoder, SCENARIO.stakes, range(1, 2))
     assert re.findall(r"power so far (\d+)/15", lines[-1]) == [str(expected)]
+
+
+def test_tally_of_several_arrivals_has_the_time_of_the_last():
+    events = [
+        TimelineEvent(time_ms, 0, 0, "receive", "a prevote", signer, sign_prevote(signer))
+        for time_ms, signer in ((4000, 1), (4080, 2))
+    ]
+    decoder = RecordDecoder(load_protocol("tendermint"), SCENARIO)
+    assert format_node_view(events, decoder, SCENARIO.stakes, range(1, 2)) == [
+        "  4000 ms  receives a prevote from nodes 1-2, until 4080 ms (power so far 6/15)"
+    ]

@@ -51,9 +51,11 @@ def test_largest_scenario_limit_is_shown_with_its_verdict(cluster, start_proxy, 
         worker.submit_outcome(
             worker.take_task(tasks.ExploreTask), tasks.Explored(ExploreResult(create_statistics(1)))
         )
+    # Once the page learns that the worker has stopped polling, it estimates no end.
+    page.route("**/nodes", lambda route: route.abort())
     page.goto(start_proxy())
 
-    expect(page.locator("#progress")).to_contain_text(re.compile(r"Time left\d{10,}h"))
+    expect(page.locator("#progress")).to_contain_text(re.compile(r"Time left\d{10,}h.*, then triage"))
     expect(page.locator("#verdict-name")).to_have_text("incomplete")
 
 

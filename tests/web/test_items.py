@@ -31,15 +31,34 @@ def download_bundle(page, directory):
     return path
 
 
-def test_click_gives_explanation_diagram_location_bundle_and_replay(cluster, start_proxy, page, tmp_path):
-    bundle = read_bundle(BUNDLE_PATH)
+def start_bundle_campaign(cluster, bundle):
     references = {
         name: api.BuildReference(build.digest, build.runtime) for name, build in bundle.builds.items()
     }
     spec = api.CampaignSpec(
         api.BuildSet(bundle.protocol, bundle.protocol_version, references), scenario_limit=4
     )
-    campaign = cluster.admin.start_campaign(spec, bundle.builds).id
+    return cluster.admin.start_campaign(spec, bundle.builds).id
+
+
+def test_explanation_follows_the_minimization_of_its_report(cluster, start_proxy, page):
+    bundle, worker = read_bundle(BUNDLE_PATH), ScriptedWorker(cluster)
+    campaign = start_bundle_campaign(cluster, bundle)
+    report = Report("violation", "key", "rust", "rust breaks a rule", bundle.original.scenario)
+    submit_result(cluster, campaign, ExploreResult(Statistics(), reports=(report,)))
+    [summary] = cluster.admin.list_reports(campaign)
+    page.goto(f"{start_proxy()}#{campaign}?item={summary.id}")
+    body = page.frame_locator("#explanation iframe").locator("body")
+    expect(body).to_contain_text("Original scenario", timeout=EXPLANATION_TIMEOUT_MS)
+
+    minimized = structs.replace(report, minimized_scenario=bundle.minimized.scenario)
+    worker.submit_outcome(worker.take_task(tasks.MinimizeTask), tasks.Minimized(minimized))
+    expect(body).to_contain_text("Minimal scenario")
+
+
+def test_click_gives_explanation_diagram_location_bundle_and_replay(cluster, start_proxy, page, tmp_path):
+    bundle = read_bundle(BUNDLE_PATH)
+    campaign = start_bundle_campaign(cluster, bundle)
     location = CauseLocation("rust", "Vec<img>::restore", "src/lock.rs", 12, "high")
     cause = structs.replace(bundle.cause, summary=MARKUP, locations=(location,))
     [finding] = save_causes(cluster, campaign, [cause], bundle.original, bundle.minimized).values()

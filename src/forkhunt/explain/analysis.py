@@ -70,6 +70,7 @@ class Explanation(NamedTuple):
     events: Sequence[TimelineEvent]
     focus: Focus
     report_message: str
+    suspects: Sequence[str]
 
 
 def explain_bundle(opened: OpenBundle, path: Path) -> Explanation:
@@ -86,10 +87,9 @@ def explain_bundle(opened: OpenBundle, path: Path) -> Explanation:
     result = simulator.run(scenario, observers=[observe_execution])
     divergence = result.get_divergence(reproduction.height) if reproduction else None
     difference, report_message = None, ""
+    suspects = bundle.cause.clients if bundle.cause else bundle.report.named_clients if bundle.report else ()
     if divergence is not None:
-        difference = find_difference(
-            simulator, decoder, divergence, bundle.cause.clients if bundle.cause else ()
-        )
+        difference = find_difference(simulator, decoder, divergence, suspects)
     elif report := bundle.report:
         report_result = run_report_scenario(simulator, scenario, report) if report.needs_shadows else result
         report_message = format_report_message(scenario, report_result, report)
@@ -144,7 +144,7 @@ def explain_bundle(opened: OpenBundle, path: Path) -> Explanation:
     ]
     sections = [section for index, section in enumerate(sections) if section.lines or index == 0]
     return Explanation(
-        decoder, result, divergence, difference, sections, recorder.events, focus, report_message
+        decoder, result, divergence, difference, sections, recorder.events, focus, report_message, suspects
     )
 
 
@@ -249,7 +249,10 @@ def _format_heading(opened: OpenBundle, report_message: str) -> TextSection:
     bundle = opened.bundle
     if bundle.report is not None:
         # The outcome has the rest of a failure's message.
-        return TextSection(f"Report ({bundle.report.kind}): {report_message.partition(chr(10))[0]}", [])
+        return TextSection(
+            f"Report ({bundle.report.kind}): {report_message.partition(chr(10))[0]}",
+            format_evidence(bundle.report.cause) if bundle.report.cause else [],
+        )
     if bundle.cause is None:
         return TextSection(
             "This bundle is not minimized; `forkhunt minimize` shrinks it and names its cause.", []

@@ -121,10 +121,8 @@ def create_rows(explanation: Explanation, lanes: Sequence[Lane]) -> list[Diagram
                 delivered[event.node].clear()
     if explanation.divergence is not None:
         # What follows only lets the other nodes catch up.
-        decisions = {
-            row.event.text: index
-            for index, row in reversed(list(enumerate(rows)))
-            if row.event.kind == "finalize"
-        }
+        # A fork is between honest nodes, so a Byzantine node counts only for a value that no other has.
+        ranked = sorted(enumerate(rows), key=lambda item: (lanes[item[1].lane].is_byzantine, item[0]))
+        decisions = {row.event.text: index for index, row in reversed(ranked) if row.event.kind == "finalize"}
         del rows[max(decisions.values(), default=len(rows)) + 1 :]
     return rows

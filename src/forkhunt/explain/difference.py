@@ -124,8 +124,15 @@ def compare_builds(
     """Return what each build does in the step of `deviation`, which a run of `scenario` with shadows has."""
     node, time_ms = deviation.node, deviation.time_ms
     steps: list[TraceStep] = []
+    # By client: its first finalization at the height of `deviation`, and the time of that.
+    finalizations: dict[str, tuple[AbiRecord, int]] = {}
 
     def collect_step(step: TraceStep) -> None:
+        for client, outputs in _get_outputs(step).items():
+            for record in outputs:
+                kind, _, payload = record
+                if kind == abi.FINALIZE and decoder.get_position(kind, payload)[0] == deviation.height:
+                    finalizations.setdefault(client, (record, step.time_ms))
         if step.time_ms <= time_ms:
             steps.append(step)
 
@@ -147,6 +154,11 @@ def compare_builds(
         or "sends and finalizes nothing"
         for client, outputs in _get_outputs(steps[index]).items()
     }
+    if deviation.behavior.kind == "different_value":
+        for client, outputs in _get_outputs(steps[index]).items():
+            if client in finalizations and finalizations[client][0] not in outputs:
+                record, finalized_ms = finalizations[client]
+                reactions[client] += f"; at {finalized_ms} ms it {decoder.format_record(node, record)}"
     state = _compare_states(decoder, steps[:index], deviation)
     return DecodedDeviation(deviation, state, _create_comparison(decoder, steps[index], reactions))
 

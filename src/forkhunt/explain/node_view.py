@@ -12,7 +12,7 @@ from forkhunt.model.formatter import format_nodes
 
 @dataclass
 class _Line:
-    """`peers` has one entry for each message. `power` is the node's tally for this vote.
+    """`peers` has one entry for each message. `power` is the node's tally for this vote at `power_time_ms`.
 
     For a message with a vote list, `list_power` is that of the list's best-supported value.
     """
@@ -20,6 +20,7 @@ class _Line:
     event: TimelineEvent
     peers: list[int] = field(default_factory=list)
     power: int | None = None
+    power_time_ms: int = 0
     list_power: int | None = None
 
 
@@ -51,7 +52,7 @@ class _Tallies:
                 by_value[vote.value].add(vote.signer)
             listed[position, vote.value].add(vote.signer)
             if is_single_vote:
-                line.power = self._sum_power(by_value[vote.value])
+                line.power, line.power_time_ms = self._sum_power(by_value[vote.value]), event.time_ms
         if listed and not is_single_vote:
             line.list_power = max(map(self._sum_power, listed.values()))
 
@@ -123,4 +124,5 @@ def _format_line(line: _Line, total_weight: int) -> str:
     text = f"receives {'forged ' * event.is_injected}{event.text} from {format_nodes(line.peers)}"
     text += f", {len(line.peers)} messages" * (len(line.peers) > len(set(line.peers)))
     text += f" (with votes of power {line.list_power}/{total_weight})" * (line.list_power is not None)
+    text += f", until {line.power_time_ms} ms" * (line.power_time_ms > event.time_ms)
     return text + f" (power so far {line.power}/{total_weight})" * (line.power is not None)

@@ -42,6 +42,8 @@ class Violation(Struct, frozen=True):
     violating_nodes: tuple[int, ...] = ()
     mechanisms: tuple[str, ...] = ()
     weights: tuple[int, ...] = ()
+    # The type of the faulty vote, if the output is a vote.
+    vote_type: str = ""
 
     def get_key(self) -> tuple[str, str]:
         """Return the part that most hits of one bug share."""

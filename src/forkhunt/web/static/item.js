@@ -7,10 +7,11 @@ import { createReportRow, getGateEffect } from "./reports.js";
 import { createLink } from "./view.js";
 
 const hasProxy = location.protocol === "http:";
-let explainedId = null;
+// The requested explanation. A minimization or a better form changes an item's `scenario`.
+let explained = null;
 
 export function clearItem() {
-  explainedId = null;
+  explained = null;
   for (const id of ["item-summary", "explanation", "download-status"]) setChildren(id);
   getElement("download").hidden = true;
 }
@@ -42,18 +43,18 @@ function createFrame(path) {
   return frame;
 }
 
-async function loadExplanation(id) {
-  explainedId = id;
+async function loadExplanation(id, scenario) {
+  const request = (explained = { id, scenario });
   setChildren("explanation", createElement("p.empty", "Replaying the bundle on this machine. The first time can take a minute."));
   let content;
   try {
     content = [createFrame((await (await fetchResponse(`local/${id}/explanation`)).json()).page)];
   } catch (error) {
     const button = createElement("button", "Try again");
-    button.addEventListener("click", () => loadExplanation(id));
+    button.addEventListener("click", () => loadExplanation(id, scenario));
     content = [createElement("pre.error", `No explanation: ${error.message}`), button];
   }
-  if (explainedId === id) setChildren("explanation", ...content);
+  if (explained === request) setChildren("explanation", ...content);
 }
 
 function describeLocations(locations) {
@@ -132,5 +133,6 @@ export async function updateItem(requestedId, campaign, signal) {
   );
   getElement("download").hidden = !hasProxy;
   getElement("download").onclick = () => downloadBundle(id);
-  if (hasProxy && explainedId !== id) loadExplanation(id);
+  const scenario = isReport ? detail.report.minimized_scenario : detail.minimized.scenario;
+  if (hasProxy && (explained?.id !== id || explained.scenario !== scenario)) loadExplanation(id, scenario);
 }

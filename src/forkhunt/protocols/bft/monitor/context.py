@@ -86,6 +86,7 @@ def describe_violation(
         other_suspects=tuple(sorted(clients - {step.client})),
         violating_nodes=check.violating_nodes,
         weights=tuple(map(int, check.weights)),
+        vote_type="" if check.rule == FINALIZE_QUORUM else vote.type,
     )
 
 
