@@ -133,18 +133,20 @@ def read_build(build: Build) -> bytes:
     return content
 
 
-def _compute_checksum(info: ModuleInfo, code_path: Path) -> str:
-    with code_path.open("rb") as file:
-        return hashlib.file_digest(file, lambda: hashlib.sha256(msgspec.json.encode(info))).hexdigest()
+def _compute_checksum(info: ModuleInfo, machine_code: bytes) -> str:
+    checksum = hashlib.sha256(msgspec.json.encode(info))
+    checksum.update(machine_code)
+    return checksum.hexdigest()
 
 
 def _compile_build(build: Build, code_path: Path, instrumentation: Instrumentation) -> None:
     rewritten, info, _ = rewrite_module(read_build(build), instrumentation)
     with _refuse_invalid_module():
-        machine_code = wasmtime.Module(create_engine(parallel=_can_use_threads()), rewritten).serialize()
-    # A rename leaves the old file intact for those that map it.
-    write_atomically(code_path, bytes(machine_code))
-    entry = _CacheEntry(info, _compute_checksum(info, code_path))
+        machine_code = bytes(
+            wasmtime.Module(create_engine(parallel=_can_use_threads()), rewritten).serialize()
+        )
+    write_atomically(code_path, machine_code)
+    entry = _CacheEntry(info, _compute_checksum(info, machine_code))
     write_atomically(code_path.with_suffix(".json"), msgspec.json.encode(entry))
 
 
@@ -152,12 +154,14 @@ def _load_cached(code_path: Path) -> CompiledModule | None:
     """Return None if the entry is absent or damaged: wasmtime would run damaged machine code."""
     try:
         entry = msgspec.json.decode(code_path.with_suffix(".json").read_bytes(), type=_CacheEntry)
-        if entry.checksum != _compute_checksum(entry.info, code_path):
+        # A mapping of the file would follow damage that occurs after this check.
+        machine_code = code_path.read_bytes()
+        if entry.checksum != _compute_checksum(entry.info, machine_code):
             return None
     except (FileNotFoundError, ValueError):
         return None
     engine = _get_engine()
-    return CompiledModule(engine, wasmtime.Module.deserialize_file(engine, str(code_path)), entry.info)
+    return CompiledModule(engine, wasmtime.Module.deserialize(engine, machine_code), entry.info)
 
 
 def describe_error(error: Exception) -> str:
