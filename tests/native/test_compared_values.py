@@ -64,6 +64,17 @@ def test_logged_votes_are_compared_by_all_their_common_characters(
     assert [violation.rule for violation in run.result.violations] == expected_rules
 
 
+@pytest.mark.parametrize(("second", "expected_heights"), [("block", []), ("other", [1])])
+def test_decision_is_compared_if_only_its_results_are_pruned(tmp_path, second, expected_heights):
+    query = 'query = { port = 7000, path = "/$height", skip = "pruned", results = %s }'
+    results = '{ port = 7000, path = "/results/$height" }'
+    result = DescribedRun(
+        tmp_path, f"respond Server:test block {second} $index", daemon=query % results
+    ).result
+    assert [divergence.height for divergence in result.divergences] == expected_heights
+    assert (result.ending, result.contradictions) == ("finished", ())
+
+
 def test_response_with_an_impossible_length_is_no_answer(tmp_path):
     run = DescribedRun(tmp_path, f"respond Content-Length:{2**64 - 1} 1 1 $index", daemon=QUERY)
     assert (run.result.ending, run.logs[0][-1]) == ("stall", "forkhunt: query: no response")

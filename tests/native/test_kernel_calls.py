@@ -28,6 +28,11 @@ def test_synced_ext4_operation_survives_a_power_loss(tmp_path, function):
     assert DescribedRun(tmp_path, function, format_crash(), source=SOURCE).logs[0] == ["done", "done"]
 
 
+def test_connected_datagram_socket_has_the_address_of_its_node(tmp_path):
+    logs = DescribedRun(tmp_path, "source_address").logs
+    assert (logs[0][0], logs[1][0]) == ("10.0.0.1", "10.0.0.2")
+
+
 def test_replay_explains_a_false_report_of_simulator_version_1(capsys):
     # Commit b9eb912 saved this client failure of `check_interrupted_write`.
     assert run_command(["replay", str(PROGRAMS.parent / "repeated-bytes.bundle")]) == 3

@@ -208,6 +208,11 @@ IDLE_STEP = 0, b""
         ),
         ([*log_votes(segment.LEADER_TYPE, 2, b"", 1), *log_votes(segment.LEADER_TYPE, 3, b"", 0, 0)], []),
         (log_votes(segment.LEADER_TYPE, 2, b"", 1, 0), ["single_leader"]),
+        pytest.param(
+            [*log_prevotes(0, A, 0, 1), *log_precommits(0, A, 0), *log_prevotes(0, A, 2, 3)],
+            [],
+            marks=pytest.mark.xfail(strict=True, reason="a peer's vote counts only from its log line"),
+        ),
     ],
 )
 def test_rules_on_logged_votes(steps, expected):

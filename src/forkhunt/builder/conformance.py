@@ -12,6 +12,7 @@ from forkhunt.model.build import Build
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import SCENARIO_VERSION, Crash, Match, Rule, Scenario
 from forkhunt.model.scenario_codec import fill_crash_model
+from forkhunt.model.segment import NO_RECEIVER
 from forkhunt.observers.symptoms import compare_values
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator, create_simulator
@@ -149,7 +150,12 @@ def _check_headers(simulator: Simulator, scenario: Scenario) -> CheckResult:
     name = "sends valid headers"
     steps: list[TraceStep] = []
     simulator.run(scenario, on_step=steps.append)
-    messages = [payload for step in steps for kind, _, payload in step.outputs if kind == abi.SEND]
+    messages = [
+        payload
+        for step in steps
+        for kind, receiver, payload in step.outputs
+        if kind == abi.SEND and receiver != NO_RECEIVER
+    ]
     if problem := _find_header_problem(simulator.protocol, messages):
         advice = "Compare its messages with header_layout and message_types of the protocol's plug-in."
         return CheckResult(name, problem, advice, scenario)

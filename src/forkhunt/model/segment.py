@@ -20,7 +20,7 @@ TYPE_OFFSET, ROUND_OFFSET, HEIGHT_OFFSET, BODY_OFFSET = 4, 5, 9, 17
 # A vote's body is an id of this size, and then the value. The id is a prefix of the value's hash. For a
 # prevote or precommit it is a prefix of the value, to match the finalized value, and zeros for nil.
 VOTE_HASH_SIZE: Final = 8
-# Separates the decision in a finalized value from the hash of its execution results.
+# Follows the decision in a finalized value. Then comes the hash of its execution results, unless pruned.
 RESULTS_SEPARATOR: Final = b" with results "
 _POSITION: Final = struct.Struct("<BIQ")
 

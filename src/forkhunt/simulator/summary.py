@@ -10,6 +10,7 @@ import numpy as np
 from forkhunt.model import abi
 from forkhunt.model.protocol import OTHER_DECISION
 from forkhunt.model.scenario import MAX_UINT64
+from forkhunt.model.segment import RESULTS_SEPARATOR
 from forkhunt.simulator import state
 from forkhunt.simulator.daemon_events import read_daemon_events, read_start_times
 from forkhunt.simulator.history import decode_finalization
@@ -34,9 +35,23 @@ def _list_finalizations(run: Run, conflict_height: int) -> list[tuple[int, Final
     agreed = memory.heights[1:conflict_height]
     indexes = np.where(agreed["clients"] != 0, agreed["record"], agreed["any_record"])
     is_needed[indexes[indexes != state.NONE]] = True
-    return [
+    reports = [
         (index, decode_finalization(int(row["node"]), run.client_names[row["client"]], read_payload(row)))
         for index, row in zip(np.flatnonzero(is_needed).tolist(), records[is_needed], strict=True)
+    ]
+    return _fill_pruned_results(reports) if run.protocol.has_connections else reports
+
+
+def _fill_pruned_results(reports: list[tuple[int, Finalization]]) -> list[tuple[int, Finalization]]:
+    """Give a daemon's decision without execution results the results of another report of that decision."""
+    complete_values = {}
+    for _, report in reports:
+        decision, separator, results = report.value.rpartition(RESULTS_SEPARATOR)
+        if separator and results:
+            complete_values[report.height, decision + separator] = report.value
+    return [
+        (index, report._replace(value=complete_values.get((report.height, report.value), report.value)))
+        for index, report in reports
     ]
 
 

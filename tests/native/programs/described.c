@@ -133,13 +133,23 @@ static void log_votes(const char *id, const char *other_id) {
     dprintf(1, "height=1 value=%s\n", id), pause();
 }
 
+static void log_source_address(void) {
+    struct sockaddr_in address = {AF_INET, htons(7000), {inet_addr("10.0.0.1")}};
+    int descriptor = socket(AF_INET, SOCK_DGRAM, 0);
+    connect(descriptor, (struct sockaddr *)&address, sizeof address);
+    getsockname(descriptor, (struct sockaddr *)&address, &(socklen_t){sizeof address});
+    dprintf(2, "%s\n", inet_ntoa(address.sin_addr));
+}
+
+// Build 1 has pruned what the path /results asks for.
 static void serve_response(const char *headers, const char *body) {
     int listener = open_socket(bind, "0.0.0.0");
     listen(listener, 1);
     for (char request[4096];;) {
         int connection = accept(listener, NULL, NULL);
         read(connection, request, sizeof request);
-        dprintf(connection, "HTTP/1.1 200 OK\r\n%s\r\n\r\n%s", headers, body);
+        int is_pruned = getenv("BUILD") && !strncmp(request, "GET /results", 12);
+        dprintf(connection, "HTTP/1.1 200 OK\r\n%s\r\n\r\n%s", headers, is_pruned ? "pruned" : body);
         close(connection);
     }
 }
@@ -156,6 +166,8 @@ int main(int count, char **arguments) {
         serve_values();
     } else if (!strcmp(mode, "finalize_and_fail")) {
         finalize_and_fail(parameter, getenv("BUILD") != NULL);
+    } else if (!strcmp(mode, "source_address")) {
+        log_source_address();
     } else if (!strcmp(mode, "vote")) {
         log_votes(arguments[2], parameter);
     } else if (!strcmp(mode, "respond")) {

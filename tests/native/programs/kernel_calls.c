@@ -135,6 +135,16 @@ static void check_socket_options(void) {
     CHECK(getsockopt(ends[1], SOL_SOCKET, SO_RCVTIMEO, &timeout, &(socklen_t){16}) == 0 && timeout.tv_sec == 600);
 }
 
+static void check_listeners_on_one_port(void) {
+    open_listener();
+    struct sockaddr_in other = {AF_INET, address.sin_port, {inet_addr("127.0.0.2")}};
+    int other_listener = socket(AF_INET, SOCK_STREAM, 0);
+    CHECK(bind(other_listener, (void *)&other, sizeof other) == 0 && listen(other_listener, 1) == 0);
+    CHECK(connect_client() == 0 && accept(listener, NULL, NULL) >= 0);
+    address = other;
+    CHECK(connect_client() == 0 && accept(other_listener, NULL, NULL) >= 0);
+}
+
 static void check_truncated_datagram(void) {
     struct msghdr header = {.msg_iov = &(struct iovec){received, 2}, .msg_iovlen = 1};
     int descriptor = socket(AF_INET, SOCK_DGRAM, 0);
@@ -181,6 +191,11 @@ static void check_vector_flags(void) {
     CHECK(syscall(SYS_preadv2, file, &target, 1, -1L, 0L, 0) == 2 && lseek(file, 0, SEEK_CUR) == 4);
 }
 
+static void check_standard_stream_paths(void) {
+    CHECK(dup2(open("/dev/stdout", O_WRONLY | O_CREAT | O_APPEND, 0600), 1) == 1);
+    CHECK(dup2(open("/proc/self/fd/1", O_WRONLY), 1) == 1);
+}
+
 static void check_thread_name(void) {
     CHECK(pthread_setname_np(pthread_self(), "main") == 0);
     CHECK(prctl(PR_GET_NAME, received) == 0 && !strcmp(received, "main"));
@@ -220,6 +235,7 @@ int main(int argument_count, char **arguments) {
     RUN(check_write_with_receive_timeout); RUN(check_interrupted_write); RUN(check_send_timeout);
     RUN(check_wait_all); RUN(check_loopback_close); RUN(check_listener_shutdown); RUN(check_socket_options);
     RUN(check_truncated_datagram); RUN(check_remapping); RUN(check_private_mapping); RUN(check_vector_flags);
+    RUN(check_listeners_on_one_port); RUN(check_standard_stream_paths);
     RUN(check_thread_name); RUN(check_temporary_file); RUN(check_exchange); RUN(log_beside_large_mapping);
     while (access("/client", F_OK) == 0) pause();
 }

@@ -19,10 +19,14 @@ _SHOWN_SIZE: Final = 200
 _RESULTS_HASH_LENGTH: Final = 16
 
 
-def encode_finalization(height: int, value: bytes, results: bytes | None = None) -> bytes:
+def encode_finalization(
+    height: int, value: bytes, results: bytes | None = None, *, has_pruned_results: bool = False
+) -> bytes:
     """Return the payload of a FINALIZE record. Its detail is the start of `value` and its `results`."""
     compared = value if len(value) <= _MAX_VALUE_SIZE else hashlib.sha256(value).hexdigest().encode()
-    if results is not None:
+    if has_pruned_results:
+        compared += segment.RESULTS_SEPARATOR
+    elif results is not None:
         results_hash = hashlib.sha256(results).hexdigest()[:_RESULTS_HASH_LENGTH]
         compared += segment.RESULTS_SEPARATOR + results_hash.encode()
         value += segment.RESULTS_SEPARATOR + results

@@ -84,6 +84,9 @@ class FramedTransport:
     def is_listening(self, address: Address) -> bool:
         return self._bound is not None and address.port == self._own_address.port
 
+    def get_source_host(self, destination_host: str) -> str:
+        return self._own_address.host
+
     def deliver(self, sender: int | None, message: bytes) -> None:
         connection = self._connections.get(sender)
         if connection is not None and not connection.is_input_closed:

@@ -48,8 +48,8 @@ class Host:
         self._hosts = hosts = [address.host for address in launch.addresses]
         self._own_host = hosts[index]
         self._indexes = {host: peer for peer, host in enumerate(hosts)}
-        # By socket type and port.
-        self._bound: dict[tuple[int, int], Socket] = {}
+        # By socket type and local address.
+        self._bound: dict[tuple[int, Address], Socket] = {}
         self._connections: dict[int, Connection] = {}
         # The connections that peers opened, by peer and remote id.
         self._accepted: dict[tuple[int, int], Connection] = {}
@@ -84,15 +84,11 @@ class Host:
         return host in (self._own_host, "0.0.0.0") or host.startswith("127.")
 
     def _find_bound(self, socket_class: type[Socket], address: Address) -> Socket | None:
-        bound = self._bound.get((socket_class.socket_type, address.port))
-        if (
-            bound is None
-            or not bound.reference_count
-            or bound.is_input_closed
-            or bound.local_address.host not in ("0.0.0.0", address.host)
-        ):
-            return None
-        return bound
+        for host in address.host, "0.0.0.0":
+            bound = self._bound.get((socket_class.socket_type, Address(host, address.port)))
+            if bound is not None and bound.reference_count and not bound.is_input_closed:
+                return bound
+        return None
 
     def _find_local_listener(self, port: int) -> Socket | None:
         return self._find_bound(Socket, Address(_LOOPBACK_HOST, port)) or self._find_bound(
@@ -100,13 +96,17 @@ class Host:
         )
 
     def attach(self, bound: Socket) -> None:
-        self._bound[bound.socket_type, bound.local_address.port] = bound
+        self._bound[bound.socket_type, bound.local_address] = bound
 
     def is_listening(self, address: Address) -> bool:
-        bound = self._bound.get((Socket.socket_type, address.port))
-        if bound is not None and address.host == "0.0.0.0":
-            address = bound.local_address
-        return self._find_bound(Socket, address) is not None
+        addresses = [address]
+        if address.host == "0.0.0.0":
+            addresses += [bound for _, bound in self._bound if bound.port == address.port]
+        return any(self._find_bound(Socket, item) is not None for item in addresses)
+
+    def get_source_host(self, destination_host: str) -> str:
+        is_loopback = destination_host != self._own_host and self._is_local(destination_host)
+        return _LOOPBACK_HOST if is_loopback else self._own_host
 
     def connect(self, socket: Socket, address: Address) -> None:
         if self._is_local(address.host):

@@ -138,6 +138,9 @@ class RpcClient:
         """Advance the query by a response. Return the delay of the next request in nanoseconds."""
         body, request = response.body, self._get_request()
         if self._query.skip is not None and re.search(self._query.skip.encode(), body):
+            if self._value is not None:
+                payload = encode_finalization(self._height, self._value, has_pruned_results=True)
+                self._outbox.add_record(abi.FINALIZE, 0, payload)
             self._height, self._value = self._height + 1, None
             # A pattern that matches every response must not keep the step from ending.
             return MILLISECOND_NS

@@ -143,8 +143,16 @@ class Paths:
         return file
 
     def sys_openat(self, number: int, address: int, flags: int, mode: int, *_: int) -> int:
-        is_exclusive = bool(flags & os.O_CREAT and flags & os.O_EXCL)
-        location = self._resolve(number, address, not (flags & os.O_NOFOLLOW or is_exclusive))
+        is_exclusive, path = (
+            bool(flags & os.O_CREAT and flags & os.O_EXCL),
+            self._sandbox.read_string(address),
+        )
+        if (descriptor := _parse_descriptor_path(path)) is None:
+            location = self._resolve_path(number, path, not (flags & os.O_NOFOLLOW or is_exclusive))
+        elif isinstance(description := self._descriptors.get(descriptor), OpenFile):
+            location = _Location(self._volume.root, "", description.file)
+        else:
+            return self._descriptors.add(description)
         permissions = stat.S_IMODE(mode & 0o7777 & ~self._umask)
         if flags & os.O_TMPFILE == os.O_TMPFILE:
             if not isinstance(directory := location.get_file(), Directory):
@@ -194,8 +202,8 @@ class Paths:
         self, old_number: int, old_address: int, number: int, address: int, flags: int, _: int
     ) -> int:
         # open(2) links a file of O_TMPFILE through this path.
-        if match := re.fullmatch(r"/proc/self/fd/([0-9]{1,9})", self._sandbox.read_string(old_address)):
-            file = self._get_start(int(match[1]))
+        if (descriptor := _parse_descriptor_path(self._sandbox.read_string(old_address))) is not None:
+            file = self._get_start(descriptor)
         else:
             file = self._find(
                 old_number, old_address, flags | (0 if flags & _AT_SYMLINK_FOLLOW else _AT_SYMLINK_NOFOLLOW)
@@ -341,6 +349,12 @@ class Paths:
             return -errno.ERANGE
         self._sandbox.write(address, path)
         return len(path)
+
+
+def _parse_descriptor_path(path: str) -> int | None:
+    """Return the descriptor that `path` names, if it names one."""
+    match = re.fullmatch(r"/(?:proc/self|dev)/fd/([0-9]{1,9})", path)
+    return int(match[1]) if match else {"/dev/stdin": 0, "/dev/stdout": 1, "/dev/stderr": 2}.get(path)
 
 
 def _is_ancestor(file: File, directory: Directory) -> bool:

@@ -72,6 +72,9 @@ class SocketNetwork(typing.Protocol):
     def is_listening(self, address: Address) -> bool:
         """Test whether a stream socket listens on an address that overlaps `address`."""
 
+    def get_source_host(self, destination_host: str) -> str:
+        """Return the local address of the route to `destination_host`."""
+
 
 class Link:
     """The far side of a socket whose sink has flow control, or must learn of its end."""
@@ -370,7 +373,7 @@ class Sockets:
         if is_stream and (target.remote_address or target.backlog is not None or target.peer is not None):
             return -errno.EALREADY if target.is_connecting else -(target.take_error() or errno.EISCONN)
         if not target.local_address.port:
-            target.local_address = self.allocate_address(remote.host)
+            target.local_address = self.allocate_address(self._network.get_source_host(remote.host))
             if not is_stream:
                 self._network.attach(target)
         if is_stream:
