@@ -193,7 +193,13 @@ inline receive_pull_reply(node) {
 inline serve_pull(node) {
     peer = pulled_peer(node);
     printf("node %d serves %e of node %d\n", peer, phase[node], node);
-#ifndef NO_INCARNATION_ANNOUNCEMENT
+#if defined(FULL_DISK)
+    /* One peer may hold the announced incarnation only in memory. A power loss stands for its restart. */
+    if
+    :: peer == FULL_DISK -> merge_vector(visible[peer], pull[node])
+    :: else -> store_vector(peer, pull[node])
+    fi;
+#elif !defined(NO_INCARNATION_ANNOUNCEMENT)
     store_vector(peer, pull[node]);
 #endif
     copy_content(pull[node], visible[peer]);

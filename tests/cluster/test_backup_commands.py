@@ -19,7 +19,7 @@ from test_full_disk import small_disk  # noqa: F401
 from test_restore import stop_after_repair, store_entry
 from test_storage_faults import damage_entries
 
-from forkhunt.cluster import records
+from forkhunt.cluster import records, tasks
 from forkhunt.cluster.admin import backup
 from forkhunt.cluster.storage.log_store import LogStore
 from forkhunt.cluster.storage.node import StorageNode
@@ -232,3 +232,45 @@ def test_two_lost_disks_forbid_clean_without_a_restore(cluster, worker, call):
     [reason] = cluster.admin.get_verdict(campaign).reasons
     assert reason.code == "restored"
     assert_clean_after_one_waiver(call, campaign, reason.subject)
+
+
+def test_old_copies_of_all_storage_directories_forbid_clean(cluster, worker, call, tmp_path):
+    campaign = worker.run_clean_campaign()
+    stop_after_repair(cluster)
+    for name in STORAGE_NODES:
+        shutil.copytree(cluster.directory / name, tmp_path / name)
+    start_servers(cluster)
+    assert call("gate", campaign)["verdict"] == "clean"
+    store_entry(cluster, create_payload(7, 0))
+    cluster.wait_until_ready()
+    stop_after_repair(cluster)
+    for name in STORAGE_NODES:
+        shutil.copytree(tmp_path / name, cluster.directory / name, dirs_exist_ok=True)
+    cluster.start_nodes(*STORAGE_NODES, *COORDINATORS)
+    [reason] = wait_until(lambda: cluster.admin.get_verdict(campaign)).reasons
+    cluster.wait_until_ready()
+    assert_clean_after_one_waiver(call, campaign, reason.subject)
+
+
+def test_analysis_in_flight_during_a_restore_gives_a_finding_that_later_backups_hold(
+    cluster, worker, call, tmp_path
+):
+    cluster.start_campaign(scenario_limit=4)
+    unit = worker.take_task(tasks.ExploreTask)
+    call("cluster", "backup", tmp_path / "first")
+    store_entry(cluster, create_payload(7, 0))
+    worker.complete_unit(unit, "bug")
+    analysis = worker.take_task(tasks.AnalyzeTask)
+    stop_after_repair(cluster)
+    for name in STORAGE_NODES:
+        damage_entries(cluster, name, "stream = 7")
+    cluster.erase_disk("storage-0")
+    call("cluster", "restore", tmp_path / "first")
+    start_servers(cluster)
+    worker.complete_analysis(analysis, "bug")
+
+    call("cluster", "backup", tmp_path / "second")
+    stored = {(item.stream, item.index): item for item in read_entries(tmp_path / "second")}
+    decoded = [records.decode_entry(entry).record for entry in stored.values()]
+    [added] = [record for record in decoded if isinstance(record, records.OccurrenceAdded)]
+    assert {added.occurrence.original, added.occurrence.minimized} <= stored.keys()

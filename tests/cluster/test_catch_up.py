@@ -185,3 +185,19 @@ def test_new_cluster_that_is_written_during_the_last_catch_up_records_no_loss(tm
         monkeypatch.setattr(nodes.peers[1], "post", post_after_first_write)
         assert nodes.run_maintenance(2)
         assert nodes.read_entries(2) == set(ENTRIES)
+
+
+def test_node_that_reaches_neither_peer_reports_that(nodes, monkeypatch):
+    monkeypatch.setattr(node, "UNREACHABLE_AFTER_S", 0)
+
+    def pull_and_list_problems():
+        for peer in nodes.peers[1:]:
+            nodes.run_step(nodes.nodes[0]._pull_entries(peer))
+        return nodes.get_status(0).problems
+
+    nodes.stop_nodes(1)
+    assert pull_and_list_problems() == []
+    nodes.stop_nodes(2)
+    assert pull_and_list_problems() == ["it reaches neither of the other storage nodes"]
+    nodes.start_nodes(1)
+    assert pull_and_list_problems() == []

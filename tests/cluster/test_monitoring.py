@@ -11,9 +11,10 @@ from cluster_harness import TIMEOUT_S, NodeThread, ScriptedWorker, wait_until
 from prometheus_client.parser import text_string_to_metric_families
 
 from forkhunt.cluster import api
+from forkhunt.cluster.api import NodeStatus
 from forkhunt.cluster.config import Endpoint
 from forkhunt.cluster.coordinator import tuning
-from forkhunt.cluster.coordinator.health import NodeStatus, get_node_statuses
+from forkhunt.cluster.coordinator.health import get_node_statuses
 from forkhunt.cluster.host.logs import LineFormatter
 from forkhunt.cluster.transport.certificates import issue_certificate
 from forkhunt.cluster.transport.errors import RequestError

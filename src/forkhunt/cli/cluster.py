@@ -7,11 +7,14 @@ import typer
 
 from forkhunt.cli import cluster_options as options
 from forkhunt.cli import output
+from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.admin.launcher import LocalCluster, initialize_cluster
+from forkhunt.cluster.api import NodeStatus
 from forkhunt.cluster.config import CONFIG_NAME, STORAGE_COUNT, Cluster, parse_address
-from forkhunt.cluster.coordinator.health import NodeStatus, get_node_statuses
+from forkhunt.cluster.coordinator.health import get_node_statuses
 from forkhunt.cluster.host import disk
 from forkhunt.cluster.host.processes import get_core_count
+from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.worker.jobs import DEFAULT_ENGINE
 from forkhunt.model.campaign import CLIENT_NAME
 from forkhunt.model.errors import InputError
@@ -125,7 +128,12 @@ def show_status(
 ) -> None:
     """Print the state of each server. Exits with 4 if no coordinator can give a verdict."""
     local = LocalCluster(directory)
-    statuses = get_node_statuses(local.cluster, identity or "admin")
+    identity = options.choose_identity(local.cluster, identity)
+    try:
+        statuses = get_node_statuses(local.cluster, identity)
+    except RequestError:
+        # Storage nodes refuse a reader, so a coordinator asks them.
+        statuses = ClusterClient(local.cluster, identity).list_nodes()
     _print_statuses(local, statuses, as_json)
     if all(status.state != "ready" for status in statuses[STORAGE_COUNT:]):
         raise typer.Exit(output.EXIT_UNAVAILABLE)

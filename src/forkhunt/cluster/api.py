@@ -345,6 +345,22 @@ class WorkerStatus(Struct):
     poll_age_s: float
 
 
+class NodeStatus(Struct):
+    """`build_count` is set for storage nodes, and the counts of workers and executors for coordinators.
+
+    A `degraded` storage node has caught up, but has a problem that needs an admin. `error` names it.
+    """
+
+    name: str
+    address: str
+    state: Literal["ready", "catching_up", "degraded", "unavailable"] = "unavailable"
+    error: str | None = None
+    record_count: int | None = None
+    build_count: int | None = None
+    worker_count: int | None = None
+    executor_count: int | None = None
+
+
 class Health(Struct):
     """A coordinator that has just read from a majority. `lengths` is the prefix that it has applied."""
 

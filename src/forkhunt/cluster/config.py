@@ -36,7 +36,7 @@ def parse_address(text: str) -> Endpoint:
 
 
 class ConfigFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """`automatic_ports` lets the launcher choose free ports whenever it starts the whole cluster."""
+    """`automatic_ports` lets the launcher choose other ports if one is taken when all nodes start."""
 
     version: Literal[1]
     storage: tuple[str, ...]

@@ -54,6 +54,10 @@ class ClusterClient:
         """Return the health of the first coordinator that reaches a majority."""
         return self._get("/v1/health", api.Health)
 
+    def list_nodes(self) -> list[api.NodeStatus]:
+        """Return the servers' states, as the first coordinator that answers sees them."""
+        return self._get("/v1/nodes", dict[str, list[api.NodeStatus]])["nodes"]
+
     def get_campaign(self, campaign: str) -> api.CampaignStatus:
         """Return the status of a campaign."""
         return self._get(f"/v1/campaigns/{_quote(campaign)}", api.CampaignStatus)

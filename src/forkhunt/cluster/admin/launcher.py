@@ -15,6 +15,7 @@ from typing import Final, NamedTuple, TypeVar
 
 import msgspec
 
+from forkhunt.cluster.api import NodeStatus
 from forkhunt.cluster.config import (
     CONFIG_NAME,
     STORAGE_COUNT,
@@ -23,7 +24,7 @@ from forkhunt.cluster.config import (
     Endpoint,
     validate_addresses,
 )
-from forkhunt.cluster.coordinator.health import NodeStatus, get_node_statuses
+from forkhunt.cluster.coordinator.health import get_node_statuses
 from forkhunt.cluster.host import disk, logs
 from forkhunt.cluster.worker.jobs import DEFAULT_ENGINE
 from forkhunt.files.atomic_file import PRIVATE_MODE, create_full_disk_error, write_atomically
@@ -126,13 +127,17 @@ class LocalCluster:
                 and nodes is None
                 and not any(map(self._is_running, self.get_nodes()))
             ):
-                listeners = _listen_on_free_ports(stack, STORAGE_COUNT + len(self.cluster.coordinators))
-                self.cluster = _write_config(self.cluster.directory, list(listeners), True)
+                # A waiting gate and the dashboard keep the addresses that they read when they started.
+                addresses = [*self.cluster.storage, *self.cluster.coordinators]
+                try:
+                    listeners = _listen_on_addresses(stack, addresses)
+                except InputError:
+                    listeners = _listen_on_free_ports(stack, len(addresses))
+                    self.cluster = _write_config(self.cluster.directory, list(listeners), True)
             stopped = [node for node in nodes or self.get_nodes() if not self._is_running(node)]
             # Bound here, a port cannot be taken meanwhile, and connections queue until the node is up.
-            for node in stopped:
-                if node.address and node.address not in listeners:
-                    listeners[node.address] = stack.enter_context(create_listener(node.address))
+            addresses = [node.address for node in stopped if node.address]
+            listeners = listeners or _listen_on_addresses(stack, addresses)
             for node in stopped:
                 self._start_node(node, listeners[node.address] if node.address else None)
 
@@ -202,6 +207,10 @@ class LocalCluster:
     def stop_nodes(self, nodes: Sequence[NodeProcess] | None = None) -> list[str]:
         """Stop `nodes` (by default, all), and return the names of those that were running."""
         running = [node for node in nodes or self.get_nodes() if self._is_running(node)]
+        for node in running:
+            # The kernel gives 0 for the owner of a lock that this process cannot name.
+            if self._find_process(node) == 0:
+                raise InputError(f"{node.name} runs in another PID namespace; stop it from there")
         # SIGCONT lets a paused node handle SIGTERM.
         for numbers in ((signal.SIGTERM, signal.SIGCONT), (signal.SIGKILL,)):
             for node in reversed(running):
@@ -256,6 +265,14 @@ class LocalCluster:
             )
         if child.stdout:
             os.set_blocking(child.stdout.fileno(), False)
+
+
+def _listen_on_addresses(stack: ExitStack, addresses: Sequence[Endpoint]) -> dict[Endpoint, socket.socket]:
+    """Listen on all of `addresses`, or on none."""
+    with ExitStack() as opened:
+        listeners = {address: opened.enter_context(create_listener(address)) for address in addresses}
+        stack.enter_context(opened.pop_all())
+    return listeners
 
 
 def _listen_on_free_ports(stack: ExitStack, count: int) -> dict[Endpoint, socket.socket]:

@@ -82,7 +82,7 @@ def find_blocking_reasons(state: CoordinatorState, campaign: CampaignState) -> I
     for restore in state.restores.values():
         message = "the cluster was restored from a backup; whatever was saved after that backup is lost"
         if not restore.created_at:
-            message = "two storage disks were empty, old or corrupt at once; saved data may be lost"
+            message = "two or more storage disks were empty, old or corrupt at once; saved data may be lost"
         yield Reason("restored", message, restore.id)
     for builds in state.get_equivalent_builds(campaign.build_set):
         yield from _find_unfinished_work(state, builds)

@@ -1,33 +1,17 @@
 """Asks each node of a cluster for its state."""
 
 from concurrent.futures import ThreadPoolExecutor
-from typing import Final, Literal
+from typing import Final
 
 import msgspec
 
-from forkhunt.cluster.api import Health, WorkerStatus
+from forkhunt.cluster.api import Health, NodeStatus, WorkerStatus
 from forkhunt.cluster.config import Cluster, Endpoint
 from forkhunt.cluster.storage.messages import PullReply, PullRequest
 from forkhunt.cluster.transport.pool import ConnectionPool
 from forkhunt.model.errors import UnavailableError
 
 TIMEOUT_S: Final = 3.0
-
-
-class NodeStatus(msgspec.Struct):
-    """`build_count` is set for storage nodes, and the counts of workers and executors for coordinators.
-
-    A `degraded` storage node has caught up, but has a problem that needs an admin. `error` names it.
-    """
-
-    name: str
-    address: str
-    state: Literal["ready", "catching_up", "degraded", "unavailable"] = "unavailable"
-    error: str | None = None
-    record_count: int | None = None
-    build_count: int | None = None
-    worker_count: int | None = None
-    executor_count: int | None = None
 
 
 def get_node_statuses(cluster: Cluster, identity: str) -> list[NodeStatus]:

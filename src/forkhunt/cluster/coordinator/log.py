@@ -11,8 +11,8 @@ from collections import deque
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
 from functools import partial
-from itertools import chain
-from typing import TypeVar
+from itertools import chain, combinations
+from typing import Final, TypeVar
 
 import msgspec
 
@@ -36,13 +36,15 @@ from forkhunt.cluster.streams import (
     intersect_lengths,
     unite_lengths,
 )
-from forkhunt.cluster.transport.errors import RequestError
+from forkhunt.cluster.transport.errors import RequestError, WriteRefusedError
 from forkhunt.cluster.transport.peers import TRANSFER_TIMEOUT_S, Peer, call_hedged, discard_outcome
 from forkhunt.files.migrations import decode_stored
 from forkhunt.model.errors import UnavailableError
 
 T = TypeVar("T")
 
+# A reply has an entry of each stream, however large, so together they can exceed a request's limit.
+MAX_WRITE_BACK_SIZE: Final = 8 * PAGE_SIZE
 
 _logger = logging.getLogger(__name__)
 
@@ -79,11 +81,16 @@ class ReplicatedLog:
         self._unread_count = 0
         self._unsaved: deque[Entry] = deque()
         self._unsaved_size = 0
+        # Why the storage nodes refuse the entries in `_unsaved`.
+        self._write_error: str | None = None
         self._waiters: set[asyncio.Future[None]] = set()
         self._has_waiters = asyncio.Event()
 
     def append_record(self, record: LogRecord) -> Position:
-        """Queue `record`. It is saved, never before an earlier one, by the next `synchronize`."""
+        """Queue `record`. It is saved, never before an earlier one, by the next `save_records`."""
+        if self._write_error:
+            # The caller cannot see the queued records, so each retry would add them again.
+            raise WriteRefusedError(self._write_error)
         if self._unsaved_size > tuning.MAX_UNSAVED_SIZE:
             raise UnavailableError(f"more than {tuning.MAX_UNSAVED_SIZE} bytes wait for the storage nodes")
         dependencies = {
@@ -103,10 +110,7 @@ class ReplicatedLog:
         return self.append_record(Payload(msgspec.msgpack.encode(value)))
 
     async def synchronize(self, timeout_s: float = tuning.READ_TIMEOUT_S) -> None:
-        """Save the queued records, and apply every record that was saved before this call.
-
-        After an `UnavailableError`, queued records can still be saved later.
-        """
+        """Apply every record that was saved before this call, and the queued ones unless disks refuse."""
         waiter = asyncio.get_running_loop().create_future()
         self._waiters.add(waiter)
         initial_count = self._applied_count
@@ -124,8 +128,15 @@ class ReplicatedLog:
             self._waiters.discard(waiter)
 
     async def save_records(self) -> None:
-        """Like `synchronize`, with the longer timeout that a slow disk needs."""
+        """Save and apply the queued records. After an `UnavailableError`, they can still be saved later."""
+        length = self._length
         await self.synchronize(tuning.WRITE_TIMEOUT_S)
+        if self.applied.get(self.stream, 0) < length:
+            raise WriteRefusedError(self._write_error)
+
+    def is_applied(self, position: Position) -> bool:
+        """Return whether the entry at `position` is applied. A backup holds only those."""
+        return position[1] < self.applied.get(position[0], 0)
 
     async def read_envelopes(self, positions: Sequence[Position]) -> list[Envelope]:
         """Return the entries at `positions`, applied or not."""
@@ -145,16 +156,26 @@ class ReplicatedLog:
     async def read_payload(self, position: Position, payload_type: type[T]) -> T:
         """Return the decoded payload at `position`."""
         [data] = await self.read_payloads([position])
+        if not data:
+            raise RequestError(404, f"entry {position[1]} of stream {position[0]} is lost, or no payload")
         return decode_stored(data, payload_type)
 
-    async def serve_waiters(self) -> None:
-        """Run until cancelled. A round serves only the callers that were waiting when it began."""
+    async def serve_waiters(self, validate_state: Callable[[], None] = lambda: None) -> None:
+        """Run until cancelled. A round serves only the callers that were waiting when it began.
+
+        `validate_state` runs after each round, and can refuse those callers with an `UnavailableError`.
+        """
         while True:
             waiters, self._waiters = self._waiters, set()
             self._has_waiters.clear()
             message = None
             try:
-                await self._run_round()
+                try:
+                    await self._run_round(is_read_only=False)
+                except WriteRefusedError as error:
+                    self._write_error = str(error)
+                    await self._run_round(is_read_only=True)
+                validate_state()
             except (UnavailableError, RequestError) as error:
                 message = str(error)
                 _logger.error("%s", message)
@@ -169,16 +190,21 @@ class ReplicatedLog:
                 async with asyncio.timeout(tuning.REFRESH_INTERVAL_S):
                     await self._has_waiters.wait()
 
-    async def _run_round(self) -> None:
-        own_length = self._length
+    async def _run_round(self, *, is_read_only: bool) -> None:
+        """A read-only round cannot write back, so it asks all three nodes which entries two of them hold."""
+        own_length = 0 if is_read_only else self._length
+        collect_replies = quorum.collect_all_replies if is_read_only else quorum.collect_majority
         target: Lengths | None = None
-        request = ExchangeRequest(_take_page(self._unsaved), self._get_cursors())
+        request = ExchangeRequest([] if is_read_only else _take_page(self._unsaved), self._get_cursors())
         previous_progress, stall_count = None, 0
         pending: dict[Position, Entry] = {}
         while True:
             calls = [partial(link.exchange_entries, request) for link in self._links]
-            replies = await quorum.collect_majority(calls)
-            seen = unite_lengths(reply.lengths for reply in replies)
+            replies = await collect_replies(calls)
+            if is_read_only:
+                seen = saved = unite_lengths(map(get_saved_lengths, combinations(replies, 2)))
+            else:
+                seen, saved = unite_lengths(reply.lengths for reply in replies), get_saved_lengths(replies)
             if not covers_lengths(seen, self.applied):
                 raise UnavailableError(
                     "the storage nodes lack records that this coordinator has read; "
@@ -188,13 +214,14 @@ class ReplicatedLog:
                 self._abandoned = {}  # A disk from before the restore has brought lost records back.
             # Any later majority also holds everything that was saved before the round began.
             target = seen if target is None else intersect_lengths(target, seen)
-            saved = get_saved_lengths(replies)
             entries = {
                 (entry.stream, entry.index): entry
                 for entry in chain(request.entries, *(reply.entries for reply in replies))
             }
             known = pending | entries
             self._apply_entries(known, saved)
+            if not self._unsaved:
+                self._write_error = None
             self._unread_count = sum(saved.values()) - sum(
                 intersect_lengths(saved, self._get_cursors()).values()
             )
@@ -210,7 +237,10 @@ class ReplicatedLog:
             if stall_count >= tuning.MAX_EXCHANGES_WITHOUT_PROGRESS:
                 raise UnavailableError("the storage nodes lack records that other records depend on")
             previous_progress = progress
-            request = self._create_write_back(entries, cursors, saved, {**seen, self.stream: self._length})
+            if is_read_only:
+                request = ExchangeRequest([], cursors)
+            else:
+                request = self._create_write_back(entries, cursors, saved, seen | {self.stream: self._length})
 
     def _get_cursors(self) -> Lengths:
         return unite_lengths([self.applied, self._abandoned])
@@ -263,7 +293,7 @@ class ReplicatedLog:
                 cursors[stream] = saved.get(stream, 0)
         entries.update(((entry.stream, entry.index), entry) for entry in _take_page(self._unsaved))
         unsaved = [entries[key] for key in sorted(entries) if key[1] >= saved.get(key[0], 0)]
-        return ExchangeRequest(unsaved, cursors)
+        return ExchangeRequest(_take_page(unsaved, MAX_WRITE_BACK_SIZE), cursors)
 
     def _apply_entries(self, entries: dict[Position, Entry], saved: Lengths) -> None:
         has_progressed = True
@@ -306,12 +336,12 @@ def _keep_pending_entries(
     return pending
 
 
-def _take_page(entries: Iterable[Entry]) -> list[Entry]:
+def _take_page(entries: Iterable[Entry], max_size: int = PAGE_SIZE) -> list[Entry]:
     page, size = [], 0
     for entry in entries:
         page.append(entry)
         size += len(entry.data)
-        if size >= PAGE_SIZE:
+        if size >= max_size:
             break
     return page
 

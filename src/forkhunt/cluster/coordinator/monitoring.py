@@ -11,7 +11,7 @@ from forkhunt.cluster import api
 from forkhunt.cluster.config import READERS, Cluster
 from forkhunt.cluster.coordinator import gate, reruns, tuning
 from forkhunt.cluster.coordinator.finding_index import FindingIndex, GroupQuery
-from forkhunt.cluster.coordinator.health import NodeStatus, get_node_statuses
+from forkhunt.cluster.coordinator.health import get_node_statuses
 from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.scheduler import Scheduler
 from forkhunt.cluster.coordinator.state import CampaignState, CoordinatorState
@@ -39,7 +39,7 @@ class Monitor:
         self._index = FindingIndex(state)
         self._probe_lock = asyncio.Lock()
         self._probe_expires_at = 0.0
-        self._nodes: list[NodeStatus] = []
+        self._nodes: list[api.NodeStatus] = []
 
     def get_routes(self) -> list[Route]:
         """Return this part of the API."""
@@ -63,7 +63,7 @@ class Monitor:
         query = call.read_query(GroupQuery)
         return await self._index.query_findings(await self._read_campaign(call), query, call.identity.client)
 
-    async def _list_nodes(self, call: Call) -> dict[str, list[NodeStatus]]:
+    async def _list_nodes(self, call: Call) -> dict[str, list[api.NodeStatus]]:
         """Needs no majority: it is most useful when there is none."""
         async with self._probe_lock:
             if time.monotonic() >= self._probe_expires_at:

@@ -4,6 +4,7 @@ import logging
 from collections.abc import Iterable, Sequence
 from typing import Any, Final
 
+import msgspec
 from msgspec import structs
 
 from forkhunt.cluster import records
@@ -76,6 +77,10 @@ class ResultRecorder:
         candidate = None
         if isinstance(task, AnalyzeTask) and isinstance(submission.outcome, Analyzed):
             candidate = await self._log.read_payload(task.candidate, Reproduction)
+            if not self._log.is_applied(task.candidate):
+                # The task predates a restore that orphaned its payload, which later backups would omit.
+                task = msgspec.structs.replace(task, candidate=self._log.append_payload(candidate))
+                submission = msgspec.structs.replace(submission, task=task)
         writer = _SubmissionWriter(self._log, self._state, submission, self._audit_bucket, self._sampler)
         writer.append_records(candidate, unreported_cpu_seconds)
         await self._log.save_records()

@@ -17,6 +17,7 @@ from forkhunt.cluster.config import READERS, WORKERS, Cluster, Role
 from forkhunt.cluster.coordinator import checkpoint, decisions, gate, validation, views
 from forkhunt.cluster.coordinator.builds import BuildCache
 from forkhunt.cluster.coordinator.feeds import FeedServer
+from forkhunt.cluster.coordinator.high_water_mark import HighWaterMark
 from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.monitoring import Monitor
 from forkhunt.cluster.coordinator.progress import add_progress
@@ -66,7 +67,7 @@ async def serve_coordinator(
     tls = cluster.create_tls_context("coordinator", is_server=True)
     async with create_session(cluster, "coordinator") as session:
         nodes = connect_storage(session, cluster)
-        state = await checkpoint.load_checkpoint(nodes)
+        state = CoordinatorState()
         coordinator = Coordinator(nodes, state, directory, len(cluster.coordinators))
         monitor = Monitor(cluster, coordinator.log, state, coordinator.scheduler)
         routes = [*coordinator.get_routes(), *monitor.get_routes(), *page_routes]
@@ -74,7 +75,11 @@ async def serve_coordinator(
             serve_routes(routes, listener, tls, msgspec.json, api.MAX_BODY_SIZE),
             asyncio.TaskGroup() as group,
         ):
-            group.create_task(coordinator.log.serve_waiters())
+            # This waits for the storage nodes, and requests are refused meanwhile.
+            state.replace_content(await checkpoint.load_checkpoint(nodes))
+            mark = HighWaterMark(directory, coordinator.log, state)
+            group.create_task(coordinator.log.serve_waiters(mark.validate_state))
+            group.create_task(mark.write_periodically())
             group.create_task(coordinator.scheduler.run_passes())
             group.create_task(checkpoint.write_checkpoints(nodes, state))
 
@@ -226,8 +231,11 @@ class Coordinator:
             raise RequestError(400, message)
         else:
             sequence_number = len(self.state.campaigns) + 1
-            for name, build in spec.build_set.builds.items():
-                validation.validate_runtime(name, build, await self._builds.fetch_build(build.digest))
+            builds = spec.build_set.builds
+            # At once, because each download first waits for a storage node that may be paused.
+            paths = await asyncio.gather(*(self._builds.fetch_build(item.digest) for item in builds.values()))
+            for (name, build), path in zip(builds.items(), paths, strict=True):
+                validation.validate_runtime(name, build, path)
                 await self._builds.save_build(build.digest)
             build_set = spec.build_set.get_id()
             await self._save_record(

@@ -345,6 +345,13 @@ class CoordinatorState(Struct, dict=True):
         open_campaigns = [item for item in self.campaigns.values() if item.close_reason is None]
         return CampaignIndex(open_campaigns, list(latest.values()))
 
+    def replace_content(self, other: "CoordinatorState") -> None:
+        """Take over the fields of `other`. No record has been applied yet, and the log shares `applied`."""
+        self.applied.update(other.applied)
+        for name in set(self.__struct_fields__) - {"applied"}:
+            setattr(self, name, getattr(other, name))
+        self.__dict__.clear()
+
     def invalidate_campaign_index(self) -> None:
         """Call this when a campaign is added, or its `close_reason` changes."""
         self.__dict__.pop("campaign_index", None)

@@ -27,7 +27,7 @@ from forkhunt.cluster.storage.messages import (
 )
 from forkhunt.cluster.streams import Entry, Lengths, Position, covers_lengths, intersect_lengths
 from forkhunt.cluster.transport.errors import RequestError
-from forkhunt.cluster.transport.peers import DEFAULT_TIMEOUT_S, MAX_SILENCE_S, Peer, call_hedged
+from forkhunt.cluster.transport.peers import DEFAULT_TIMEOUT_S, TRANSFER_TIMEOUT_S, Peer, call_hedged
 from forkhunt.files.atomic_file import is_disk_full
 from forkhunt.model.errors import InputError, UnavailableError
 
@@ -37,6 +37,8 @@ SCRUB_INTERVAL_S: Final = 3600.0
 # One scrub step blocks requests, so steps are small and spaced: at most 5 MiB a second.
 SCRUB_STEP_SIZE: Final = PAGE_SIZE // 16
 SCRUB_STEP_INTERVAL_S: Final = 0.05
+# A peer counts as unreachable once it has failed every pull for this long.
+UNREACHABLE_AFTER_S: Final = 5.0
 
 _logger = logging.getLogger(__name__)
 
@@ -56,6 +58,8 @@ class StorageNode:
         self._own_address = nodes[index]
         self._peers = [peer for other, peer in enumerate(nodes) if other != index]
         self._pull_timeouts_s = dict.fromkeys(self._peers, DEFAULT_TIMEOUT_S)
+        # For each peer whose last pull failed: the times of the first and the last failure in a row.
+        self._outages: dict[Peer, tuple[float, float]] = {}
         # The incarnation that has caught up. A higher one in the crash vector supersedes it.
         self._incarnation: int | None = None
         # Kept over the retries of a catch-up, because each new one costs a slow peer another fsync.
@@ -225,6 +229,8 @@ class StorageNode:
             problems.append(f"records lost: {len(lost_entries)}")
         if write_error := self.log.get_write_error():
             problems.append(write_error)
+        if sum(last - first >= UNREACHABLE_AFTER_S for first, last in self._outages.values()) == 2:
+            problems.append("it reaches neither of the other storage nodes")
         return problems
 
     async def _require_own_address(self) -> None:
@@ -265,10 +271,14 @@ class StorageNode:
         request, started_at = PullRequest(self.crash_vector, cursors), time.monotonic()
         try:
             reply = await peer.post("/v1/pull", request, PullReply, self._pull_timeouts_s[peer])
+            self._outages.pop(peer, None)
+        except UnavailableError:
+            self._outages[peer] = self._outages.get(peer, (time.monotonic(),))[0], time.monotonic()
+            raise
         finally:
             # Catch-up needs this peer, however slow its disk is.
             duration_s = time.monotonic() - started_at
-            self._pull_timeouts_s[peer] = min(max(DEFAULT_TIMEOUT_S, 2 * duration_s), MAX_SILENCE_S)
+            self._pull_timeouts_s[peer] = min(max(DEFAULT_TIMEOUT_S, 2 * duration_s), TRANSFER_TIMEOUT_S)
         self._merge_crash_vector(reply.crash_vector)
         self._append_entries(reply.entries)
         return reply

@@ -16,7 +16,7 @@ from forkhunt.cluster.storage.messages import ExchangeRequest, PullRequest
 from forkhunt.cluster.storage.node import StorageNode
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.transport.blobs import DIGEST_ROUTE
-from forkhunt.cluster.transport.errors import RequestError
+from forkhunt.cluster.transport.errors import RequestError, WriteRefusedError
 from forkhunt.cluster.transport.metrics import create_metric, create_metrics_route
 from forkhunt.cluster.transport.peers import connect_storage, create_session
 from forkhunt.cluster.transport.serving import Call, Route, serve_routes
@@ -43,7 +43,11 @@ def _create_routes(node: StorageNode) -> list[Route]:
     checkpoint_path = node.directory / CHECKPOINT_NAME
 
     async def exchange_entries(call: Call) -> object:
-        return node.exchange_entries(await call.read_body(ExchangeRequest))
+        request = await call.read_body(ExchangeRequest)
+        try:
+            return node.exchange_entries(request)
+        except OSError as error:
+            raise WriteRefusedError(str(error)) from None
 
     async def serve_pull(call: Call) -> object:
         request = await call.read_body(PullRequest)

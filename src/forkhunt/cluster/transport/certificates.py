@@ -27,18 +27,24 @@ _PREVIOUS_DIRECTORY: Final = "previous"
 
 
 def create_certificates(directory: Path) -> None:
-    """Create an authority in `directory`, and one identity for each role and storage node."""
+    """Create what `directory` lacks of an authority, and of one identity for each role and storage node."""
     disk.create_directory(directory)
-    key = ec.generate_private_key(ec.SECP256R1())
-    usage = x509.KeyUsage(False, False, False, False, False, True, True, False, False)  # Signs certificates.
-    builder = _create_builder(AUTHORITY_NAME, key, key, is_authority=True).add_extension(usage, True)
-    write_atomically(directory / "ca.key", _encode_key(key), PRIVATE_MODE)
-    authority = extend_revocation_list(_sign_certificate(builder, key), key, ())
-    write_atomically(directory / "ca.pem", authority, PRIVATE_MODE)
-    for role in _DEFAULT_ROLES:
-        _write_identity(directory, key, role, role, None)
-    for index in range(STORAGE_COUNT):
-        _write_identity(directory, key, f"storage-{index}", "storage", None)
+    if not (directory / "ca.key").exists():
+        if existing := sorted(directory.glob("*.pem")):
+            raise InputError(f"{existing[0]} already exists, without the ca.key that signed it")
+        new_key = ec.generate_private_key(ec.SECP256R1())
+        write_atomically(directory / "ca.key", _encode_key(new_key), PRIVATE_MODE)
+    key = _load_authority_key(directory)
+    if not (directory / "ca.pem").exists():
+        usage = x509.KeyUsage(False, False, False, False, False, True, True, False, False)  # Signs only.
+        builder = _create_builder(AUTHORITY_NAME, key, key, is_authority=True).add_extension(usage, True)
+        authority = extend_revocation_list(_sign_certificate(builder, key), key, ())
+        write_atomically(directory / "ca.pem", authority, PRIVATE_MODE)
+    roles: dict[str, Role] = {role: role for role in _DEFAULT_ROLES}
+    roles |= {f"storage-{index}": "storage" for index in range(STORAGE_COUNT)}
+    for name, role in roles.items():
+        if not (directory / f"{name}.pem").exists():
+            _write_identity(directory, key, name, role, None)
 
 
 def issue_certificate(directory: Path, name: str, role: Role, client: str | None = None) -> Path:
@@ -56,11 +62,7 @@ def renew_certificate(directory: Path, name: str) -> Path:
     key = _load_authority_key(directory)
     certificate = _load_certificate(_get_identity_path(directory, name), key)
     subject = {attribute.oid: str(attribute.value) for attribute in certificate.subject}
-    # The copy has no private key. Revocation needs only its serial number.
-    previous_directory = directory / _PREVIOUS_DIRECTORY / name
-    disk.create_directory(previous_directory)
-    content = certificate.public_bytes(serialization.Encoding.PEM)
-    write_atomically(previous_directory / f"{certificate.serial_number:x}.pem", content, PRIVATE_MODE)
+    _record_certificate(directory, name, certificate)  # Earlier releases kept no copy when they issued it.
     role = cast(Role, subject[NameOID.ORGANIZATIONAL_UNIT_NAME])
     return _write_identity(directory, key, name, role, subject.get(NameOID.ORGANIZATION_NAME))
 
@@ -68,16 +70,25 @@ def renew_certificate(directory: Path, name: str) -> Path:
 def revoke_certificates(directory: Path, name: str, *, keeps_current: bool) -> list[int]:
     """Add the certificates of `name` to the revocation list in ca.pem, and return their serial numbers."""
     key = _load_authority_key(directory)
-    current_path = _get_identity_path(directory, name)
-    paths = sorted((directory / _PREVIOUS_DIRECTORY / name).glob("*.pem"))
-    if not keeps_current:
-        paths.append(current_path)
-    if not paths:
+    _validate_name(name)
+    paths = (directory / _PREVIOUS_DIRECTORY / name).glob("*.pem")
+    numbers = {_load_certificate(path, key).serial_number for path in paths}
+    if keeps_current or not numbers or (directory / f"{name}.pem").exists():
+        current = _load_certificate(_get_identity_path(directory, name), key).serial_number
+        numbers = numbers - {current} if keeps_current else numbers | {current}
+    if not (serial_numbers := sorted(numbers)):
         raise InputError(f"identity {name!r} has no previous certificate; `cluster renew` creates one")
-    serial_numbers = [_load_certificate(path, key).serial_number for path in paths]
     authority = extend_revocation_list((directory / "ca.pem").read_bytes(), key, serial_numbers)
     write_atomically(directory / "ca.pem", authority, PRIVATE_MODE)
     return serial_numbers
+
+
+def _record_certificate(directory: Path, name: str, certificate: x509.Certificate) -> None:
+    """Keep a copy for revocation, without the private key: the identity's file can be moved or replaced."""
+    previous_directory = directory / _PREVIOUS_DIRECTORY / name
+    disk.create_directory(previous_directory)
+    content = certificate.public_bytes(serialization.Encoding.PEM)
+    write_atomically(previous_directory / f"{certificate.serial_number:x}.pem", content, PRIVATE_MODE)
 
 
 def _validate_name(name: str) -> None:
@@ -93,7 +104,10 @@ def _get_identity_path(directory: Path, name: str) -> Path:
 
 
 def _load_authority_key(directory: Path) -> ec.EllipticCurvePrivateKey:
-    key = serialization.load_pem_private_key((directory / "ca.key").read_bytes(), password=None)
+    try:
+        key = serialization.load_pem_private_key((directory / "ca.key").read_bytes(), password=None)
+    except (ValueError, TypeError):
+        raise InputError(f"{directory / 'ca.key'} is not an unencrypted private key") from None
     if not isinstance(key, ec.EllipticCurvePrivateKey):
         raise InputError(f"{directory / 'ca.key'} is not an elliptic-curve key")
     return key
@@ -128,7 +142,9 @@ def _write_identity(
         purposes.append(ExtendedKeyUsageOID.SERVER_AUTH)
     builder = builder.add_extension(x509.ExtendedKeyUsage(purposes), False)
     path = directory / f"{name}.pem"
-    write_atomically(path, _sign_certificate(builder, authority_key) + _encode_key(key), PRIVATE_MODE)
+    certificate = _sign_certificate(builder, authority_key)
+    _record_certificate(directory, name, x509.load_pem_x509_certificate(certificate))
+    write_atomically(path, certificate + _encode_key(key), PRIVATE_MODE)
     return path
 
 

@@ -13,6 +13,10 @@ class RequestError(InputError):
         self.status = status
 
 
+class WriteRefusedError(UnavailableError):
+    """A server's disk is full or failing. Reads can still succeed."""
+
+
 class ErrorReply(msgspec.Struct):
     """The body of every reply with an error status."""
 
@@ -25,6 +29,8 @@ def create_error(status: int, body: bytes, source: object) -> Exception:
         message = msgspec.json.decode(body, type=ErrorReply).error
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
         message = f"HTTP status {status}"
+    if status == 507:
+        return WriteRefusedError(f"{source}: {message}")
     if status >= 500 or status == 429:
         return UnavailableError(f"{source}: {message}")
     return RequestError(status, message)

@@ -22,7 +22,7 @@ DEFAULT_TIMEOUT_S: Final = 3.0
 TRANSFER_TIMEOUT_S: Final = 30.0
 # A TLS handshake costs a server as much as dozens of requests, so idle connections are kept.
 KEEPALIVE_S: Final = 1800.0
-# One for a waiting poll and one for the rest. Without a limit, a slow server gets more and more handshakes.
+# Without a limit, a slow server gets more and more handshakes.
 WORKER_CONNECTIONS_PER_SERVER: Final = 2
 MAX_SILENCE_S: Final = 60.0
 # In bytes a second. The kernel hides the progress of an upload, so its timeout depends on its size.

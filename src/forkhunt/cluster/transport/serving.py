@@ -19,7 +19,7 @@ from aiohttp import web
 
 from forkhunt.cluster.config import Role
 from forkhunt.cluster.transport.acceptor import accept_connections
-from forkhunt.cluster.transport.errors import ErrorReply, RequestError
+from forkhunt.cluster.transport.errors import ErrorReply, RequestError, WriteRefusedError
 from forkhunt.files.atomic_file import is_disk_full
 from forkhunt.model.errors import InputError, UnavailableError
 
@@ -170,6 +170,8 @@ async def convert_errors(
         status, message = 400, str(error)
     except web.HTTPError as error:
         status, message = error.status, error.text or error.reason
+    except WriteRefusedError as error:
+        status, message = 507, str(error)
     except (UnavailableError, ConnectionError) as error:
         status, message = 503, str(error)
     except OSError as error:
