@@ -36,6 +36,7 @@ _STALL_REASONS: Final[dict[StallReason, str]] = {
     "halt": "every build halts without any fault: ",
     "incompatible": "each build finishes alone, but together they halt without any fault: ",
     "data_loss": "the cluster never recovers from a power loss, unless unsynced writes survive it: ",
+    "unrecovered": "the cluster never recovers from faults that have ended: ",
 }
 
 

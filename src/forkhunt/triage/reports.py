@@ -27,6 +27,7 @@ _STALL_KEYS: Final[dict[StallReason, str]] = {
     "halt": "halt of {}",
     "incompatible": "incompatibility of {}",
     "data_loss": "data loss in {}",
+    "unrecovered": "no recovery of {}",
 }
 
 ReportEvidence = (
@@ -126,7 +127,7 @@ def identify_stall(stall: Stall) -> KnownReport:
 def list_stall_references(simulator: Simulator, scenario: Scenario, report: Report) -> list[Scenario]:
     """Return variants of `scenario`. If there are any, one finishes when it stalls as `report` says."""
     names = simulator.client_names
-    if report.key.startswith(_STALL_KEYS["halt"].format("")):
+    if report.key.startswith((_STALL_KEYS["halt"].format(""), _STALL_KEYS["unrecovered"].format(""))):
         return []
     if report.key.startswith(_STALL_KEYS["data_loss"].format("")):
         return [keep_unsynced_writes(scenario)]

@@ -172,8 +172,12 @@ class ObservationSink:
 
     def check_stall(self, simulator: Simulator, scenario: Scenario, result: RunResult) -> None:
         """Attribute a stall in `result`. Only the caller knows that the nodes had a chance to finish."""
-        if stall := examine_stall(simulator, scenario, result, self._filter):
+        while stall := examine_stall(simulator, scenario, result, self._filter):
+            is_new = reports.identify_stall(stall) not in self._filter.list_identities()
             self.add_stall(simulator, stall)
+            # Without a build that is newly named, another one can still stall.
+            if not (is_new and stall.reason == "specific" and len(stall.suspects) == 1):
+                return
 
     def add_stall(self, simulator: Simulator, stall: Stall) -> None:
         """Report `stall`."""

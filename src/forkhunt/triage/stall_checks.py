@@ -25,7 +25,8 @@ def examine_stall(
             substituted = substitute_client(substituted, name, others[0])
         substituted_result = result if substituted == scenario else simulator.run(substituted)
         if is_stalled(substituted_result):
-            return attribute_stall(simulator, substituted, substituted_result, others)
+            # A single build has no other reference.
+            return attribute_stall(simulator, substituted, substituted_result, others if others[1:] else ())
         # A failure on one node must not hide a halt of the same build on others.
         repaired = replace_client(scenario, {failure.node for failure in result.failures}, others[0])
         if repaired not in (scenario, substituted) and is_stalled(repaired_result := simulator.run(repaired)):

@@ -9,28 +9,48 @@ A build that finishes is not thereby correct: it can accept a block that the oth
 import math
 from collections.abc import Sequence
 from contextlib import suppress
-from itertools import chain, count, takewhile
+from itertools import chain, count
 from random import Random
-from typing import Literal, NamedTuple
+from typing import Final, Literal, NamedTuple
 
 from msgspec import structs
 
+from forkhunt.model import abi
 from forkhunt.model.campaign import MIN_NODES
 from forkhunt.model.errors import InputError
 from forkhunt.model.protocol import Protocol
-from forkhunt.model.scenario import Crash, Rule, Scenario, Submit
+from forkhunt.model.scenario import (
+    Crash,
+    Delay,
+    Drop,
+    Duplicate,
+    Hold,
+    Partition,
+    Pause,
+    Reorder,
+    Reset,
+    Rule,
+    Scenario,
+    Submit,
+)
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.runtimes.work_clock import WorkBudget
+from forkhunt.simulator.history import decode_finalization
+from forkhunt.simulator.kernel import STALL_TIMEOUT_MS
+from forkhunt.simulator.memory import read_payload
 from forkhunt.simulator.releases import count_clients
 from forkhunt.simulator.result import RunResult
+from forkhunt.simulator.run import Run
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
 from forkhunt.triage.substitution import create_uniform_scenario, has_exact_shadows, substitute_client
 
 # "specific": the scenario finishes without the suspects. "incompatible": without any rule, they halt together
 # but not alone. "data_loss": they never recover from a power loss, unless unsynced writes survive it.
-# "halt": every build halts, also alone and without any fault.
-StallReason = Literal["protocol", "specific", "halt", "incompatible", "data_loss"]
+# "halt": every build halts, also alone and without any fault. "unrecovered": they do after faults end.
+StallReason = Literal["protocol", "specific", "halt", "incompatible", "data_loss", "unrecovered"]
+# Any protocol goes on once these have ended. A wrong clock stays wrong.
+_TRANSIENT_FAULTS: Final = Drop, Hold, Delay, Reorder, Duplicate, Partition, Crash, Pause, Reset
 
 
 class Stall(NamedTuple):
@@ -88,6 +108,12 @@ def _remove_unreached_rules(scenario: Scenario, result: RunResult) -> Scenario:
     return structs.replace(scenario, rules=tuple(rules))
 
 
+def _extend_timeout(scenario: Scenario, end_ms: int) -> Scenario:
+    """Return `scenario` with a fault that cuts no link, so that its stall timeout starts at `end_ms`."""
+    nodes = tuple(range(len(scenario.clients) + len(scenario.twins)))
+    return structs.replace(scenario, rules=(*scenario.rules, Partition(nodes=nodes, duration_ms=end_ms)))
+
+
 def _is_file_crash(rule: Rule) -> bool:
     return isinstance(rule, Crash) and rule.at.type in ("write", "sync")
 
@@ -133,8 +159,6 @@ class _StallTest:
         """Test whether `required_count` trials soon stall, while `references` finish with their timing."""
         stall_count = 0
         for trial in count():
-            if self._budget.is_spent:
-                required_count = min(required_count, tuning.MIN_REQUIRED_STALL_COUNT)
             trial_limit = tuning.TRIALS_PER_STALL * stall_count + tuning.SPARE_TRIAL_COUNT
             if stall_count >= required_count or trial > trial_limit:
                 break
@@ -190,7 +214,9 @@ class _StallTest:
             return True
         # A build's file operations and timeouts can just happen to meet a stall of the protocol, which
         # other crash points and latencies then show in the references.
-        for trial in takewhile(lambda _: not self._budget.is_spent, range(tuning.WIDE_TRIAL_COUNT)):
+        for trial in range(tuning.WIDE_TRIAL_COUNT):
+            if trial >= tuning.REQUIRED_STALL_COUNT and self._budget.is_spent:
+                break
             if not self.is_finishing(_vary_widely(references[trial % len(references)], trial)):
                 return False
         return True
@@ -255,10 +281,57 @@ def _find_data_loss(simulator: Simulator, scenario: Scenario) -> Stall | None:
     return Stall("data_loss", tuple(test.list_stalling_alone(crashes)[:1] or clients), crashes, result)
 
 
+def _has_constant_weights(simulator: Simulator, scenario: Scenario) -> bool:
+    """Test whether the nodes report weights, and only the initial ones."""
+    weights: set[tuple[int, ...]] = set()
+
+    def observe_weights(run: Run, result: RunResult) -> RunResult:
+        records = run.memory.get_records()
+        payloads = map(read_payload, records[records["kind"] == abi.FINALIZE])
+        weights.update(filter(None, (decode_finalization(0, "", payload).weights for payload in payloads)))
+        return result
+
+    simulator.run(scenario, observers=[observe_weights])
+    return weights == {tuple(simulator.protocol.get_initial_weights(scenario))}
+
+
+def _find_missing_recovery(simulator: Simulator, scenario: Scenario) -> Stall | None:
+    """Return a halt of every build after the transient faults of `scenario`, in a default cluster."""
+    needs_workload = simulator.run(_create_default_scenario(scenario)).ending != "finished"
+    for workload in [(Submit,)] if needs_workload else [(), (Submit,)]:
+        reference, faulty = (
+            structs.replace(
+                _create_default_scenario(scenario, *_select_rules(scenario, *rule_types).rules),
+                crash_model=scenario.crash_model,
+            )
+            for rule_types in (workload, (*workload, *_TRANSIENT_FAULTS))
+        )
+        with suppress(InputError):  # A transaction needs its genesis.
+            result = simulator.run(faulty)
+            if not is_stalled(result):
+                continue
+            # A protocol can lose its liveness while transactions change its validators.
+            if workload and not (needs_workload or _has_constant_weights(simulator, faulty)):
+                continue
+            extended = _extend_timeout(faulty, 2 * result.duration_ms + tuning.RECOVERY_TIMEOUT_MS)
+            test = _StallTest(simulator, extended, simulator.client_names)
+            if (
+                is_stalled(simulator.run(extended))
+                and test.is_specific([reference], tuning.REQUIRED_DATA_LOSS_COUNT)
+                and (suspects := test.list_stalling_alone(extended))
+            ):
+                return Stall("unrecovered", tuple(suspects), faulty, result)
+    return None
+
+
 def attribute_stall(
     simulator: Simulator, scenario: Scenario, result: RunResult, names: Sequence[str] = ()
 ) -> Stall:
     """Return the reason for the stall or lag in `result`. `names`, if any, are the only builds to try."""
+    # Clients' timeouts grow with each round, and so can exceed the simulator's after a long fault.
+    extended = _extend_timeout(scenario, 2 * max(0, result.duration_ms - STALL_TIMEOUT_MS))
+    if simulator.run(extended).ending == "finished":
+        return Stall("protocol", (), scenario, result)
     reached = _remove_unreached_rules(scenario, result)
     if stall := _find_incompatibility(simulator, reached):
         return stall
@@ -269,5 +342,6 @@ def attribute_stall(
     return (
         _find_common_halt(simulator, reached)
         or _find_data_loss(simulator, reached)
+        or _find_missing_recovery(simulator, reached)
         or Stall("protocol", (), scenario, result)
     )

@@ -115,7 +115,7 @@ class ScriptSearch:
     def add_executions(self, executions: Iterable[Execution]) -> None:
         """Pass reportable `executions` to the counter, and follow up one symptom of each build."""
         for execution in executions:
-            if any(_is_reportable(execution, item.symptom) for item in execution.observations):
+            if self._has_evidence(execution):
                 self._counter.add_script(execution.export_scenario())
             for observation in _select_observations(execution):
                 self._add_observation(execution, observation)
@@ -159,6 +159,16 @@ class ScriptSearch:
         better_reproducer = lifter.best.create_reproducer() if is_better else None
         self.store.add_attempt(state, "forked" if has_forked else "open", better_reproducer)
         self.add_executions(lifter.other_forks)
+
+    def _has_evidence(self, execution: Execution) -> bool:
+        """Beyond the fault budget, a correct build can stop or vote freely, unless outputs are prescribed."""
+        is_prescribed = (
+            execution.script.is_within_budget or self._counter.simulator.protocol.has_comparable_outputs
+        )
+        return any(
+            item.symptom.kind == "execution" or (is_prescribed and _is_reportable(execution, item.symptom))
+            for item in execution.observations
+        )
 
     def _compute_priority(self, group: SymptomGroup) -> float:
         states = self.store.list_reproducers(group)

@@ -1,0 +1,106 @@
+"""Stalls that several builds have, that end by themselves, or whose tests are slow."""
+
+import pytest
+from scripted_runtime import encode_finalization, encode_timer
+from test_stall_reasons import report_stalls
+
+from forkhunt.files.plugins import load_protocol
+from forkhunt.model import abi
+from forkhunt.model.finding import KnownReport
+from forkhunt.model.scenario import Crash, Match, Scenario, Submit
+from forkhunt.protocols.nerova.inputs.transaction_types import BatchStep, Transaction
+from forkhunt.triage import stalls, tuning
+from forkhunt.triage.unit_result import observe_task
+
+
+@pytest.fixture(autouse=True)
+def disable_rule_monitor(monkeypatch):
+    """These clients finalize without a quorum."""
+    monkeypatch.setattr(type(load_protocol("nerova")), "find_violations", lambda *_: ())
+
+
+def create_client(recovery_ms, weights=()):
+    """Return a client that finalizes after 100 ms, or `recovery_ms` after a restart, if that is not None."""
+
+    def run_step(item):
+        if item.kind == abi.TIMER:
+            return [encode_finalization(1, b"v", weights)]
+        delay_ms = recovery_ms if item.time_ms else 100
+        return [encode_timer(0, delay_ms)] if delay_ms else []
+
+    return run_step
+
+
+def create_restart(*nodes, down_ms=100):
+    return Crash(at=Match(time_ms=50), nodes=nodes, disk="keep", down_ms=down_ms)
+
+
+def list_named_clients(reports):
+    return [report.named_clients for report in reports if report.is_blocking]
+
+
+@pytest.mark.parametrize("nodes", [(0,), (0, 1, 2)], ids=["lag", "stall"])
+def test_halt_of_every_build_after_a_restart_blocks(nodes):
+    scripts = dict.fromkeys("ab", create_client(None))
+    engine, reports = report_stalls(scripts, ("a", "a", "b"), create_restart(*nodes))
+    assert list_named_clients(reports) == [("a", "b")]
+    assert "never recovers from faults that have ended" in engine.minimize_report(*reports).minimized_message
+
+
+@pytest.mark.parametrize(("weights", "expected"), [((1,) * 6, True), ((1, 0) * 3, False), ((), False)])
+def test_halt_that_needs_a_transaction_blocks_only_if_the_validators_are_known_to_stay(weights, expected):
+    # The default cluster has twice the three nodes.
+    run_client, has_transaction = create_client(100, weights), {}
+
+    def run_step(item):
+        has_transaction[item.node] = item.kind == abi.SUBMIT or (item.time_ms and has_transaction[item.node])
+        return [] if item.time_ms > 100 and has_transaction[item.node] else run_client(item)
+
+    rules = Submit(transaction=Transaction(steps=(BatchStep(amount=1),))), create_restart(0)
+    _, (report,) = report_stalls(dict.fromkeys("ab", run_step), ("a", "a", "b"), *rules)
+    assert report.is_blocking == expected
+
+
+@pytest.mark.parametrize(("down_ms", "expected"), [(100, [("a",)]), (600_000, [])])
+def test_timeout_beyond_that_of_the_simulator_is_no_stall_after_a_long_fault(down_ms, expected):
+    scripts = {"a": create_client(20_000), "b": create_client(100), "c": create_client(100)}
+    _, reports = report_stalls(scripts, ("a", "b", "c"), create_restart(0, down_ms=down_ms))
+    assert list_named_clients(reports) == expected
+
+
+def test_each_of_two_stalling_builds_gets_a_report():
+    scripts = {name: create_client(None if name in "ab" else 100) for name in "abcde"}
+    _, reports = report_stalls(scripts, ("a", "b", "c"), create_restart(0, 1))
+    assert list_named_clients(reports) == [("a",), ("b",)]
+
+
+def test_build_with_a_known_stall_is_still_the_reference_for_the_only_other_one():
+    engine, _ = report_stalls({"a": create_client(100), "b": create_client(None)}, ("a", "b", "b"))
+    wipe = Crash(at=Match(time_ms=50), nodes=(0, 1, 2), disk="wipe")
+    scenario = Scenario(
+        version=1, protocol="nerova", heights=1, clients=("a", "b", "b"), stakes=(1,) * 3, rules=(wipe,)
+    )
+    with observe_task(
+        engine.simulator, (), [KnownReport("stall", "specific to a", "a", id="known")]
+    ) as builder:
+        builder.add_run(scenario, engine.simulator.run(scenario), is_unique=True)
+    assert list_named_clients(report for report, _ in builder.sink.reports) == [("a", "b")]
+
+
+@pytest.mark.parametrize(
+    ("stalling_trial", "expected"), [(tuning.REQUIRED_STALL_COUNT - 1, []), (999, [("a",)])]
+)
+def test_slow_builds_need_as_many_trials_as_fast_ones(monkeypatch, stalling_trial, expected):
+    is_finishing = stalls._StallTest.is_finishing
+    monkeypatch.setattr(tuning, "STALL_TEST_WORK", 0)
+    # The other builds stall too, but with only one timing.
+    monkeypatch.setattr(
+        stalls._StallTest,
+        "is_finishing",
+        lambda test, scenario: scenario.seed != stalling_trial and is_finishing(test, scenario),
+    )
+    scripts = {"a": create_client(None), "b": create_client(100), "c": create_client(100)}
+    _, reports = report_stalls(
+        scripts, ("a", "b", "c"), Crash(at=Match(time_ms=50), nodes=(0, 1, 2), disk="wipe")
+    )
+    assert list_named_clients(reports) == expected
