@@ -2,6 +2,8 @@
 
 import re
 import subprocess
+import tracemalloc
+from random import Random
 
 import pytest
 from described_programs import DescribedRun, format_crash
@@ -26,6 +28,34 @@ def test_calls_behave_as_on_the_host_kernel(tmp_path, function):
 @pytest.mark.parametrize("function", EXT4_CHECKS)
 def test_synced_ext4_operation_survives_a_power_loss(tmp_path, function):
     assert DescribedRun(tmp_path, function, format_crash(), source=SOURCE).logs[0] == ["done", "done"]
+
+
+def test_hole_takes_no_memory_before_or_after_a_restart(tmp_path):
+    run = DescribedRun(tmp_path, "check_sparse_file", format_crash(), source=SOURCE)
+    assert run.logs[0] == ["done", "done"]
+    tracemalloc.start()
+    try:
+        run.simulator.run(run.scenario)
+        assert tracemalloc.get_traced_memory()[1] < 64 << 20
+    finally:
+        tracemalloc.stop()
+
+
+def test_sparse_content_equals_a_byte_array():
+    from forkhunt.runtimes.native.sparse_bytes import SparseBytes
+
+    random, actual, expected = Random(0), SparseBytes(), bytearray()
+    for _ in range(500):
+        start, end = sorted(max(0, (random.randrange(5) << 16) + random.randint(-2, 2)) for _ in range(2))
+        assert actual[start:end] == expected[start:end]
+        expected = expected.ljust(start, b"\0")
+        if random.random() < 0.3:
+            actual.resize(start)
+            del expected[start:]
+        else:
+            expected[start:end] = data = random.randbytes(end - start)
+            actual.write(start, data)
+        assert bytes(actual) == expected
 
 
 def test_connected_datagram_socket_has_the_address_of_its_node(tmp_path):

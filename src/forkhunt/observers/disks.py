@@ -127,5 +127,5 @@ class DiskExporter:
             elif isinstance(file, Symlink):
                 path.symlink_to(decode_path(bytes(file.content)))
             else:
-                path.write_bytes(file.content)
+                path.write_bytes(bytes(file.content))
                 os.truncate(path, file.get_size())

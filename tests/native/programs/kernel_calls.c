@@ -224,6 +224,14 @@ static void check_exchange(void) {
     CHECK(read_first_byte("a") == 'b' && read_first_byte("b") == 'a');
 }
 
+static void check_sparse_file(void) {
+    int file = open("segment", O_RDWR | O_CREAT, 0600);
+    long end = 256 << 20;
+    CHECK(lseek(file, 0, SEEK_END) || (pwrite(file, "ab", 2, end - 2) == 2 && pwrite(file, "cd", 2, 65535) == 2));
+    CHECK(fsync(file) == 0 && pread(file, received, 9, end - 3) == 3 && !memcmp(received, "\0ab", 3));
+    CHECK(pread(file, received, 4, 65534) == 4 && !memcmp(received, "\0cd\0", 4));
+}
+
 static void log_beside_large_mapping(void) {
     int file = open("database", O_RDWR | O_CREAT, 0600);
     CHECK(ftruncate(file, 64 << 20) == 0 && mmap(NULL, 64 << 20, READ_WRITE, MAP_SHARED, file, 0) != MAP_FAILED);
@@ -235,7 +243,7 @@ int main(int argument_count, char **arguments) {
     RUN(check_write_with_receive_timeout); RUN(check_interrupted_write); RUN(check_send_timeout);
     RUN(check_wait_all); RUN(check_loopback_close); RUN(check_listener_shutdown); RUN(check_socket_options);
     RUN(check_truncated_datagram); RUN(check_remapping); RUN(check_private_mapping); RUN(check_vector_flags);
-    RUN(check_listeners_on_one_port); RUN(check_standard_stream_paths);
+    RUN(check_listeners_on_one_port); RUN(check_standard_stream_paths); RUN(check_sparse_file);
     RUN(check_thread_name); RUN(check_temporary_file); RUN(check_exchange); RUN(log_beside_large_mapping);
     while (access("/client", F_OK) == 0) pause();
 }

@@ -9,6 +9,7 @@ from forkhunt.model import abi
 from forkhunt.runtimes.native.errors import ClientError
 from forkhunt.runtimes.native.linux.files import File
 from forkhunt.runtimes.native.outbox import Outbox
+from forkhunt.runtimes.native.sparse_bytes import SparseBytes
 
 _ZERO_BLOCK: Final = bytes(1 << 14)
 
@@ -20,10 +21,10 @@ class DiskFile(File, ABC):
     """
 
     is_writable = True
-    content: bytearray
+    content: SparseBytes
 
     def __init__(self, outbox: Outbox, content: bytes, permissions: int) -> None:
-        super().__init__(bytearray(content), stat.S_IFREG | permissions)
+        super().__init__(SparseBytes(content), stat.S_IFREG | permissions)
         self._outbox = outbox
         self.minimum_size = 0
         # Called with the offset and the new bytes before each change.
@@ -60,7 +61,7 @@ class DiskFile(File, ABC):
     def _extend_content(self, size: int) -> None:
         if size > self._get_capacity():
             raise ClientError(f"exceeded the file size limit of {self._get_capacity()} bytes")
-        self.content += bytes(max(0, size - len(self.content)))
+        self.content.resize(max(size, len(self.content)))
 
     def write(self, offset: int, data: bytes) -> None:
         if not data:
@@ -74,7 +75,7 @@ class DiskFile(File, ABC):
             self._extend_content(offset + len(data))
             for observer in self.observers:
                 observer(offset, data)
-            self.content[offset : offset + len(data)] = data
+            self.content.write(offset, data)
             self._store_write(offset, data)
         if end > self.get_size():
             self._store_size(end)
@@ -86,7 +87,7 @@ class DiskFile(File, ABC):
         if length < len(self.content):
             for observer in self.observers:
                 observer(length, bytes(len(self.content) - length))
-            del self.content[length:]
+            self.content.resize(length)
         self._outbox.add_file_event("truncate", self.get_path())
 
     def sync(self, is_data_only: bool = False) -> None:

@@ -16,6 +16,7 @@ from forkhunt.runtimes.native.disk_file import DiskFile
 from forkhunt.runtimes.native.errors import DeniedCallError
 from forkhunt.runtimes.native.linux.files import Directory, File, HardLink, Symlink, decode_path, encode_path
 from forkhunt.runtimes.native.outbox import Outbox
+from forkhunt.runtimes.native.sparse_bytes import SparseBytes
 from forkhunt.runtimes.native.volume import Volume
 
 # ABI files below this number hold only their content, so a WebAssembly build can read them.
@@ -80,7 +81,10 @@ class _WeakFile(DiskFile):
     def load_content(self, number: int, stored: bytes | bytearray) -> None:
         """Take the content of the ABI file `number`."""
         self.number = number
-        header, self.content = stored[: self._get_header_size()], bytearray(stored[self._get_header_size() :])
+        header, self.content = (
+            stored[: self._get_header_size()],
+            SparseBytes(stored[self._get_header_size() :]),
+        )
         *self._minimum_sizes, self._slot = _FILE_HEADER.unpack(header.ljust(_FILE_HEADER.size, b"\0"))
         self.minimum_size = self._minimum_sizes[self._slot]
 

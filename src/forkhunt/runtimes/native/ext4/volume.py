@@ -7,7 +7,7 @@ from typing import Any
 
 from forkhunt.runtimes.native.disk_file import DiskFile
 from forkhunt.runtimes.native.ext4 import operations
-from forkhunt.runtimes.native.ext4.tree import ROOT_NUMBER, Inode, decode_tree
+from forkhunt.runtimes.native.ext4.tree import PAGE_SIZE, ROOT_NUMBER, Inode, decode_tree
 from forkhunt.runtimes.native.linux.files import Directory, File, HardLink, Symlink, decode_path, encode_path
 from forkhunt.runtimes.native.volume import Volume
 
@@ -74,7 +74,11 @@ class Ext4Volume(Volume):
             return Directory()
         if stat.S_ISLNK(inode.mode):
             return Symlink(inode.read_content())
-        return Ext4File(self, inode.read_content(), stat.S_IMODE(inode.mode), inode.size)
+        file = Ext4File(self, b"", stat.S_IMODE(inode.mode), inode.size)
+        for index, page in inode.pages.items():
+            file.content.write(index * PAGE_SIZE, page.ljust(PAGE_SIZE, b"\0"))
+        file.content.resize(min(len(file.content), inode.size))
+        return file
 
     def install_file(self, file: File) -> int:
         """Return the inode number of `file`. An initial file gets one, and its place in the tree, first."""

@@ -10,6 +10,7 @@ from msgspec import Struct
 from forkhunt.runtimes.native.errors import SystemCallError
 from forkhunt.runtimes.native.linux.descriptions import DescriptorTable, FileDescription
 from forkhunt.runtimes.native.scheduler import WaitQueue
+from forkhunt.runtimes.native.sparse_bytes import SparseBytes
 
 
 def encode_path(path: str) -> bytes:
@@ -38,7 +39,7 @@ class File:
 
     def __init__(
         self,
-        content: bytes | bytearray | memoryview = b"",
+        content: bytes | SparseBytes | memoryview = b"",
         mode: int = stat.S_IFREG | 0o755,
         image_offset: int | None = None,
     ) -> None:

@@ -61,9 +61,8 @@ class Mapping(Struct, eq=False):
 
     def load(self) -> None:
         """Fill memory that holds zeros."""
-        self.show_change(
-            self.offset, bytes(self.file.content[self.offset : self.offset + self.end - self.start])
-        )
+        for offset, data in self.file.content.list_extents(self.offset, self.offset + self.end - self.start):
+            self.show_change(offset, bytes(data))
 
     def get_file_size(self) -> int:
         """Return how many bytes of the range are within the file."""
