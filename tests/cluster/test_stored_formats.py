@@ -1,7 +1,10 @@
 """Data that earlier releases wrote. `create_fixtures.py` adds a directory for a new version."""
 
 import random
+import shutil
 import sqlite3
+import subprocess
+import sys
 import typing
 from contextlib import closing
 from pathlib import Path
@@ -121,10 +124,31 @@ def test_first_release_scenarios_are_rerun_and_its_rechecks_repeated(stopped_clu
 
 @pytest.mark.parametrize("directory", [VERSION_1, RERUNS], ids=lambda path: path.name)
 def test_checkpoint_equals_a_replay_of_the_log(directory):
-    """If this fails after a change to the state, raise the version in `checkpoint.HEADER`."""
-    data = (directory / "checkpoint").read_bytes()
-    expected = replay_entries(read_entries(directory)) if data.startswith(checkpoint.HEADER) else None
-    assert checkpoint.decode_checkpoint(data) == expected
+    state = replay_entries(read_entries(directory))
+    assert (
+        checkpoint.decode_checkpoint(checkpoint.compress_checkpoint(msgspec.msgpack.encode(state))) == state
+    )
+    assert checkpoint.decode_checkpoint((directory / "checkpoint").read_bytes()) is None
+
+
+@pytest.mark.parametrize("name", ["cluster/coordinator/state.py", "files/migrations.py", "model/finding.py"])
+def test_checkpoint_of_other_sources_is_ignored(tmp_path, name):
+    shutil.copytree(Path(checkpoint.__file__).parents[2], tmp_path / "forkhunt")
+    program = (
+        "import sys, msgspec; from forkhunt.cluster.coordinator import checkpoint, state; "
+        "data = msgspec.msgpack.encode(state.CoordinatorState()); "
+        "sys.stdout.buffer.write(checkpoint.compress_checkpoint(data))"
+    )
+
+    def load_checkpoint():
+        return checkpoint.decode_checkpoint(
+            subprocess.check_output([sys.executable, "-c", program], cwd=tmp_path)
+        )
+
+    assert load_checkpoint() is not None
+    with (tmp_path / "forkhunt" / name).open("a") as file:
+        file.write("CHANGED = True\n")
+    assert load_checkpoint() is None
 
 
 @pytest.mark.parametrize("seed", range(20))

@@ -1,11 +1,13 @@
 """Checkpoints spare a starting coordinator the replay of the whole log. Nothing depends on one."""
 
 import asyncio
+import hashlib
 import io
 import logging
 from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 from typing import Final
 
 import msgspec
@@ -19,8 +21,18 @@ from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.peers import Peer, call_hedged, call_with_retries
 from forkhunt.model.errors import UnavailableError
 
-# Raise the version whenever `CoordinatorState` or the reducer changes. Other versions are ignored.
-HEADER: Final = b"forkhunt checkpoint 19\n"
+
+def compute_header(package_directory: Path) -> bytes:
+    """Return a first line that changes with any source of `CoordinatorState` or of the reducer."""
+    paths = (
+        path for name in ("cluster", "files", "model") for path in (package_directory / name).rglob("*.py")
+    )
+    digest = hashlib.sha256(b"".join(map(Path.read_bytes, sorted(paths)))).hexdigest()
+    return f"forkhunt checkpoint {digest}\n".encode()
+
+
+# A checkpoint with another header is ignored.
+HEADER: Final = compute_header(Path(__file__).parents[2])
 RECORDS_PER_CHECKPOINT: Final = 200_000
 CHECK_INTERVAL_S: Final = 10.0
 HEDGE_DELAY_S: Final = 0.3
