@@ -304,7 +304,6 @@ def measure_endpoints(
         return api.DecisionRequest(f"decision-{index}", "merge", findings[0], "benchmark", findings[1])
 
     time_endpoint(admin, "POST", "/v1/decisions", create_decision)
-    time_endpoint(worker, "POST", "/v1/work/payloads", lambda _: [(1, 0)] * 256)
     feed = tasks.FeedSnapshot(spec.build_set.get_id(), {1: len(findings)})
     time_endpoint(worker, "POST", "/v1/work/feeds", lambda _: tasks.FeedRequest(feed, {}))
     poll = tasks.PollRequest("machine/0", REQUEST_COUNT, REQUEST_COUNT, [])

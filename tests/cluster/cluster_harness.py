@@ -147,6 +147,11 @@ class ThreadCluster:
             method, path, body, TIMEOUT_S
         )
 
+    def read_payload(self, task: tasks.Task, position: tuple[int, int]) -> bytes:
+        body = msgspec.json.encode({"build_set": task.build_set, "task": task.id, "position": position})
+        reply = self.send_request("coordinator-1", "worker", "POST", "/v1/work/payloads", body)
+        return msgspec.json.decode(reply, type=bytes)
+
     def inspect_storage(self, node: str) -> PullReply:
         body = msgspec.msgpack.encode(PullRequest((0, 0, 0), {}))
         return msgspec.msgpack.decode(

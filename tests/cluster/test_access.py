@@ -7,14 +7,18 @@ import msgspec
 import pytest
 from cluster_harness import TIMEOUT_S
 
-from forkhunt.cluster import api
+from forkhunt.cli.main import run_command
+from forkhunt.cluster import api, tasks
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.admin.launcher import initialize_cluster
+from forkhunt.cluster.coordinator.server import Coordinator
 from forkhunt.cluster.transport import serving
 from forkhunt.cluster.transport.certificates import issue_certificate
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.pool import ConnectionPool
 from forkhunt.model.errors import UnavailableError
+from forkhunt.model.finding import Report
+from forkhunt.model.work import ExploreResult, Statistics
 
 BUILD_PATH = f"/v1/builds/{'0' * 64}"
 ADMIN_REQUESTS = [
@@ -95,6 +99,65 @@ def test_limited_reader_gets_only_its_build_and_those_of_its_bundles(cluster, wo
         content = cluster.send_request("coordinator-0", identity, "GET", paths[name])
         assert hashlib.sha256(content).hexdigest() == builds[name].digest
     assert get_error_status(cluster, "coordinator-0", "beta-team", "GET", paths["alpha"]) == 404
+
+
+@pytest.mark.parametrize(
+    ("report", "is_listed", "has_access"),
+    [
+        (Report("stall", "key", None, "alpha and beta stall", b"1"), True, False),
+        (Report("deviation", "key", None, "unlike beta", b"1", suspects=("alpha", "gamma")), False, False),
+        (Report("client_failure", "key", "beta", "beta traps", b"1"), True, True),
+    ],
+)
+def test_only_its_blocking_report_gives_a_limited_reader_other_builds(
+    cluster, worker, report, is_listed, has_access
+):
+    campaign = cluster.start_campaign(scenario_limit=4)
+    result = ExploreResult(Statistics(), reports=(report,))
+    worker.submit_outcome(worker.take_task(tasks.ExploreTask), tasks.Explored(result))
+    issue_certificate(cluster.directory / "tls", "beta-team", "reader", "beta")
+    assert len(ClusterClient(cluster.config, "beta-team").list_reports(campaign)) == is_listed
+    path = f"/v1/builds/{cluster.admin.get_verdict(campaign).builds['alpha']}"
+    if has_access:
+        assert cluster.send_request("coordinator-0", "beta-team", "GET", path)
+    else:
+        assert get_error_status(cluster, "coordinator-0", "beta-team", "GET", path) == 404
+
+
+def test_worker_reads_only_the_inputs_of_an_unfinished_task(cluster, worker):
+    campaign = worker.save_finding("bug")
+    cluster.admin.submit_scenarios(campaign, [b"scenario"])
+    task = worker.take_task(tasks.ScenarioTask)
+    stream, end = task.scenarios
+    body = msgspec.json.encode([task.scenarios])
+    assert get_error_status(cluster, "coordinator-0", "worker", "POST", "/v1/work/payloads", body) == 400
+    assert b"scenario" in cluster.read_payload(task, task.scenarios)
+    for index in range(end + 1):
+        if index == end:
+            worker.complete_unit(task)
+        with pytest.raises(RequestError, match="no unfinished task"):
+            cluster.read_payload(task, (stream, index))
+
+
+def test_worker_drops_an_obsolete_assignment_without_a_failure(cluster, worker, monkeypatch):
+    campaign = worker.run_clean_campaign()
+    cluster.admin.submit_scenarios(campaign, [b"scenario"])
+    # Three failures would quarantine the task.
+    answers = iter([False] * 4)
+    monkeypatch.setattr(Coordinator, "_is_task_input", lambda *_: next(answers, True))
+    cluster.start_worker("worker-0")
+    assert cluster.wait_until_settled(campaign).verdict.verdict == "clean"
+    assert list(answers) == []
+
+
+def test_identity_ignores_case(cluster):
+    assert ClusterClient(cluster.config, "Reader").list_campaigns() == []
+
+
+def test_reason_that_is_not_utf8_is_an_input_error(cluster, capsys):
+    arguments = ["findings", "split", "merge-1", "--reason", "caf\udce9", "--cluster", str(cluster.directory)]
+    assert run_command(arguments) == 2
+    assert "is not valid UTF-8" in capsys.readouterr().err
 
 
 def test_invalid_requests_change_nothing(cluster):

@@ -34,9 +34,7 @@ def get_statuses(cluster: ThreadCluster, campaign: str) -> dict[str, str | None]
 
 
 def read_scenarios(cluster: ThreadCluster, task: tasks.RerunTask) -> list[bytes]:
-    body = msgspec.json.encode(task.batches)
-    reply = cluster.send_request("coordinator-0", "worker", "POST", "/v1/work/payloads", body)
-    payloads = msgspec.json.decode(reply, type=list[bytes])
+    payloads = [cluster.read_payload(task, position) for position in task.batches]
     return [scenario for payload in payloads for scenario in tasks.decode_batch(task.batch_kind, payload)]
 
 

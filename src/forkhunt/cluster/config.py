@@ -66,7 +66,7 @@ class Cluster:
 
     def get_identity_path(self, name: str) -> Path:
         """Return the file with the certificate and private key of the identity `name`."""
-        return self.directory / "tls" / f"{name}.pem"
+        return self.directory / "tls" / f"{name.lower()}.pem"
 
     def create_tls_context(self, identity: str, *, is_server: bool = False) -> ssl.SSLContext:
         """Return a context that presents `identity` and accepts only this cluster's certificates."""

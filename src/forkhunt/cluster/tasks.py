@@ -1,7 +1,7 @@
 """The requests and replies of workers. Tasks are also stored, inside records."""
 
 import hashlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Annotated, Any, Final, Literal
 
 import msgspec
@@ -215,6 +215,14 @@ class PollReply(Struct):
     upcoming_builds: list[BuildSet] = []
 
 
+class PayloadRequest(Struct):
+    """Asks for the payload at `position`, which must be an input of the unfinished `task` of `build_set`."""
+
+    build_set: str
+    task: str
+    position: Position
+
+
 class FeedRequest(Struct):
     """Asks for one page of the items from `start` up to `snapshot`."""
 
@@ -384,6 +392,27 @@ def decode_batch(kind: BatchKind, payload: bytes) -> list[bytes]:
             report = decode_stored(payload, Report)
             original = report.scenario if kind == "report" else None
             return [scenario for scenario in (original, report.minimized_scenario) if scenario]
+
+
+def get_inputs(task: Task) -> Sequence[Position]:
+    """Return the positions of the payloads that `task` needs."""
+    match task:
+        case ExploreTask():
+            return []
+        case ScenarioTask():
+            return [task.scenarios]
+        case AnalyzeTask():
+            return [task.candidate]
+        case ConfirmTask():
+            return task.forms
+        case RecheckTask():
+            return task.reproductions
+        case AuditTask():
+            return [task.sample]
+        case RerunTask():
+            return task.batches
+        case MinimizeTask():
+            return [task.report]
 
 
 def get_kind(task: Task | type[Task]) -> str:

@@ -14,7 +14,7 @@ from aiohttp import web
 
 from forkhunt.cluster import api, records
 from forkhunt.cluster.config import READERS, WORKERS, Cluster, Role
-from forkhunt.cluster.coordinator import checkpoint, decisions, gate, validation, views
+from forkhunt.cluster.coordinator import checkpoint, decisions, gate, reruns, validation, views
 from forkhunt.cluster.coordinator.builds import BuildCache
 from forkhunt.cluster.coordinator.feeds import FeedServer
 from forkhunt.cluster.coordinator.high_water_mark import HighWaterMark
@@ -27,16 +27,17 @@ from forkhunt.cluster.coordinator.results import ResultRecorder
 from forkhunt.cluster.coordinator.scheduler import Scheduler
 from forkhunt.cluster.coordinator.state import CampaignState, CoordinatorState
 from forkhunt.cluster.coordinator.tracker import BuildTracker
-from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import (
     MAX_SUBMISSION_SIZE,
     FeedPage,
     FeedRequest,
+    PayloadRequest,
     PollRequest,
     ScenarioTask,
     SourceLease,
     SourceRequest,
     Submission,
+    get_inputs,
 )
 from forkhunt.cluster.transport.blobs import DIGEST_ROUTE
 from forkhunt.cluster.transport.errors import RequestError
@@ -45,7 +46,6 @@ from forkhunt.cluster.transport.serving import Call, Route, serve_routes
 from forkhunt.model.finding import Report, Reproduction
 
 ADMINS: Final[tuple[Role, ...]] = ("admin",)
-MAX_POSITIONS: Final = 256
 
 _logger = logging.getLogger(__name__)
 
@@ -322,11 +322,18 @@ class Coordinator:
         await self._recorder.record_submission(submission, max(0.0, fleet.unreported_cpu_seconds))
         self.scheduler.request_pass()
 
-    async def _read_payloads(self, call: Call) -> list[bytes]:
-        positions = await call.read_body(list[Position])
-        if len(positions) > MAX_POSITIONS:
-            raise RequestError(413, f"{len(positions)} positions exceed the limit of {MAX_POSITIONS}")
-        return await self.log.read_payloads(positions)
+    async def _read_payloads(self, call: Call) -> bytes:
+        request = await call.read_body(PayloadRequest)
+        await self.log.synchronize()
+        if not self._is_task_input(request):
+            raise RequestError(410, f"no unfinished task {request.task!r} has the input {request.position}")
+        [payload] = await self.log.read_payloads([request.position])
+        return payload
+
+    def _is_task_input(self, request: PayloadRequest) -> bool:
+        builds = self.state.builds.get(request.build_set)
+        task = builds and reruns.find_task(self.state, builds, request.task)
+        return bool(task and request.position in get_inputs(task))
 
     async def _read_feed(self, call: Call) -> FeedPage:
         return await self._feeds.read_page(await call.read_body(FeedRequest))

@@ -180,26 +180,34 @@ def get_report(state: CoordinatorState, report_id: str, client: str | None) -> R
 
 
 def check_build_access(state: CoordinatorState, digest: str, client: str) -> None:
-    """Allow the builds of `client`, and those in the bundles of its findings and reports."""
+    """Allow the builds of `client`, and those in the bundles of its findings and blocking reports."""
     with_findings = {
         saved.occurrence.build_set for saved in state.findings.values() if _is_visible(saved, client)
     }
     for builds in state.builds.values():
         names = [name for name, build in builds.build_set.builds.items() if build.digest == digest]
         if names and (
-            client in names
-            or builds.id in with_findings
-            or any(_is_report_visible(report, client) for report in builds.reports.values())
+            client in names or builds.id in with_findings or _has_blocking_report(state, builds, client)
         ):
             return
-    raise RequestError(404, f"build {digest} does not exist")
+    raise RequestError(
+        404, f"build {digest} does not exist, or no finding or blocking report of {client} needs it"
+    )
+
+
+def _has_blocking_report(state: CoordinatorState, builds: BuildState, client: str) -> bool:
+    return any(
+        summary.is_blocking and summary.id in builds.reports
+        for campaign in state.campaigns.values()
+        for summary in list_reports(state, campaign, client)
+    )
 
 
 def _is_report_visible(report: ReportAdded, client: str | None) -> bool:
-    """A report that is not attributed to one client names those that it concerns only in its message."""
+    """A report without any suspect names the clients that it concerns only in its message."""
     if client is None or report.client is not None:
         return client in (None, report.client)
-    return client in CLIENT_NAME.findall(report.message)
+    return client in (report.suspects or CLIENT_NAME.findall(report.message))
 
 
 def _is_visible(saved: OccurrenceSaved, client: str | None) -> bool:

@@ -5,7 +5,6 @@ import logging
 import secrets
 import socket
 import time
-from collections.abc import Sequence
 from contextlib import AsyncExitStack, suppress
 from pathlib import Path
 from typing import Final, NamedTuple, get_args
@@ -17,7 +16,6 @@ from prometheus_client import Metric
 from forkhunt.cluster import tasks
 from forkhunt.cluster.api import MAX_BODY_SIZE, BuildSet
 from forkhunt.cluster.config import Cluster
-from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import Assignment, Explored, ExploreTask, Failed, Outcome
 from forkhunt.cluster.transport.blobs import BlobStore
 from forkhunt.cluster.transport.errors import RequestError
@@ -26,7 +24,7 @@ from forkhunt.cluster.transport.peers import call_with_retries, connect_coordina
 from forkhunt.cluster.transport.serving import serve_routes
 from forkhunt.cluster.worker.builds import WorkerBuilds
 from forkhunt.cluster.worker.jobs import Job, find_full_disk
-from forkhunt.cluster.worker.link import CoordinatorLink
+from forkhunt.cluster.worker.link import CoordinatorLink, ObsoleteTaskError
 from forkhunt.cluster.worker.pool import ExecutorPool
 from forkhunt.cluster.worker.results import (
     SampleThinner,
@@ -170,7 +168,12 @@ class Agent:
     async def _run_assignment(self, assignment: Assignment) -> None:
         task = assignment.task
         part_count = tasks.count_parts(task)
-        results = await asyncio.gather(*(self._run_part(assignment, part) for part in range(part_count)))
+        try:
+            results = await asyncio.gather(*(self._run_part(assignment, part) for part in range(part_count)))
+        except ObsoleteTaskError:
+            del self._demands[task.id]
+            self._has_capacity.set()
+            return
         outcomes = [result.outcome for result in results]
         cpu_seconds = sum(result.cpu_seconds for result in results)
         outcome = outcomes[0]
@@ -222,7 +225,7 @@ class Agent:
     async def _run_job(self, assignment: Assignment, part: int) -> tuple[Outcome, float]:
         task, build_set = assignment.task, assignment.build_set
         builds = await self._builds.fetch_builds(build_set)
-        job = Job(task, build_set.protocol, builds, await self._link.fetch_payloads(_get_inputs(task)), part)
+        job = Job(task, build_set.protocol, builds, await self._link.fetch_payloads(task), part)
         if origin := assignment.origin:
             job.old_digests = {name: build.digest for name, build in origin.builds.items()}
             if not isinstance(task, tasks.RerunTask) or task.batch_kind in tasks.REPORT_KINDS:
@@ -306,23 +309,3 @@ class Agent:
         self._suspended_count += 1
         await asyncio.sleep(FIRST_FAILURE_DELAY_S * 2**doublings)
         self._suspended_count -= 1
-
-
-def _get_inputs(task: tasks.Task) -> Sequence[Position]:
-    match task:
-        case ExploreTask():
-            return []
-        case tasks.ScenarioTask():
-            return [task.scenarios]
-        case tasks.AnalyzeTask():
-            return [task.candidate]
-        case tasks.ConfirmTask():
-            return task.forms
-        case tasks.RecheckTask():
-            return task.reproductions
-        case tasks.AuditTask():
-            return [task.sample]
-        case tasks.RerunTask():
-            return task.batches
-        case tasks.MinimizeTask():
-            return [task.report]

@@ -6,22 +6,27 @@ import random
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import partial
+from http import HTTPStatus
 from typing import Any, Final, TypeVar
 
-from forkhunt.cluster.streams import Position, covers_lengths
+from forkhunt.cluster.streams import covers_lengths
 from forkhunt.cluster.tasks import (
     MAX_SOURCE_WAIT_S,
     FeedPage,
     FeedRequest,
     FeedSnapshot,
+    PayloadRequest,
     PollReply,
     PollRequest,
     SourceLease,
     SourceRequest,
     Submission,
+    Task,
     decompress_items,
+    get_inputs,
 )
 from forkhunt.cluster.transport.blobs import BlobStore
+from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.peers import (
     TRANSFER_TIMEOUT_S,
     Peer,
@@ -48,6 +53,10 @@ MAX_HEDGED_FEED_ITEMS: Final = 100
 STANDBY_PROBE_SHARE: Final = 0.15
 
 _logger = logging.getLogger(__name__)
+
+
+class ObsoleteTaskError(Exception):
+    """Another worker has completed the assigned task, or the assigned part of a rerun."""
 
 
 class _CachedFeed:
@@ -124,12 +133,15 @@ class CoordinatorLink:
         """Return once a coordinator has saved `submission`, however long that takes."""
         await self._post(self._index, "/v1/work/results", submission, type(None))
 
-    async def fetch_payloads(self, positions: Sequence[Position]) -> list[bytes]:
-        """Return the encoded payloads at `positions`."""
-        return [
-            (await self._post(self._read_index, "/v1/work/payloads", [position], list[bytes]))[0]
-            for position in positions
-        ]
+    async def fetch_payloads(self, task: Task) -> list[bytes]:
+        """Return the encoded inputs of `task`, or raise `ObsoleteTaskError`."""
+        requests = (PayloadRequest(task.build_set, task.id, position) for position in get_inputs(task))
+        try:
+            return [await self._post(self._read_index, "/v1/work/payloads", item, bytes) for item in requests]
+        except RequestError as error:
+            if error.status == HTTPStatus.GONE:
+                raise ObsoleteTaskError from error
+            raise
 
     async def fetch_feed(self, snapshot: FeedSnapshot) -> FeedVersion:
         """Return the items of `snapshot`. Only those that are not cached are transferred."""
