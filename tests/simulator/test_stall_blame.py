@@ -54,7 +54,7 @@ def test_halt_that_needs_a_transaction_blocks_only_if_the_validators_are_known_t
 
     def run_step(item):
         has_transaction[item.node] = item.kind == abi.SUBMIT or (item.time_ms and has_transaction[item.node])
-        return [] if item.time_ms > 100 and has_transaction[item.node] else run_client(item)
+        return [] if item.time_ms >= 150 and has_transaction[item.node] else run_client(item)
 
     rules = Submit(transaction=Transaction(steps=(BatchStep(amount=1),))), create_restart(0)
     _, (report,) = report_stalls(dict.fromkeys("ab", run_step), ("a", "a", "b"), *rules)
