@@ -15,7 +15,7 @@ groups:
         expr: forkhunt_storage_free_bytes / forkhunt_storage_capacity_bytes < 0.1
         for: 5m
       - alert: ForkhuntNoWorkers
-        expr: sum(forkhunt_workers) == 0 and max(forkhunt_campaign_open) == 1
+        expr: sum(forkhunt_workers) == 0 and min(forkhunt_campaign_settled) == 0
         for: 5m
       - alert: ForkhuntTasksFail
         expr: sum by (instance) (increase(forkhunt_worker_tasks_total{result="failed"}[15m])) > 3

@@ -184,6 +184,21 @@ def test_any_order_of_concurrent_records_gives_the_same_verdicts_and_counts(seed
             assert describe_campaigns(state) == describe_campaigns(restarted)
 
 
+@pytest.mark.xfail(strict=True, reason="two schedulers cannot agree on a reservation without consensus")
+def test_two_schedulers_at_once_keep_to_the_scenario_limit():
+    spec = api.CampaignSpec(api.BuildSet("fake", 1, {}), scenario_limit=SCENARIO_LIMIT)
+    state, fleet = CoordinatorState(), Fleet()
+    apply_record(state, (1, 0), records.CampaignStarted("campaign", "builds", spec, "admin", 0.0))
+    campaign = state.campaigns["campaign"]
+    fleet.register_poll(poll := tasks.PollRequest("host/1", 1, 1, []))
+    units = {
+        stream: planner.UnitPlanner(state, fleet, campaign, stream).create_unit(poll) for stream in (2, 3)
+    }
+    for stream, unit in units.items():
+        apply_record(state, (stream, 0), records.UnitIssued(unit, 0.0))
+    assert campaign.reserved_count == SCENARIO_LIMIT
+
+
 def test_unique_scenarios_of_a_long_campaign_are_exact_and_need_little_memory():
     unique, total = seeds.UniqueScenarios(), 0
     for index in range(20_000):

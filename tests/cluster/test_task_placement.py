@@ -5,6 +5,7 @@ import os
 from types import SimpleNamespace
 
 import msgspec
+import pytest
 from cluster_harness import ScriptedWorker
 from fake_engine import Behavior
 
@@ -55,6 +56,38 @@ def test_finder_that_fails_over_first_does_not_confirm_its_own_finding(cluster, 
 def test_only_machine_confirms_its_own_finding_after_a_failover(cluster, worker):
     add_confirmations(cluster, worker)
     assert ScriptedWorker(cluster, coordinator="coordinator-1").take_task(tasks.ConfirmTask).avoided_workers
+
+
+def test_last_attempt_goes_to_the_finder_if_the_other_machine_keeps_failing(cluster, worker, monkeypatch):
+    monkeypatch.setattr(tuning, "MISSED_POLL_LIMIT", 10_000)
+    add_confirmations(cluster, worker)
+    remote = ScriptedWorker(cluster, "remote/1")
+    remote.take_task(tasks.ConfirmTask)
+    for _ in range(tuning.MAX_ATTEMPTS - 1):
+        assert worker.poll_tasks() == []
+        remote.submit_outcome(task := remote.take_task(tasks.ConfirmTask), tasks.Failed("Input/output error"))
+    assert (remote.poll_tasks(), worker.poll_tasks()) == ([], [task])
+
+
+def test_second_scheduler_reserves_no_scenario_until_the_fleet_has_moved(cluster, worker, monkeypatch):
+    monkeypatch.setattr(tuning, "INITIAL_UNIT_WINDOW", 1)
+    monkeypatch.setattr(tuning, "MIN_UNIT_WINDOW", 1)
+    cluster.start_campaign(scenario_limit=3)
+    unlimited = cluster.start_campaign(seed=1)
+    poll = msgspec.json.encode(tasks.PollRequest("other/1", 2, 2, [], interval_s=600, is_fallback=True))
+    reply = cluster.send_request("coordinator-1", "worker", "POST", "/v1/work/poll", poll)
+    assignments = msgspec.json.decode(reply, type=tasks.PollReply).assignments
+    assert [item.task.campaign for item in assignments] == [unlimited]
+
+
+@pytest.mark.xfail(strict=True, reason="a scheduler knows only the workers that poll it")
+def test_finder_that_stays_with_another_coordinator_does_not_confirm_its_own_finding(
+    cluster, worker, monkeypatch
+):
+    monkeypatch.setattr(tuning, "MISSED_POLL_LIMIT", 10_000)
+    ScriptedWorker(cluster, "remote/1", "coordinator-1").poll_tasks(0)
+    add_confirmations(cluster, worker)
+    assert worker.poll_tasks(2) == []
 
 
 def test_wall_clock_does_not_decide_which_builds_are_the_latest(cluster, worker, monkeypatch):

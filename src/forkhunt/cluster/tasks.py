@@ -186,6 +186,8 @@ class PollRequest(Struct):
     interval_s: Annotated[float, Meta(ge=0, le=600)] = 1.0
     # The build sets whose last task on this worker met a full disk. No task of theirs waits for it.
     failed_build_sets: list[str] = []
+    # The worker prefers another coordinator, which may still serve the rest of the fleet.
+    is_fallback: bool = False
 
 
 class ResultLimits(Record):

@@ -2,7 +2,7 @@
 
 import time
 from collections import Counter, OrderedDict
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 
 from forkhunt.cluster.api import WorkerStatus
 from forkhunt.cluster.coordinator import tuning
@@ -87,15 +87,18 @@ class Fleet:
         return expired
 
     def is_suitable(
-        self, worker: str, avoided_workers: Collection[str], is_capable: Callable[[PollRequest], bool]
+        self,
+        worker: str,
+        avoided_groups: Sequence[Collection[str]],
+        is_capable: Callable[[PollRequest], bool],
     ) -> bool:
-        """Return whether no capable worker is farther from `avoided_workers`: by machine, then by process."""
-        avoided_hosts = {get_host(other) for other in avoided_workers}
+        """Return whether no capable worker is farther from `avoided_groups`. The first matters most."""
+        groups = [({*map(get_host, workers)}, workers) for workers in avoided_groups]
 
-        def get_distance(name: str) -> int:
-            return (get_host(name) not in avoided_hosts) + (name not in avoided_workers)
+        def get_distance(name: str) -> list[int]:
+            return [(get_host(name) not in hosts) + (name not in workers) for hosts, workers in groups]
 
-        if get_host(worker) not in avoided_hosts:
+        if all(get_host(worker) not in hosts for hosts, _ in groups):
             return True
         farther = (poll for name, poll in self.workers.items() if get_distance(name) > get_distance(worker))
         return time.monotonic() >= self.complete_at and not any(map(is_capable, farther))

@@ -9,7 +9,7 @@ from prometheus_client import Metric
 
 from forkhunt.cluster import api
 from forkhunt.cluster.config import READERS, Cluster
-from forkhunt.cluster.coordinator import gate, reruns, tuning
+from forkhunt.cluster.coordinator import gate, reruns, tuning, views
 from forkhunt.cluster.coordinator.finding_index import FindingIndex, GroupQuery
 from forkhunt.cluster.coordinator.health import get_node_statuses
 from forkhunt.cluster.coordinator.log import ReplicatedLog
@@ -104,6 +104,9 @@ class Monitor:
         )
         gauges: dict[tuple[str, str], list[float]] = {
             ("open", "Whether the campaign issues units."): [item.close_reason is None for item in campaigns],
+            ("settled", "Whether no task is left that can change the verdict."): [
+                views.describe_campaign(state, item, verdict, None).is_settled for item, verdict in pairs
+            ],
             ("elapsed_seconds", "The used part of the duration."): [item.elapsed_s for item in campaigns],
             ("features", "Coverage features in the corpus."): [*map(state.count_features, campaigns)],
             ("findings", "Saved findings that reproduce."): [verdict.finding_count for verdict in verdicts],

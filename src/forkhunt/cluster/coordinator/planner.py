@@ -94,7 +94,10 @@ def can_run_task(state: CoordinatorState, fleet: Fleet, poll: PollRequest, task:
     def is_accepted(other: PollRequest) -> bool:
         return isinstance(task, TRIAGE_TASK_TYPES) or _is_served(state, other.campaign, builds)
 
-    avoided = {*task.avoided_workers, *(failure.worker for failure in builds.failures.get(task.id, ()))}
+    failed_workers = [failure.worker for failure in builds.failures.get(task.id, ())]
+    avoided = [list(task.avoided_workers), failed_workers]
+    if len(failed_workers) >= tuning.MAX_ATTEMPTS - 1:
+        avoided.reverse()  # The finder's machine is better than a quarantine.
     return is_accepted(poll) and fleet.is_suitable(
         poll.worker, avoided, lambda other: is_accepted(other) and builds.id not in other.failed_build_sets
     )

@@ -116,6 +116,7 @@ class Scheduler:
             try:
                 await self._run_pass()
             except UnavailableError as error:
+                self._takeover_at = None  # The workers now try the other coordinators.
                 for waiter in self._get_waiters():
                     waiter.reply.set_exception(UnavailableError(str(error)))
             await asyncio.sleep(
@@ -159,9 +160,10 @@ class Scheduler:
         """After a failover, wait until the workers have had time to report the tasks that they hold."""
         if self._takeover_at is None:
             has_tasks = any(builds.get_tasks(ExploreTask) for builds in self._state.builds.values())
+            must_wait = has_tasks or any(poll.is_fallback for poll in self.fleet.workers.values())
             # The interval that the previous coordinator gave reflects the size of the whole fleet.
             interval_s = max((poll.interval_s for poll in self.fleet.workers.values()), default=0.0)
-            self._takeover_at = time.monotonic() + (2 * interval_s if has_tasks else 0)
+            self._takeover_at = time.monotonic() + (2 * interval_s if must_wait else 0)
             if any(any(builds.tasks.values()) for builds in self._state.builds.values()):
                 self.fleet.complete_at = time.monotonic() + tuning.FAILOVER_POLL_COUNT * interval_s
         return time.monotonic() >= self._takeover_at
@@ -236,7 +238,12 @@ class Scheduler:
             tasks = planner.find_urgent_tasks(state, fleet, shares, builds) if takes_over else ()
             return filterfalse(self._can_be_running_elsewhere, tasks)
 
-        has_issued = self._divide_executors(idle, shares, find_urgent_tasks, shares.open_campaigns)
+        # Two schedulers could each reserve the last scenarios of a limit.
+        campaigns = {
+            key: [campaign for campaign in items if takes_over or campaign.spec.scenario_limit is None]
+            for key, items in shares.open_campaigns.items()
+        }
+        has_issued = self._divide_executors(idle, shares, find_urgent_tasks, campaigns)
         if takes_over and idle:
             self._divide_executors(idle, shares, partial(planner.find_spare_tasks, state, fleet, shares), {})
         return has_issued

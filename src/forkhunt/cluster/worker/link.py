@@ -91,6 +91,7 @@ class CoordinatorLink:
     async def send_poll(self, poll: PollRequest) -> PollReply:
         """Poll once. After an `UnavailableError`, the next poll goes to the next coordinator."""
         index = self._index
+        poll.is_fallback = index > 0
         # With fixed timeouts, a fleet that connects at once abandons handshakes faster than they finish.
         timeout_s = (2 * poll.interval_s + POLL_MARGIN_S) * min(1 + self._failure_count, MAX_TIMEOUT_FACTOR)
         try:

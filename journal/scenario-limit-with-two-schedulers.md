@@ -1,0 +1,16 @@
+# A scenario limit was exceeded without a partition
+
+**Found by** a model audit of the journal, and two model testers of the cluster. After an outage of the storage nodes, the workers were spread over
+the coordinators, and each of those reserved the whole limit.
+
+**Cause.** A new scheduler waited for the fleet before it repeated a task, but issued units at once.
+
+**Fix.** Units with a scenario limit wait too. The wait of two poll intervals also follows a lost majority, and the poll of a worker that
+prefers another coordinator. By then, the workers have returned to the first one that works.
+
+**Not fixed.** Two coordinators that keep their workers can still reserve the same scenarios. Withdrawing a unit is unsafe, because a third
+coordinator may have handed it out. The campaign then runs more scenarios, never fewer.
+
+**Cost.** Such a campaign gets no new unit for 2 s after a failover.
+
+**Test.** `tests/cluster/test_task_placement.py`. `test_record_order.py` has the expected failure.
