@@ -17,6 +17,9 @@ Omitted hits also had no executor in a busy fleet of one.
 The next executor goes to the share with the fewest, and then to that with the least recent CPU time. Leases alone cannot divide one
 executor. CPU time alone reacts only when a task ends. The times come from the log, so a failover keeps them.
 
+Within a share, a build set counts once for each open campaign. With equal parts, 790 small campaigns on one blocked set got 22 CPU seconds
+of search in 15 minutes.
+
 **Cost.** Triage gets less than the whole fleet while other builds have work.
 
 **Tests.** `tests/cluster/test_fleet_shares.py`, and [the long history check](history-check.md).

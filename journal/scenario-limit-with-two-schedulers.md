@@ -6,7 +6,7 @@ the coordinators, and each of those reserved the whole limit.
 **Cause.** A new scheduler waited for the fleet before it repeated a task, but issued units at once.
 
 **Fix.** Units with a scenario limit wait too. The wait of two poll intervals also follows a lost majority, and the poll of a worker that
-prefers another coordinator. By then, the workers have returned to the first one that works.
+prefers another coordinator. By then, the workers have returned to the first one that works. Seeds that both issued count once toward the limit.
 
 **Not fixed.** Two coordinators that keep their workers can still reserve the same scenarios. Withdrawing a unit is unsafe, because a third
 coordinator may have handed it out. The campaign then runs more scenarios, never fewer.

@@ -4,11 +4,15 @@ from collections import Counter
 
 import fake_engine
 import pytest
-from cluster_harness import ScriptedWorker, ThreadCluster
+from cluster_harness import ScriptedWorker, ThreadCluster, create_spec
 from fake_engine import Behavior
 
-from forkhunt.cluster import tasks
+from forkhunt.cluster import records, tasks
 from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.fleet import Fleet
+from forkhunt.cluster.coordinator.reducer import apply_record
+from forkhunt.cluster.coordinator.shares import Shares
+from forkhunt.cluster.coordinator.state import CoordinatorState
 from forkhunt.model.work import Analysis, DuplicateHits, ExploreResult, RecheckResult, Statistics
 
 PASSED = tasks.Explored(ExploreResult(fake_engine.create_statistics(1)))
@@ -82,6 +86,19 @@ def test_rechecks_on_old_releases_do_not_starve_the_search(cluster, worker):
     for _ in range(tuning.MIN_CONFIRMATION_COUNT):
         worker.complete_confirmation(worker.take_task(tasks.ConfirmTask))
     assert Counter(map(tasks.get_kind, worker.poll_tasks(8))) == {"recheck": 2, "explore": 6}
+
+
+def test_blocked_builds_divide_their_share_by_their_open_campaigns(tmp_path):
+    state = CoordinatorState()
+    for index, build_set in enumerate(["few", "many", "many", "many"]):
+        spec = create_spec(fake_engine.write_builds(tmp_path, Behavior(build_set)), seed=index)
+        apply_record(state, (1, index), records.CampaignStarted(f"{index}", build_set, spec, "admin", 0.0))
+        state.builds[build_set].saved.add("finding")
+    counts: Counter[str] = Counter()
+    for _ in range(40):
+        counts[build_set := min(state.builds, key=Shares(state, Fleet()).get_usage)] += 1
+        state.hints.add_cpu_seconds(build_set, 0.1)
+    assert counts == {"few": 10, "many": 30}
 
 
 def test_closed_campaign_keeps_its_share_until_it_has_settled(cluster, worker):

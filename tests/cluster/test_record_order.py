@@ -184,8 +184,7 @@ def test_any_order_of_concurrent_records_gives_the_same_verdicts_and_counts(seed
             assert describe_campaigns(state) == describe_campaigns(restarted)
 
 
-@pytest.mark.xfail(strict=True, reason="two schedulers cannot agree on a reservation without consensus")
-def test_two_schedulers_at_once_keep_to_the_scenario_limit():
+def issue_first_unit_twice() -> tuple[CoordinatorState, CampaignState]:
     spec = api.CampaignSpec(api.BuildSet("fake", 1, {}), scenario_limit=SCENARIO_LIMIT)
     state, fleet = CoordinatorState(), Fleet()
     apply_record(state, (1, 0), records.CampaignStarted("campaign", "builds", spec, "admin", 0.0))
@@ -196,11 +195,24 @@ def test_two_schedulers_at_once_keep_to_the_scenario_limit():
     }
     for stream, unit in units.items():
         apply_record(state, (stream, 0), records.UnitIssued(unit, 0.0))
-    assert campaign.reserved_count == SCENARIO_LIMIT
+    return state, campaign
+
+
+@pytest.mark.xfail(strict=True, reason="two schedulers cannot agree on a reservation without consensus")
+def test_two_schedulers_at_once_keep_to_the_scenario_limit():
+    assert issue_first_unit_twice()[1].reserved_count == SCENARIO_LIMIT
+
+
+def test_repeated_seeds_do_not_use_up_the_scenario_limit():
+    state, campaign = issue_first_unit_twice()
+    statistics = fake_engine.create_statistics(SCENARIO_LIMIT // 2)
+    for unit_id in list(state.builds["builds"].get_tasks(tasks.ExploreTask)):
+        apply_record(state, (1, 1), records.TaskCompleted("builds", unit_id, "host/1", 0.0, statistics))
+    assert (campaign.explored_count, planner.get_close_reason(campaign, 0.0)) == (SCENARIO_LIMIT // 2, None)
 
 
 def test_unique_scenarios_of_a_long_campaign_are_exact_and_need_little_memory():
-    unique, total = seeds.UniqueScenarios(), 0
+    unique, total = seeds.ScenarioCounter(), 0
     for index in range(20_000):
         unique.streams["unit"] = index // 777
         total += unique.complete_unit("unit", range(3 * index, 3 * index + 3), 100)

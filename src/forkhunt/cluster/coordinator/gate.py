@@ -112,8 +112,8 @@ def _find_early_close(campaign: CampaignState) -> Iterator[Reason]:
         is_early = "stopped" not in campaign.closes
         progress = f"{campaign.explored_count:,} scenarios"
     if is_early:
-        events = {"stopped": "was stopped", "duration": "was closed"}
-        event = events.get(campaign.close_reason, "was closed by failed units")
+        events = {"stopped": "was stopped", "failures": "was closed by failed units"}
+        event = events.get(campaign.close_reason, "was closed")
         subject = compute_id("stop", campaign.id, campaign.close_reason)
         yield Reason("stopped", f"the campaign {event} after {progress}", subject)
 

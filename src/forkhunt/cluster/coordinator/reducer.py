@@ -186,7 +186,7 @@ def _announce_report(
 def _issue_unit(state: CoordinatorState, stream: int, record: records.UnitIssued) -> None:
     task = record.task
     campaign = state.campaigns[task.campaign]
-    campaign.unique_scenarios.streams[task.id] = stream
+    campaign.explored_scenarios.streams[task.id] = campaign.unique_scenarios.streams[task.id] = stream
     campaign.next_part = max(campaign.next_part, task.first_part + task.part_count)
     campaign.elapsed_s = max(campaign.elapsed_s, record.elapsed_s)
     campaign.peak_fleet = max(campaign.peak_fleet, record.peak_fleet)
@@ -268,6 +268,9 @@ def _count_unit(
     statistics = record.statistics
     if isinstance(task, ExploreTask):
         parts = range(task.first_part, task.first_part + task.part_count)
+        campaign.explored_count += campaign.explored_scenarios.complete_unit(
+            task.id, parts, statistics.scenario_count
+        )
         count = campaign.unique_scenarios.complete_unit(task.id, parts, statistics.unique_scenario_count)
         statistics = structs.replace(statistics, unique_scenario_count=count)
     campaign.statistics = add_statistics([campaign.statistics, statistics])
@@ -275,7 +278,6 @@ def _count_unit(
     campaign.hit_count += sum(record.hits.values())
     if isinstance(task, ExploreTask):
         campaign.work_seconds += record.work_seconds
-        campaign.explored_count += statistics.scenario_count
         campaign.reserved_count -= (task.scenario_limit or 0) * task.part_count
         campaign.open_unit_count -= 1
         campaign.timeline.complete_unit(task.id, statistics)

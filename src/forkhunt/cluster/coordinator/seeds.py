@@ -1,4 +1,4 @@
-"""Counts the unique scenarios of a campaign, although two schedulers can issue the same part numbers."""
+"""Counts each scenario of a campaign once, although two schedulers can issue the same part numbers."""
 
 from collections.abc import Iterable
 from typing import Final, NamedTuple
@@ -10,14 +10,14 @@ SIGNIFICANT_BIT_COUNT: Final = 9
 
 
 class PartRange(NamedTuple):
-    """The `scenario_count` unique scenarios of one scheduler's completed parts from `first` to `last`."""
+    """The `scenario_count` scenarios of one scheduler's completed parts from `first` to `last`."""
 
     scenario_count: int
     first: int
     last: int
 
 
-class UniqueScenarios(Struct):
+class ScenarioCounter(Struct):
     """Of overlapping ranges in a block, only the largest counts, so the order of records does not matter."""
 
     # By the id of each unfinished unit: the stream of its scheduler.
@@ -26,7 +26,7 @@ class UniqueScenarios(Struct):
     blocks: dict[int, dict[int, PartRange]] = {}
 
     def complete_unit(self, unit_id: str, parts: range, scenario_count: int) -> int:
-        """Add the `scenario_count` unique scenarios of a unit. Return the change of the campaign's total."""
+        """Add the `scenario_count` scenarios of a unit. Return the change of the campaign's total."""
         stream, change = self.streams.pop(unit_id), 0
         for index, part in enumerate(parts):
             shift = max(0, part.bit_length() - SIGNIFICANT_BIT_COUNT)

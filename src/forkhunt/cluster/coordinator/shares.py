@@ -23,7 +23,7 @@ class Shares:
     """The standing of each build set during one scheduling pass.
 
     Builds whose verdict is awaited have a share each, blocked builds have one together, and all older builds
-    have a smaller one together. The build sets of a share divide it equally.
+    have a smaller one together. The build sets of a share divide it by their numbers of open campaigns.
     """
 
     def __init__(self, state: CoordinatorState, fleet: Fleet):
@@ -69,4 +69,10 @@ class Shares:
         name = self._names[build_set]
         factor = tuning.EXECUTORS_PER_OLD_RERUN - 1 if name == _OLD_SHARE else 1
         counts, seconds = self._executor_counts, self._cpu_seconds
-        return factor * counts[name], factor * seconds[name], counts[build_set], seconds[build_set]
+        weight = max(1, len(self.open_campaigns.get(build_set, ())))
+        return (
+            factor * counts[name],
+            factor * seconds[name],
+            counts[build_set] / weight,
+            seconds[build_set] / weight,
+        )

@@ -11,7 +11,7 @@ from msgspec import Struct, field, msgpack
 from forkhunt.cluster.api import BuildSet, CampaignSpec, Decision, compute_id
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.coverage import CoverageHistory
-from forkhunt.cluster.coordinator.seeds import UniqueScenarios
+from forkhunt.cluster.coordinator.seeds import ScenarioCounter
 from forkhunt.cluster.records import (
     BackupRestored,
     CloseReason,
@@ -74,7 +74,9 @@ class CampaignState(Struct):
     open_unit_count: int = 0
     completed_unit_count: int = 0
     quarantined_unit_count: int = 0
-    unique_scenarios: UniqueScenarios = field(default_factory=UniqueScenarios)
+    # These give `explored_count` and `statistics.unique_scenario_count`.
+    explored_scenarios: ScenarioCounter = field(default_factory=ScenarioCounter)
+    unique_scenarios: ScenarioCounter = field(default_factory=ScenarioCounter)
     timeline: Timeline = field(default_factory=Timeline)
     unit_cpu_seconds: float = 0.0
     # The coverage of the corpus after the campaign's last unit. Later campaigns extend that corpus.
