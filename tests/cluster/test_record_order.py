@@ -1,21 +1,27 @@
 """Every order of applying concurrent records gives the same verdicts and counts."""
 
 import random
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from itertools import chain
 from typing import NamedTuple
 
 import fake_engine
 import pytest
+from cluster_harness import TIMEOUT_S, ScriptedWorker
 from msgspec import msgpack
 from msgspec.structs import replace
+from test_reruns import collect_reruns
 
 from forkhunt.cluster import api, records, tasks
 from forkhunt.cluster.coordinator import checkpoint, gate, planner, reruns, seeds, views
 from forkhunt.cluster.coordinator.fleet import Fleet
+from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.reducer import apply_record
 from forkhunt.cluster.coordinator.state import CampaignState, CoordinatorState
 from forkhunt.cluster.streams import Lengths, covers_lengths
 from forkhunt.model.campaign import GateOptions
+from forkhunt.model.work import ExploreResult
 
 STREAMS = (1, 2, 3)
 SCENARIO_LIMIT = 60
@@ -209,6 +215,25 @@ def test_repeated_seeds_do_not_use_up_the_scenario_limit():
     for unit_id in list(state.builds["builds"].get_tasks(tasks.ExploreTask)):
         apply_record(state, (1, 1), records.TaskCompleted("builds", unit_id, "host/1", 0.0, statistics))
     assert (campaign.explored_count, planner.get_close_reason(campaign, 0.0)) == (SCENARIO_LIMIT // 2, None)
+
+
+def test_hits_that_two_coordinators_store_at_once_are_rerun_once(cluster, worker, monkeypatch):
+    campaign = worker.run_clean_campaign()
+    cluster.start_campaign(fake_engine.Behavior(salt=1), scenario_limit=1)
+    unit = worker.take_task(tasks.ExploreTask)
+    batches = tasks.create_hit_batches([b"hit"])
+    outcome = tasks.Explored(ExploreResult(fake_engine.create_statistics(1)), hit_batches=batches)
+    barrier, append_payload = threading.Barrier(2, timeout=TIMEOUT_S), ReplicatedLog.append_payload
+
+    def append_together(*arguments):
+        barrier.wait()
+        return append_payload(*arguments)
+
+    with monkeypatch.context() as patch, ThreadPoolExecutor() as pool:
+        patch.setattr(ReplicatedLog, "append_payload", append_together)
+        workers = worker, ScriptedWorker(cluster, coordinator="coordinator-1")
+        list(pool.map(lambda item: item.submit_outcome(unit, outcome), workers))
+    assert collect_reruns(cluster, worker, campaign) == [b"hit"]
 
 
 def test_unique_scenarios_of_a_long_campaign_are_exact_and_need_little_memory():

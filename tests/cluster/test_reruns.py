@@ -64,7 +64,7 @@ def complete_rerun(state: CoordinatorState, task: tasks.RerunTask) -> None:
 def record_submitted_hits(monkeypatch: pytest.MonkeyPatch, forces_hedge: bool) -> dict[str, Counter[bytes]]:
     """Count, by campaign, the hits of units as they reach a coordinator.
 
-    A worker sends a result to a second coordinator if the first is slow, and both store its hits. With
+    A worker sends a result to a second coordinator if the first is slow. With
     `forces_hedge`, the reply to the first result with hit batches waits for that.
     """
     hits: dict[str, Counter[bytes]] = {}
@@ -111,16 +111,15 @@ def test_hits_that_were_counted_under_a_fixed_finding_block_later_builds(
     assert cluster.wait_until_settled(campaign).verdict.verdict == "blocked"
     assert get_statuses(cluster, campaign) == {"hot": "fixed", "rare": "reproduces"}
 
-    # Every hit of the first campaign runs once for each submission: those of reruns were not stored again.
+    # Every hit of the first campaign runs once: those of reruns were not stored again.
     cluster.stop_nodes("worker-0")
     worker = ScriptedWorker(cluster)
     campaign = cluster.start_campaign(**spec)
     while "recheck" in cluster.admin.get_campaign(campaign).task_counts:
         worker.submit_outcome(worker.take_task(tasks.RecheckTask), FIXED)
     scenarios = collect_reruns(cluster, worker, campaign)
-    assert Counter(scenarios) == submitted_hits[first.id]
-    assert len(set(scenarios)) == 700
-    assert len(scenarios) > 700 or not forces_hedge
+    assert len(scenarios) == len(set(scenarios)) == 700
+    assert set(scenarios) == set(submitted_hits[first.id])
 
 
 def test_submitted_scenario_that_passed_blocks_later_and_earlier_builds(cluster):

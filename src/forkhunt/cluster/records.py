@@ -189,11 +189,12 @@ class DuplicateKept(BaseRecord):
 
 
 class HitsKept(BaseRecord):
-    """A compressed batch of `hit_count` scenarios that diverged on `build_set`."""
+    """A compressed batch of `hit_count` scenarios that diverged on `build_set`. Copies have one `id`."""
 
     build_set: str
     scenarios: Position
     hit_count: int
+    id: str | None = None
 
 
 class HitsOmitted(BaseRecord):

@@ -255,8 +255,12 @@ class _SubmissionWriter:
 
     def _keep_batches(self, batches: Iterable[HitBatch]) -> None:
         for batch in batches:
-            position = self._log.append_payload(batch.data)
-            self._log.append_record(records.HitsKept(self._builds.id, position, batch.hit_count))
+            batch_id = compute_id("batch", self._builds.id, batch.data)
+            if batch_id not in self._state.hints.recent_batches:
+                position = self._log.append_payload(batch.data)
+                self._log.append_record(
+                    records.HitsKept(self._builds.id, position, batch.hit_count, batch_id)
+                )
 
     def _add_exploration(self, campaign: CampaignState, result: ExploreResult) -> None:
         self._add_duplicates(result.duplicates)

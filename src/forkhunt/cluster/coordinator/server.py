@@ -37,6 +37,7 @@ from forkhunt.cluster.tasks import (
     SourceLease,
     SourceRequest,
     Submission,
+    compress_items,
     get_inputs,
 )
 from forkhunt.cluster.transport.blobs import DIGEST_ROUTE
@@ -327,6 +328,8 @@ class Coordinator:
         await self.log.synchronize()
         if not self._is_task_input(request):
             raise RequestError(410, f"no unfinished task {request.task!r} has the input {request.position}")
+        if request.position in self.state.hints.repeated_batches:
+            return msgspec.msgpack.encode(compress_items([]))
         [payload] = await self.log.read_payloads([request.position])
         return payload
 

@@ -1,6 +1,7 @@
 """The result of applying the log's records with `reducer.py`. A checkpoint is a copy of it."""
 
 import math
+from collections import OrderedDict
 from collections.abc import Iterable
 from functools import cached_property
 from itertools import pairwise
@@ -292,6 +293,18 @@ class SchedulingHints(Struct):
     unsettled_ids: set[str] = set()
     # The build sets with a saved form whose merges this coordinator has yet to look for.
     ungrouped_ids: set[str] = set()
+    # By `HitsKept.id`, oldest first: the lowest position of its payload.
+    recent_batches: OrderedDict[str, Position] = field(default_factory=OrderedDict)
+    # Payloads of hits that reruns can skip. No coordinator lists the lowest copy.
+    repeated_batches: set[Position] = set()
+
+    def add_batch(self, batch_id: str, payload: Position) -> None:
+        """Note a stored batch of hits. Two coordinators can store one result at the same time."""
+        lowest, *others = sorted({payload, self.recent_batches.get(batch_id, payload)})
+        self.recent_batches[batch_id] = lowest
+        self.repeated_batches.update(others)
+        if len(self.recent_batches) > tuning.MAX_RECENT_BATCHES:
+            self.recent_batches.popitem(last=False)
 
     def add_cpu_seconds(self, build_set: str, seconds: float) -> None:
         """Count a completed task of `build_set`."""

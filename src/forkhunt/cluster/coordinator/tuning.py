@@ -135,6 +135,8 @@ MIN_URGENT_RERUN_COUNT: Final = 2
 EXECUTORS_PER_OLD_RERUN: Final = 4
 # Once a build set has stored this many hits, about 150 MB and a core-hour of reruns, its units omit theirs.
 MAX_KEPT_HITS: Final = 100_000
+# A copy of a batch of hits is recognized among this many. An unrecognized one is only rerun twice.
+MAX_RECENT_BATCHES: Final = 20_000
 # If this many units of a build set cannot be regenerated, the others are not tried.
 MAX_FAILED_REGENERATIONS: Final = 16
 
