@@ -62,10 +62,5 @@ A waiver therefore needs the exact repairs of one occurrence to include those of
 | An empty finalized value | The height does not count toward `min_compared_heights`. In a daemon description, it is an error. |
 | Anything else | A report with a bundle. A stall counts only outside experiments. |
 
-A waiver accepts one cause on one set of builds. Reports are listed by symptom, so further occurrences are stored as
-*variants* and minimized: those in submitted scenarios (up to 16 of one symptom in a batch), and a falling share of those in
-the search that no stored cause explains. Builds with a finding get no variants.
-
-Once a report is waived, its first variant with another cause is listed, and blocks. Two occurrences have one cause if their
-[evidence](../docs/triage.md) says so. Failures also need equal backtraces. Without either, the triggers must be equal. One bug can
-therefore need several waivers.
+Variants were first sampled, and compared by trigger where they had no evidence. Both let a waiver cover a second bug:
+[occurrences-of-waived-symptoms.md](occurrences-of-waived-symptoms.md) has what replaced them.

@@ -1,43 +1,53 @@
 """Results that are recorded in one round of the log do not see each other."""
 
-import asyncio
-from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
-from cluster_harness import ScriptedWorker
+import pytest
+from create_fixtures import read_entries, replay_entries
+from create_waiver_fixture import submit_concurrent_reports
+from msgspec import structs
 
-from forkhunt.cluster import api, tasks
-from forkhunt.cluster.coordinator.results import ResultRecorder
-from forkhunt.model.finding import Report
-from forkhunt.model.work import ExploreResult, Statistics
+from forkhunt.cluster import api, records, tasks
+from forkhunt.cluster.coordinator.gate import evaluate_gate
+from forkhunt.cluster.coordinator.reducer import apply_record
+from forkhunt.model.campaign import GateOptions
+
+OLD_LOGS = [Path(__file__).parent / "fixtures" / f"waiver-{commit}" for commit in ("bd9548c", "b9eb912")]
 
 
-def test_two_bugs_with_one_symptom_in_one_log_round_need_two_waivers(cluster, worker, monkeypatch):
-    campaign = worker.run_clean_campaign()
-    cluster.admin.submit_scenarios(campaign, [b"1", b"2"])
-    submitted = [worker.take_task(tasks.ScenarioTask) for _ in range(2)]
-    barrier, record_submission = asyncio.Barrier(2), ResultRecorder.record_submission
-
-    async def record_together(*arguments):
-        await barrier.wait()
-        await record_submission(*arguments)
-
-    def submit_report(line):
-        message = f"trap in main\n  at main (main.c:{line + 1})"
-        report = Report(
-            "client_failure", "alpha: trap in main", "alpha", message, b"%d" % line, is_variant=True
-        )
-        outcome = tasks.Explored(ExploreResult(Statistics(), reports=(report,)))
-        ScriptedWorker(cluster, f"machine/{line}").submit_outcome(submitted[line], outcome)
-
-    with monkeypatch.context() as patch, ThreadPoolExecutor(2) as pool:
-        patch.setattr(ResultRecorder, "record_submission", record_together)
-        list(pool.map(submit_report, range(2)))
-    while cluster.admin.get_campaign(campaign).task_counts:
-        task = worker.take_task(tasks.MinimizeTask)
-        worker.submit_outcome(task, tasks.Minimized(cluster.admin.get_report(task.report_id).report))
+def test_two_bugs_with_one_symptom_in_one_log_round_need_two_waivers(cluster, worker):
+    campaign = submit_concurrent_reports(cluster, worker)
     for index in range(2):
         [reason] = cluster.admin.get_verdict(campaign).reasons
         cluster.admin.make_decision(
             api.DecisionRequest(str(index), "waive", reason.subject, "known", campaign)
         )
     assert cluster.admin.get_verdict(campaign).verdict == "clean"
+
+
+@pytest.mark.parametrize("directory", OLD_LOGS, ids=lambda path: path.name)
+def test_old_waiver_covers_neither_the_second_record_nor_the_untested_occurrences(directory):
+    state = replay_entries(read_entries(directory))
+    [campaign], [builds] = state.campaigns.values(), state.builds.values()
+    for index, task_id in enumerate(list(builds.get_tasks(tasks.MinimizeTask))):
+        apply_record(state, (1, index), records.TaskCompleted(builds.id, task_id, "worker", 0))
+    reasons = []
+    while (verdict := evaluate_gate(state, campaign)).reasons and len(reasons) < 4:
+        reasons.append(reason := verdict.reasons[0])
+        waiver = api.Decision(reason.subject, "waive", reason.subject, builds.digest_key, "known", "admin", 0)
+        apply_record(state, (0, len(reasons)), records.DecisionMade(waiver))
+    assert (verdict.verdict, reasons[-1].code) == ("clean", "unexplained")
+    waived = (
+        builds.reports[subject] for subject in state.waivers[builds.digest_key] if subject in builds.reports
+    )
+    assert {report.message[-2] for report in waived} == {"1", "2"}
+
+
+@pytest.mark.parametrize("directory", OLD_LOGS, ids=lambda path: path.name)
+def test_old_lag_is_kept_for_reruns_once_a_campaign_blocks_on_it(directory):
+    state = replay_entries(read_entries(directory))
+    [campaign], [builds] = state.campaigns.values(), state.builds.values()
+    kept_count = builds.count_hits("report")
+    spec = structs.replace(campaign.spec, gate=GateOptions(blocking_reports=("lag",)))
+    apply_record(state, (0, 0), records.CampaignStarted("strict", builds.id, spec, "admin", 0))
+    assert builds.count_hits("report") == kept_count + 1

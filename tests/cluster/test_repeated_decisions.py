@@ -38,4 +38,4 @@ def test_coordinators_agree_on_a_repeated_decision_in_any_order() -> None:
         state = CoordinatorState()
         for stream, decision in enumerate(order):
             apply_record(state, (stream, 0), DecisionMade(decision))
-        assert state.decisions["id"] == state.waivers["builds"]["subject"] == retried
+        assert [*state.decisions.values()] == [state.waivers["builds"]["subject"]] == [retried]

@@ -55,8 +55,8 @@ def test_long_step_that_ends_is_reported_in_a_short_run(clean_builds, load_engin
     ("message", "expected"),
     [
         (
-            "trap in add\n  at check (a.c:3)\n  at add (a.c:9)\n  at main",
-            ("  at check (a.c:3)", "  at add (a.c:9)"),
+            "trap in add\n  at check (a.c:3)\n  at add (a.c:9)\n  at step\n  at run\n  at main",
+            ("  at check (a.c:3)", "  at add (a.c:9)", "  at step", "  at run"),
         ),
         ("out of fuel\n  at check (a.c:3)", ()),
         ("exit 2\nlog: started at main.go:4\nlog: panic: nil\nlog: /src/bond.go:17 +0x1d", ("bond.go:17",)),

@@ -106,9 +106,10 @@ def test_stall_of_the_protocol_does_not_hide_that_of_a_build(load_patched):
 @pytest.mark.parametrize(("known_client", "expected"), [("c", []), ("go", ["c"])])
 def test_known_stall_hides_only_that_of_its_own_build(load_patched, known_client, expected):
     simulator = load_patched("halt-on-transaction").simulator
-    sink = ObservationSink(simulator, [KnownReport("stall", "earlier", known_client)])
+    sink = ObservationSink(simulator, [KnownReport("stall", "earlier", known_client)], has_stored_hit=True)
     sink.check_stall(simulator, WITH_TRANSACTION, simulator.run(WITH_TRANSACTION))
     assert [report.client for report, _ in sink.reports] == expected
+    assert sink.report_filter.untested_counts.total() == 1
 
 
 def test_build_that_only_writes_its_disk_differently_is_not_reported(load_patched):
@@ -289,10 +290,7 @@ def test_each_submitted_scenario_gets_its_own_report_of_a_shared_symptom(load_pa
     ]
     reports = submit_scenarios(load_patched("../../gate/inputs/two-traps"), *scenarios)
     assert len({report.identity for report in reports}) == 1
-    # The coordinator drops a report of a stored identity unless it is a variant.
-    assert [(report.scenario, report.is_variant) for report in reports] == [
-        (encode_scenario(scenario), True) for scenario in scenarios
-    ]
+    assert [report.scenario for report in reports] == list(map(encode_scenario, scenarios))
 
 
 def test_deviation_of_a_node_that_crashed_within_a_step_is_reported(load_patched):

@@ -11,7 +11,6 @@ from forkhunt.builder.recipes import CLIENTS_DIRECTORY
 from forkhunt.files.loading import load_scenario
 from forkhunt.fuzzer.scripts.execution import Placement, ScriptExecutor
 from forkhunt.model import work
-from forkhunt.model.finding import ReportForm
 from forkhunt.model.grouping import compare_causes
 from forkhunt.model.scenario import Inject, Match, Scenario
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
@@ -220,13 +219,13 @@ def test_search_stores_a_known_deviation_again_only_for_another_cause(load_patch
     engine = load_patched("two-deviations")
     reports = submit_scenario(engine, read_scenario(engine, "defect-late")).reports
     first = engine.minimize_report(*reports)
-    known = structs.replace(first.identity, id="first", form=ReportForm(first.trigger, first.cause))
-    with observe_task(engine.simulator, (), [known], variant_policy="sampled") as builder:
+    known = structs.replace(first.identity, id="first", form=first.form)
+    with observe_task(engine.simulator, (), [known]) as builder:
         run_with_shadows(engine.simulator, read_scenario(engine, name, seed=5))
     variants = [engine.minimize_report(report) for report, _ in builder.sink.reports]
-    assert [
-        (report.identity, report.is_variant, compare_causes(report.cause, first.cause)) for report in variants
-    ] == [(first.identity, True, "different")] * expected_count
+    assert [(report.identity, compare_causes(report.cause, first.cause)) for report in variants] == [
+        (first.identity, "different")
+    ] * expected_count
 
 
 def test_step_over_its_fuel_does_not_block_if_it_has_many_inputs(load_patched):

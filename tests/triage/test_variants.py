@@ -1,66 +1,125 @@
-"""Which occurrences of a stored report get a check."""
+"""Each occurrence of a report is tied to a stored cause, is stored, or is counted."""
 
+from pathlib import Path
+
+import pytest
 from msgspec import structs
 
-from forkhunt.model.finding import KnownReport, ReportForm
-from forkhunt.model.scenario import Scenario
-from forkhunt.model.triggers import Trigger
-from forkhunt.runtimes.work_clock import charge_work
+from forkhunt.model.failures import get_backtrace, list_failure_frames
+from forkhunt.model.scenario import Match, Scenario, Submit
+from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
+from forkhunt.protocols.nerova.inputs.transaction_types import BatchStep, Transaction
 from forkhunt.triage import tuning
-from forkhunt.triage.variants import ReportFilter
+from forkhunt.triage.unit_result import observe_task
 
-STORED = KnownReport("deviation", "stored", "c")
-NEW = KnownReport("deviation", "new", "c")
-FORM = ReportForm(Trigger())
-SCENARIO = Scenario(version=1, protocol="nerova", clients=("c",), stakes=(1,))
-
-
-def create_filter(policy, *forms):
-    known = [structs.replace(STORED, id=str(index), form=form) for index, form in enumerate(forms)]
-    return ReportFilter(known, policy)
+# The C build traps if `amount % 4 == 1`, and at the same instruction if `amount % 6 == 0`.
+PATCH = Path(__file__).parents[1] / "gate/inputs/two-frequent-traps.patch"
+FIRST_AMOUNTS, SECOND_AMOUNT = range(5, 165, 4), 9174
 
 
-def count_checks(report_filter, identity=STORED):
-    """Return how many of 1,000 occurrences of `identity` get a check."""
-    scenarios = (structs.replace(SCENARIO, seed=seed) for seed in range(1000))
-    return sum(report_filter.needs_check(identity, scenario) for scenario in scenarios)
+@pytest.fixture
+def engine(build_clients, load_engine):
+    engine = load_engine(build_clients(patches=[PATCH]))
+    engine.take_observations()
+    return engine
 
 
-def test_policy_none_checks_only_new_identities():
-    report_filter = create_filter("none", FORM)
-    assert (count_checks(report_filter), count_checks(report_filter, NEW)) == (0, 1000)
+def create_transfers(*amounts):
+    rules = (
+        Submit(at=Match(1 + 3 * index), transaction=Transaction(steps=(BatchStep(amount=amount),)))
+        for index, amount in enumerate(amounts)
+    )
+    clients = ("go", "rust", "c", "rust")
+    return Scenario(
+        version=1, protocol="nerova", heights=8, clients=clients, stakes=(1,) * 4, rules=tuple(rules)
+    )
 
 
-def test_only_the_sampled_share_falls_with_the_stored_forms():
-    counts = [count_checks(create_filter("sampled", *[FORM] * form_count)) for form_count in (1, 4, 16)]
-    assert 1000 == counts[0] > counts[1] > counts[2] > 0
-    assert count_checks(create_filter("unexplained", *[FORM] * 16)) == 1000
+def submit_transfers(engine, *amounts):
+    (report,) = engine.run_scenarios([encode_scenario(create_transfers(*amounts))], ()).reports
+    return report
 
 
-def test_sampling_waits_until_every_stored_report_is_minimized():
-    assert count_checks(create_filter("sampled", FORM, None)) == 0
+def list_amounts(engine, *scenarios):
+    rules = (rule for item in scenarios for rule in decode_scenario(item, engine.simulator.protocol).rules)
+    return [rule.transaction.steps[0].amount for rule in rules]
 
 
-def test_form_survives_a_later_record_of_its_report():
-    known = [structs.replace(STORED, id="report", form=form) for form in (FORM, None)]
-    assert count_checks(ReportFilter(known, "sampled")) == 1000
+def search_transfers(engine, known_reports, amounts, **options):
+    """Return the filter of a task that has run one scenario for each of `amounts`."""
+    with observe_task(engine.simulator, (), known_reports, **options) as builder:
+        for scenario in map(create_transfers, amounts):
+            builder.add_run(scenario, engine.simulator.run(scenario), is_unique=True)
+    return builder.sink.report_filter
 
 
-def test_budget_counts_and_limits_only_the_checks_of_stored_identities():
-    report_filter = create_filter("unexplained", FORM)
-    for identity, expected in ((NEW, 1000), (STORED, 0)):
-        with report_filter.charge_check(identity):
-            charge_work(tuning.VARIANT_TEST_WORK)
-        assert (count_checks(report_filter), count_checks(report_filter, NEW)) == (expected, 1000)
-    report_filter.allow_repetitions()
-    assert count_checks(report_filter) == 1000
+@pytest.mark.parametrize("has_pending_report", [False, True])
+def test_rare_bug_is_stored_after_many_occurrences_of_a_known_one(engine, has_pending_report):
+    first = engine.minimize_report(submit_transfers(engine, 1))
+    known = [structs.replace(first.identity, id=str(index), form=first.form) for index in range(50)]
+    known += [structs.replace(first.identity, id="pending")] * has_pending_report
+    report_filter = search_transfers(engine, known, [*FIRST_AMOUNTS, SECOND_AMOUNT])
+    ((report, _),) = report_filter.reports
+    assert list_amounts(engine, report.scenario, *report.other_scenarios) == [SECOND_AMOUNT]
+    assert not report_filter.untested_counts
 
 
-def test_identity_is_added_once_for_each_repetition_up_to_a_limit():
-    report_filter = create_filter("unexplained")
-    for _ in range(tuning.MAX_TASK_VARIANT_COUNT):
-        assert report_filter.needs_check(NEW, SCENARIO)
-        report_filter.add_identity(NEW)
-        assert not report_filter.needs_check(NEW, SCENARIO)
-        report_filter.allow_repetitions()
-    assert not report_filter.needs_check(NEW, SCENARIO)
+def test_occurrences_before_the_first_cause_is_known_are_tested_by_its_minimization(engine):
+    ((report, _),) = search_transfers(engine, [], [*FIRST_AMOUNTS, SECOND_AMOUNT]).reports
+    report = structs.replace(report, message=submit_transfers(engine, FIRST_AMOUNTS[0]).message)
+    assert engine.minimize_report(report).other_scenarios == ()
+    observations = engine.take_observations()
+    (variant,) = observations.reports
+    assert list_amounts(engine, variant.scenario, *variant.other_scenarios) == [SECOND_AMOUNT]
+    assert observations.untested_counts == ()
+
+
+def test_occurrences_beyond_the_size_limit_are_counted(engine, monkeypatch):
+    monkeypatch.setattr(tuning, "MAX_DEFERRED_SIZE", 1000)
+    report_filter = search_transfers(engine, [], FIRST_AMOUNTS)
+    ((report, _),) = report_filter.reports
+    assert 0 < len(report.other_scenarios) < 10
+    assert report_filter.untested_counts == {
+        report.identity: len(FIRST_AMOUNTS) - 1 - len(report.other_scenarios)
+    }
+
+
+def test_occurrences_on_builds_with_a_hit_are_counted(engine):
+    identity = submit_transfers(engine, 1).identity
+    report_filter = search_transfers(engine, [identity], FIRST_AMOUNTS, has_stored_hit=True)
+    assert (report_filter.reports, report_filter.untested_counts) == ([], {identity: len(FIRST_AMOUNTS)})
+
+
+def test_minimization_keeps_its_bug_and_reports_the_one_that_a_simpler_amount_reaches(engine):
+    minimized = engine.minimize_report(submit_transfers(engine, 2, SECOND_AMOUNT))
+    assert list_amounts(engine, minimized.minimized_scenario) == [SECOND_AMOUNT]
+    (variant,) = engine.take_observations().reports
+    assert list_amounts(engine, variant.scenario) == [1]
+
+
+def test_second_bug_of_one_scenario_gets_its_own_report(engine):
+    minimized = engine.minimize_report(submit_transfers(engine, 5, SECOND_AMOUNT))
+    (variant,) = engine.take_observations().reports
+    assert list_amounts(engine, minimized.minimized_scenario, variant.scenario) == [1, 0]
+
+
+def test_symbol_with_a_suffix_keeps_its_frames_and_outer_callers_are_in_the_backtrace():
+    messages = [
+        f"trap in load.76\n  at load (a.c:1)\n  at mix (a.c:2)\n  at hash (a.c:3)\n  at {caller} (b.c:4)"
+        for caller in ("transfer", "bond")
+    ]
+    assert [len(list_failure_frames(message)) for message in messages] == [3, 3]
+    assert () != get_backtrace(messages[0]) != get_backtrace(messages[1]) != ()
+
+
+@pytest.mark.parametrize(
+    "message",
+    [
+        "trap in run\n  at step (a.c)\n  at run (a.c:9)",
+        "trap in run\n  at run\n  at main",
+        "out of fuel\n  at copy (a.c:3)",
+        "terminated by SIGSEGV\nlog: INFO main.c:18: option 3 is set",
+    ],
+)
+def test_failure_without_a_statement_has_no_backtrace(message):
+    assert get_backtrace(message) == ()

@@ -277,7 +277,8 @@ class ReportSummary(Struct):
     """A deduplicated report. `is_blocking` says that it forbids `clean` unless it is waived.
 
     `merged_into` is the finding, or else the other report, that has the same cause.
-    `suspects` is as in `Report`.
+    `suspects` is as in `Report`. If a limited reader cannot see that item, `merged_into` is None, and
+    `has_hidden_cause` says that the item forbids `clean` itself.
     """
 
     id: str
@@ -290,6 +291,7 @@ class ReportSummary(Struct):
     locations: tuple[CauseLocation, ...] = ()
     suspects: tuple[str, ...] = ()
     is_waived: bool = False
+    has_hidden_cause: bool = False
 
     @property
     def forbids_clean(self) -> bool:

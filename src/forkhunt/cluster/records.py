@@ -114,6 +114,7 @@ class TaskCompleted(BaseRecord):
     `rechecked` are the reproductions that a recheck ran. `inconclusive_reasons` is None unless the task
     verified a fix. A rerun ran its chunk from `rerun_start` up to `rerun_end`.
     `stage_cpu_seconds` has the parts of `cpu_seconds` that the stages of a search took.
+    `untested_counts` has, by symptom, the occurrences of reports that were neither tested nor stored.
     Only earlier releases wrote a `dropped_hit_count`.
     """
 
@@ -131,6 +132,7 @@ class TaskCompleted(BaseRecord):
     work_seconds: float = 0.0
     stage_cpu_seconds: dict[str, float] = {}
     rerun_start: int | None = None
+    untested_counts: dict[str, int] = {}
 
 
 class TaskFailed(BaseRecord):
@@ -221,7 +223,9 @@ class CandidateUnreproduced(BaseRecord):
 class ReportAdded(BaseRecord):
     """`report` is the position of the whole report. With `is_kept`, other builds rerun its scenario.
 
-    `is_blocking` is as in `Report`. Without `extends_feed`, units never learn of the report.
+    `is_blocking` is as in `Report`. Without `extends_feed`, units never learn of the report. `fingerprint`
+    identifies its symptom and scenario on any builds, and is empty if an earlier release wrote the record.
+    `other_count` is the length of `Report.other_scenarios`.
     """
 
     id: str
@@ -236,6 +240,9 @@ class ReportAdded(BaseRecord):
     suspects: tuple[str, ...] = ()
     is_variant: bool = False
     extends_feed: bool = True
+    fingerprint: str = ""
+    failure_frames: tuple[str, ...] = ()
+    other_count: int = 0
 
 
 class ReportMinimized(BaseRecord):
@@ -250,10 +257,15 @@ class ReportMinimized(BaseRecord):
     failure_frames: tuple[str, ...] = ()
     extends_feed: bool = True
     minimized_message: str = ""
+    backtrace: tuple[str, ...] = ()
+    is_exact: bool = False
+    is_unexplained: bool = False
 
     @property
     def form(self) -> ReportForm:
-        return ReportForm(self.trigger, self.cause, self.failure_frames)
+        return ReportForm(
+            self.trigger, self.cause, self.failure_frames, self.backtrace, self.is_exact, self.is_unexplained
+        )
 
 
 class DecisionMade(BaseRecord):

@@ -3,18 +3,69 @@
 import re
 from typing import Final
 
-_PANIC: Final = re.compile(r"panic|fatal error")
-_SOURCE_POSITION: Final = re.compile(r"[\w-]+\.[a-z]{1,3}:\d+")
-# Outer frames differ between the callers of one faulty function.
-_LOGGED_FRAME_COUNT: Final = 3
+# The line with which a language's runtime or an assertion ends a process.
+FATAL_LINE: Final = re.compile(r"^(?:panic|fatal error): |panicked at |Assertion .*failed")
+LOGGED_FAILURE: Final = "logged a failure"
+_SOURCE_POSITION: Final = re.compile(r"[\w-]+\.[a-z]{1,4}:\d+")
+# Numbers, addresses and hashes, which differ between failures of one cause.
+_VALUE: Final = re.compile(r"\b(0x)?[0-9a-f]*[0-9][0-9a-f]*\b", re.IGNORECASE)
+_IDENTIFIER: Final = re.compile(r"[A-Za-z_]\w*")
+_TOP_DIRECTORY: Final = re.compile(r" \((/?[^/()]+)/")
+_FILE_WITHOUT_LINE: Final = re.compile(r"\.[a-z]{1,4}\)$")
+_FRAME_PREFIX: Final = "  at "
+_LOG_PREFIX: Final = "log: "
+# Two bugs can fail in one helper function, but outer frames differ between occurrences of one bug.
+_CLIENT_FRAME_COUNT: Final = 3
+# For a backtrace that has the failing function under another name.
+_DEFAULT_FRAME_COUNT: Final = 6
+
+
+def mask_values(text: str) -> str:
+    """Return `text` with N in place of each number."""
+    return _VALUE.sub("N", text)
+
+
+def _list_frames(message: str) -> list[str]:
+    return [line for line in message.splitlines() if line.startswith(_FRAME_PREFIX)]
+
+
+def _count_inner_frames(message: str) -> int:
+    """Return the number of frames up to the function in the first line, or 0 if that line has none."""
+    _, separator, function = message.partition("\n")[0].partition(" in ")
+    frames = _list_frames(message) if separator else []
+    # A symbol can have a path or a numeric suffix that its debug information lacks.
+    for name in reversed(_IDENTIFIER.findall(function)):
+        for index, frame in enumerate(frames):
+            if name in _IDENTIFIER.findall(frame.removeprefix(_FRAME_PREFIX).partition(" (")[0]):
+                return index + 1
+    return min(len(frames), _DEFAULT_FRAME_COUNT)
+
+
+def _list_fatal_lines(message: str) -> list[str]:
+    """Return the log from the line that reports the failure. Earlier lines say nothing of its cause."""
+    first_line, *details = message.split("\n")
+    lines = [line.removeprefix(_LOG_PREFIX) for line in details if line.startswith(_LOG_PREFIX)]
+    starts = (index for index, line in enumerate(lines) if FATAL_LINE.search(line))
+    return lines if LOGGED_FAILURE in first_line else lines[max(starts, default=len(lines)) :]
 
 
 def list_failure_frames(message: str) -> tuple[str, ...]:
-    """Return the backtrace up to the function in the first line, or else the first logged positions."""
-    first_line, _, details = message.partition("\n")
-    if frames := [line for line in details.splitlines() if line.startswith("  at ")]:
-        function = first_line.rpartition(" in ")[2]
-        return tuple(
-            frames[: next((index + 1 for index, frame in enumerate(frames) if function in frame), 0)]
-        )
-    return tuple(_SOURCE_POSITION.findall(_PANIC.split(details, maxsplit=1)[-1])[:_LOGGED_FRAME_COUNT])
+    """Return the innermost frames, or else the first logged positions. Those of one bug seldom differ."""
+    if frames := _list_frames(message):
+        directories = [_TOP_DIRECTORY.findall(frame) for frame in frames[: _count_inner_frames(message)]]
+        # The other inner frames are those of the language's runtime.
+        inlined_count = sum(bool(item) and item == directories[-1] for item in directories[:-1])
+        caller_count = max(0, _CLIENT_FRAME_COUNT - 1 - inlined_count) if directories else 0
+        return tuple(frames[: len(directories) + caller_count])
+    return tuple(_SOURCE_POSITION.findall("\n".join(_list_fatal_lines(message)))[:_CLIENT_FRAME_COUNT])
+
+
+def get_backtrace(message: str) -> tuple[str, ...]:
+    """Return the fatal line and all frames, or nothing if different statements could give the same."""
+    frames, lines = _list_frames(message), _list_fatal_lines(message)
+    # A compiler merges the traps of one function into one instruction without a line.
+    inner = list_failure_frames(message)
+    has_line = any(map(_SOURCE_POSITION.search, inner)) and not any(map(_FILE_WITHOUT_LINE.search, inner))
+    if not (has_line or lines):
+        return ()
+    return *map(mask_values, lines[:1]), *_SOURCE_POSITION.findall("\n".join(lines)), *frames

@@ -5,7 +5,8 @@ from typing import Literal
 from msgspec import field
 
 from forkhunt.model.behavior import Behavior
-from forkhunt.model.evidence import BrokenRule, CauseLocation, Evidence
+from forkhunt.model.evidence import BrokenRule, CauseLocation, Evidence, Intervention
+from forkhunt.model.failures import get_backtrace, list_failure_frames
 from forkhunt.model.scenario import Record
 from forkhunt.model.triggers import Trigger
 
@@ -94,22 +95,53 @@ class Cause(Record):
 
 
 class ReportForm(Record):
-    """What the minimization of a report found. It tells apart bugs that have one symptom."""
+    """What the minimization of a report found. It tells apart bugs that have one symptom.
+
+    `failure_frames` and `backtrace` are as in model/failures.py. With `is_exact`, the exact interventions of
+    `cause` are shown to remove the report from its original scenario too. With `is_unexplained`, earlier
+    forms were tested on that scenario.
+    """
 
     trigger: Trigger
     cause: Cause | None = None
     failure_frames: tuple[str, ...] = ()
+    backtrace: tuple[str, ...] = ()
+    is_exact: bool = False
+    is_unexplained: bool = False
+
+    @property
+    def evidence(self) -> Evidence | None:
+        """That of `cause`, if it `is_exact`."""
+        return self.cause.evidence if self.cause and self.is_exact else None
+
+    @property
+    def is_testable(self) -> bool:
+        """Whether another occurrence can be shown to have this cause."""
+        return self.is_exact or bool(self.backtrace)
+
+    def list_interventions(self) -> list[Intervention]:
+        """Return the exact repairs. A missing check has only imitations in other builds."""
+        if (evidence := self.evidence) is None:
+            return []
+        exact = [item for item in evidence.interventions if item.is_exact]
+        return [item for item in exact if item.client == evidence.client] or exact
+
+    def list_switches(self) -> set[tuple[str, int]]:
+        """Return the switches of `list_interventions`, each with its client."""
+        return {(item.client, switch) for item in self.list_interventions() for switch in item.switches}
 
 
 class Report(Record):
-    """Anything notable that is not a divergence. Reports with equal `kind` and `key` are duplicates.
+    """Anything notable that is not a divergence. Reports with equal `kind` and `key` have one symptom.
 
     `is_attributed` marks a stall or lag that experiments tied to `client`. `simulator_version` is that of
     the run which gave the report. `inputs` and `minimized_inputs` are as in `Reproduction`. Minimization adds
     a `cause` if it finds evidence inside the build. If the evidence cannot tell builds apart, `client` is
-    None and `suspects` has them all. One that `is_variant` is stored beside its duplicates, since it can have
-    another cause. `trigger` and `minimized_message` describe `minimized_scenario`. One that `is_shadow_only`
-    did not recur without shadows, or with its build on the node.
+    None and `suspects` has them all. One that `is_variant` was stored after another of its symptom.
+    `other_scenarios` have the symptom too, and the minimization tests them for its cause. `trigger` and
+    `minimized_message` describe `minimized_scenario`. With `is_cause_incidental`, the interventions of
+    `cause` are not shown to remove the report. `is_unexplained` is as in `ReportForm`.
+    One that `is_shadow_only` did not recur without shadows, or with its build on the node.
     """
 
     kind: ReportKind
@@ -128,6 +160,21 @@ class Report(Record):
     trigger: Trigger = Trigger()
     minimized_message: str = ""
     is_shadow_only: bool = False
+    other_scenarios: tuple[bytes, ...] = ()
+    is_cause_incidental: bool = False
+    is_unexplained: bool = False
+
+    @property
+    def form(self) -> ReportForm:
+        """What the minimization of this report found."""
+        return ReportForm(
+            self.trigger,
+            self.cause,
+            list_failure_frames(self.message),
+            get_backtrace(self.message),
+            self.cause is not None and self.cause.is_exact and not self.is_cause_incidental,
+            self.is_unexplained,
+        )
 
     @property
     def identity(self) -> "KnownReport":

@@ -163,7 +163,7 @@ class DuplicateHits(Record):
 
 
 class ExploreResult(Record):
-    """`candidates` are divergences that no known cause explains. `reports` has one per kind and key."""
+    """`candidates` are divergences that no known cause explains."""
 
     statistics: Statistics
     corpus: tuple[CorpusEntry, ...] = ()
@@ -247,6 +247,7 @@ class Observations(Record):
 
     `hit_scenarios` showed a problem that no candidate or report has. Other builds rerun them.
     `inconclusive_reasons` say why a report that a rerun did not show again is still not fixed.
+    `untested_counts` has, for identities of reports, the occurrences that were neither tested nor stored.
     """
 
     candidates: tuple[Reproduction, ...] = ()
@@ -254,6 +255,7 @@ class Observations(Record):
     reports: tuple[Report, ...] = ()
     hit_scenarios: tuple[bytes, ...] = ()
     inconclusive_reasons: tuple[str, ...] = ()
+    untested_counts: tuple[tuple[KnownReport, int], ...] = ()
 
     def __add__(self, other: "Observations") -> "Observations":
         return Observations(*map(operator.add, structs.astuple(self), structs.astuple(other)))

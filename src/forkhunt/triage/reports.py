@@ -4,6 +4,7 @@ from collections.abc import Iterator, Sequence
 from typing import Final, NamedTuple
 
 from forkhunt.model.behavior import Deviation, ValueDifference
+from forkhunt.model.failures import get_backtrace, list_failure_frames
 from forkhunt.model.finding import KnownReport, Report, ReportKind
 from forkhunt.model.identity import encode_behavior
 from forkhunt.model.scenario import Scenario
@@ -201,10 +202,23 @@ def find_report_evidence(scenario: Scenario, result: RunResult, report: Report) 
         reasons = (reason for reason, key in _STALL_KEYS.items() if report.key.startswith(key.format("")))
         return Stall(next(reasons, "protocol"), report.named_clients, scenario, result)
     identity = "client_failure" if report.kind == "slow_step" else report.kind, report.key
-    evident_reports = list_evident_reports(result)
-    return next(
-        (evidence for shown, evidence in evident_reports if (shown.kind, shown.key) == identity), None
-    )
+    shown = [
+        evidence for other, evidence in list_evident_reports(result) if (other.kind, other.key) == identity
+    ]
+    if identity[0] != "client_failure":
+        return next(iter(shown), None)
+    # Earlier releases left a panic message out of the key if many lines preceded it.
+    failures = [
+        failure
+        for failure in (*result.failures, *result.shadow_failures)
+        if failure in shown or f"{failure.client}: {failure.message}".startswith(f"{report.key}: ")
+    ]
+
+    def rank_failure(failure: ClientFailure) -> list[bool]:
+        locators = list_failure_frames, get_backtrace
+        return [failure in shown, *(locate(failure.message) == locate(report.message) for locate in locators)]
+
+    return max(failures, key=rank_failure, default=None)
 
 
 def is_report_shown(scenario: Scenario, result: RunResult, report: Report) -> bool:

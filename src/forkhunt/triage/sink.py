@@ -13,7 +13,7 @@ from typing import NamedTuple
 from msgspec import structs
 
 from forkhunt.model.behavior import Behavior, Deviation, ValueDifference
-from forkhunt.model.failures import list_failure_frames
+from forkhunt.model.failures import get_backtrace, list_failure_frames
 from forkhunt.model.finding import Cause, KnownReport
 from forkhunt.model.scenario import Scenario
 from forkhunt.observers.deviations import run_with_shadows
@@ -35,12 +35,11 @@ from forkhunt.triage.deviation_checks import (
 )
 from forkhunt.triage.failure_checks import find_blocking_failure, is_deep_run, is_out_of_fuel
 from forkhunt.triage.reports import ObservedReport, ReportEvidence
-from forkhunt.triage.reproduction import attach_report_inputs
 from forkhunt.triage.self_disagreement import find_self_disagreement
 from forkhunt.triage.stall_checks import examine_stall
 from forkhunt.triage.stalls import Stall
 from forkhunt.triage.substitution import has_exact_shadows, replace_client
-from forkhunt.triage.variants import ReportFilter, VariantPolicy
+from forkhunt.triage.variants import ReportFilter
 
 
 class _Symptom(NamedTuple):
@@ -69,22 +68,22 @@ def _is_difference_shown(difference: ValueDifference, symptoms: Iterable[_Sympto
 
 
 class ObservationSink:
-    """Collects `reports`, one of each identity other than the `known_reports`, and unclaimed divergences."""
+    """Collects `reports`, except those that `known_reports` explain, and unclaimed divergences."""
 
     def __init__(
         self,
         simulator: Simulator,
         known_reports: Iterable[KnownReport] = (),
         known_causes: Sequence[Cause] = (),
-        variant_policy: VariantPolicy = "none",
+        *,
+        has_stored_hit: bool = False,
     ) -> None:
         self._simulator = simulator.origin
-        self.reports: list[ObservedReport] = []
         # The trace digests of runs that an earlier task has observed, and this one only repeats.
         self.repeated_digests: set[str] = set()
         self._known_causes = known_causes
-        # Variants limit waivers, and no waiver helps builds that have a finding.
-        self._filter = ReportFilter(known_reports, "none" if known_causes else variant_policy)
+        self.report_filter = ReportFilter(known_reports, has_hit=has_stored_hit or bool(known_causes))
+        self.reports = self.report_filter.reports
         # By identity, and by what else tells apart the observations of one run.
         self._checks: dict[tuple[KnownReport, object], Callable[[], None]] = {}
         # The scenarios of `_checks`, until `run_checks` has run them all.
@@ -167,13 +166,12 @@ class ObservationSink:
     def start_submitted_scenario(self) -> None:
         """Report what the next runs show even if earlier ones had the same symptom."""
         self.run_checks()
-        if not self._known_causes:
-            self._filter.allow_repetitions()
+        self.report_filter.close_reports()
 
     def check_stall(self, simulator: Simulator, scenario: Scenario, result: RunResult) -> None:
         """Attribute a stall in `result`. Only the caller knows that the nodes had a chance to finish."""
-        while stall := examine_stall(simulator, scenario, result, self._filter):
-            is_new = reports.identify_stall(stall) not in self._filter.list_identities()
+        while stall := examine_stall(simulator, scenario, result, self.report_filter):
+            is_new = reports.identify_stall(stall) not in self.report_filter.list_identities()
             self.add_stall(simulator, stall)
             # Without a build that is newly named, another one can still stall.
             if not (is_new and stall.reason == "specific" and len(stall.suspects) == 1):
@@ -185,7 +183,9 @@ class ObservationSink:
 
     def check_self_disagreement(self, simulator: Simulator, hit: Hit) -> bool:
         """Test whether a build of `hit` diverges alone and without faults. A report then replaces `hit`."""
-        is_suspected = any(known.kind == "self_disagreement" for known in self._filter.list_identities())
+        is_suspected = any(
+            known.kind == "self_disagreement" for known in self.report_filter.list_identities()
+        )
         if (evidence := find_self_disagreement(simulator, hit, is_suspected=is_suspected)) is None:
             return False
         for divergence in evidence.divergences:
@@ -280,9 +280,8 @@ class ObservationSink:
         check: Callable[[PublishedRun, KnownReport], None],
     ) -> None:
         def run_check() -> None:
-            if self._filter.needs_check(identity, run.scenario):
-                with self._filter.charge_check(identity):
-                    check(run, identity)
+            if self.report_filter.needs_check(identity, run.scenario):
+                check(run, identity)
             else:
                 self._kept_scenarios.append(run.scenario)
 
@@ -336,7 +335,7 @@ class ObservationSink:
     def _get_detail(self, evidence: ReportEvidence) -> tuple[str, ...]:
         """Return what tells apart two pieces of `evidence` with one identity. Fuel runs out anywhere."""
         if isinstance(evidence, ClientFailure) and not is_out_of_fuel(self._simulator, evidence):
-            return list_failure_frames(evidence.message)
+            return get_backtrace(evidence.message) or list_failure_frames(evidence.message)
         return ()
 
     def _find_evidence(
@@ -360,6 +359,11 @@ class ObservationSink:
         if not evidence or scenario != run.scenario:
             self._kept_scenarios.append(run.scenario)
         if isinstance(evidence, ClientFailure):
+            # A retry of an endless loop takes seconds.
+            if is_out_of_fuel(simulator, evidence) and self.report_filter.absorb_occurrence(
+                simulator, reports.create_report(identity, scenario), scenario, evidence.message
+            ):
+                return
             failure = find_blocking_failure(simulator, scenario, result, evidence)
             identity = identity if failure else structs.replace(identity, kind="slow_step")
             evidence = failure or evidence
@@ -405,7 +409,9 @@ class ObservationSink:
         if result.finalized_heights.get(deviation.node, variant.heights) >= variant.heights:
             return False
         self.check_stall(simulator, variant, result)
-        stalls = (known for known in self._filter.list_identities() if known.kind in reports.STALL_KINDS)
+        stalls = (
+            known for known in self.report_filter.list_identities() if known.kind in reports.STALL_KINDS
+        )
         return any(client in (known.client, *known.suspects) for known in stalls)
 
     def _check_scripts(self) -> None:
@@ -462,14 +468,8 @@ class ObservationSink:
         is_shadow_only: bool = False,
     ) -> None:
         identity = reports.widen_suspects(simulator, identity, evidence)
-        if not self._filter.needs_check(identity, scenario):
-            return
         report = structs.replace(reports.create_report(identity, scenario), is_shadow_only=is_shadow_only)
-        failure_message = evidence.message if isinstance(evidence, ClientFailure) else ""
-        if not self._filter.is_explained(simulator, report, failure_message):
-            self._filter.add_identity(identity)
-            report = structs.replace(report, is_variant=self._filter.is_stored(identity))
-            self.reports.append(ObservedReport(attach_report_inputs(simulator, report), evidence))
+        self.report_filter.add_report(simulator, report, scenario, evidence)
 
 
 def collect_reports(simulator: Simulator, scenario: Scenario, result: RunResult) -> list[ObservedReport]:

@@ -32,10 +32,14 @@ def examine_stall(
         if repaired not in (scenario, substituted) and is_stalled(repaired_result := simulator.run(repaired)):
             return examine_stall(simulator, repaired, repaired_result, report_filter)
     # Only builds that fail or are known to stall are suspects, but this stall can have another cause.
-    stored = filter(report_filter.is_stored, known_stalls)
-    identity = min(stored, key=lambda known: (known.kind != result.ending, known.key), default=None)
-    if identity is None or result.failures or not report_filter.needs_check(identity, scenario):
+    attributed = [known for known in known_stalls if known.client or known.suspects]
+    identity = min(attributed, key=lambda known: (known.kind != result.ending, known.key), default=None)
+    if identity is None or result.failures:
         return None
-    with report_filter.charge_check(identity):
-        is_explained = report_filter.is_explained(simulator, create_report(identity, scenario))
-        return None if is_explained else attribute_stall(simulator, scenario, result)
+    # Without a check, it counts for each symptom that it can have.
+    checked = [known for known in attributed if report_filter.needs_check(known, scenario)]
+    if checked != attributed or report_filter.absorb_occurrence(
+        simulator, create_report(identity, scenario), scenario
+    ):
+        return None
+    return attribute_stall(simulator, scenario, result)

@@ -1,83 +1,124 @@
-"""Chooses the occurrences of a stored report that are stored too, because they can be another bug's.
+"""Sorts the occurrences of reports: each is tied to a stored cause, is stored, or is counted as untested.
 
-Reports are identified by their symptom, but a waiver accepts only one cause (journal/observation-sink.md).
+Reports are identified by their symptom, but a waiver accepts only one cause (docs/reports.md).
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
-from random import Random
-from typing import Literal
+from collections.abc import Iterable
+
+from msgspec import structs
 
 from forkhunt.model.failures import list_failure_frames
 from forkhunt.model.finding import KnownReport, Report, ReportForm
 from forkhunt.model.scenario import Scenario
-from forkhunt.runtimes.work_clock import read_work
+from forkhunt.simulator.result import ClientFailure
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
-from forkhunt.triage.attribution.reports import match_report
-
-# "none": a task stores only reports of new identities. "sampled": also a falling share of the occurrences
-# that no stored form explains. "unexplained": each such one, within a budget.
-VariantPolicy = Literal["none", "sampled", "unexplained"]
+from forkhunt.triage.attribution.occurrences import Occurrence
+from forkhunt.triage.reports import ObservedReport, ReportEvidence
+from forkhunt.triage.reproduction import attach_report_inputs
 
 
 class ReportFilter:
-    """Decides which observations of one task are worth a check, and which reports a place in its result."""
+    """Collects the `reports` of one task, and by identity the `untested_counts` of those that it omits."""
 
-    def __init__(self, known_reports: Iterable[KnownReport], policy: VariantPolicy) -> None:
-        self._policy = policy
-        # By identity and report id. A form is None until its report is minimized.
-        self._forms: defaultdict[KnownReport, dict[str, ReportForm | None]] = defaultdict(dict)
+    def __init__(self, known_reports: Iterable[KnownReport], *, has_hit: bool = False) -> None:
+        """No waiver helps builds that have a hit, so with `has_hit`, stored identities are only counted."""
+        self._has_hit = has_hit
+        self._minimized: tuple[KnownReport, tuple[str, ...]] | None = None
+        self.reports: list[ObservedReport] = []
+        self.untested_counts: Counter[KnownReport] = Counter()
+        # A dictionary for its order.
+        self._forms: defaultdict[KnownReport, dict[ReportForm, None]] = defaultdict(dict)
         for known in known_reports:
-            forms = self._forms[known.identity]
-            forms[known.id] = known.form or forms.get(known.id)
-        self._added: set[KnownReport] = set()
-        self._added_counts: Counter[KnownReport] = Counter()
-        self._variant_work = 0
+            self.add_form(known.identity, known.form)
+        # Checks and tests repeat the run that they follow up.
+        self._seen: set[object] = set()
+        # By identity and failure frames: the index of the report that takes further occurrences.
+        self._open_indexes: dict[tuple[KnownReport, tuple[str, ...]], int] = {}
+        self._deferred_size = 0
+
+    def add_form(self, identity: KnownReport, form: ReportForm | None) -> None:
+        """Record that a report of `identity` is stored. `form` is None until it is minimized."""
+        self._forms[identity].update({form: None} if form else {})
+
+    def list_forms(self, identity: KnownReport | None = None) -> list[ReportForm]:
+        """Return the stored forms of `identity`, or else of all identities."""
+        return [form for other, forms in self._forms.items() if identity in (None, other) for form in forms]
 
     def list_identities(self) -> set[KnownReport]:
         """Return the identities of the stored reports, and of those that this task has added."""
-        return self._forms.keys() | self._added
-
-    def is_stored(self, identity: KnownReport) -> bool:
-        """Test whether another report of `identity` would be a variant."""
-        return identity in self._forms
+        return self._forms.keys() | {report.identity for report, _ in self.reports}
 
     def needs_check(self, identity: KnownReport, scenario: Scenario) -> bool:
-        """Test whether an occurrence of `identity` in `scenario` could be added. This runs nothing."""
-        if identity in self._added or not self.is_stored(identity):
-            return identity not in self._added
-        if self._policy == "none" or self._variant_work >= tuning.VARIANT_TEST_WORK:
-            return False
-        forms = self._forms[identity].values()
-        rate = (tuning.VARIANT_SCALE / len(forms)) ** 2
-        return self._policy == "unexplained" or (None not in forms and Random(scenario.seed).random() < rate)
+        """Test whether an occurrence of `identity` in `scenario` is to be confirmed. Otherwise count it."""
+        if identity not in self._forms or not (self._has_hit or identity.kind == "self_disagreement"):
+            return True
+        if self._is_new(identity, "", scenario) and not self._minimized:
+            self.count_untested(identity)
+        return False
 
-    @contextmanager
-    def charge_check(self, identity: KnownReport) -> Iterator[None]:
-        """Count the work of the block against the budget for variants, if `identity` is stored."""
-        start = read_work()
-        yield
-        self._variant_work += (read_work() - start) * self.is_stored(identity)
+    def count_untested(self, identity: KnownReport) -> None:
+        """Record an occurrence of `identity` that is neither tested nor stored."""
+        self.untested_counts[identity] += 1
 
-    def is_explained(self, simulator: Simulator, report: Report, failure_message: str = "") -> bool:
-        """Test whether evidence ties `report` to the cause of a stored form."""
-        frames = list_failure_frames(failure_message)
-        forms = filter(None, self._forms.get(report.identity, {}).values())
-        causes = [form.cause for form in forms if form.cause and form.failure_frames == frames]
-        is_match = match_report(simulator, report, causes) if causes else False
-        # From outside a build, the frames or the broken rule are the whole cause.
-        return (bool(frames) or any(cause.broken_rule for cause in causes)) if is_match is None else is_match
+    def add_report(
+        self, simulator: Simulator, report: Report, scenario: Scenario, evidence: ReportEvidence
+    ) -> None:
+        """Take the confirmed `report`, whose decoded scenario is `scenario`."""
+        message = evidence.message if isinstance(evidence, ClientFailure) else ""
+        if (
+            self.needs_check(report.identity, scenario)
+            and self._is_new(report.identity, message, scenario)
+            and not self.absorb_occurrence(simulator, report, scenario, message)
+        ):
+            self._open_indexes[report.identity, list_failure_frames(message)] = len(self.reports)
+            self.reports.append(ObservedReport(attach_report_inputs(simulator, report), evidence))
 
-    def add_identity(self, identity: KnownReport) -> None:
-        """Record that the task's result has a report of `identity`."""
-        self._added.add(identity)
-        self._added_counts[identity] += 1
+    def absorb_occurrence(
+        self, simulator: Simulator, report: Report, scenario: Scenario, failure_message: str = ""
+    ) -> bool:
+        """Tie an occurrence to a stored form, or add it to a report of this task. Otherwise, False."""
+        identity = report.identity
+        frames, forms = list_failure_frames(failure_message), self.list_forms(identity)
+        similar = [form for form in forms if form.failure_frames == frames]
+        is_reduction = self._minimized and identity in self._forms and (similar or not forms)
+        if is_reduction and (
+            self._minimized == (identity, frames) or not any(form.is_exact for form in similar)
+        ):
+            return True
+        if similar and Occurrence(simulator, report, scenario).find_explanation(
+            similar, self.list_forms(), failure_message
+        ):
+            return True
+        if (index := self._open_indexes.get((identity, frames))) is not None:
+            self._defer_test(index, report.scenario)
+        return index is not None
 
-    def allow_repetitions(self) -> None:
-        """Let each identity be added once more, up to a limit."""
-        self._variant_work = 0
-        self._added = {
-            item for item in self._added if self._added_counts[item] >= tuning.MAX_TASK_VARIANT_COUNT
-        }
+    def ignore_reductions(self, identity: KnownReport, failure_frames: tuple[str, ...]) -> None:
+        """Declare that all further occurrences are in the runs of the minimization of this report.
+
+        Its cause has been checked, so only another symptom is new, or one whose stored cause can be tested.
+        """
+        self._minimized = identity, failure_frames
+
+    def close_reports(self) -> None:
+        """Give the next occurrence of each identity a report of its own."""
+        self._open_indexes.clear()
+
+    def _defer_test(self, index: int, scenario: bytes) -> None:
+        report, evidence = self.reports[index]
+        if scenario == report.scenario or not self._is_new(index, scenario):
+            return
+        # Only a report that blocks by default is minimized, and so gets a cause to test against.
+        if report.is_blocking and self._deferred_size + len(scenario) <= tuning.MAX_DEFERRED_SIZE:
+            self._deferred_size += len(scenario)
+            report = structs.replace(report, other_scenarios=(*report.other_scenarios, scenario))
+            self.reports[index] = ObservedReport(report, evidence)
+        else:
+            self.count_untested(report.identity)
+
+    def _is_new(self, *key: object) -> bool:
+        is_new = key not in self._seen
+        self._seen.add(key)
+        return is_new

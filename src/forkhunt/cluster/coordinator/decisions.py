@@ -4,24 +4,42 @@ import time
 
 from forkhunt.cluster.api import Decision, DecisionRequest
 from forkhunt.cluster.coordinator import gate, grouping, reports, views
+from forkhunt.cluster.coordinator.decision_records import compute_decision_key, is_automatic
 from forkhunt.cluster.coordinator.state import CoordinatorState
 from forkhunt.cluster.transport.errors import RequestError
 
 
+def find_decision(state: CoordinatorState, request: DecisionRequest) -> Decision | None:
+    """Return the saved decision that has the id and the effect of `request`."""
+    target = request.target if request.action == "merge" else None
+    if request.action == "waive":
+        target = state.builds[state.get_campaign(request.target or "").build_set].digest_key
+    return state.decisions.get(compute_decision_key(request.id, request.action, request.subject, target))
+
+
 def create_decision(state: CoordinatorState, request: DecisionRequest, actor: str) -> Decision:
     """Return the decision that `request` asks for, or raise `RequestError` if it is not allowed."""
+    if any(decision.id == request.id for decision in state.decisions.values()):
+        raise RequestError(409, f"id {request.id!r} belongs to another decision")
     target = None
     match request.action:
         case "merge":
             target = _validate_merge(state, request.subject, request.target or "")
         case "split":
-            merge = state.decisions.get(request.subject)
-            if merge is None or merge.id not in state.merges.get(merge.subject, {}):
+            keys = state.merge_keys.get(request.subject, ())
+            if not any(key in state.merges.get(state.decisions[key].subject, ()) for key in keys):
                 raise RequestError(404, f"{request.subject!r} is not the id of a merge that is in effect")
         case "waive":
             target = _validate_waiver(state, request.subject, request.target or "")
     created_at = time.time() if request.created_at is None else request.created_at
-    return Decision(request.id, request.action, request.subject, target, request.reason, actor, created_at)
+    decision = Decision(
+        request.id, request.action, request.subject, target, request.reason, actor, created_at
+    )
+    if is_automatic(decision):
+        raise RequestError(
+            400, f"for the actor {actor!r}, the reason {request.reason!r} marks automatic decisions"
+        )
+    return decision
 
 
 def _validate_merge(state: CoordinatorState, source: str, target: str) -> str:

@@ -10,7 +10,7 @@ from typing import Final
 from forkhunt.cluster.api import Reason, Verdict, compute_id, format_report_title
 from forkhunt.cluster.coordinator import reruns
 from forkhunt.cluster.coordinator.log import ReplicatedLog
-from forkhunt.cluster.coordinator.reports import count_reports, find_reports
+from forkhunt.cluster.coordinator.reports import count_reports, find_reports, find_unexplained_occurrences
 from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState
 from forkhunt.cluster.tasks import RerunTask
 
@@ -38,6 +38,10 @@ def evaluate_gate(state: CoordinatorState, campaign: CampaignState) -> Verdict:
     }.values()
     shared_waivers = {item.subject: item.waiver for item in regenerations if item.waiver}
     waivers = ChainMap(state.waivers.get(all_builds[0].digest_key, {}), shared_waivers)
+    shown_waivers = {
+        *waivers.values(),
+        *map(state.decisions.__getitem__, state.waiver_keys.get(all_builds[0].digest_key, ())),
+    }
     saved_sets = [builds.saved for builds in all_builds]
     saved = saved_sets[0] if len(saved_sets) == 1 else set().union(*saved_sets)
     verdict = Verdict(
@@ -47,7 +51,9 @@ def evaluate_gate(state: CoordinatorState, campaign: CampaignState) -> Verdict:
         findings=sorted(islice(saved, MAX_LISTED_ITEMS)),
         finding_count=len(saved),
         report_counts=count_reports(state, campaign),
-        waivers=heapq.nsmallest(MAX_LISTED_ITEMS, waivers.values(), key=lambda waiver: waiver.created_at),
+        waivers=heapq.nsmallest(
+            MAX_LISTED_ITEMS, shown_waivers, key=lambda item: (item.created_at, item.id, item.subject)
+        ),
         over_budget_fork_count=sum(builds.over_budget_fork_count for builds in all_builds),
         dropped_hit_count=sum(
             builds.dropped_hit_count for builds in (all_builds[0], *reruns.find_origins(state, all_builds[0]))
@@ -94,6 +100,7 @@ def find_blocking_reasons(state: CoordinatorState, campaign: CampaignState) -> I
         if is_blocking:
             summary = message.partition("\n")[0]  # A backtrace can follow.
             yield Reason("report", f"{format_report_title(report.kind, client)}: {summary}", report.id)
+    yield from find_unexplained_occurrences(state, campaign)
 
 
 def _find_early_close(campaign: CampaignState) -> Iterator[Reason]:

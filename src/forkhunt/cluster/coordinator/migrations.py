@@ -1,7 +1,7 @@
 """Applies the old records whose conversion needs the coordinator's state (docs/formats.md)."""
 
 from forkhunt.cluster import records
-from forkhunt.cluster.coordinator import findings, reports, reruns
+from forkhunt.cluster.coordinator import findings, report_records, reruns
 from forkhunt.cluster.coordinator.state import CoordinatorState
 from forkhunt.cluster.streams import Position
 
@@ -11,9 +11,9 @@ def apply_legacy_record(state: CoordinatorState, position: Position, record: rec
     stream = position[0]
     match record:
         case records.ReportAdded(extends_feed=False):
-            reports.add_report(state, position, record)
+            report_records.add_report(state, position, record)
         case records.ReportMinimized(extends_feed=False):
-            reports.add_minimized_report(state, position, record)
+            report_records.add_minimized_report(state, position, record)
         case records.DuplicateKept(build_set=""):
             # Its build set is that of the next completion in `stream`.
             state.unassigned_duplicates.setdefault(stream, []).append(record)

@@ -10,10 +10,11 @@ from collections.abc import Iterable
 from msgspec import structs
 
 from forkhunt.cluster import records
-from forkhunt.cluster.api import Decision, compute_id
-from forkhunt.cluster.coordinator import findings, reports, reruns, tuning
+from forkhunt.cluster.api import compute_id
+from forkhunt.cluster.coordinator import findings, report_records, reruns, tuning
 from forkhunt.cluster.coordinator.corpus import evict_generations
 from forkhunt.cluster.coordinator.coverage import apply_coverage
+from forkhunt.cluster.coordinator.decision_records import apply_decision
 from forkhunt.cluster.coordinator.migrations import apply_legacy_record
 from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState, Feed
 from forkhunt.cluster.streams import Position
@@ -42,6 +43,8 @@ def apply_record(state: CoordinatorState, position: Position, record: records.Lo
     match record:
         case records.CampaignStarted():
             _start_campaign(state, record)
+            for builds in state.builds.values() if record.spec.gate.blocking_reports else ():
+                report_records.keep_blocking_reports(state, builds)
         case records.CampaignClosed():
             campaign = state.campaigns[record.campaign]
             campaign.closes[record.reason] = max(campaign.closes.get(record.reason, 0), record.resume_count)
@@ -93,16 +96,14 @@ def apply_record(state: CoordinatorState, position: Position, record: records.Lo
             messages = state.builds[record.build_set].unreproduced
             messages[record.task] = min(record.message, messages.get(record.task, record.message))
         case records.ReportAdded():
-            reports.add_report(state, position, record)
+            report_records.add_report(state, position, record)
             if record.is_blocking:
                 _announce_report(state, position, record, None)
         case records.ReportMinimized():
-            reports.add_minimized_report(state, position, record)
+            report_records.add_minimized_report(state, position, record)
             _announce_report(state, position, state.builds[record.build_set].reports[record.id], record.form)
-        case records.DecisionMade(decision=decision) if decision.id not in state.decisions:
-            _make_decision(state, decision)
         case records.DecisionMade(decision=decision):
-            _repeat_decision(state, decision)
+            apply_decision(state, decision)
         case records.BackupRestored():
             state.restores[record.id] = record
 
@@ -204,6 +205,9 @@ def _complete_task(state: CoordinatorState, record: records.TaskCompleted) -> No
         builds.incomplete_reruns.add((record.task, record.rerun_end))
     if record.rerun_end:
         builds.inconclusive_reruns.update(record.inconclusive_reasons or ())
+    # Another attempt at the task can have tested other occurrences.
+    for symptom, count in record.untested_counts.items():
+        builds.untested_counts[symptom] = builds.untested_counts.get(symptom, 0) + count
     task = reruns.find_task(state, builds, record.task)
     if isinstance(task, RerunTask) and not reruns.complete_rerun(state, builds, task, record.rerun_end):
         task = None
@@ -307,26 +311,3 @@ def _extend_feed(
     state: CoordinatorState, name: str, position: Position, item: object, features: Iterable[int] = ()
 ) -> None:
     state.feeds.setdefault(name, Feed()).append_item(position, item, features)
-
-
-def _make_decision(state: CoordinatorState, decision: Decision) -> None:
-    state.decisions[decision.id] = decision
-    match decision:
-        case Decision(action="merge", target=str(target)):
-            state.merges.setdefault(decision.subject, {})[decision.id] = target
-        case Decision(action="split"):
-            state.merges[state.decisions[decision.subject].subject].pop(decision.subject, None)
-        case Decision(action="waive", target=str(digest_key)):
-            state.waivers.setdefault(digest_key, {}).setdefault(decision.subject, decision)
-
-
-def _repeat_decision(state: CoordinatorState, decision: Decision) -> None:
-    """Keep the later of two copies in any order: the earlier can be a refused attempt that was saved late."""
-    kept = state.decisions[decision.id]
-    if decision.created_at > kept.created_at and decision == structs.replace(
-        kept, created_at=decision.created_at
-    ):
-        state.decisions[decision.id] = decision
-        waivers = state.waivers.get(kept.target or "", {})
-        if waivers.get(kept.subject) == kept:
-            waivers[kept.subject] = decision

@@ -68,7 +68,9 @@ class _OpenChunks:
         return chain(filterfalse(self._finished.__contains__, self._offsets), self._rest)
 
 
-def keep_batch(origin: BuildState, kind: BatchKind, stream: int, payload: Position, length: int = 1) -> None:
+def keep_batch(
+    origin: BuildState, kind: BatchKind, stream: int | str, payload: Position, length: int = 1
+) -> None:
     """Add the `length` scenarios at `payload`, which a record of `stream` names.
 
     A repeated record adds them again: which copy is the first differs between coordinators.

@@ -1,19 +1,21 @@
 """Turns what workers submit into records."""
 
 import logging
+from collections import Counter
 from collections.abc import Iterable, Sequence
-from typing import Any, Final
+from typing import Any
 
 import msgspec
 from msgspec import structs
 
 from forkhunt.cluster import records
 from forkhunt.cluster.api import compute_id
-from forkhunt.cluster.coordinator import grouping, reruns, tuning
+from forkhunt.cluster.coordinator import grouping, report_records, reruns, tuning
 from forkhunt.cluster.coordinator.corpus import create_corpus_records
 from forkhunt.cluster.coordinator.coverage import find_new_coverage
 from forkhunt.cluster.coordinator.findings import count_confirmations, is_better_form
 from forkhunt.cluster.coordinator.log import ReplicatedLog
+from forkhunt.cluster.coordinator.report_records import MAX_MESSAGE_LENGTH
 from forkhunt.cluster.coordinator.sampling import HitSampler
 from forkhunt.cluster.coordinator.state import CampaignState, CoordinatorState
 from forkhunt.cluster.streams import Position
@@ -41,9 +43,8 @@ from forkhunt.cluster.tasks import (
 )
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.serving import TokenBucket
-from forkhunt.model.failures import list_failure_frames
 from forkhunt.model.finding import Cause, Report, Reproduction
-from forkhunt.model.grouping import can_represent, compare_causes
+from forkhunt.model.grouping import can_represent
 from forkhunt.model.work import (
     Analysis,
     AuditSample,
@@ -52,8 +53,6 @@ from forkhunt.model.work import (
     ExploreResult,
     Statistics,
 )
-
-MAX_MESSAGE_LENGTH: Final = 2000
 
 _logger = logging.getLogger(__name__)
 
@@ -110,11 +109,6 @@ async def save_confirmed_occurrences(log: ReplicatedLog, state: CoordinatorState
             await log.save_records()
 
 
-def _compute_report_id(build_set: str, report: Report) -> str:
-    # A stall of the protocol must not hide one of a client that has the same key.
-    return compute_id("report", build_set, report.kind, report.key, *["attributed"] * report.is_attributed)
-
-
 class _SubmissionWriter:
     """Appends the completion last. A stream is saved in order, so it implies all that the task found."""
 
@@ -139,6 +133,8 @@ class _SubmissionWriter:
             self._rerun_of = task.origin
         self._hits: dict[str, int] = {}
         self._has_new_occurrence = False
+        self._untested_counts: Counter[str] = Counter()
+        self._is_final = not isinstance(submission.outcome, Explored) or submission.outcome.is_final
 
     def append_records(self, candidate: Reproduction | None, unreported_cpu_seconds: float) -> None:
         submission, builds = self._submission, self._builds
@@ -194,6 +190,11 @@ class _SubmissionWriter:
         observations = submission.outcome.observations
         self._add_duplicates(observations.duplicates)
         self._add_reports(observations.reports)
+        for identity, count in observations.untested_counts:
+            self._untested_counts[report_records.get_symptom(identity)] += count
+        # A unit is a pure function, so a late copy of its result must not outdate the waiver of a count.
+        if self._untested_counts and not (self._is_repeated and isinstance(submission.task, ExploreTask)):
+            details["untested_counts"] = dict(self._untested_counts)
         # Otherwise two build sets would go on rerunning each other's hits. New occurrences soon end.
         if self._has_new_occurrence or not self._is_derived_from_rerun():
             self._keep_hits(observations.hit_scenarios)
@@ -207,7 +208,7 @@ class _SubmissionWriter:
                 self._add_candidate(sample, cpu_seconds, finder, hit_class)
             self._add_packed_hits(submission.outcome)
             details["stage_cpu_seconds"] = submission.outcome.stage_cpu_seconds
-        if not isinstance(submission.outcome, Explored) or submission.outcome.is_final:
+        if self._is_final:
             self._log.append_record(
                 records.TaskCompleted(
                     builds.id,
@@ -370,62 +371,16 @@ class _SubmissionWriter:
         return not self._is_repeated and self._rerun_of is None and kept_count < tuning.MAX_KEPT_REPRODUCTIONS
 
     def _add_reports(self, reports: Iterable[Report]) -> None:
-        by_id: dict[str, Report] = {}
-        for report in reports:
-            report_id = _compute_report_id(self._builds.id, report)
-            is_variant = report.is_variant and (report_id in by_id or report_id in self._builds.reports)
-            report_id = compute_id("report", report_id, report.scenario) if is_variant else report_id
-            by_id[report_id] = structs.replace(report, is_variant=is_variant)
-        for report_id, report in by_id.items():
-            if report_id not in self._builds.reports:
-                self._log.append_record(
-                    records.ReportAdded(
-                        report_id,
-                        self._builds.id,
-                        report.kind,
-                        report.key,
-                        report.client,
-                        report.message[:MAX_MESSAGE_LENGTH],
-                        self._log.append_payload(report),
-                        report.is_blocking,
-                        self._should_keep_report(report),
-                        report.suspects,
-                        report.is_variant,
-                    )
-                )
-
-    def _should_keep_report(self, report: Report) -> bool:
-        task = self._submission.task
-        if isinstance(task, RerunTask) and report.is_variant:
-            return False
-        if isinstance(task, RerunTask) and task.event_budget:
-            origin = self._state.builds.get(task.origin)
-            if origin and _compute_report_id(origin.id, report) in origin.reports:
-                return False  # The report that was rerun is still there, and its origin keeps it.
-        return report.is_blocking or any(
-            campaign.build_set == self._builds.id and report.kind in campaign.spec.gate.blocking_reports
-            for campaign in self._state.campaigns.values()
-        )
+        for report in dict.fromkeys(reports):
+            # Only a completion has the counts.
+            if not report_records.append_report(
+                self._log, self._state, self._submission.task, report, can_omit=self._is_final
+            ):
+                self._untested_counts[report_records.get_symptom(report)] += 1 + len(report.other_scenarios)
 
     def _add_minimized_report(self, task: MinimizeTask, report: Report) -> None:
         if (added := self._builds.reports.get(task.report_id)) and not self._is_repeated:
-            # Later builds search around each kept form, and one for each cause is enough.
-            causes = *self._builds.causes.values(), *self._builds.report_causes.values()
-            relations = (compare_causes(report.cause, cause) for cause in causes if report.cause)
-            is_kept = added.is_kept and not added.is_variant and "same" not in relations
-            position = self._log.append_payload(report)
-            self._log.append_record(
-                records.ReportMinimized(
-                    added.id,
-                    self._builds.id,
-                    position,
-                    is_kept,
-                    report.trigger,
-                    report.cause,
-                    list_failure_frames(report.message),
-                    minimized_message=report.minimized_message[:MAX_MESSAGE_LENGTH],
-                )
-            )
+            report_records.append_minimized_report(self._log, self._builds, added, report)
 
     def _add_audits(self, samples: Iterable[AuditSample]) -> None:
         unit = self._submission.task

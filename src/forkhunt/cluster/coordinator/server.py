@@ -296,12 +296,9 @@ class Coordinator:
     async def _make_decision(self, call: Call) -> api.Decision:
         request = await call.read_body(api.DecisionRequest)
         await self.log.synchronize()
-        if request.id not in self.state.decisions:
-            decision = decisions.create_decision(self.state, request, call.identity.name)
-            await self._save_record(records.DecisionMade(decision), call)
-        decision = self.state.decisions[request.id]
-        if (decision.action, decision.subject) != (request.action, request.subject):
-            raise RequestError(409, f"id {request.id!r} belongs to another decision")
+        while (decision := decisions.find_decision(self.state, request)) is None:
+            record = records.DecisionMade(decisions.create_decision(self.state, request, call.identity.name))
+            await self._save_record(record, call)
         return decision
 
     async def _save_record(self, record: records.LogRecord, call: Call) -> None:

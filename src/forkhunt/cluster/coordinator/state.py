@@ -26,7 +26,7 @@ from forkhunt.cluster.streams import Lengths, Position
 from forkhunt.cluster.tasks import BatchKind, FeedSnapshot, Task, compress_items, get_kind
 from forkhunt.cluster.timeline import Timeline
 from forkhunt.cluster.transport.errors import RequestError
-from forkhunt.model.finding import Cause, ReportForm
+from forkhunt.model.finding import Cause, ReportForm, ReportKind
 from forkhunt.model.work import Statistics
 
 _INDEX_BLOCK_LENGTH: Final = 1024
@@ -190,6 +190,11 @@ class BuildState(Struct):
     # Messages by the id of the analysis.
     unreproduced: dict[str, str] = {}
     reports: dict[str, ReportAdded] = {}
+    # By symptom: the ids of its reports, and the occurrences that were neither tested nor stored.
+    symptom_reports: dict[str, set[str]] = {}
+    untested_counts: dict[str, int] = {}
+    # The kind, `is_blocking` and payload of each report that other builds rerun once a campaign blocks on it.
+    unkept_reports: set[tuple[ReportKind, bool, Position]] = set()
     # By `AnalyzeTask.split`: the number of consecutive analyses that found no new cause.
     consecutive_duplicate_counts: dict[str, int] = {}
     cpu_seconds: dict[str, float] = {}
@@ -329,11 +334,15 @@ class CoordinatorState(Struct, dict=True):
     # By stream: the records that wait for the completion that gives their build set (migrations.py).
     unassigned_duplicates: dict[int, list[DuplicateKept]] = {}
     feeds: dict[str, Feed] = {}
+    # By the keys of decision_records.py.
     decisions: dict[str, Decision] = {}
-    # By finding id: the target of each merge that no split has revoked, by the id of the merge.
-    merges: dict[str, dict[str, str]] = {}
-    # By digest key and subject.
+    # By finding id: the keys of its merges that no split has revoked.
+    merges: dict[str, set[str]] = {}
+    # By the id of a merge: its key, and those of its splits.
+    merge_keys: dict[str, set[str]] = {}
+    # By digest key: one waiver of each subject, and the keys of all.
     waivers: dict[str, dict[str, Decision]] = {}
+    waiver_keys: dict[str, set[str]] = {}
     restores: dict[str, BackupRestored] = {}
     # Tasks and occurrences that were ever added, other than units, audits and rechecks.
     added_ids: set[str] = set()

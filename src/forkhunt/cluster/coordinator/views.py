@@ -42,9 +42,17 @@ def restrict_verdict(state: CoordinatorState, verdict: Verdict, client: str | No
             for reason in verdict.reasons
         ],
         findings=[finding for finding in verdict.findings if _is_visible(state.findings[finding], client)],
-        waivers=[],
+        waivers=[_restrict_waiver(state, waiver, client) for waiver in verdict.waivers],
         coverage={name: summary for name, summary in verdict.coverage.items() if name == client},
     )
+
+
+def _restrict_waiver(state: CoordinatorState, waiver: Decision, client: str) -> Decision:
+    """Every reader sees that a verdict has a waiver, but the details only for a report on its `client`."""
+    reports = filter(None, (builds.reports.get(waiver.subject) for builds in state.builds.values()))
+    if any(_is_report_visible(report, client) for report in reports):
+        return waiver
+    return structs.replace(waiver, id="restricted", subject="restricted", reason=_RESTRICTED_MESSAGE)
 
 
 def describe_campaign(
@@ -156,7 +164,19 @@ def list_reports(state: CoordinatorState, campaign: CampaignState, client: str |
     if (decision_count, causes) != (len(state.decisions), builds.causes):
         items = list(_summarize_reports(state, campaign))
         state.report_cache[key] = len(state.decisions), dict(builds.causes), items
-    return [summary for report, summary in items if _is_report_visible(report, client)]
+    visible = {report.id: summary for report, summary in items if _is_report_visible(report, client)}
+    blocking_ids = {summary.id for _, summary in items if summary.forbids_clean}
+
+    def restrict_link(summary: ReportSummary) -> ReportSummary:
+        parent = summary.merged_into
+        if client is None or parent is None or parent in visible:
+            return summary
+        if parent in state.findings and _is_visible(state.findings[parent], client):
+            return summary
+        has_hidden_cause = parent in builds.saved or parent in blocking_ids
+        return structs.replace(summary, merged_into=None, has_hidden_cause=has_hidden_cause)
+
+    return list(map(restrict_link, visible.values()))
 
 
 def _summarize_reports(

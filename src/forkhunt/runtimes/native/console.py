@@ -7,6 +7,7 @@ from typing import Final
 
 from forkhunt.model.abi import OUTBOX_CAPACITY, SEND
 from forkhunt.model.daemon import Daemon
+from forkhunt.model.failures import FATAL_LINE, LOGGED_FAILURE
 from forkhunt.model.segment import NO_RECEIVER
 from forkhunt.runtimes.native.errors import ClientError
 from forkhunt.runtimes.native.linux.streams import Sink
@@ -60,7 +61,7 @@ class Console:
             self._log[:] = line + b"\n"
             self.step_log_size = len(self._log)
             raise ClientError(
-                f"logged a failure: {_VALUE.sub('N', ' '.join(_decode_line(match[0]).split()))}"
+                f"{LOGGED_FAILURE}: {_VALUE.sub('N', ' '.join(_decode_line(match[0]).split()))}"
             )
         try:
             text = line.removesuffix(b"\r")
@@ -91,10 +92,13 @@ class Console:
         return log
 
     def describe_failure(self, cause: str) -> str:
-        """Return `cause`, refined by any panic message, and then the first lines that the step logged."""
+        """Return `cause`, refined by any panic message, and then the step's log around the fatal line."""
         step_log = self._log[max(0, len(self._log) - self.step_log_size) :]
-        lines = [_decode_line(line) for line in step_log.strip().splitlines()[:_EXCERPT_LINE_COUNT]]
+        lines = [_decode_line(line) for line in step_log.strip().splitlines()]
         # Every Go panic exits with status 2, so the cause alone would merge unrelated reports.
         if panic := next(filter(_PANIC.search, lines), None):
             cause += f": {_VALUE.sub('N', panic)}"
-        return "\n".join([cause, *(f"log: {line}" for line in lines)])
+        fatal_indexes = (index for index, line in enumerate(lines) if FATAL_LINE.search(line))
+        fatal_index = max(fatal_indexes, default=lines.index(panic) if panic else len(lines))
+        start = max(0, min(fatal_index, len(lines) - _EXCERPT_LINE_COUNT))
+        return "\n".join([cause, *(f"log: {line}" for line in lines[start : start + _EXCERPT_LINE_COUNT])])

@@ -1,20 +1,27 @@
-"""Minimizes the scenario of a blocking report."""
+"""Minimizes the scenario of a blocking report, and checks that the result has the cause of the original."""
+
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 from msgspec import structs
 
-from forkhunt.model.finding import Report
+from forkhunt.model.failures import get_backtrace, list_failure_frames
+from forkhunt.model.finding import Cause, Report
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.model.triggers import create_trigger, describe_scenario
-from forkhunt.simulator.result import RunResult
+from forkhunt.simulator.result import ClientFailure, RunResult
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
+from forkhunt.triage.attribution.occurrences import Occurrence
+from forkhunt.triage.attribution.reports import diagnose_report
 from forkhunt.triage.budgets import take_within_work
+from forkhunt.triage.failure_checks import is_failure_blocking
 from forkhunt.triage.minimize.goals import Goal
 from forkhunt.triage.minimize.minimizer import Minimizer
 from forkhunt.triage.reports import (
+    find_report_evidence,
     find_reported_deviation,
-    is_report_shown,
     list_stall_references,
     run_report_scenario,
 )
@@ -24,15 +31,27 @@ from forkhunt.triage.stalls import attribute_stall, exceeds_fault_budget, is_sta
 class _ReportGoal(Goal):
     """The same report. A stall must still need its suspects, and a deviation keeps its majority."""
 
-    def __init__(self, simulator: Simulator, scenario: Scenario, report: Report) -> None:
+    def __init__(
+        self,
+        simulator: Simulator,
+        scenario: Scenario,
+        report: Report,
+        locate_failure: Callable[[str], object],
+        is_acceptable: Callable[[Scenario], bool],
+    ) -> None:
         super().__init__(simulator, scenario, simulator.run(scenario), scenario.heights)
         self._report, self._needs_majority = report, False
+        self._locate_failure, self._is_acceptable = locate_failure, is_acceptable
         self.adopted: list[tuple[Scenario, RunResult]] = []
 
     def adopt_scenario(self, scenario: Scenario) -> bool:
-        simulator, report = self.simulator, self._report
+        simulator, report, locate_failure = self.simulator, self._report, self._locate_failure
         result = run_report_scenario(simulator, scenario, report)
-        if not is_report_shown(scenario, result, report):
+        if (evidence := find_report_evidence(scenario, result, report)) is None:
+            return False
+        if isinstance(evidence, ClientFailure) and locate_failure(evidence.message) != locate_failure(
+            report.message
+        ):
             return False
         if deviation := find_reported_deviation(scenario, result, report):
             if self._needs_majority and not deviation.is_minority:
@@ -44,29 +63,83 @@ class _ReportGoal(Goal):
             is_excused = not is_stalled(result) or exceeds_fault_budget(simulator.protocol, scenario)
             if is_excused or (references and "finished" not in endings):
                 return False
+        if not self._is_acceptable(scenario):
+            return False
         self.scenario, self.result = scenario, result
         self.adopted.append((scenario, result))
         return True
 
 
-def _select_attributed(goal: _ReportGoal, report: Report) -> Scenario | None:
-    """Return a late scenario that passes the full test: a single reference run can finish by chance."""
-    step = max(1, len(goal.adopted) // tuning.STALL_FALLBACK_COUNT)
-    for scenario, result in take_within_work(
-        goal.adopted[::-step][: tuning.STALL_FALLBACK_COUNT], goal.max_work
-    ):
-        suspects = attribute_stall(goal.simulator, scenario, result).suspects
-        if not set(suspects).isdisjoint(report.named_clients):
-            return scenario
-    return None
+def _is_blocking(simulator: Simulator, scenario: Scenario, result: RunResult, report: Report) -> bool:
+    """Repeat the experiments that made `report` blocking, which cost too much for every candidate."""
+    if report.is_attributed:
+        return not set(attribute_stall(simulator, scenario, result).suspects).isdisjoint(report.named_clients)
+    failure = find_report_evidence(scenario, result, report) if report.kind == "client_failure" else None
+    return not isinstance(failure, ClientFailure) or is_failure_blocking(simulator, scenario, result, failure)
 
 
-def minimize_report(simulator: Simulator, report: Report) -> Report:
-    """Return `report` with a `minimized_scenario`, which is its own if no smaller one shows it."""
-    scenario = decode_scenario(report.scenario, simulator.protocol)
-    goal = _ReportGoal(simulator, scenario, report)
-    # No single run shows nondeterminism, so its goal is never met.
-    if goal.adopt_scenario(scenario):
+class MinimizedReport(NamedTuple):
+    """`variants` show `report` for other causes. With `has_remainder`, so does its original scenario."""
+
+    report: Report
+    variants: list[Scenario]
+    has_remainder: bool = False
+
+
+class ReportMinimizer:
+    """Minimizes and diagnoses `report`."""
+
+    def __init__(self, simulator: Simulator, report: Report, known_causes: Sequence[Cause]) -> None:
+        self._simulator, self._report, self._known_causes = simulator, report, known_causes
+        self.original = self._create_occurrence(decode_scenario(report.scenario, simulator.protocol))
+
+    def minimize(self) -> MinimizedReport:
+        """Return the report with a `minimized_scenario`, which is its own if no smaller one has its cause."""
+        scenarios, variants = self._list_reductions(), []
+        report = self._diagnose_form(scenarios[-1])
+        # Simplifying a value can reach another bug with the same symptom.
+        while report.form.is_exact and scenarios[1:] and not self._has_cause(self.original, report):
+            variants.append(scenarios.pop())
+            while scenarios[1:] and (
+                len(variants) >= tuning.MAX_DIAGNOSED_FORM_COUNT
+                or self._has_cause(self._create_occurrence(scenarios[-1]), report)
+            ):
+                scenarios.pop()
+            report = self._diagnose_form(scenarios[-1])
+        if not (form := report.form).is_exact:
+            if form.backtrace and self._get_backtrace(scenarios[-1]) != form.backtrace:
+                report = self._diagnose_form(self._list_reductions(get_backtrace)[-1])
+            return MinimizedReport(structs.replace(report, is_cause_incidental=True), variants)
+        if self.original.is_removed_by([form]):
+            return MinimizedReport(report, variants)
+        *_, other = self._list_reductions(
+            is_acceptable=lambda scenario: not self._create_occurrence(scenario).is_removed_by([form])
+        )
+        if self._has_cause(self._create_occurrence(other), report):
+            return MinimizedReport(report, variants, has_remainder=True)
+        return MinimizedReport(report, [*variants, other])
+
+    def _create_occurrence(self, scenario: Scenario) -> Occurrence:
+        return Occurrence(self._simulator, self._report, scenario)
+
+    def _has_cause(self, occurrence: Occurrence, report: Report) -> bool:
+        return occurrence.has_cause(report.form, self._known_causes)
+
+    def _get_backtrace(self, scenario: Scenario) -> tuple[str, ...]:
+        failure = find_report_evidence(scenario, self._simulator.run(scenario), self._report)
+        return get_backtrace(failure.message) if isinstance(failure, ClientFailure) else ()
+
+    def _list_reductions(
+        self,
+        locate_failure: Callable[[str], object] = list_failure_frames,
+        is_acceptable: Callable[[Scenario], bool] = lambda _: True,
+    ) -> list[Scenario]:
+        """Return the original scenario, and then smaller and smaller ones that show the report."""
+        simulator, scenario = self._simulator, self.original.scenario
+        goal = _ReportGoal(simulator, scenario, self._report, locate_failure, is_acceptable)
+        # No single run shows nondeterminism, so its goal is never met.
+        if not goal.adopt_scenario(scenario):
+            return [scenario]
         # A report has no height, so the shortest run that shows it stands for one.
         lengths = (1 << exponent for exponent in range((scenario.heights - 1).bit_length()))
         for heights in take_within_work(lengths, goal.max_work):
@@ -74,6 +147,22 @@ def minimize_report(simulator: Simulator, report: Report) -> Report:
                 goal.height = heights
                 break
         Minimizer(goal).minimize()
-        scenario = (_select_attributed(goal, report) or scenario) if report.is_attributed else goal.scenario
-    trigger = create_trigger(describe_scenario(simulator.protocol, scenario))
-    return structs.replace(report, minimized_scenario=encode_scenario(scenario), trigger=trigger)
+        step = max(1, len(goal.adopted) // tuning.STALL_FALLBACK_COUNT)
+        indexes = range(len(goal.adopted))[::-step][: tuning.STALL_FALLBACK_COUNT]
+        for index in take_within_work(indexes, goal.max_work):
+            if _is_blocking(simulator, *goal.adopted[index], self._report):
+                return [item for item, _ in goal.adopted[: index + 1]]
+        return [scenario]
+
+    def _diagnose_form(self, scenario: Scenario) -> Report:
+        trigger = create_trigger(describe_scenario(self._simulator.protocol, scenario))
+        report = structs.replace(
+            self._report,
+            minimized_scenario=encode_scenario(scenario),
+            trigger=trigger,
+            is_cause_incidental=False,
+        )
+        report = structs.replace(report, cause=diagnose_report(self._simulator, report, self._known_causes))
+        # The first difference between the builds can be that of a harmless bug.
+        is_removed = self._create_occurrence(scenario).is_removed_by([report.form])
+        return structs.replace(report, is_cause_incidental=not is_removed)

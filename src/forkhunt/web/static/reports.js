@@ -23,7 +23,7 @@ export function getGateEffect({ is_blocking: isBlocking, is_waived: isWaived }) 
 export function selectRootReports(reports, campaign) {
   const blocking = reports.filter((report) => getGateEffect(report) === "blocking");
   const parentIds = new Set([...campaign.verdict.findings, ...blocking.map(({ id }) => id)]);
-  return reports.filter((report) => !parentIds.has(report.merged_into));
+  return reports.filter((report) => !report.has_hidden_cause && !parentIds.has(report.merged_into));
 }
 
 /** Return the clients that can be at fault, or null if the report names none. */

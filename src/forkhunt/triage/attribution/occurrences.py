@@ -1,0 +1,104 @@
+"""The experiments that show an occurrence of a report to have the cause of a minimized form."""
+
+from collections.abc import Sequence
+from functools import cached_property
+
+from msgspec import structs
+
+from forkhunt.model.failures import get_backtrace
+from forkhunt.model.finding import Cause, Report, ReportForm
+from forkhunt.model.scenario import Scenario
+from forkhunt.simulator.result import RunResult
+from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage.attribution.reports import find_client_difference
+from forkhunt.triage.causes.differences import Difference
+from forkhunt.triage.causes.inspector import Inspector, get_inspectors
+from forkhunt.triage.causes.interventions import is_repaired
+from forkhunt.triage.causes.matching import Matcher
+from forkhunt.triage.reports import STALL_KINDS, is_report_reproduced, run_report_scenario
+
+
+def _has_all_switches(inspector: Inspector, form: ReportForm, difference: Difference) -> bool:
+    """Two bugs can share a switch on their way to the symptom, but each has one that the other lacks."""
+    clients, missing = (difference.client, *difference.references), form.list_switches()
+    for item in form.list_interventions():
+        switches = {(item.client, switch) for switch in item.switches}
+        if (
+            switches & missing
+            and item.client in clients
+            and is_repaired(inspector.replayers[item.client], difference, item.switches)
+        ):
+            missing -= switches
+    return not missing
+
+
+class Occurrence:
+    """What a run of `scenario` shows of `report`."""
+
+    def __init__(self, simulator: Simulator, report: Report, scenario: Scenario) -> None:
+        self._simulator, self._report = simulator, report
+        self.scenario = scenario
+        self._differences: dict[str, Difference | None] = {}
+
+    @cached_property
+    def result(self) -> RunResult:
+        return run_report_scenario(self._simulator, self.scenario, self._report)
+
+    def has_cause(self, form: ReportForm, known_causes: Sequence[Cause] = ()) -> bool:
+        """Test whether each switch of `form` removes a difference. Those of `known_causes` can be first."""
+        if (inspector := self._get_inspector(form)) is None or form.evidence is None:
+            return False
+        if (client := form.evidence.client) not in self._differences:
+            self._differences[client] = find_client_difference(
+                self._simulator, self.scenario, self.result, self._report, client
+            )
+        if (first := self._differences[client]) is None:
+            return False
+        return _has_all_switches(inspector, form, first) or any(
+            _has_all_switches(inspector, form, part.difference)
+            for part in Matcher(inspector, known_causes).split_difference(first)
+            if part.difference is not first
+        )
+
+    def is_removed_by(self, forms: Sequence[ReportForm]) -> bool:
+        """Test whether no node shows the report once the faults of the exact `forms` are masked."""
+        inspector = self._get_inspector(forms[0])
+        # A build with switches has no sanitizer.
+        if inspector is None or (self.scenario.sanitized and not self._is_shown_with_mask(inspector, ())):
+            return False
+        return not self._is_shown_with_mask(inspector, forms)
+
+    def find_explanation(
+        self, forms: Sequence[ReportForm], known_forms: Sequence[ReportForm], failure_message: str = ""
+    ) -> ReportForm | None:
+        """Return one of `forms`, which have its identity and failure frames, if only their causes give it."""
+        backtrace = get_backtrace(failure_message)
+        for form in forms if backtrace else ():
+            if form.backtrace == backtrace and not form.is_exact:
+                return form
+        causes = [form.cause for form in known_forms if form.cause]
+        # Concurrent tasks store many forms of one cause.
+        exact = {form.evidence: form for form in forms if form.evidence}.values()
+        first = next((form for form in exact if self.has_cause(form, causes)), None)
+        if first and (
+            self.is_removed_by([first]) or (len(exact) > 1 and self.is_removed_by([first, *exact]))
+        ):
+            return first
+        return None
+
+    def _get_inspector(self, form: ReportForm) -> Inspector | None:
+        inspector = form.evidence and get_inspectors(self._simulator).get(form.evidence.client)
+        return inspector if inspector and form.cause and inspector.get_evidence(form.cause) else None
+
+    def _is_shown_with_mask(self, inspector: Inspector, forms: Sequence[ReportForm]) -> bool:
+        mask = [
+            item
+            for form in forms
+            if form.evidence and self._get_inspector(form) is inspector
+            for item in form.evidence.get_mask()
+        ]
+        scenario = structs.replace(self.scenario, sanitized=False)
+        with inspector.apply_interventions(self._simulator, mask) as masked:
+            if self._report.kind in STALL_KINDS:
+                return masked.run(scenario).ending in STALL_KINDS
+            return is_report_reproduced(masked, scenario, self._report)
