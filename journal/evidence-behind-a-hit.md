@@ -27,7 +27,7 @@ A check can still be skipped, but its scenario is then stored with the hits, and
 | An occurrence of a stored report that got no check | Its scenario is kept |
 | A run of the search that diverged only with shadows, probes or a sanitizer, after a hit with its symptom | Its scenario is kept |
 | Divergences of experiments beyond four in a task | One for each symptom and height, without a limit |
-| Scripts, if the builds had any hit, or their group had a reproducer | Each new script with a problem is kept. Without a hit, it also runs as a scenario. |
+| Scripts, if the builds had any hit, or their group had a reproducer | Each new script with a problem runs as a scenario. After a hit, or beyond a budget, it is kept and counted as untested. |
 | The runs that record the passing traces for triage | Kept by the analyses that precede the first known cause |
 | A stall in a burst that had a violation | Attributed as any other |
 | Shadows of an exported script in which a node failed | They run |

@@ -1,6 +1,7 @@
 """A deviation or a violation starts bursts, which later work units continue until one forks."""
 
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from msgspec import structs
@@ -74,3 +75,15 @@ def test_burst_attacks_the_late_height_of_a_suspicion(build_clients, load_engine
     while stage.has_scenarios():
         stage.run_iteration()
     assert [hit.divergence.height for hit in unit.counter.new_hits] == [32]
+
+
+def test_burst_passes_on_a_stall_that_follows_a_violation(clean_simulator):
+    unit = create_unit(clean_simulator)
+    scenario = unit.create_generator("large", SHORT_RUNS).generate_header(7, has_byzantine=True, suspect=None)
+    violation = Violation(0, "c", "lock", 1, 1, 0, 0)
+    result = clean_simulator.run(scenario)._replace(ending="stall", violations=(violation,))
+    unit.run_scenario, unit.counter.add_run = lambda variant: (variant, result), Mock(return_value=[])
+    stage = EscalationStage(unit)
+    stage.add_run(scenario, result)
+    stage.run_iteration()
+    assert unit.counter.add_run.call_args.args[1].ending == "stall"

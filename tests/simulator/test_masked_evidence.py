@@ -215,3 +215,11 @@ def test_task_that_raises_still_has_its_observations(monkeypatch, function):
     assert [item.scenario for item in observations.candidates] == [encode_scenario(diverging)]
     assert [item.scenario for item in observations.reports] == [encode_scenario(failing)]
     assert (encode_scenario(voting) in observations.hit_scenarios) == (function == "sink.confirm_deviation")
+
+
+def test_stall_of_a_build_with_a_known_stall_is_stored_if_there_is_a_finding():
+    engine, scenario = create_engine(), create_scenario("abc", (2, "c halt 2"))
+    known = KnownReport("lag", "specific to c", "c", id="known")
+    with observe_task(engine.simulator, [Cause("known", "", ("b",))], [known]) as builder:
+        builder.add_run(scenario, engine.simulator.run(scenario), is_unique=True)
+    assert list_stored_scenarios(engine, builder) == {scenario}

@@ -1,14 +1,21 @@
 """Real builds with two problems, or with one that only a particular way to run them shows."""
 
 from pathlib import Path
+from random import Random
 
 import pytest
 from msgspec import structs
 
 from forkhunt.files.loading import load_scenario
+from forkhunt.fuzzer.corpus import Corpus
+from forkhunt.fuzzer.scripts.execution import Placement, ScriptExecutor
+from forkhunt.fuzzer.scripts.search import ScriptSearch
+from forkhunt.model.finding import Cause
 from forkhunt.model.scenario import Inject, Match, Scenario
 from forkhunt.model.scenario_codec import encode_scenario
+from forkhunt.model.scripts import LOOP, Item, Script
 from forkhunt.model.work import RerunRequest
+from forkhunt.triage.unit_result import observe_task
 
 DIRECTORY = Path(__file__).parent
 TRANSFER = DIRECTORY / "scenarios/transfer-without-c.toml"
@@ -57,3 +64,20 @@ def test_rerun_of_a_hit_finds_the_other_value_of_a_shadow(load_patched):
     engine = load_patched("rare-credit")
     request = RerunRequest((encode_scenario(load_scenario(TRANSFER)),), engine.simulator.digests)
     assert [("c",) in candidate.clients for candidate in engine.rerun(request).candidates] == [True]
+
+
+@pytest.mark.parametrize("known_causes", [[], [Cause("known", "", ("go",))]], ids=["first bug", "second bug"])
+@pytest.mark.parametrize("patch", ["../../search/patches/late-reward", "trap-at-height-2"])
+def test_script_that_its_stage_does_not_follow_up_is_stored(load_patched, monkeypatch, patch, known_causes):
+    simulator = load_patched(patch).simulator
+    script = Script(Item("setup", {}), (Item(LOOP, {"count": 160}, (Item("decide", {}),)),))
+    # As if its group had enough reproducers.
+    monkeypatch.setattr(ScriptSearch, "_add_observation", lambda *_: None)
+    with observe_task(simulator, known_causes) as builder:
+        execution = ScriptExecutor(simulator).run_script(script, Placement("go", "rust", "rust"), 10**7)
+        ScriptSearch(Random(0), builder, simulator, Corpus(simulator, ())).add_executions([execution])
+    if known_causes:
+        assert builder.sink.list_kept_scenarios() == [execution.export_scenario()]
+    else:
+        sides = {side for candidate in builder.hits.candidates for side in candidate.clients}
+        assert ("c",) in sides | {report.named_clients for report, _ in builder.sink.reports}

@@ -51,8 +51,8 @@ class RunCounter:
             self._count_run(scenario, result, is_unique=is_unique)
         return list(self._add_hits(scenario, result))
 
-    def add_script(self, scenario: Scenario) -> None:
-        """A subclass stores the `scenario` of a new script that showed a problem."""
+    def add_script(self, scenario: Scenario, result: RunResult) -> None:
+        """A subclass stores the `scenario` of a new script whose `result` has a problem."""
 
     def _add_hits(self, scenario: Scenario, result: RunResult) -> Iterator[Cause | None]:
         """A long run can diverge at every height, so only the 1st, 2nd, 4th... of a symptom are hits."""

@@ -20,14 +20,14 @@ from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.observers.symptoms import list_symptoms
 from forkhunt.runtimes.interface import Runtime
 from forkhunt.runtimes.wasm.probes import ProbedRuntime
-from forkhunt.runtimes.work_clock import is_work_excluded
+from forkhunt.runtimes.work_clock import WorkBudget, is_work_excluded
 from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.publication import Observation, PublishedRun, PublishedSession, listen_to_runs
 from forkhunt.simulator.releases import list_comparable_groups
 from forkhunt.simulator.result import ClientFailure, Hit, RunResult
 from forkhunt.simulator.run import CAPACITY_SUFFIX, get_crashing_nodes, get_faulty_nodes
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.triage import reports
+from forkhunt.triage import reports, tuning
 from forkhunt.triage.deviation_checks import (
     confirm_deviation,
     has_equal_inputs,
@@ -94,7 +94,7 @@ class ObservationSink:
         # The scenarios that diverged since the last `triage_run`.
         self._recent_scenarios: dict[_Symptom, Scenario] = {}
         self._claimed_symptoms: set[_Symptom] = set()
-        self._script_scenarios: list[Scenario] = []
+        self._scripts: list[tuple[Scenario, set[KnownReport]]] = []
         self._kept_scenarios: list[Scenario] = []
 
     def add_observation(self, observation: Observation) -> None:
@@ -125,10 +125,11 @@ class ObservationSink:
             self._note_divergence(observation, divergence)
         self._note_deviations(observation)
 
-    def add_script(self, scenario: Scenario) -> None:
-        """Take the `scenario` of a new script that showed a problem, which its stage may never follow up."""
-        self._script_scenarios.append(scenario)
-        self._kept_scenarios.append(scenario)
+    def add_script(self, scenario: Scenario, result: RunResult) -> None:
+        """Take a new script whose `result` has a problem, which its stage may never follow up."""
+        identities = {identity for identity, _ in reports.list_evident_reports(result)}
+        identities.update(map(self._identify_deviation, list_leading_deviations(result.deviations)))
+        self._scripts.append((scenario, identities))
 
     @contextmanager
     def triage_run(self, simulator: Simulator, scenario: Scenario, result: RunResult) -> Iterator[None]:
@@ -170,12 +171,16 @@ class ObservationSink:
 
     def check_stall(self, simulator: Simulator, scenario: Scenario, result: RunResult) -> None:
         """Attribute a stall in `result`. Only the caller knows that the nodes had a chance to finish."""
-        while stall := examine_stall(simulator, scenario, result, self.report_filter):
+        with self._keep_if_untested(scenario):
+            stall = examine_stall(simulator, scenario, result, self.report_filter)
+        while stall:
             is_new = reports.identify_stall(stall) not in self.report_filter.list_identities()
             self.add_stall(simulator, stall)
-            # Without a build that is newly named, another one can still stall.
             if not (is_new and stall.reason == "specific" and len(stall.suspects) == 1):
                 return
+            # Without the build that is newly named, another one can still stall.
+            stall = examine_stall(simulator, scenario, result, self.report_filter)
+            stall = stall if stall and stall.suspects else None
 
     def add_stall(self, simulator: Simulator, stall: Stall) -> None:
         """Report `stall`."""
@@ -320,12 +325,14 @@ class ObservationSink:
         by_identity: dict[KnownReport, dict[int, Deviation]] = {}
         # Those without a crash within a step are the likeliest to be confirmed.
         for deviation in sorted(votes, key=lambda item: not has_equal_inputs(run.scenario, item.node)):
-            identity = reports.widen_suspects(
-                self._simulator, reports.identify_deviation(deviation), deviation
+            by_identity.setdefault(self._identify_deviation(deviation), {}).setdefault(
+                deviation.node, deviation
             )
-            by_identity.setdefault(identity, {}).setdefault(deviation.node, deviation)
         for identity, deviations in by_identity.items():
             self._schedule_check(identity, None, run, partial(self._check_deviations, deviations.values()))
+
+    def _identify_deviation(self, deviation: Deviation) -> KnownReport:
+        return reports.widen_suspects(self._simulator, reports.identify_deviation(deviation), deviation)
 
     def _note_difference(self, run: PublishedRun, difference: ValueDifference) -> None:
         key = reports.identify_difference(difference), difference.height
@@ -423,10 +430,17 @@ class ObservationSink:
                 self._kept_scenarios.append(run.scenario)
             else:
                 self._note_difference(run, difference)
-        while self._script_scenarios and not (self._has_hit() or self._divergences):
-            scenario = self._script_scenarios.pop()
-            add_deviations(self._simulator, scenario, self._simulator.run(scenario))
-            self.run_checks()
+        budget, tried = WorkBudget(tuning.SCRIPT_CHECK_WORK), set[KnownReport]()
+        while self._scripts:
+            scenario, identities = self._scripts.pop()
+            if self._has_hit() or self._divergences or (budget.is_spent and identities <= tried):
+                self._kept_scenarios.append(scenario)
+                for identity in sorted(identities & self.report_filter.list_identities(), key=repr):
+                    self.report_filter.count_untested(identity)
+            else:
+                tried |= identities
+                add_deviations(self._simulator, scenario, self._simulator.run(scenario))
+                self.run_checks()
 
     def _lift_difference(self, run: PublishedRun, difference: ValueDifference) -> None:
         """Put a build of each side on the node, so that the oracle compares it with the other nodes."""
@@ -469,7 +483,16 @@ class ObservationSink:
     ) -> None:
         identity = reports.widen_suspects(simulator, identity, evidence)
         report = structs.replace(reports.create_report(identity, scenario), is_shadow_only=is_shadow_only)
-        self.report_filter.add_report(simulator, report, scenario, evidence)
+        with self._keep_if_untested(scenario):
+            self.report_filter.add_report(simulator, report, scenario, evidence)
+
+    @contextmanager
+    def _keep_if_untested(self, scenario: Scenario) -> Iterator[None]:
+        """Keep `scenario` if the block only counts it. The count binds these builds, but not later ones."""
+        untested_count = self.report_filter.untested_counts.total()
+        yield
+        if self.report_filter.untested_counts.total() > untested_count:
+            self._kept_scenarios.append(scenario)
 
 
 def collect_reports(simulator: Simulator, scenario: Scenario, result: RunResult) -> list[ObservedReport]:

@@ -159,7 +159,9 @@ def _observe_session(
 ) -> tuple[RunResult, list[SymptomEvent]]:
     charge_work(_OBSERVATION_WORK + session.run.memory["record_count"])
     deviations = tuple(list_symmetric_deviations(session.run, roles.target_node))
-    result = session.create_result()._replace(deviations=deviations)
+    result = session.create_result()._replace(
+        deviations=deviations, shadow_failures=tuple(session.run.shadow_failures)
+    )
     export = partial(_export_scenario, session, result)
     publish_observation(PublishedSession(session.run.protocol, session.run.runtimes, export, result))
     occurrences = list_occurrences(

@@ -116,7 +116,7 @@ class ScriptSearch:
         """Pass reportable `executions` to the counter, and follow up one symptom of each build."""
         for execution in executions:
             if self._has_evidence(execution):
-                self._counter.add_script(execution.export_scenario())
+                self._counter.add_script(execution.export_scenario(), execution.result)
             for observation in _select_observations(execution):
                 self._add_observation(execution, observation)
         self._counter.counts["script_count"] = self._executor.execution_count
