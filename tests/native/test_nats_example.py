@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import tomllib
 from pathlib import Path
 
 from forkhunt.builder.toolchains import run_with_toolchain
@@ -11,6 +12,12 @@ from forkhunt.model.scenario import Crash, Match, Scenario
 from forkhunt.simulator.simulator import create_simulator
 
 DOCS = Path(__file__).parents[2] / "docs"
+
+
+def test_pattern_compares_the_whole_payload():
+    pattern = tomllib.loads((DOCS / "examples/nats.toml").read_text())["daemon"]["query"]["pattern"]
+    payloads = ["w5=n1", "w5=n1\r\nstale buffer", "\0\0w5=n1"]
+    assert [re.search(pattern, payload)["value"] for payload in payloads] == payloads
 
 
 def test_stock_nats_keeps_its_stream_in_a_power_loss_of_all_nodes(tmp_path):

@@ -1,5 +1,7 @@
 """Published bugs of the raft crate show in the releases that have them, and not in those that fix them."""
 
+from pathlib import Path
+
 import pytest
 
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
@@ -43,6 +45,13 @@ def test_search_finds_the_missing_sync_that_0_6_0_fixes(load_release):
     assert engine.recheck(recheck, engine.simulator.builds).reproduction is not None
     fixed = load_release("raft-0.6.0").recheck(recheck, engine.simulator.builds)
     assert (fixed.reproduction, fixed.candidates, fixed.inconclusive_reasons) == (None, (), ())
+
+
+def test_follower_of_a_leader_that_lost_committed_entries_breaks_no_rule(load_release):
+    scenario = load_scenario(Path(__file__).with_name("leader-without-committed-entries.toml"))
+    result = load_release("raft-0.4.0").simulator.run(scenario)
+    assert result.divergences
+    assert {violation.client for violation in result.violations} == {"rust"}
 
 
 def test_fix_is_verified_although_the_next_release_writes_at_other_heights(load_release):

@@ -66,6 +66,8 @@ class Member:
     campaign_term: int
     campaign_index: int
     led_term: int
+    # The highest index that any node could know to be committed when this one began to lead.
+    inherited_commit_index: int
     # Its log matches that of `leader` up to this index, until another leader's append arrives.
     acknowledged_index: int
     acknowledged_term: int
@@ -188,6 +190,9 @@ def _check_append_response(members: Members, node: int, leader: int, record: Sto
             )
     elif index and not is_acknowledged:
         _check_term_order(member, term)
+        # To a leader that lacks committed entries, a correct node answers with its own commit index.
+        if members[leader].campaign_index < index <= members[leader].inherited_commit_index:
+            return
         member.acknowledged_term, member.acknowledged_index, member.leader = term, index, leader
         member.acknowledgement_step = member.step_index
         if term == members[leader].campaign_term and index > members[leader].campaign_index:
@@ -210,6 +215,8 @@ def _check_message(members: Members, node: int, record: StoredRecord) -> None:
         _check_append_response(members, node, receiver, record)
     elif record.type == wire.APPEND and term != member.led_term:
         member.led_term = term
+        for other in range(len(members)):
+            member.inherited_commit_index = max(member.inherited_commit_index, members[other].commit_index)
         # A single voter requests no votes, but its first append also follows the end of its log.
         if member.entry_term < term and member.start_step > member.entry_step:
             _check_log_end(member, _DURABILITY, term, log_term, index)
