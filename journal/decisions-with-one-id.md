@@ -7,4 +7,7 @@
 - **Fix:** decisions are keyed by id and effect, so both of two concurrent ones apply in any order. Refusing one would need consensus, which the log lacks.
   A decision is automatic only with that actor and the fixed reason, which the server refuses from an admin. An automatic split never revokes an
   admin's merge, which also corrects stored logs. No format changed.
+- **Also found,** by a model tester of verdicts: of two overlapping merges of one finding, the split of one activated the other. And after an admin merged a
+  group's leader, its duplicates were split off. A coordinator now saves one decision at a time, a split revokes all merges of its finding,
+  and such a leader keeps its duplicates.
 - **Test:** `tests/cluster/test_decision_ids.py`.

@@ -6,6 +6,7 @@ import pytest
 from test_grouping import analyze, create_cause, list_groups  # noqa: F401
 
 from forkhunt.cluster.api import Decision, DecisionRequest
+from forkhunt.cluster.coordinator import decisions
 from forkhunt.cluster.coordinator.grouping import get_merge_target
 from forkhunt.cluster.coordinator.reducer import apply_record
 from forkhunt.cluster.coordinator.state import CoordinatorState
@@ -14,9 +15,9 @@ from forkhunt.cluster.transport.certificates import issue_certificate
 from forkhunt.cluster.transport.errors import RequestError
 
 
-def apply_in_every_order(*decisions):
+def apply_in_every_order(*concurrent):
     states = []
-    for order in permutations(decisions):
+    for order in permutations(concurrent):
         states.append(CoordinatorState())
         for stream, decision in enumerate(order):
             apply_record(states[-1], (stream, 0), DecisionMade(decision))
@@ -68,3 +69,22 @@ def test_merge_of_an_admin_named_forkhunt_is_final(cluster, analyze):  # noqa: F
     merge = admin.make_decision(DecisionRequest("id", "merge", ids["a"], "reason", ids["b"]))
     assert list_groups(analyze(create_cause("c", 3))) == {"a": "b", "b": "b", "c": "c"}
     assert admin.get_finding(ids["a"]).decisions == [merge]
+
+
+def test_split_also_revokes_a_concurrent_merge_of_its_finding(cluster, analyze, monkeypatch):  # noqa: F811
+    for switch, signature in enumerate("abc"):
+        source, *targets = (finding.id for finding in analyze(create_cause(signature, switch)))
+    # Neither of two coordinators has seen the other's merge.
+    monkeypatch.setattr(decisions, "_validate_merge", lambda state, source, target: target)
+    for index, target in enumerate(targets):
+        cluster.admin.make_decision(DecisionRequest(f"merge-{index}", "merge", source, "reason", target))
+    cluster.admin.make_decision(DecisionRequest("split", "split", "merge-0", "two bugs"))
+    assert cluster.admin.get_finding(source).finding.merged_into is None
+
+
+def test_duplicate_stays_under_a_leader_that_an_admin_has_merged(cluster, analyze):  # noqa: F811
+    analyze(create_cause("a", 1, isolation=1))
+    analyze(create_cause("b", 2, 1))
+    ids = {finding.signature: finding.id for finding in analyze(create_cause("c", 3))}
+    cluster.admin.make_decision(DecisionRequest("id", "merge", ids["a"], "reason", ids["c"]))
+    assert list_groups(analyze(create_cause("d", 4))) == {"a": "c", "b": "a", "c": "c", "d": "d"}

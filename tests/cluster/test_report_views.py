@@ -10,6 +10,7 @@ from forkhunt.cluster import api, tasks
 from forkhunt.cluster.coordinator import grouping
 from forkhunt.cluster.coordinator.state import BuildState, CoordinatorState
 from forkhunt.cluster.transport.certificates import issue_certificate
+from forkhunt.model.evidence import BrokenRule
 from forkhunt.model.finding import Cause, Report
 from forkhunt.model.work import ExploreResult, Statistics
 
@@ -67,3 +68,10 @@ def test_comparisons_of_causes_grow_linearly_with_the_reports(monkeypatch):
         assert links == {f"b{index}": f"a{index}" for index in range(cause_count)}
         call_counts.append(compare_causes.call_count)
     assert call_counts[1] < 2.5 * call_counts[0]
+
+
+def test_violation_is_not_linked_to_an_unrelated_failure():
+    builds = BuildState("builds", api.BuildSet("fake", 1, {}), "key")
+    builds.report_causes["a"] = Cause("a", "", ("alpha",), is_fork=True, failure="panic: a stale lock")
+    builds.report_causes["b"] = Cause("b", "", ("alpha",), is_fork=True, broken_rule=BrokenRule("lock"))
+    assert grouping.link_reports(CoordinatorState(), builds) == {}

@@ -2,9 +2,11 @@
 
 import time
 
-from forkhunt.cluster.api import Decision, DecisionRequest
+from msgspec import structs
+
+from forkhunt.cluster.api import Decision, DecisionRequest, compute_id
 from forkhunt.cluster.coordinator import gate, grouping, reports, views
-from forkhunt.cluster.coordinator.decision_records import compute_decision_key, is_automatic
+from forkhunt.cluster.coordinator.decision_records import compute_decision_key, is_automatic, list_merges
 from forkhunt.cluster.coordinator.state import CoordinatorState
 from forkhunt.cluster.transport.errors import RequestError
 
@@ -40,6 +42,16 @@ def create_decision(state: CoordinatorState, request: DecisionRequest, actor: st
             400, f"for the actor {actor!r}, the reason {request.reason!r} marks automatic decisions"
         )
     return decision
+
+
+def list_implied_splits(state: CoordinatorState, decision: Decision) -> list[Decision]:
+    """Return the splits of the concurrent merges that would otherwise take effect after a split."""
+    keys = state.merge_keys.get(decision.subject, ()) if decision.action == "split" else ()
+    merge_ids = {merge.id for key in keys for merge in list_merges(state, state.decisions[key].subject)}
+    return [
+        structs.replace(decision, id=compute_id("split", decision.id, merge_id), subject=merge_id)
+        for merge_id in sorted(merge_ids - {decision.subject})
+    ]
 
 
 def _validate_merge(state: CoordinatorState, source: str, target: str) -> str:

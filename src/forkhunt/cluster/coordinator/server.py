@@ -100,6 +100,7 @@ class Coordinator:
         self._builds = BuildCache(directory / "builds", nodes)
         self._tracker = BuildTracker(coordinator_count)
         self._feeds = FeedServer(self.log, state)
+        self._decision_lock = asyncio.Lock()
 
     def get_routes(self) -> list[Route]:
         """Return the API."""
@@ -296,9 +297,13 @@ class Coordinator:
     async def _make_decision(self, call: Call) -> api.Decision:
         request = await call.read_body(api.DecisionRequest)
         await self.log.synchronize()
-        while (decision := decisions.find_decision(self.state, request)) is None:
-            record = records.DecisionMade(decisions.create_decision(self.state, request, call.identity.name))
-            await self._save_record(record, call)
+        # Each decision is validated against those that this coordinator is still saving.
+        async with self._decision_lock:
+            while (decision := decisions.find_decision(self.state, request)) is None:
+                decision = decisions.create_decision(self.state, request, call.identity.name)
+                for split in decisions.list_implied_splits(self.state, decision):
+                    self.log.append_record(records.DecisionMade(split))
+                await self._save_record(records.DecisionMade(decision), call)
         return decision
 
     async def _save_record(self, record: records.LogRecord, call: Call) -> None:
