@@ -153,9 +153,7 @@ def test_damaged_write_ahead_log_loses_no_later_commit(nodes):
     for entry in entries:
         nodes.write_entries([entry], 0)
     # Each commit repeats the whole page, so after one more, every entry is in two frames.
-    nodes.stop_nodes(1)
-    nodes.start_nodes(1)
-    assert nodes.run_maintenance(1)
+    nodes.run_step(nodes.nodes[0].choose_incarnation())
     directory, generator = nodes.directories[0], random.Random(1)
     files = {path.name: path.read_bytes() for path in directory.glob("log.sqlite*")}
     nodes.stop_nodes(0)

@@ -1,0 +1,20 @@
+# `clean` after two lost disks
+
+**Found by** an independent model audit of the documents, which listed it as a limit.
+
+**Symptom.** After two empty, old or corrupt disks, or old directories copied into place, the cluster answered `clean` without the lost findings.
+
+**Cause.** Only `cluster restore` recorded a gap.
+
+**Fix.** Two detectors add the record of a restore, which forbids `clean` until it is waived.
+
+- A disk is `incomplete` from when it is created, rebuilt or found older than its node's last incarnation until it has caught up.
+  A node that is incomplete beside another one records the loss before it votes, unless the cluster has no data or the third was just restored.
+- A coordinator writes down every second how far it has read. If the log is shorter at its next start, and has no new restore, it records the loss.
+
+**Cost.** The nodes cannot know whether the third disk had everything, so the waiver is needed even then, for each set of builds.
+
+**What no fix can cover.** Old copies of all storage directories, with old or empty coordinator directories, are a valid earlier state of the cluster.
+
+**Tests.** `test_two_lost_disks_are_recorded_before_either_node_is_ready` and `test_old_copies_of_all_storage_directories_forbid_clean`. In the other
+direction: `test_disks_that_are_lost_in_turn_are_not_recorded` and `test_new_cluster_that_is_written_during_the_last_catch_up_records_no_loss`.
