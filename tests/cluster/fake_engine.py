@@ -55,6 +55,8 @@ class Behavior(msgspec.Struct, omit_defaults=True):
     witnesses: dict[str, str] = {}
     # Scenarios in which alpha fails.
     traps: tuple[str, ...] = ()
+    # Scenarios that end the executor.
+    exits: tuple[str, ...] = ()
 
 
 def write_builds(directory: Path, behavior: Behavior) -> dict[str, Build]:
@@ -180,6 +182,8 @@ class FakeEngine:
         return _create_report("nondeterminism", sample.scenario) if is_different else None
 
     def _find_bug(self, scenario: bytes) -> str | None:
+        if scenario.decode("latin-1") in self._behavior.exits:
+            os._exit(9)
         if witness := self._behavior.witnesses.get(scenario.decode("latin-1")):
             return witness
         for bug, period in self._behavior.bugs.items():

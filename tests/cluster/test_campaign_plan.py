@@ -76,7 +76,12 @@ def test_starting_again_retries_quarantined_units_and_reopens_the_campaign(clust
 def test_retry_and_concurrent_failures_give_one_verdict_in_any_order(tmp_path):
     spec = create_spec(fake_engine.write_builds(tmp_path, Behavior()))
     task = tasks.ScenarioTask(id="task", build_set="builds", campaign="campaign", scenarios=(1, 0))
-    failures = [records.TaskFailed("builds", "task", "worker", key, tasks.Failed("error")) for key in "abcde"]
+    failures = [
+        records.TaskFailed(
+            "builds", "task", "worker", key, tasks.Failed("error"), check_version=records.CHECK_VERSION
+        )
+        for key in "abcde"
+    ]
     concurrent = [
         records.CampaignResumed("campaign", 1, ("a", "b", "c")),
         records.CampaignClosed("campaign", "failures", 0.0),

@@ -131,10 +131,20 @@ class ConcurrentWriters:
         if self._random.random() < 0.5:
             attempt = f"{self._random.random()}"
             self._append_record(
-                records.TaskFailed(task.build_set, task.id, "host/1", attempt, tasks.Failed(attempt), start)
+                records.TaskFailed(
+                    task.build_set,
+                    task.id,
+                    "host/1",
+                    attempt,
+                    tasks.Failed(attempt),
+                    start,
+                    records.CHECK_VERSION,
+                )
             )
             return
-        record = records.TaskCompleted(task.build_set, task.id, "host/1", 0.0, rerun_start=start)
+        record = records.TaskCompleted(
+            task.build_set, task.id, "host/1", 0.0, rerun_start=start, check_version=records.CHECK_VERSION
+        )
         if isinstance(task, tasks.RerunTask):
             hit_count = sum(index % 4 == 0 for _, index in task.batches)
             hits = {"finding": hit_count} if hit_count else {}

@@ -58,7 +58,8 @@ def create_state(tmp_path, set_count: int) -> CoordinatorState:
 
 def complete_rerun(state: CoordinatorState, task: tasks.RerunTask) -> None:
     end = task.start + len(task.batches)
-    apply_record(state, (2, 0), records.TaskCompleted(task.build_set, task.id, "worker", 1.0, rerun_end=end))
+    fields = {"rerun_end": end, "check_version": records.CHECK_VERSION}
+    apply_record(state, (2, 0), records.TaskCompleted(task.build_set, task.id, "worker", 1.0, **fields))
 
 
 def record_submitted_hits(monkeypatch: pytest.MonkeyPatch, forces_hedge: bool) -> dict[str, Counter[bytes]]:
@@ -239,7 +240,7 @@ def test_waiver_of_a_quarantined_rerun_covers_no_later_scenario_and_a_restart_re
 
     cluster.admin.submit_scenarios(other, [b"second"])
     worker.complete_unit(worker.take_task(tasks.ScenarioTask))
-    assert get_codes(cluster.admin.get_verdict(clean)) == {"quarantined"}
+    assert get_codes(cluster.admin.get_verdict(clean)) == {"work"}
     cluster.start_campaign(scenario_limit=4)
     assert collect_reruns(cluster, worker, clean) == [b"first", b"second"]
     assert cluster.admin.get_verdict(clean).verdict == "clean"

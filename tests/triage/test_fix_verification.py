@@ -65,7 +65,8 @@ def test_finding_that_names_the_correct_build_is_fixed_once_all_others_agree_wit
         ("deviation", {"c": "1", "go": "4", "rust": "5"}, False),
         ("deviation", {"c": "1", "go": "4", "rust": "3"}, True),
         ("deviation", {"c": "1", "go": "3", "rust": "2"}, True),
-        ("deviation", {"c": "1", "new-go": "4", "new-rust": "5"}, True),
+        ("deviation", {"c": "1", "new-go": "4", "new-rust": "5"}, False),
+        ("deviation", {"c": "1", "new-go": "4"}, True),
         ("client_failure", {"c": "1", "go": "4", "rust": "5"}, True),
     ],
 )

@@ -17,6 +17,9 @@ from forkhunt.model.triggers import Trigger
 from forkhunt.model.work import CorpusEntry, Statistics
 
 RECORD_VERSION: Final = 1
+# Rises whenever a recheck, a rerun or the run of a submitted scenario can find more than it did. Those of an
+# earlier `check_version` then run again (coordinator/migrations.py).
+CHECK_VERSION: Final = 1
 # A larger entry holds scenarios, and is stored as a Zstandard frame.
 MAX_PLAIN_ENTRY_SIZE: Final = 2048
 
@@ -133,6 +136,7 @@ class TaskCompleted(BaseRecord):
     stage_cpu_seconds: dict[str, float] = {}
     rerun_start: int | None = None
     untested_counts: dict[str, int] = {}
+    check_version: int = 0
 
 
 class TaskFailed(BaseRecord):
@@ -144,6 +148,7 @@ class TaskFailed(BaseRecord):
     attempt: str
     failure: Failed
     rerun_start: int | None = None
+    check_version: int = 0
 
 
 class CorpusExtended(BaseRecord):

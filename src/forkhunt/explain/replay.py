@@ -3,7 +3,7 @@
 from typing import Any, Final
 
 from forkhunt.explain.outcome import convert_result, format_result
-from forkhunt.explain.steps import RecordDecoder, get_deviating_record
+from forkhunt.explain.steps import RecordDecoder
 from forkhunt.explain.wording import add_report_message
 from forkhunt.model.finding import Report
 from forkhunt.model.formatter import format_indexes, format_nodes
@@ -13,7 +13,7 @@ from forkhunt.simulator.simulator import SIMULATOR_VERSION
 from forkhunt.triage.fix_verification import FixCheck, FixReason, FixReasonKind
 from forkhunt.triage.opened_bundle import OpenBundle
 from forkhunt.triage.replay import Replay
-from forkhunt.triage.report_fixes import ReportDoubt
+from forkhunt.triage.report_fixes import Doubt
 from forkhunt.triage.reports import ObservedReport, find_report_evidence
 
 _REASONS: Final[dict[FixReasonKind, str]] = {
@@ -24,10 +24,14 @@ _REASONS: Final[dict[FixReasonKind, str]] = {
     "unfinished": "the run does not finish on these builds either ({ending})",
     "missed_nodes": "the run no longer gets as far on {nodes}",
     "missed_rules": "rules {rules} fire only on the old builds",
-    "equal_outputs": "on the finding's inputs, the new builds vote and finalize as the old ones did",
+    "missed_upgrade": "the scenario restarts a node into another build, and these builds have no such pair",
+    "unreproduced": "on this version of forkhunt, the old builds do not diverge either",
+    "repeated_output": "on the inputs of the old run, {clients} still does what the faulty build did",
+    "disputed_output": "on the inputs of the old run, {clients} fails or still disagrees with the others",
+    "uncontested_output": "the builds that contradicted the suspect were removed instead of fixed",
+    "rare_timing": "other timings rarely show the bug on the old builds, so these can only have moved it",
     "unchanged_suspect": "the finding names {clients}, whose build is unchanged",
     "unchanged_reported_client": "the report names {clients}, whose build is unchanged",
-    "disputed_output": "on the inputs of the reported run, these builds still vote or decide differently",
     "removed_suspect": "one suspect is unchanged, and another was removed instead of fixed",
     "missing_sanitizer": "the report needs a sanitized variant, which the new build lacks",
     "rejected": "the plug-in rejects a scenario of the report",
@@ -40,9 +44,9 @@ def format_report_message(scenario: Scenario, result: RunResult, report: Report)
     return (report if evidence is None else add_report_message(ObservedReport(report, evidence))).message
 
 
-def format_report_doubt(report: Report, doubt: ReportDoubt) -> str:
+def format_report_doubt(report: Report, doubt: Doubt) -> str:
     """Describe why `report` is not shown to be fixed."""
-    return f"{report.kind} ({report.key}): {_REASONS[doubt]}"
+    return f"{report.kind} ({report.key}): {_REASONS[doubt.kind].format(clients=' and '.join(doubt.clients))}"
 
 
 def format_fix_reasons(check: FixCheck) -> list[str]:
@@ -93,19 +97,17 @@ def describe_replay(opened: OpenBundle, replay: Replay) -> tuple[dict[str, Any],
     if check is None:
         return output, lines
     evidence = None
-    if deviation := check.evidence:
+    if faulty := check.evidence:
         decoder = RecordDecoder(opened.protocol, opened.scenario)
-        action = decoder.format_record(deviation.node, get_deviating_record(deviation))
-        position = f"at {deviation.time_ms} ms on node {deviation.node}"
-        evidence = f"{position}, the bundle's {deviation.client} {action}; the new build does not."
+        action = decoder.format_record(faulty.node, (faulty.kind, 0, faulty.payload))
+        position = f"at {faulty.time_ms} ms on node {faulty.node}"
+        evidence = f"{position}, the bundle's {faulty.client} {action}; the new build does not."
     if check.reasons:
         lines += [f"Inconclusive: {reason}." for reason in format_fix_reasons(check)]
     elif evidence is not None:
         lines.append(f"Fixed. The scenario reached the state that mattered: {evidence}")
     else:
-        lines.append(
-            "Fixed. The scenario got at least as far as on the bundle's builds, and the same rules fired."
-        )
+        lines.append("Fixed. Neither the scenario nor its variants show the bug on these builds.")
     if result.divergences:
         lines.append(f"These builds diverge at another height: {result.divergences[0].height}.")
     output |= {

@@ -123,7 +123,7 @@ class FaultGenerator:
             old, new = random.choice(self._upgrades)
             nodes = [node for node in shuffle_nodes(random, self._nodes) if clients[node] == old]
             # One node keeps the old build, so that every build stays represented.
-            return structs.replace(rule, nodes=sort_nodes(nodes[1:] or nodes or rule.nodes), client=new)
+            return structs.replace(rule, nodes=sort_nodes(nodes[1:] or nodes), client=new) if nodes else rule
         if self._scenario.byzantine and random.random() < tuning.RARE_PROBABILITY:
             return structs.replace(rule, nodes=self._scenario.byzantine, disk="wipe", torn_writes=())
         return rule

@@ -11,6 +11,7 @@ from forkhunt.fuzzer.faults import FaultGenerator, add_twins
 from forkhunt.fuzzer.header import assign_clients, choose_byzantine, create_cluster
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import MAX_HEIGHTS, Scenario, add_rules
+from forkhunt.model.upgrades import restrict_upgrades
 from forkhunt.model.work import SearchOptions
 
 
@@ -63,7 +64,7 @@ class Generator:
         faults = self.create_fault_generator(scenario)
         kinds = self.random.sample(faults.kinds, self.random.randint(1, 4))
         rules = [self.random.choice(kinds)() for _ in range(count)]
-        return add_rules(scenario, rules)
+        return restrict_upgrades(add_rules(scenario, rules), self.options.upgrades)
 
     def add_schedule(self, scenario: Scenario) -> Scenario:
         """Add the plug-in's coordinated faults, or general ones where it has none."""

@@ -10,6 +10,7 @@ from forkhunt.model.groups import get_honest_nodes, shuffle_nodes, sort_nodes, t
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import MAX_UINT64, SCENARIO_VERSION, Network, Scenario
 from forkhunt.model.scenario_codec import fill_crash_model
+from forkhunt.model.upgrades import replace_first_clients
 
 
 def generate_seed(random: Random) -> int:
@@ -55,7 +56,7 @@ def assign_clients(
         honest.sort(key=lambda node: not scenario.stakes[node])
     for node, name in zip(honest, random.sample(names, len(names)), strict=False):
         clients[node] = name
-    return structs.replace(scenario, clients=tuple(clients))
+    return replace_first_clients(scenario, clients)
 
 
 def choose_byzantine(random: Random, protocol: Protocol, scenario: Scenario, honest_count: int) -> Scenario:

@@ -10,6 +10,7 @@ from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.header import assign_clients, generate_network, generate_seed
 from forkhunt.model.groups import sort_nodes
 from forkhunt.model.scenario import POWER_LOSSES, Crash, Nodes, Rule, Scenario, Submit, replace_rule
+from forkhunt.model.upgrades import restrict_upgrades
 
 
 class Mutator:
@@ -38,6 +39,7 @@ class Mutator:
                 if len(scenario.rules) < tuning.MUTANT_RULE_LIMIT
                 else self._delete_rules(scenario)
             )
+        scenario = restrict_upgrades(scenario, self._generator.options.upgrades)
         if keeps_timing and scenario != parent:
             return scenario
         return structs.replace(scenario, seed=generate_seed(random))

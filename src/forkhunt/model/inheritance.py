@@ -9,15 +9,6 @@ from forkhunt.model.finding import ReportKind
 _COMPARATIVE_KINDS: Final = ("stall", "lag", "deviation", "value_difference")
 
 
-def list_replaced_clients(old_digests: Mapping[str, str], digests: Mapping[str, str]) -> set[str]:
-    """Return the names whose old build is gone, and whose current one was not among `old_digests`."""
-    return {
-        name
-        for name in old_digests.keys() & digests.keys()
-        if old_digests[name] not in digests.values() and digests[name] not in old_digests.values()
-    }
-
-
 def is_report_inherited(
     kind: ReportKind, clients: Sequence[str], old_digests: Mapping[str, str], digests: Mapping[str, str]
 ) -> bool:
@@ -26,8 +17,9 @@ def is_report_inherited(
     If at least half of the builds have successors, a comparison with them is outdated, and its rerun decides.
     """
     remaining = {name for name, digest in old_digests.items() if digest in digests.values()}
-    replaced = list_replaced_clients(old_digests, digests)
-    if kind in _COMPARATIVE_KINDS and 2 * len(replaced) >= len(old_digests):
+    added = set(digests.values()).difference(old_digests.values())
+    replaced_count = min(len(added), len(old_digests) - len(remaining))
+    if kind in _COMPARATIVE_KINDS and 2 * replaced_count >= len(old_digests):
         return False
     # A report that names no build applies wherever all its builds are.
     return remaining.issuperset(clients or old_digests)

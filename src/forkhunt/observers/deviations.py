@@ -148,21 +148,6 @@ def find_state_difference(run: Run, node: int) -> tuple[str, int, int] | None:
     return run.client_names[rows["client"][node] if is_node_alone else client], time_ms, height
 
 
-def list_omitted_outputs(run: Run, successors: Mapping[str, str]) -> list[Deviation]:
-    """Return each vote or decision of a client that its shadow in `successors` never makes, in time order.
-
-    Unlike `observe_deviations`, this goes on comparing after the first difference.
-    """
-    omitted = []
-    for outputs, shadows in _list_node_outputs(run, skips_failed=True):
-        for index, names in _find_unmatched_outputs(outputs, shadows):
-            record = outputs[index]
-            if (successor := successors.get(run.client_names[record["client"]], "")) in names:
-                omitted.append(_create_deviation(run, record, (), {successor: shadows[successor]}))
-    deviations = (item for item in omitted if item.is_consensus or item.behavior.is_finalization)
-    return sorted(deviations, key=lambda deviation: deviation.time_ms)
-
-
 def _list_node_outputs(run: Run, *, skips_failed: bool = False) -> Iterator[tuple[Table, dict[str, Table]]]:
     """Yield the sends and finalizations of each node, and those of its shadows by client name."""
     memory, records = run.memory, run.memory.get_records()

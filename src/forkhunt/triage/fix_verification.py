@@ -1,41 +1,45 @@
 """The one definition of `fixed`, for the gate and for `replay --builds`.
 
 A finding is fixed if neither its scenarios nor a search around them diverge, no build crashes or halts
-instead, and the builds that changed act differently in the state that mattered.
+instead, and no build that can descend from the faulty one still makes the faulty output.
 """
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from itertools import chain, islice
 from typing import Literal, NamedTuple
 
 from msgspec import structs
 
-from forkhunt.model.behavior import Behavior, Deviation
+from forkhunt.model.behavior import Behavior
 from forkhunt.model.build import Build
 from forkhunt.model.finding import Cause, Report, Reproduction
-from forkhunt.model.inheritance import is_report_inherited
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import decode_scenario
+from forkhunt.model.upgrades import list_upgrades
 from forkhunt.model.work import RerunRequest
-from forkhunt.observers.symptoms import list_symptoms
+from forkhunt.observers.node_outputs import Output
+from forkhunt.observers.symptoms import is_fork, list_symptoms
+from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.result import ClientFailure, Hit, RunResult
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.binding import Binding, bind_scenario
 from forkhunt.triage.failure_checks import is_failure_blocking
+from forkhunt.triage.faulty_outputs import UNKNOWN, OutputCheck, OutputChecker
 from forkhunt.triage.inputs.replay import apply_recorded_inputs
-from forkhunt.triage.report_fixes import ReportDoubt, find_report_doubt
+from forkhunt.triage.report_fixes import ReportDoubt, find_report_doubt, has_reported_files
 from forkhunt.triage.reports import ObservedReport
 from forkhunt.triage.reproduction import find_divergence
-from forkhunt.triage.rerun import generate_neighbors, rerun_scenarios, retarget_rules
+from forkhunt.triage.rerun import generate_neighbors, rerun_scenarios, retarget_rules, skip_rejected_scenario
 from forkhunt.triage.stalls import attribute_stall, is_stalled
 from forkhunt.triage.succession import Succession
+from forkhunt.triage.timing_variants import TimingVariants
 from forkhunt.triage.unit_result import UnitResultBuilder
 
 # `explain/replay.py` has the meaning of each.
 FixReasonKind = Literal[
     "same_cause", "other_cause", "divergence", "stall", "unfinished", "missed_nodes", "missed_rules",
-    "equal_outputs", "unchanged_suspect", "unchanged_reported_client", "rejected", ReportDoubt,
+    "missed_upgrade", "unreproduced", "unchanged_suspect", "rejected", ReportDoubt,
 ]  # fmt: skip
 
 
@@ -51,16 +55,16 @@ class FixReason(NamedTuple):
 class FixCheck(NamedTuple):
     """The finding is fixed if `reasons` is empty.
 
-    `cause` is the finding's, in current client names, if it reproduces. `evidence` is a vote or decision of
-    a replaced build that its successor does not make. `diverging_seed` is the seed of the first run that
-    diverged. `missed_rules` and `missed_nodes` refer to the first reproduction.
+    `cause` is the finding's, in current client names, if it reproduces. `evidence` is the faulty output, if
+    the old run's inputs show that it is gone. `diverging_seed` is the seed of the first run that diverged.
+    `missed_rules` and `missed_nodes` refer to the first reproduction.
     """
 
     builder: UnitResultBuilder
     reasons: Sequence[FixReason | ClientFailure | ObservedReport]
     cause: Cause | None = None
     diverging_seed: int | None = None
-    evidence: Deviation | None = None
+    evidence: Output | None = None
     missed_rules: Sequence[int] = ()
     missed_nodes: Sequence[int] = ()
 
@@ -71,6 +75,7 @@ class _BoundCase(NamedTuple):
     reproduction: Reproduction
     cause: Cause | None
     scenario: Scenario
+    binding: Binding
     height: int
     nodes: frozenset[int]
     fired_rules: frozenset[int]
@@ -91,19 +96,37 @@ def _list_halts(
     return list(islice(filter(is_blocking, result.failures), 1))
 
 
+class _OldRun(NamedTuple):
+    """A reproduction on the old builds. `simulator` has its recorded inputs."""
+
+    reproduction: Reproduction
+    simulator: Simulator
+    scenario: Scenario
+    result: RunResult
+
+    @property
+    def divergence(self) -> Divergence | None:
+        result, reproduction = self.result, self.reproduction
+        return find_divergence(result, reproduction) or result.get_divergence(reproduction.height)
+
+
 class FixVerifier:
     """Compares the builds of `simulator` with the `old_builds` on which a finding was saved."""
 
     def __init__(self, simulator: Simulator, old_builds: Mapping[str, Build]) -> None:
         self._simulator, self._succession = simulator, Succession(simulator, old_builds)
-        self._bindings = self._succession.bindings
+        self._lineage = self._succession.lineage
         # How the values differ in the finding's forms on the old builds.
         self._old_differences: set[Behavior] = set()
         self._unrelated_scenarios: set[Scenario] = set()
+        self._diverging_seed: int | None = None
 
     def bind_cause(self, cause: Cause | None) -> list[Cause]:
         """Return `cause` under each binding: the known causes of the builder that `verify_fix` needs."""
-        return list(dict.fromkeys(_bind_cause(cause, binding) for binding in self._bindings if cause))
+        if cause is None:
+            return []
+        bindings = self._lineage.list_bindings(self._list_suspects(cause))
+        return list(dict.fromkeys(_bind_cause(cause, binding) for binding in bindings))
 
     def verify_fix(
         self,
@@ -115,50 +138,52 @@ class FixVerifier:
     ) -> FixCheck:
         """Run `reproductions`, the smallest first, and then search around them for `event_budget`."""
         simulator = self._simulator
-        cases = self._list_cases(cause, reproductions)
+        old_runs = sorted(map(self._repeat_old_run, reproductions), key=lambda run: run.divergence is None)
+        cases = self._list_cases(cause, old_runs)
         runs: list[tuple[_BoundCase, RunResult]] = []
         reasons: list[FixReason | ClientFailure] = []
-        diverging_seed = None
         parents = [case.scenario for case in cases]
         cost_limit = builder.compute_cost() + event_budget
         for position, (index, scenario) in enumerate(
             chain(enumerate(parents), generate_neighbors(simulator, parents, seed))
         ):
             if position >= len(cases) and (
-                builder.hits.candidates or reasons or builder.compute_cost() >= cost_limit
+                self._list_other_causes(builder) or reasons or builder.compute_cost() >= cost_limit
             ):
                 break
-            result, hit_causes = self._run_variant(builder, scenario, None if index is None else cases[index])
-            if hit_cause := next(filter(None, hit_causes), None):
+            result, hit_cause = self._run_variant(builder, scenario, None if index is None else cases[index])
+            if hit_cause:
                 return FixCheck(builder, [FixReason("same_cause")], hit_cause, scenario.seed)
-            if result.divergences and diverging_seed is None:
-                diverging_seed = scenario.seed
             if index is not None:
                 runs.append((cases[index], result))
             if position < len(cases) and not reasons:
                 reasons += _list_halts(simulator, scenario, result)
 
-        builder.add_incidental_hits()
-        if builder.hits.duplicates:
-            return FixCheck(builder, [FixReason("same_cause")], self.bind_cause(cause)[0])
-        for hit in [hit for hit in builder.new_hits if hit.scenario not in self._unrelated_scenarios][:1]:
-            reasons.append(FixReason("other_cause", height=hit.divergence.height))
         if all(case.list_missed_nodes(result) for case, result in runs):
             reasons.append(FixReason("missed_nodes"))
-        suspects = cause.clients if cause else ()
-        is_unchanged = bool(suspects) and all(map(self._succession.is_unchanged, suspects))
-        evidence = None
-        if simulator.protocol.has_comparable_outputs:
-            if (evidence := self._find_evidence(suspects, reproductions)) is None:
-                reasons.append(FixReason("unchanged_suspect" if is_unchanged else "equal_outputs", suspects))
-        # A change to another build can hide a fork, but not a difference in execution from that build.
-        elif cause and is_unchanged and (cause.is_fork or self._succession.list_removed_clients()):
-            reasons.append(FixReason("unchanged_suspect", suspects))
-        elif not any(case.fired_rules <= result.fired_rules for case, result in runs):
+        has_fired_rules = any(case.fired_rules <= result.fired_rules for case, result in runs)
+        if not (has_fired_rules or simulator.protocol.has_comparable_outputs):
             reasons.append(FixReason("missed_rules"))
+        diverging = {case.reproduction for case, result in runs if result.divergences}
+        output_check = self._check_outputs(cause, old_runs, diverging)
+        reasons += self._list_output_reasons(cause, old_runs[0], cases, output_check)
+        if output_check.outcome == "unknown" and not reasons:
+            variants = TimingVariants(old_runs[0].scenario, partial(self._is_old_hit, old_runs[0]), seed)
+            for scenario, case in self._bind_variants(variants, cases):
+                if hit_cause := self._run_variant(builder, scenario, case)[1]:
+                    return FixCheck(builder, [FixReason("same_cause")], hit_cause, scenario.seed)
+                if self._list_other_causes(builder):
+                    break
+            else:
+                reasons += [] if variants.is_conclusive else [FixReason("rare_timing")]
+
+        builder.add_incidental_hits()
+        if builder.hits.duplicates:
+            return FixCheck(builder, [FixReason("same_cause")], next(iter(builder.hits.duplicates)).cause)
+        reasons += self._list_other_causes(builder)
         case, result = runs[0]
         missed = sorted(case.fired_rules - result.fired_rules), case.list_missed_nodes(result)
-        return FixCheck(builder, reasons, None, diverging_seed, evidence, *missed)
+        return FixCheck(builder, reasons, None, self._diverging_seed, output_check.output, *missed)
 
     def verify_report_fix(self, builder: UnitResultBuilder, report: Report, event_budget: int) -> FixCheck:
         """Rerun the scenarios of `report` as the gate does. Any divergence or blocking report is a reason."""
@@ -168,6 +193,9 @@ class FixVerifier:
             tuple(encoded), self._succession.old_digests, event_budget=event_budget, has_shadows=True
         )
         rerun_scenarios(builder, request)
+        doubt = None
+        with skip_rejected_scenario(builder):
+            doubt = find_report_doubt(self._succession, report, encoded)
         builder.add_incidental_hits()
         reasons: list[FixReason | ObservedReport] = [
             observed for observed in builder.sink.reports if observed.report.is_blocking
@@ -177,63 +205,119 @@ class FixVerifier:
         if builder.counts["rejected_scenario_count"]:
             reasons.append(FixReason("rejected"))
         elif not report.is_blocking:
-            scenario = bind_scenario(decode_scenario(report.scenario, simulator.protocol), self._bindings[0])
-            if (ending := simulator.run(scenario).ending) != "finished":
+            scenario = decode_scenario(report.scenario, simulator.protocol)
+            variants = self._succession.bind_scenario(scenario, report.named_clients)
+            if (ending := simulator.run(next(iter(variants))).ending) != "finished":
                 reasons.append(FixReason("unfinished", ending=ending))
-        elif (
-            is_report_inherited(
-                report.kind, report.named_clients, self._succession.old_digests, simulator.digests
-            )
-            and report.named_clients
-        ):
+        elif report.named_clients and has_reported_files(self._succession, report):
             reasons.append(FixReason("unchanged_reported_client", report.named_clients))
-        elif not reasons and (doubt := find_report_doubt(simulator, self._succession, report)):
-            reasons.append(FixReason(doubt))
+        elif not reasons and doubt:
+            reasons.append(FixReason(*doubt))
         return FixCheck(builder, reasons)
 
-    def _find_evidence(
-        self, suspects: Sequence[str], reproductions: Sequence[Reproduction]
-    ) -> Deviation | None:
-        """Return a vote or decision of the old run whose omission by a successor shows the fix."""
-        succession = self._succession
+    def _list_suspects(self, cause: Cause | None) -> list[str]:
+        """Return the old builds that can have the bug. The cause can have the names of yet other builds."""
+        names = list(self._succession.old_digests)
+        return [name for name in names if cause and name in cause.clients] or names
 
-        def find_changed_output(clients: Collection[str]) -> Deviation | None:
-            outputs = (
-                succession.find_changed_output(reproduction, clients) for reproduction in reproductions
-            )
-            return next(filter(None, outputs), None)
+    def _list_other_causes(self, builder: UnitResultBuilder) -> list[FixReason]:
+        hits = (hit for hit in builder.new_hits if hit.scenario not in self._unrelated_scenarios)
+        return [FixReason("other_cause", height=hit.divergence.height) for hit in islice(hits, 1)]
 
-        clients, removed = succession.old_digests.keys(), succession.list_removed_clients()
-        if not suspects:
-            # In a smaller set, the build with the bug can take the role of a correct one.
-            return find_changed_output(
-                clients - removed if len(self._simulator.digests) < len(clients) else clients
-            )
-        if evidence := find_changed_output(suspects):
-            return evidence
-        # The others were the wrong ones only if they are all still there, and now agree with the suspects.
-        return None if removed or succession.is_disputed(reproductions[0]) else find_changed_output(clients)
+    def _check_outputs(
+        self, cause: Cause | None, old_runs: Sequence[_OldRun], diverging: Container[Reproduction]
+    ) -> OutputCheck:
+        """Return the check of the smallest form, unless that of another rules out a fix.
+
+        The `diverging` forms have given hits on these builds, and their analyses decide whose bug that is.
+        """
+        checks = []
+        for run in old_runs:
+            check = UNKNOWN
+            if divergence := run.divergence:
+                symptom = list_symptoms(run.simulator.protocol, divergence)[0]
+                suspects = cause.clients if cause else () if symptom.is_fork else symptom.side.clients
+                checker = OutputChecker(
+                    self._succession,
+                    run.reproduction.scenario,
+                    run.reproduction.inputs,
+                    suspects & self._succession.old_digests.keys(),
+                )
+                check = checker.check_divergence(Hit(run.scenario, run.result, divergence))
+            if check.outcome == "repeated" or (
+                check.outcome == "disputed" and run.reproduction not in diverging
+            ):
+                return check
+            checks.append(check)
+        return checks[0]
+
+    def _list_output_reasons(
+        self, cause: Cause | None, smallest: _OldRun, cases: Sequence[_BoundCase], check: OutputCheck
+    ) -> list[FixReason]:
+        """Return what rules out a fix in `check`, or else keeps other timings from showing one."""
+        if check.outcome == "corrected":
+            return []
+        if smallest.divergence is None:
+            return [FixReason("unreproduced")]
+        suspects = tuple(self._list_suspects(cause))
+        is_forking = is_fork(smallest.simulator.protocol, smallest.divergence)
+        others = self._succession.old_digests.keys() - set(suspects)
+        is_uncontested = check.outcome == "uncontested" or (
+            not is_forking
+            and others
+            and not any(self._lineage.is_represented(name, suspects) for name in others)
+        )
+        unchanged = tuple(filter(self._lineage.list_copies, suspects))
+        # Of the builds that one node ran, only one has to be at fault.
+        is_each_faulty = cause and cause.clients and not list_upgrades(smallest.scenario)
+        # A change to another build can hide a fork, but not a difference in execution from that build.
+        if (is_forking or is_uncontested) and unchanged and (is_each_faulty or unchanged == suspects):
+            return [FixReason("unchanged_suspect", unchanged)]
+        if check.outcome == "repeated":
+            return [FixReason("repeated_output", check.clients)]
+        if check.outcome == "disputed":
+            return [FixReason("disputed_output", check.clients)]
+        if is_uncontested:
+            return [FixReason("uncontested_output")]
+        is_upgrading = any(list_upgrades(case.scenario) for case in cases if case.is_smallest)
+        return [FixReason("missed_upgrade")] if list_upgrades(smallest.scenario) and not is_upgrading else []
+
+    def _is_old_hit(self, run: _OldRun, variant: Scenario) -> bool:
+        result = run.simulator.run(variant)
+        return bool(result.divergences) and not self._has_only_unrelated_divergences(result)
+
+    def _bind_variants(
+        self, variants: Iterable[Scenario], cases: Sequence[_BoundCase]
+    ) -> Iterator[tuple[Scenario, _BoundCase]]:
+        """Yield the `variants` of the smallest form under the binding of each of its `cases`."""
+        cases = [case for case in cases if case.is_smallest]
+        bindings = [case.binding for case in cases]
+        for variant in variants:
+            bound = bind_scenario(self._simulator, self._succession.old_digests, variant, bindings)
+            yield from ((scenario, cases[bindings.index(binding)]) for scenario, binding in bound.items())
 
     def _run_variant(
         self, builder: UnitResultBuilder, scenario: Scenario, case: _BoundCase | None
-    ) -> tuple[RunResult, list[Cause | None]]:
-        """Run and count `scenario`. If only its seed differs from `case`, it gets the recorded bytes."""
+    ) -> tuple[RunResult, Cause | None]:
+        """Run and count `scenario`. If only its timing differs from `case`, it gets the recorded bytes."""
         simulator = self._simulator
         if case and case.reproduction.inputs:
             simulator, _ = apply_recorded_inputs(
                 simulator, case.reproduction.scenario, case.reproduction.inputs
             )
         result = simulator.run(scenario)
+        if result.divergences and self._diverging_seed is None:
+            self._diverging_seed = scenario.seed
         if case and case.cause and (divergence := find_divergence(result, case.reproduction)):
             # The recorded values identify the finding better than any experiment.
             builder.add_duplicate(case.cause, Hit(scenario, result, divergence))
-            return result, [case.cause]
+            return result, case.cause
         if not (case and case.is_smallest) and self._has_only_unrelated_divergences(result):
             # The sink makes a candidate of this divergence, which is not the finding and does not mask it.
             self._unrelated_scenarios.add(scenario)
-            return result, []
+            return result, None
         with builder.use_simulator(simulator):
-            return result, builder.add_run(scenario, result, is_unique=False)
+            return result, next(filter(None, builder.add_run(scenario, result, is_unique=False)), None)
 
     def _has_only_unrelated_divergences(self, result: RunResult) -> bool:
         protocol = self._simulator.protocol
@@ -241,33 +325,31 @@ class FixVerifier:
         differences = {symptom.difference for symptom in symptoms}
         return bool(differences and self._old_differences) and differences.isdisjoint(self._old_differences)
 
-    def _list_cases(self, cause: Cause | None, reproductions: Sequence[Reproduction]) -> list[_BoundCase]:
+    def _repeat_old_run(self, reproduction: Reproduction) -> _OldRun:
+        simulator, scenario = apply_recorded_inputs(
+            self._succession.old_simulator, reproduction.scenario, reproduction.inputs
+        )
+        run = _OldRun(reproduction, simulator, scenario, simulator.run(scenario))
+        symptoms = list_symptoms(simulator.protocol, run.divergence) if run.divergence else ()
+        self._old_differences.update(symptom.difference for symptom in symptoms)
+        return run
+
+    def _list_cases(self, cause: Cause | None, old_runs: Sequence[_OldRun]) -> list[_BoundCase]:
         cases: dict[Scenario, _BoundCase] = {}
-        for reproduction in reproductions:
-            simulator, scenario = apply_recorded_inputs(
-                self._succession.old_simulator, reproduction.scenario, reproduction.inputs
+        for run in old_runs:
+            reproduction, _, scenario, result = run
+            nodes = (
+                {node for side in run.divergence.sides for node in side.nodes} if run.divergence else set()
             )
-            result = simulator.run(scenario)
-            divergence = result.get_divergence(reproduction.height)
-            nodes = {node for side in divergence.sides for node in side.nodes} if divergence else set()
-            symptoms = list_symptoms(simulator.protocol, divergence) if divergence else ()
-            self._old_differences.update(symptom.difference for symptom in symptoms)
             # A run ends at `heights`, although nodes can go on while others lag.
             height = min(reproduction.height, scenario.heights)
             counted_nodes = frozenset(nodes).difference(failure.node for failure in result.failures)
-            for binding in self._bindings:
-                bound = cause and _bind_cause(cause, binding), bind_scenario(scenario, binding)
-                cases.setdefault(
-                    bound[1],
-                    _BoundCase(
-                        reproduction,
-                        *bound,
-                        height,
-                        counted_nodes,
-                        result.fired_rules,
-                        reproduction is reproductions[0],
-                    ),
-                )
+            for variant, binding in self._succession.bind_scenario(
+                scenario, self._list_suspects(cause)
+            ).items():
+                bound = cause and _bind_cause(cause, binding), variant, binding
+                reached = height, counted_nodes, result.fired_rules
+                cases.setdefault(variant, _BoundCase(reproduction, *bound, *reached, run is old_runs[0]))
         if not self._simulator.protocol.has_comparable_outputs:
             for case in list(cases.values()):
                 retargeted = retarget_rules(self._simulator, case.scenario, case.fired_rules)

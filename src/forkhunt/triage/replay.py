@@ -9,8 +9,9 @@ from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.run import NEVER
 from forkhunt.simulator.simulator import Simulator, create_simulator
 from forkhunt.simulator.trace import TraceStep
-from forkhunt.triage.binding import bind_scenario, list_bindings
+from forkhunt.triage.binding import bind_scenario
 from forkhunt.triage.fix_verification import FixCheck, FixVerifier
+from forkhunt.triage.lineage import Lineage
 from forkhunt.triage.opened_bundle import OpenBundle
 from forkhunt.triage.reports import is_report_reproduced, is_report_shown
 from forkhunt.triage.reproduction import is_reproduced
@@ -31,9 +32,8 @@ def bind_bundle(opened: OpenBundle, builds: Mapping[str, Build]) -> OpenBundle:
     """Return `opened` with the client names of `builds`, under a binding that diverges if there is one."""
     simulator = create_simulator(opened.protocol, builds)
     old_digests = {name: build.digest for name, build in opened.bundle.builds.items()}
-    scenarios = [
-        bind_scenario(opened.scenario, binding) for binding in list_bindings(old_digests, simulator.digests)
-    ]
+    bindings = Lineage(opened.bundle.builds, builds).list_bindings(opened.bundle.builds)
+    scenarios = list(bind_scenario(simulator, old_digests, opened.scenario, bindings))
     diverging = (
         scenario for scenario in scenarios if len(scenarios) > 1 and simulator.run(scenario).divergences
     )

@@ -1,55 +1,160 @@
-"""Finds the earlier reports that are not shown to be fixed, although their rerun reported nothing."""
+"""Finds the earlier reports that are not shown to be fixed, although their rerun does not show them."""
 
-from collections.abc import Iterator
-from typing import Literal
+from collections.abc import Collection, Iterable, Iterator
+from typing import Literal, NamedTuple
 
+from msgspec import structs
+
+from forkhunt.model.behavior import Deviation
 from forkhunt.model.finding import Report
+from forkhunt.model.inheritance import is_report_inherited
+from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import decode_scenario
+from forkhunt.model.violation import Violation
 from forkhunt.model.work import RerunRequest
+from forkhunt.runtimes.interface import Runtime
 from forkhunt.runtimes.wasm.sanitized import select_sanitized_runtime
-from forkhunt.simulator.simulator import Simulator
-from forkhunt.triage.binding import bind_scenario
-from forkhunt.triage.reports import STALL_KINDS
+from forkhunt.simulator.result import ClientFailure
+from forkhunt.triage.binding import Binding
+from forkhunt.triage.faulty_outputs import OutputChecker
+from forkhunt.triage.inputs.replay import apply_recorded_inputs
+from forkhunt.triage.reports import (
+    STALL_KINDS,
+    find_report_evidence,
+    is_report_reproduced,
+    run_report_scenario,
+)
+from forkhunt.triage.rerun import skip_rejected_scenario
 from forkhunt.triage.stalls import is_stalled
 from forkhunt.triage.succession import Succession
+from forkhunt.triage.timing_variants import TimingVariants
 from forkhunt.triage.unit_result import UnitResultBuilder
 
 # `explain/replay.py` has the meaning of each.
-ReportDoubt = Literal["disputed_output", "removed_suspect", "missing_sanitizer"]
+ReportDoubt = Literal[
+    "repeated_output", "disputed_output", "uncontested_output", "rare_timing", "removed_suspect",
+    "missing_sanitizer", "unchanged_reported_client",
+]  # fmt: skip
 
 
-def find_report_doubt(simulator: Simulator, succession: Succession, report: Report) -> ReportDoubt | None:
-    """Return why the builds of `simulator` can still have the bug of `report`, if they can."""
-    scenario, binding = decode_scenario(report.scenario, simulator.protocol), succession.bindings[0]
-    if scenario.sanitized and report.kind == "client_failure" and report.client:
-        old, new = (
-            succession.old_simulator.runtimes[report.client],
-            simulator.runtimes[binding[report.client]],
-        )
-        if select_sanitized_runtime(old) is not old and select_sanitized_runtime(new) is new:
-            return "missing_sanitizer"
-    # Without the other suspect, nothing would contradict the one that remains.
-    is_comparison_lost = any(map(succession.is_unchanged, report.suspects)) and any(
-        name in report.suspects for name in succession.list_removed_clients()
+class Doubt(NamedTuple):
+    """Why the current builds, or those named in `clients`, can still have the bug of a report."""
+
+    kind: ReportDoubt
+    clients: tuple[str, ...] = ()
+
+
+def has_reported_files(succession: Succession, report: Report) -> bool:
+    """As `is_report_inherited`, but by the content of the builds, which a coordinator does not read."""
+    lineage, names = succession.lineage, {name: name for name in succession.old_digests}
+    unchanged = [name for name in names if lineage.list_copies(name, has_equal_execution=True)]
+    current = {
+        name: name if name in unchanged else f"successor of {name}"
+        for name in names
+        if lineage.is_represented(name, report.named_clients)
+    }
+    return is_report_inherited(report.kind, report.named_clients, names, current)
+
+
+def find_report_doubt(
+    succession: Succession, report: Report, rerun_scenarios: Collection[bytes]
+) -> Doubt | None:
+    """Return why a current build can have the bug of `report`, although no run of it shows that.
+
+    The caller must observe the runs: one that shows the report is stored instead of a doubt.
+    """
+    simulator, lineage = succession.simulator, succession.lineage
+    forms = [
+        item for item in (report.minimized_scenario, report.scenario) if item and item in rerun_scenarios
+    ]
+    showing = _list_showing_clients(
+        succession, report, (decode_scenario(item, simulator.protocol) for item in forms)
     )
-    if is_comparison_lost and (
-        report.needs_shadows
-        or (report.kind in STALL_KINDS and is_stalled(simulator.run(bind_scenario(scenario, binding))))
+    scenario = decode_scenario(report.scenario, simulator.protocol)
+    if scenario.sanitized and report.kind == "client_failure" and report.client:
+        successors = set(lineage.list_successors(report.client)) - showing
+        if _has_sanitizer(succession.old_simulator.runtimes[report.client]) and not all(
+            _has_sanitizer(simulator.runtimes[name]) for name in successors
+        ):
+            return Doubt("missing_sanitizer")
+    # Without the other suspect, nothing would contradict the one that remains.
+    unchanged = list(filter(lineage.list_copies, report.suspects))
+    if unchanged and not all(lineage.is_represented(name, unchanged) for name in report.suspects):
+        variants = succession.bind_scenario(scenario, report.suspects) if report.kind in STALL_KINDS else ()
+        if (report.needs_shadows and not showing) or any(
+            is_stalled(simulator.run(item)) for item in variants
+        ):
+            return Doubt("removed_suspect")
+    copies = {copy for name in report.named_clients for copy in lineage.list_copies(name)}
+    if (
+        copies - showing
+        and has_reported_files(succession, report)
+        and not is_report_inherited(
+            report.kind, report.named_clients, succession.old_digests, simulator.digests
+        )
     ):
-        return "removed_suspect"
-    return "disputed_output" if succession.is_deviation_disputed(report) else None
+        return Doubt("unchanged_reported_client", report.named_clients)
+    return _check_reported_output(succession, report, showing)
 
 
-def list_report_doubts(
-    builder: UnitResultBuilder, request: RerunRequest
-) -> Iterator[tuple[Report, ReportDoubt]]:
-    """Yield the doubts on the reports of `request`, unless a hit or a report of that kind blocks anyway."""
-    kinds = {known.kind for known in request.known_reports}
-    kinds.update(report.kind for report, _ in builder.sink.reports if report.is_blocking)
-    reports = [report for report in request.reports if report.kind not in kinds]
-    if not reports or request.known or builder.hits.candidates or builder.counts["rejected_scenario_count"]:
+def list_report_doubts(builder: UnitResultBuilder, request: RerunRequest) -> Iterator[tuple[Report, Doubt]]:
+    """Yield the doubts on the reports of `request`, whatever else blocks: that can be waived."""
+    if not request.reports:
         return
     succession = Succession(builder.simulator, request.old_builds)
-    for report in reports:
-        if doubt := find_report_doubt(builder.simulator, succession, report):
-            yield report, doubt
+    for report in request.reports:
+        with skip_rejected_scenario(builder):
+            if doubt := find_report_doubt(succession, report, request.scenarios):
+                yield report, doubt
+
+
+def _has_sanitizer(runtime: Runtime) -> bool:
+    return select_sanitized_runtime(runtime) is not runtime
+
+
+def _bind_report(report: Report, binding: Binding) -> Report:
+    names, separator, symptom = report.key.partition(": ")
+    names = " or ".join(sorted(binding.get(name, name) for name in names.split(" or ")))
+    suspects = tuple(sorted(binding[name] for name in report.suspects))
+    client = report.client and binding[report.client]
+    return structs.replace(report, key=names + separator + symptom, client=client, suspects=suspects)
+
+
+def _list_showing_clients(succession: Succession, report: Report, scenarios: Iterable[Scenario]) -> set[str]:
+    """Return the current builds that show `report` in one of the old `scenarios`."""
+    clients: set[str] = set()
+    # Any stall would pass for one that experiments have tied to a build.
+    for scenario in () if report.kind in STALL_KINDS else scenarios:
+        for variant, binding in succession.bind_scenario(scenario, report.named_clients).items():
+            bound = _bind_report(report, binding)
+            if not clients.issuperset(bound.named_clients) and is_report_reproduced(
+                succession.simulator, variant, bound
+            ):
+                clients.update(bound.named_clients)
+    return clients
+
+
+def _check_reported_output(succession: Succession, report: Report, showing: set[str]) -> Doubt | None:
+    encoded, inputs = report.scenario, report.inputs
+    if report.minimized_scenario:
+        encoded, inputs = report.minimized_scenario, report.minimized_inputs
+    simulator, scenario = apply_recorded_inputs(succession.old_simulator, encoded, inputs)
+    checker = OutputChecker(succession, encoded, inputs, report.named_clients)
+    match find_report_evidence(scenario, run_report_scenario(simulator, scenario, report), report):
+        case Deviation() as deviation:
+            check = checker.check_deviation(deviation)
+        case Violation() as violation:
+            check = checker.check_violations([violation])
+        case ClientFailure() as failure:
+            check = checker.check_failure(failure)
+        case _:
+            return None
+    if clients := sorted(set(check.clients) - showing):
+        return Doubt("repeated_output" if check.outcome == "repeated" else "disputed_output", tuple(clients))
+    if check.outcome == "uncontested":
+        return Doubt("uncontested_output")
+    if check.outcome != "unknown" or showing:
+        return None
+    variants = TimingVariants(scenario, lambda variant: is_report_reproduced(simulator, variant, report), 0)
+    is_shown = any(_list_showing_clients(succession, report, [variant]) for variant in variants)
+    return None if is_shown or variants.is_conclusive else Doubt("rare_timing")

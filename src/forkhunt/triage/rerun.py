@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from itertools import count
 from random import Random
 
@@ -12,7 +13,9 @@ from forkhunt.fuzzer.mutators import Mutator
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Match, Scenario
 from forkhunt.model.scenario_codec import decode_scenario
+from forkhunt.model.upgrades import list_upgrades
 from forkhunt.model.work import RerunRequest, SearchOptions
+from forkhunt.simulator.releases import are_all_comparable
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
 from forkhunt.triage.binding import bind_scenario, list_bindings
@@ -28,7 +31,8 @@ def generate_neighbors(
     random = Random(seed)
     # Variants of the smallest parents are the cheapest, and have the least to break.
     weights = [1 / (len(parent.clients) ** 2 * parent.heights) for parent in parents]
-    mutator = Mutator(Generator(random, simulator.protocol, simulator.client_names, SearchOptions()))
+    options = SearchOptions(upgrades=tuple(sorted(set().union(*map(list_upgrades, parents)))))
+    mutator = Mutator(Generator(random, simulator.protocol, simulator.client_names, options))
     for run_index in count():
         index = random.choices(range(len(parents)), weights)[0]
         if run_index < tuning.RESEEDED_RUN_COUNT:
@@ -64,6 +68,16 @@ def retarget_rules(simulator: Simulator, scenario: Scenario, expected_rules: fro
     return scenario
 
 
+@contextmanager
+def skip_rejected_scenario(builder: UnitResultBuilder) -> Iterator[None]:
+    """End the block if the plug-in rejects its scenario, and count that. The count forbids `clean`."""
+    try:
+        yield
+    except InputError as error:
+        builder.counts["rejected_scenario_count"] += 1
+        _logger.warning("skipped a stored scenario that the plug-in rejects: %s", error)
+
+
 def rerun_scenarios(builder: UnitResultBuilder, request: RerunRequest) -> None:
     """Run the scenarios of `request` under each binding. One that the plug-in rejects is only counted."""
     simulator = builder.simulator
@@ -73,17 +87,16 @@ def rerun_scenarios(builder: UnitResultBuilder, request: RerunRequest) -> None:
     for encoded in request.scenarios:
         if request.has_shadows:
             builder.sink.start_submitted_scenario()
-        try:
+        with skip_rejected_scenario(builder):
             scenario = decode_scenario(encoded, simulator.protocol)
-            variants = dict.fromkeys(bind_scenario(scenario, binding) for binding in bindings)
-            runs = [(variant, simulator.run(variant)) for variant in variants if variant not in parents]
-        except InputError as error:
-            builder.counts["rejected_scenario_count"] += 1
-            _logger.warning("skipped a stored scenario that the plug-in rejects: %s", error)
-            continue
-        parents |= variants
-        for variant, result in runs:
-            builder.add_rerun(variant, result)
+            variants = bind_scenario(simulator, request.digests, scenario, bindings)
+            for index, variant in enumerate([item for item in variants if item not in parents]):
+                # The shadows of the first variant have given each node's inputs to every build.
+                if index and are_all_comparable(simulator) and not request.has_shadows:
+                    builder.add_run(variant, simulator.run(variant), is_unique=False)
+                else:
+                    builder.add_rerun(variant, simulator.run(variant))
+                parents[variant] = None
     cost_limit = builder.compute_cost() + request.event_budget
     neighbors = generate_neighbors(simulator, list(parents), request.seed)
     # One divergence settles the verdict, and every further hit would have to run on all other builds.

@@ -1,35 +1,42 @@
-"""Compares the builds on which something was saved with their successors, on the inputs of the old run.
+"""Runs the builds on which something was saved, and the current ones, on the inputs of the old run.
 
-As shadows, the successors get the inputs on which the old builds failed, whatever timing they would have
+As shadows, the current builds get the inputs on which the old builds failed, whatever timing they would have
 by themselves.
 """
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
+from typing import NamedTuple
 
-from forkhunt.model.behavior import Deviation
 from forkhunt.model.build import Build
-from forkhunt.model.finding import Report, Reproduction
-from forkhunt.model.inheritance import list_replaced_clients
-from forkhunt.model.scenario import Crash
-from forkhunt.observers.deviations import list_omitted_outputs
+from forkhunt.model.scenario import Crash, Scenario
+from forkhunt.observers.node_outputs import BuildOutputs, read_outputs
 from forkhunt.runtimes.loader import load_runtime
 from forkhunt.runtimes.work_clock import exclude_work
+from forkhunt.simulator.releases import get_comparable_group
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.run import Run
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.simulator.state import MAX_SHADOWS
-from forkhunt.triage.binding import list_bindings
+from forkhunt.triage.binding import Binding, bind_scenario
 from forkhunt.triage.inputs.replay import apply_recorded_inputs
-from forkhunt.triage.reports import find_reported_deviation, run_report_scenario
+from forkhunt.triage.lineage import Lineage
+
+
+class NodeComparison(NamedTuple):
+    """What a node of the old run did, and what each `old` and `new` build does on its inputs, by name."""
+
+    actual: BuildOutputs
+    old: dict[str, BuildOutputs]
+    new: dict[str, BuildOutputs]
 
 
 class Succession:
     """The step from `old_builds` to the builds of `simulator`."""
 
     def __init__(self, simulator: Simulator, old_builds: Mapping[str, Build]) -> None:
-        self._simulator = simulator
+        self.simulator = simulator
         self.old_digests = {name: build.digest for name, build in old_builds.items()}
-        self.bindings = list_bindings(self.old_digests, simulator.digests)
+        self.lineage = Lineage(old_builds, simulator.builds)
         loaded = {digest: simulator.runtimes[name] for name, digest in simulator.digests.items()}
         with exclude_work():
             runtimes = {
@@ -39,75 +46,51 @@ class Succession:
         self.old_simulator = Simulator(simulator.protocol, runtimes, old_builds)
         # A successor can have its predecessor's name, so it runs under its digest.
         self._joint_simulator = Simulator(simulator.protocol, runtimes | loaded)
-
-    def is_unchanged(self, old_name: str) -> bool:
-        """Test whether the build of `old_name` is one of the current ones, under any name."""
-        return self.old_digests.get(old_name) in self._simulator.digests.values()
-
-    def list_removed_clients(self) -> tuple[str, ...]:
-        """Return the old clients whose build is gone without a successor under their name."""
-        names = self.old_digests.keys() - list_replaced_clients(self.old_digests, self._simulator.digests)
-        return tuple(sorted(name for name in names if not self.is_unchanged(name)))
-
-    def find_changed_output(self, reproduction: Reproduction, clients: Collection[str]) -> Deviation | None:
-        """Return a vote or decision of one of the old `clients` that its successor omits."""
-        successors = {
-            old: self._simulator.digests[new]
-            for old, new in self.bindings[0].items()
-            if old in clients and not self.is_unchanged(old)
+        self._joint_names = {key: key for key in loaded} | {
+            key: name for name, key in self.old_digests.items()
         }
-        omitted = self._list_omitted_outputs(reproduction.scenario, reproduction.inputs, successors)
-        return next((output for output in omitted if output.height <= reproduction.height), None)
 
-    def is_disputed(self, reproduction: Reproduction) -> bool:
-        """Test whether the current builds disagree on a vote for a value, or a decision, of the old run."""
-        return any(
-            (output.is_decisive or output.behavior.is_finalization) and output.height <= reproduction.height
-            for output in self._list_disputed_outputs(reproduction.scenario, reproduction.inputs)
-        )
+    def bind_scenario(self, scenario: Scenario, suspects: Collection[str]) -> dict[Scenario, Binding]:
+        """Return the variants of the old `scenario` in which each successor of `suspects` has its role."""
+        return bind_scenario(self.simulator, self.old_digests, scenario, self.lineage.list_bindings(suspects))
 
-    def is_deviation_disputed(self, report: Report) -> bool:
-        """Test whether only some of the current builds produce the output that `report` is about."""
-        if report.kind != "deviation":
-            return False
-        encoded, inputs = report.scenario, report.inputs
-        if report.minimized_scenario:
-            encoded, inputs = report.minimized_scenario, report.minimized_inputs
-        simulator, scenario = apply_recorded_inputs(self.old_simulator, encoded, inputs)
-        reported = find_reported_deviation(scenario, run_report_scenario(simulator, scenario, report), report)
-        return reported is not None and any(
-            (output.node, output.payload) == (reported.node, reported.payload)
-            for output in self._list_disputed_outputs(encoded, inputs)
-        )
-
-    def _list_disputed_outputs(self, encoded: bytes, inputs: bytes) -> list[Deviation]:
-        """Return the outputs of the old run that some current builds omit, but not all."""
-        omissions: dict[tuple[int, bytes], dict[str, Deviation]] = {}
-        digests = set(self._simulator.digests.values())
-        for digest in sorted(digests):
-            for output in self._list_omitted_outputs(
-                encoded, inputs, dict.fromkeys(self.old_digests, digest)
-            ):
-                omissions.setdefault((output.node, output.payload), {})[digest] = output
-        return [
-            output for group in omissions.values() if group.keys() != digests for output in group.values()
-        ]
-
-    def _list_omitted_outputs(
-        self, encoded: bytes, inputs: bytes, successors: Mapping[str, str]
-    ) -> tuple[Deviation, ...]:
-        """Repeat an old run. `successors` has, by old client name, the digest of its nodes' shadow."""
-        if not successors:
-            return ()
+    def compare_nodes(self, encoded: bytes, inputs: bytes, nodes: Sequence[int]) -> dict[int, NodeComparison]:
+        """Repeat an old run with every build as a shadow of `nodes`. Omit the nodes that cannot have any."""
         simulator, scenario = apply_recorded_inputs(self._joint_simulator, encoded, inputs)
-        crashes = [rule for rule in scenario.rules if isinstance(rule, Crash)]
-        shadows = {}
-        for node, client in enumerate(scenario.clients):
-            clients = client, *(rule.client for rule in crashes if rule.client and node in rule.nodes)
-            digests = dict.fromkeys(successors[old] for old in clients if old in successors)
-            shadows[node] = list(digests)[:MAX_SHADOWS]
+        nodes = [node for node in nodes if node < len(scenario.clients)]
+        # A run has one clock for all its builds.
+        clocks = {
+            (item.execution.time_scale, item.execution.timer_slack_ms) for item in simulator.runtimes.values()
+        }
+        if simulator.protocol.has_connections or len(clocks) > 1 or not nodes:
+            return {}
+        # By node and digest. The key None has the node itself.
+        outputs: dict[int, dict[str | None, BuildOutputs]] = {node: {} for node in nodes}
+        remaining = list(self._joint_names)
 
-        def observe_omissions(run: Run, result: RunResult) -> RunResult:
-            return result._replace(deviations=tuple(list_omitted_outputs(run, successors)))
+        def observe_outputs(run: Run, result: RunResult) -> RunResult:
+            for node, by_digest in outputs.items():
+                by_digest.update(zip((None, *remaining), read_outputs(run, node), strict=False))
+            return result
 
-        return simulator.run(scenario, shadows=shadows, observers=[observe_omissions]).deviations
+        while remaining:
+            names = [self._joint_names[digest] for digest in remaining[:MAX_SHADOWS]]
+            simulator.run(scenario, shadows=dict.fromkeys(nodes, names), observers=[observe_outputs])
+            del remaining[:MAX_SHADOWS]
+        return {node: self._select_comparable(scenario, node, outputs[node]) for node in nodes}
+
+    def _select_comparable(
+        self, scenario: Scenario, node: int, outputs: Mapping[str | None, BuildOutputs]
+    ) -> NodeComparison:
+        """Without comparable outputs, only the builds of the node's own client act alike if correct."""
+        old_names, new_names = list(self.old_digests), list(self.simulator.digests)
+        if not self.simulator.protocol.has_comparable_outputs:
+            restarts = (rule for rule in scenario.rules if isinstance(rule, Crash) and node in rule.nodes)
+            clients = scenario.clients[node], *(rule.client for rule in restarts if rule.client)
+            old_names = [name for old in clients for name in get_comparable_group(self.old_simulator, old)]
+            new_names = [name for old in old_names for name in self.lineage.list_successors(old)]
+        return NodeComparison(
+            outputs[None],
+            {name: outputs[self.old_digests[name]] for name in old_names},
+            {name: outputs[self.simulator.digests[name]] for name in new_names},
+        )

@@ -4,6 +4,7 @@ from forkhunt.cluster import records
 from forkhunt.cluster.coordinator import findings, report_records, reruns
 from forkhunt.cluster.coordinator.state import CoordinatorState
 from forkhunt.cluster.streams import Position
+from forkhunt.cluster.tasks import RecheckTask, ScenarioTask
 
 
 def apply_legacy_record(state: CoordinatorState, position: Position, record: records.LogRecord) -> bool:
@@ -34,10 +35,10 @@ def apply_legacy_record(state: CoordinatorState, position: Position, record: rec
             for duplicate in state.unassigned_duplicates.pop(stream, ()):
                 reruns.keep_batch(builds, "reproduction", stream, duplicate.reproduction)
                 findings.keep_reproductions(state, duplicate.finding, builds.id, [duplicate.reproduction])
-            if not record.rechecked or record.inconclusive_reasons is not None:
-                return False
-            # This recheck could not tell a fix from a crash or a halt, so its task runs again.
-            findings.count_hits(state, builds, record.hits, is_repeated=builds.find_task(record.task) is None)
+            return False
+        case records.TaskFailed():
+            # Its waiver covered every scenario of the task.
+            return is_outdated_check(state, record)
         case _:
             return False
     return True
@@ -49,3 +50,11 @@ def _add_counted_work(state: CoordinatorState, stream: int, campaign_id: str, el
     if campaign.spec.duration_s is not None:
         start, _ = campaign.counted_work.get(stream, (0.0, 0.0))
         campaign.counted_work[stream] = start if elapsed_s else end, end
+
+
+def is_outdated_check(state: CoordinatorState, record: records.TaskCompleted | records.TaskFailed) -> bool:
+    """Test whether the task of `record` has to run again, because it can now find more."""
+    if record.check_version >= records.CHECK_VERSION:
+        return False
+    task = state.builds[record.build_set].find_task(record.task)
+    return reruns.is_rerun_id(record.task) or isinstance(task, RecheckTask | ScenarioTask)

@@ -15,7 +15,7 @@ from forkhunt.cluster.coordinator import findings, report_records, reruns, tunin
 from forkhunt.cluster.coordinator.corpus import evict_generations
 from forkhunt.cluster.coordinator.coverage import apply_coverage
 from forkhunt.cluster.coordinator.decision_records import apply_decision
-from forkhunt.cluster.coordinator.migrations import apply_legacy_record
+from forkhunt.cluster.coordinator.migrations import apply_legacy_record, is_outdated_check
 from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState, Feed
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import (
@@ -201,6 +201,9 @@ def _issue_unit(state: CoordinatorState, stream: int, record: records.UnitIssued
 
 def _complete_task(state: CoordinatorState, record: records.TaskCompleted) -> None:
     builds = state.builds[record.build_set]
+    if is_outdated_check(state, record):
+        _count_hits(state, builds, record, is_repeated=False)
+        return
     if record.statistics.rejected_scenario_count:
         builds.incomplete_reruns.add((record.task, record.rerun_end))
     if record.rerun_end:

@@ -17,11 +17,8 @@ from forkhunt.cluster.tasks import MAX_BATCH_LENGTH, REPORT_KINDS, BatchKind, Re
 # The key of `BuildState.cpu_seconds` for reruns of omitted hits.
 REGENERATION_KIND: Final = "regenerate"
 _STORED_KINDS: Final = frozenset(get_args(BatchKind)) - {"unit"}
-# How many plain runs a scenario counts as. Each report gets a search, and so a task, of its own.
-_WEIGHTS: Final[dict[BatchKind, int]] = {
-    "submitted": 4,
-    **dict.fromkeys(REPORT_KINDS, MAX_BATCH_LENGTH),
-}
+# Each such batch has its own task: a report gets a search, and a submitted scenario can end a worker.
+_SEPARATE_KINDS: Final = frozenset(("submitted", *REPORT_KINDS))
 _SEARCH_BUDGETS: Final[dict[BatchKind, int]] = {
     "report": tuning.ORIGINAL_REPORT_EVENT_BUDGET,
     "minimized_report": tuning.REPORT_EVENT_BUDGET,
@@ -81,7 +78,7 @@ def keep_batch(
     if kind == "unit":
         series.unit_indexes.append_index(payload[1])
         return
-    weight = length * _WEIGHTS.get(kind, 1)
+    weight = MAX_BATCH_LENGTH if kind in _SEPARATE_KINDS else length
     if not series.chunks or series.last_chunk_weight + weight > MAX_BATCH_LENGTH:
         series.chunks.append([])
         series.last_chunk_weight = 0

@@ -147,7 +147,13 @@ class _SubmissionWriter:
             failure, task_id = structs.replace(submission.outcome, message=message), submission.task.id
             self._log.append_record(
                 records.TaskFailed(
-                    builds.id, task_id, submission.worker, submission.attempt, failure, rerun_start
+                    builds.id,
+                    task_id,
+                    submission.worker,
+                    submission.attempt,
+                    failure,
+                    rerun_start,
+                    records.CHECK_VERSION,
                 )
             )
             return
@@ -219,6 +225,7 @@ class _SubmissionWriter:
                     self._hits,
                     candidate_ids,
                     work_seconds=submission.work_seconds,
+                    check_version=records.CHECK_VERSION,
                     **details,
                 )
             )

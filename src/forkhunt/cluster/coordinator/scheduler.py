@@ -195,7 +195,11 @@ class Scheduler:
                         f"{tuning.LOST_LEASES_PER_FAILURE} workers stopped responding while they ran it"
                     )
                     attempt = secrets.token_hex(8)
-                    self._log.append_record(records.TaskFailed(builds.id, task_id, worker, attempt, failure))
+                    self._log.append_record(
+                        records.TaskFailed(
+                            builds.id, task_id, worker, attempt, failure, check_version=records.CHECK_VERSION
+                        )
+                    )
 
     def _close_campaigns(self) -> bool:
         now = time.monotonic()

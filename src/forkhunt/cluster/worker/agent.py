@@ -23,7 +23,7 @@ from forkhunt.cluster.transport.metrics import create_metric, create_metrics_rou
 from forkhunt.cluster.transport.peers import call_with_retries, connect_coordinators, create_session
 from forkhunt.cluster.transport.serving import serve_routes
 from forkhunt.cluster.worker.builds import WorkerBuilds
-from forkhunt.cluster.worker.jobs import Job, find_full_disk
+from forkhunt.cluster.worker.jobs import Job, find_full_disk, split_rerun
 from forkhunt.cluster.worker.link import CoordinatorLink, ObsoleteTaskError
 from forkhunt.cluster.worker.pool import ExecutorPool
 from forkhunt.cluster.worker.results import (
@@ -241,6 +241,12 @@ class Agent:
         needs_known = not isinstance(task, tasks.ConfirmTask | tasks.RecheckTask | tasks.AuditTask)
         known = await self._link.fetch_feed(assignment.known) if needs_known else None
         outcome, cpu_seconds = await self._pool.run_job(job, corpus, known)
+        if isinstance(outcome, Failed) and not (outcome.is_build_error or outcome.full_directory):
+            # A waiver of the task must skip only the scenarios that fail.
+            for single in split_rerun(job):
+                result, _ = await self._pool.run_job(single, corpus, known)
+                if isinstance(result, Explored):
+                    await self._submit(task, structs.replace(result, is_final=False))
         return outcome, regeneration_seconds + cpu_seconds
 
     async def _regenerate_hits(

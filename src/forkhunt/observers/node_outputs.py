@@ -1,0 +1,49 @@
+"""Reads what a node, and each of its shadows, sent and finalized."""
+
+from typing import NamedTuple
+
+from forkhunt.model import abi
+from forkhunt.simulator.memory import read_payload
+from forkhunt.simulator.run import Run
+from forkhunt.simulator.state import NONE
+
+
+class Output(NamedTuple):
+    """The first record with one content. Only a vote or a finalization has its `payload`."""
+
+    node: int
+    client: str
+    time_ms: int
+    height: int
+    kind: int
+    payload: bytes
+
+
+class BuildOutputs(NamedTuple):
+    """What one build did on a node's inputs. `outputs` is by digest, in time order."""
+
+    outputs: dict[int, Output]
+    # The first line of its message, if the build failed.
+    failure: str | None
+
+
+def read_outputs(run: Run, node: int) -> list[BuildOutputs]:
+    """Return the outputs of `node`, and then those of each of its shadows."""
+    records, vote_types = run.memory.get_records(), run.protocol.header_layout.vote_types
+    is_output = (records["kind"] == abi.SEND) | (records["kind"] == abi.FINALIZE)
+    is_output &= records["input_type"] != NONE
+    builds = []
+    for index in (node, *run.get_shadows(node)):
+        outputs: dict[int, Output] = {}
+        table = records[is_output & (records["node"] == index)]
+        rows = table[["digest", "client", "time", "height", "kind", "type"]].tolist()
+        for row_index, (digest, client, time_ms, height, kind, message_type) in enumerate(rows):
+            if digest not in outputs:
+                has_payload = kind == abi.FINALIZE or message_type in vote_types
+                payload = read_payload(table[row_index]) if has_payload else b""
+                outputs[digest] = Output(node, run.client_names[client], time_ms, height, kind, payload)
+        name = run.client_names[run.memory.nodes["client"][index]]
+        failures = run.failures if index == node else run.shadow_failures
+        messages = (item.message for item in failures if (item.node, item.client) == (node, name))
+        builds.append(BuildOutputs(outputs, next((text.partition("\n")[0] for text in messages), None)))
+    return builds

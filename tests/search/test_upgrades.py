@@ -1,0 +1,83 @@
+"""No generated, mutated, substituted or rebound scenario restarts a node into a build that was not paired."""
+
+from random import Random
+
+import pytest
+
+from forkhunt.engine.local import create_engine
+from forkhunt.files.build_settings import apply_settings
+from forkhunt.files.plugins import load_protocol
+from forkhunt.fuzzer.generator import Generator
+from forkhunt.fuzzer.header import assign_clients
+from forkhunt.fuzzer.mutators import Mutator
+from forkhunt.model.build import Build, compute_file_digest
+from forkhunt.model.scenario import Crash, Scenario
+from forkhunt.model.scenario_codec import encode_scenario
+from forkhunt.model.settings import BuildSettings
+from forkhunt.model.work import RerunRequest, SearchOptions
+from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage.substitution import replace_client, substitute_client
+
+UPGRADING = Scenario(
+    version=1,
+    protocol="nerova",
+    heights=2,
+    clients=("c-1", "c-1", "c-2", "go"),
+    stakes=(1,) * 4,
+    rules=(Crash(nodes=(0, 1), client="c-2"),),
+)
+
+
+def list_pairs(scenarios):
+    return {
+        (scenario.clients[node], rule.client)
+        for scenario in scenarios
+        for rule in scenario.rules
+        if isinstance(rule, Crash)
+        for node in rule.nodes
+        if rule.client not in (None, scenario.clients[node])
+    }
+
+
+def test_search_has_only_the_listed_upgrades():
+    options = SearchOptions(upgrades=(("c-1", "c-2"),))
+    generator = Generator(Random(0), load_protocol("nerova"), ("c-2", "go"), options, {"c-2": ("c-1",)})
+    generated = [generator.generate_scenario(4) for _ in range(300)]
+    assert list_pairs(generated) == {("c-1", "c-2")}
+    assert list_pairs(Mutator(generator).mutate(UPGRADING) for _ in range(300)) == {("c-1", "c-2")}
+
+
+def test_experiments_with_other_clients_add_no_upgrade():
+    variants = [
+        assign_clients(Random(0), UPGRADING, ["go"], None),
+        replace_client(UPGRADING, [0], "go"),
+        substitute_client(UPGRADING, "c-1", "go"),
+        substitute_client(UPGRADING, "c-2", "go"),
+    ]
+    assert list_pairs(variants) == set()
+    assert list_pairs([substitute_client(UPGRADING, "go", "c-1")]) == {("c-1", "c-2")}
+
+
+@pytest.mark.parametrize(
+    ("names", "has_release", "expected"),
+    [
+        (("c-2", "c-3"), True, {("c-2", "c-3")}),
+        (("c-1", "c-2"), False, {("c-1", "c-2")}),
+        (("x", "y"), False, set()),
+    ],
+)
+def test_rerun_upgrades_only_between_the_same_names_or_within_one_client(
+    clean_simulator, tmp_path, monkeypatch, names, has_release, expected
+):
+    builds, path = clean_simulator.builds, tmp_path / "previous.wasm"
+    path.write_bytes(builds["c"].path.read_bytes() + b"\0\2\1x")
+    settings = BuildSettings(release_of=names[1] if has_release else None)
+    previous = apply_settings(Build(compute_file_digest(path), "wasm", path), settings)
+    engine = create_engine("nerova", {names[0]: previous, names[1]: builds["c"], "go": builds["go"]})
+    scenarios, create_run = [], Simulator.create_run
+    monkeypatch.setattr(
+        Simulator, "create_run", lambda self, item: scenarios.append(item) or create_run(self, item)
+    )
+    digests = {"c-1": "1", "c-2": "2", "go": builds["go"].digest}
+    engine.rerun(RerunRequest((encode_scenario(UPGRADING),), digests, event_budget=500_000))
+    assert list_pairs(scenarios) == expected

@@ -1,0 +1,152 @@
+"""A fix needs evidence about the faulty output itself, from every build that can descend from the suspect."""
+
+import hashlib
+from pathlib import Path
+
+import pytest
+from msgspec import structs
+from test_causes import find_candidates, load_witness
+from test_reports import PATCHES, PLAIN, WRONG_PARENT, submit_scenarios
+
+from forkhunt.builder.recipes import CLIENTS_DIRECTORY
+from forkhunt.engine.local import create_engine
+from forkhunt.files.build_settings import apply_settings
+from forkhunt.model.build import Build
+from forkhunt.model.finding import Cause, KnownReport
+from forkhunt.model.scenario import Crash, Match, Scenario
+from forkhunt.model.settings import BuildSettings, ExecutionOptions
+from forkhunt.model.work import RecheckRequest, RerunRequest
+from forkhunt.protocols.raft.genesis import RaftGenesis
+
+GATE_INPUTS = Path(__file__).parents[1] / "gate" / "inputs"
+# It has the one block id that triggers parent-id-reward.patch.
+RARE_ID = Scenario(
+    version=1, protocol="nerova", heights=9, clients=("go", "rust", "c", "c"), stakes=(10,) * 4
+)
+C_CAUSE = Cause("", "", ("c",))
+
+
+@pytest.fixture
+def load_builds(build_clients, load_engine):
+    def load_patched(*names, bugs=(), directory=GATE_INPUTS):
+        patches = [directory / f"{name}.patch" for name in names]
+        return dict(load_engine(build_clients(bugs, patches=patches)).simulator.builds)
+
+    return load_patched
+
+
+@pytest.fixture
+def rebuild_client(tmp_path):
+    def append_section(build, name=b"x"):
+        content = build.path.read_bytes() + b"\0\2\1" + name
+        path = tmp_path / hashlib.sha256(content).hexdigest()
+        path.write_bytes(content)
+        return Build(path.name, "wasm", path)
+
+    return append_section
+
+
+def recheck_scenario(old_builds, builds, scenario=RARE_ID, cause=C_CAUSE):
+    form = find_candidates(create_engine(scenario.protocol, old_builds), scenario)[0]
+    return create_engine(scenario.protocol, builds).recheck(RecheckRequest(cause, (form,), 1, 0), old_builds)
+
+
+def list_doubts(report, old_builds, builds, **fields):
+    engine = create_engine("nerova", builds)
+    digests = {name: build.digest for name, build in old_builds.items()}
+    request = RerunRequest(
+        (report.scenario,), digests, has_shadows=True, reports=(report,), old_builds=old_builds
+    )
+    engine.rerun(structs.replace(request, **fields))
+    return engine.take_observations().inconclusive_reasons
+
+
+def test_faulty_file_reproduces_as_the_previous_release(load_builds, rebuild_client):
+    correct, faulty = load_builds(), load_builds("parent-id-reward")
+    previous = BuildSettings(release_of="c")
+    old = faulty | {"c-previous": apply_settings(correct["c"], previous)}
+    new = correct | {"c": rebuild_client(correct["c"]), "c-previous": apply_settings(faulty["c"], previous)}
+    assert recheck_scenario(old, new).cause.clients == ("c-previous",)
+
+
+def test_unrelated_change_to_every_vote_is_no_fix(load_builds):
+    result = recheck_scenario(
+        load_builds("parent-id-reward"), load_builds("parent-id-reward", "later-timestamp")
+    )
+    assert "other timings rarely show the bug" in " ".join(result.inconclusive_reasons)
+
+
+@pytest.mark.parametrize("bug", ["expiry-signed", "finalize-on-prevote-quorum"])
+def test_fix_beside_an_unrelated_change_to_every_vote_is_fixed(load_builds, bug):
+    result = recheck_scenario(load_builds(bugs=[bug]), load_builds("later-timestamp"), load_witness(bug))
+    assert (result.reproduction, result.candidates, result.inconclusive_reasons) == (None, (), ())
+
+
+@pytest.mark.parametrize(("faulty_name", "added_name"), [("c-2", "besu"), ("c-2", "teku"), ("besu", "c")])
+def test_correct_build_does_not_answer_for_the_successor(load_builds, faulty_name, added_name):
+    builds = load_builds()
+    correct, shifted = builds.pop("c"), load_builds("parent-id-reward", "longer-pause")["c"]
+    result = recheck_scenario(
+        load_builds("parent-id-reward"), builds | {faulty_name: shifted, added_name: correct}
+    )
+    [reason] = result.inconclusive_reasons
+    assert f"{faulty_name} still does what the faulty build did" in reason
+
+
+def test_rebuilds_of_the_suspect_under_the_names_of_the_others_are_no_fix(load_builds, rebuild_client):
+    old = load_builds("parent-id-reward")
+    new = {name: rebuild_client(old["c"], name[:1].encode()) for name in old}
+    [reason] = recheck_scenario(old, new).inconclusive_reasons
+    assert "removed instead of fixed" in reason
+
+
+def test_finding_that_its_own_builds_no_longer_reproduce_is_inconclusive(load_builds, rebuild_client):
+    form = find_candidates(create_engine("nerova", load_builds("parent-id-reward")), RARE_ID)[0]
+    old = load_builds()
+    engine = create_engine("nerova", old | {"c": rebuild_client(old["c"])})
+    [reason] = engine.recheck(RecheckRequest(C_CAUSE, (form,), 1, 0), old).inconclusive_reasons
+    assert "the old builds do not diverge either" in reason
+
+
+def test_timing_shift_is_no_fix_without_comparable_outputs(build_clients, load_engine, rebuild_client):
+    patch = CLIENTS_DIRECTORY / "raft" / "releases" / "raft-0.4.2.patch"
+    builds = load_engine(build_clients(protocol="raft", patches=[patch])).simulator.builds
+    scenario = Scenario(
+        version=1,
+        protocol="raft",
+        heights=6,
+        clients=("rust",) * 3,
+        stakes=(1,) * 3,
+        genesis=RaftGenesis(),
+        rules=(Crash(at=Match(time_ms=100), nodes=(0, 1, 2)),),
+    )
+    slower = BuildSettings(ExecutionOptions(time_scale=2))
+    old = {name: apply_settings(build, slower) for name, build in builds.items()}
+    new = {name: rebuild_client(build) for name, build in builds.items()}
+    assert not create_engine("raft", new).simulator.run(scenario).divergences
+    result = recheck_scenario(old, new, scenario, Cause("", "", ("rust",), is_fork=True))
+    assert result.reproduction or result.candidates
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [{}, {"known": (C_CAUSE,)}, {"known_reports": (KnownReport("deviation", "go: other", "go"),)}],
+    ids=["alone", "beside_a_finding", "beside_a_report"],
+)
+def test_doubt_is_kept_whatever_else_blocks(load_builds, rebuild_client, fields):
+    old = load_builds("parent-unchecked", directory=PATCHES)
+    reports = submit_scenarios(create_engine("nerova", old), WRONG_PARENT)
+    report = next(report for report in reports if report.kind == "deviation")
+    [doubt] = list_doubts(report, old, old | {"c": rebuild_client(old["c"])}, scenarios=(), **fields)
+    assert "c still does what the faulty build did" in doubt
+
+
+def test_failure_is_a_doubt_only_if_it_remains_and_no_rerun_shows_it(load_builds, rebuild_client):
+    old = load_builds("trap-at-height-2", directory=PATCHES)
+    report = submit_scenarios(create_engine("nerova", old), PLAIN)[0]
+    rebuilt = old | {"c": rebuild_client(old["c"])}
+    assert list_doubts(report, old, rebuilt) == list_doubts(report, old, load_builds(), scenarios=()) == ()
+    assert len(list_doubts(report, old, rebuilt, scenarios=())) == 1
+    previous = load_builds() | {"c-previous": apply_settings(old["c"], BuildSettings(release_of="c"))}
+    [doubt] = list_doubts(report, old, previous, scenarios=())
+    assert "whose build is unchanged" in doubt
