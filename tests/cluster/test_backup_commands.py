@@ -274,3 +274,31 @@ def test_analysis_in_flight_during_a_restore_gives_a_finding_that_later_backups_
     decoded = [records.decode_entry(entry).record for entry in stored.values()]
     [added] = [record for record in decoded if isinstance(record, records.OccurrenceAdded)]
     assert {added.occurrence.original, added.occurrence.minimized} <= stored.keys()
+
+
+def test_backup_names_a_lost_build_and_holds_the_rest(cluster, call, tmp_path):
+    cluster.start_campaign()
+    stop_after_repair(cluster)
+    lost, kept = (path.name for path in cluster.directory.glob("storage-0/builds/*"))
+    for path in cluster.directory.glob(f"*/builds/{lost}"):
+        path.unlink()
+    cluster.start_nodes(*STORAGE_NODES, *COORDINATORS)
+    cluster.wait_until_ready()
+    assert call("cluster", "backup", tmp_path / "backup")["lost_builds"] == [lost]
+    call("cluster", "restore", tmp_path / "backup", "--storage-dir", tmp_path / "restored")
+    assert_restored(tmp_path / "restored", tmp_path / "backup")
+    assert (tmp_path / "restored/builds" / kept).exists()
+
+
+def test_backup_does_not_begin_each_request_with_a_paused_node(cluster, call, tmp_path, monkeypatch):
+    cluster.start_campaign()
+    first_nodes, call_hedged = [], backup.call_hedged
+
+    def record_first_node(nodes, *arguments):
+        first_nodes.append(nodes[0])
+        return call_hedged(nodes, *arguments)
+
+    monkeypatch.setattr(backup, "call_hedged", record_first_node)
+    cluster.nodes["storage-0"].pause()
+    call("cluster", "backup", tmp_path / "backup")
+    assert len(first_nodes) >= 3 and first_nodes[0] not in first_nodes[1:]

@@ -176,9 +176,9 @@ def back_up_cluster(
     manifest = create_backup(Cluster(directory), identity or "admin", backup)
     record_count, build_count = sum(manifest.lengths.values()), len(manifest.builds)
     result = {"backup": backup, "record_count": record_count, "build_count": build_count}
-    output.print_result(
-        result, f"copied {record_count} records and {build_count} builds to {backup}", as_json
-    )
+    lines = [f"copied {record_count} records and {build_count} builds to {backup}"]
+    lines += [f"build {digest} is lost, so the backup lacks it too" for digest in manifest.lost_builds]
+    output.print_result(result | {"lost_builds": manifest.lost_builds}, "\n".join(lines), as_json)
 
 
 @app.command("restore")

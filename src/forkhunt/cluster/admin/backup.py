@@ -4,11 +4,11 @@ import asyncio
 import secrets
 import shutil
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator
 from contextlib import closing, contextmanager
 from functools import partial
 from pathlib import Path
-from typing import Final, Literal
+from typing import Final, Literal, TypeVar
 
 import msgspec
 
@@ -16,27 +16,32 @@ from forkhunt.cluster import records
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.host import disk
-from forkhunt.cluster.storage.builds import find_build_references
+from forkhunt.cluster.storage.builds import download_build, find_build_references
 from forkhunt.cluster.storage.database import RESTORE_STAGING_NAME, open_database
 from forkhunt.cluster.storage.log_store import DATABASE_NAME, WAL_NAME, CorruptDatabaseError, LogStore
 from forkhunt.cluster.storage.messages import PullReply, PullRequest
 from forkhunt.cluster.streams import Entry, Lengths, covers_lengths, create_stream_id
 from forkhunt.cluster.transport.blobs import BlobStore
+from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.peers import Peer, call_hedged, connect_storage, create_session
 from forkhunt.files.atomic_file import PRIVATE_MODE, commit_file, name_full_disk, sync_path, write_atomically
 from forkhunt.model.errors import InputError, UnavailableError
+
+T = TypeVar("T")
 
 MANIFEST_NAME: Final = "backup.json"
 HEDGE_DELAY_S: Final = 2.0
 
 
-class Manifest(msgspec.Struct, forbid_unknown_fields=True):
+class Manifest(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
     """Written last, so a directory without one is not a backup."""
 
     version: Literal[1]
     created_at: float
     lengths: Lengths
     builds: list[str]
+    # Records name these, but no storage node held them.
+    lost_builds: list[str] = []
 
 
 def create_backup(cluster: Cluster, identity: str, directory: Path) -> Manifest:
@@ -49,16 +54,18 @@ def create_backup(cluster: Cluster, identity: str, directory: Path) -> Manifest:
         async with create_session(cluster, identity) as session:
             nodes, store = connect_storage(session, cluster), BlobStore(directory / "builds")
             with closing(LogStore(directory)) as log:
-                manifest.builds = sorted(await _copy_entries(nodes, log, manifest.lengths))
+                digests = await _copy_entries(nodes, log, manifest.lengths)
                 log.flush_wal()
-            for digest in manifest.builds:
-                await call_hedged(
-                    nodes, partial(Peer.download_blob, digest=digest, store=store), HEDGE_DELAY_S
-                )
+            for digest in sorted(digests):
+                try:
+                    await _call_any_node(nodes, partial(download_build, digest, store))
+                    manifest.builds.append(digest)
+                except RequestError:
+                    manifest.lost_builds.append(digest)
 
     with _report_corruption(directory):
         asyncio.run(copy_data())
-        _verify_data(directory, manifest.lengths, manifest.builds)
+        _verify_data(directory, manifest)
     write_atomically(directory / MANIFEST_NAME, msgspec.json.encode(manifest), PRIVATE_MODE)
     return manifest
 
@@ -81,12 +88,13 @@ def restore_backup(backup: Path, directory: Path) -> str:
             log.append_entries([entry])
             log.set_disk_state("restored")
             log.flush_wal()
-        _verify_data(staging, {**manifest.lengths, entry.stream: 1}, manifest.builds)
+        manifest.lengths[entry.stream] = 1
+        _verify_data(staging, manifest)
     return record.id
 
 
-def _verify_data(directory: Path, lengths: Lengths, digests: Sequence[str]) -> None:
-    """Raise `CorruptDatabaseError` unless a node that starts on `directory` finds just this, intact."""
+def _verify_data(directory: Path, manifest: Manifest) -> None:
+    """Raise `CorruptDatabaseError` unless a node that starts on `directory` finds all of `manifest`."""
     referenced: set[str] = set()
     with closing(LogStore(directory)) as log:
         log.verify_structure()
@@ -95,11 +103,11 @@ def _verify_data(directory: Path, lengths: Lengths, digests: Sequence[str]) -> N
                 referenced |= find_build_references(log.read_intact_entries(stream, 0))
         except UnavailableError as error:  # A record of a later release.
             raise InputError(str(error)) from None
-        if log.damaged or log.lengths != {stream: length for stream, length in lengths.items() if length}:
+        if log.damaged or log.lengths != {key: length for key, length in manifest.lengths.items() if length}:
             raise CorruptDatabaseError(f"the intact records are not those that {MANIFEST_NAME} counts")
     store = BlobStore(directory / "builds")
     asyncio.run(store.verify_all_blobs())
-    if missing := referenced.union(digests) - store.digests:
+    if missing := referenced.difference(manifest.lost_builds).union(manifest.builds) - store.digests:
         raise CorruptDatabaseError(f"build {min(missing)} is damaged or missing")
 
 
@@ -140,7 +148,7 @@ def _delete_directories(*paths: Path) -> None:
         shutil.rmtree(path, ignore_errors=True)
 
 
-async def _copy_entries(nodes: Sequence[Peer], log: LogStore, lengths: Lengths) -> set[str]:
+async def _copy_entries(nodes: list[Peer], log: LogStore, lengths: Lengths) -> set[str]:
     """Copy the prefix `lengths`, and return the digests of the builds that it names."""
 
     async def read_page(node: Peer) -> list[Entry]:
@@ -151,10 +159,21 @@ async def _copy_entries(nodes: Sequence[Peer], log: LogStore, lengths: Lengths) 
 
     digests: set[str] = set()
     while not covers_lengths(log.lengths, lengths):
-        entries = await call_hedged(nodes, read_page, HEDGE_DELAY_S)
+        entries = await _call_any_node(nodes, read_page)
         log.append_entries(entries)
         digests |= find_build_references(entries)
     return digests
+
+
+async def _call_any_node(nodes: list[Peer], call: Callable[[Peer], Awaitable[T]]) -> T:
+    """Return the first success. Its node moves to the front of `nodes`, so a paused one delays only once."""
+
+    async def call_node(node: Peer) -> tuple[Peer, T]:
+        return node, await call(node)
+
+    first, result = await call_hedged(nodes, call_node, HEDGE_DELAY_S)
+    nodes.sort(key=lambda node: node is not first)
+    return result
 
 
 def _require_empty_directory(directory: Path, *ignored_names: str) -> None:

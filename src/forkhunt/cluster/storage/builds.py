@@ -66,7 +66,9 @@ class BuildReplica:
         # A reference that arrives during a download can be newer than the peers' answers.
         referenced = set(self._referenced)
         for digest in sorted({*listed, *referenced, *self.blobs.damaged} - self.blobs.digests):
-            download = partial(call_hedged, peers, partial(self._download_build, digest), TRANSFER_TIMEOUT_S)
+            download = partial(
+                call_hedged, peers, partial(download_build, digest, self.blobs), TRANSFER_TIMEOUT_S
+            )
             try:
                 await self.blobs.fetch_blob(digest, download)
                 self._lost.discard(digest)
@@ -83,11 +85,13 @@ class BuildReplica:
         if errors:
             raise errors[0]
 
-    async def _download_build(self, digest: str, peer: Peer) -> None:
-        try:
-            await peer.download_blob(digest, self.blobs)
-        except RequestError as error:
-            if error.status == 404:
-                raise
-            # A transfer that was garbled does not show that the peer lacks the build.
-            raise UnavailableError(str(error)) from None
+
+async def download_build(digest: str, store: BlobStore, node: Peer) -> None:
+    """Copy a build from `node`. Only its absence there raises `RequestError`."""
+    try:
+        await node.download_blob(digest, store)
+    except RequestError as error:
+        if error.status == 404:
+            raise
+        # A transfer that was garbled does not show that the node lacks the build.
+        raise UnavailableError(str(error)) from None
