@@ -10,7 +10,7 @@ of 40". The same review noted that the test of repeated records never had two di
 | Unique scenarios of overlapping units | The largest count for each part (`coordinator/seeds.py`) |
 | Hits of two completions of one task, as of a rerun whose chunk grew. The subject of an `unconfirmed` waiver contains the count. | The largest count for each finding |
 | A rerun's failure beside a completion of a part of its chunk | A failure counts only at the offset at which it began |
-| The message of a quarantined task or an unreproduced divergence | Chosen by sorting |
+| The message of a quarantined task or an unreproduced divergence; the order of reasons; the first 100 findings | Chosen by sorting |
 | The start of a campaign that two coordinators wrote | The later one |
 
 Keeping a count for every unit would need memory for millions of them, so parts beyond 512 share blocks of at most 0.4% of their number.

@@ -178,7 +178,6 @@ def describe_campaigns(state: CoordinatorState) -> list[object]:
     statuses = []
     for campaign in sorted(state.campaigns.values(), key=CampaignState.get_start_order):
         verdict = gate.evaluate_gate(state, campaign)
-        verdict.reasons.sort(key=lambda reason: reason.message)
         statuses.append(views.describe_campaign(state, campaign, verdict, None))
     return [*statuses, state.hit_counts]
 

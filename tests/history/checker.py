@@ -384,9 +384,8 @@ class _Checker:
 
 
 def _is_settled(campaign: ListedCampaign) -> bool:
-    # Coordinators can cut a long list of reasons differently.
     has_work = any(code in ("work", "omitted_hits") for code, _ in campaign.reasons)
-    return campaign.is_closed and not has_work and len(campaign.reasons) < MAX_LIST_LENGTH
+    return campaign.is_closed and not has_work
 
 
 def _shows_blocked(reply: Request) -> bool:

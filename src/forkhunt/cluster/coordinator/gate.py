@@ -4,7 +4,7 @@ import heapq
 import math
 from collections import ChainMap
 from collections.abc import Iterator
-from itertools import islice
+from itertools import groupby, islice
 from typing import Final
 
 from forkhunt.cluster.api import Reason, Verdict, compute_id, format_report_title
@@ -48,7 +48,9 @@ def evaluate_gate(state: CoordinatorState, campaign: CampaignState) -> Verdict:
         "blocked",
         campaign.id,
         {name: build.digest for name, build in campaign.spec.build_set.builds.items()},
-        findings=sorted(islice(saved, MAX_LISTED_ITEMS)),
+        findings=list(
+            islice(filter(saved.__contains__, state.finding_ids), min(len(saved), MAX_LISTED_ITEMS))
+        ),
         finding_count=len(saved),
         report_counts=count_reports(state, campaign),
         waivers=heapq.nsmallest(
@@ -72,9 +74,15 @@ def evaluate_gate(state: CoordinatorState, campaign: CampaignState) -> Verdict:
         reasons = (
             reason for reason in find_blocking_reasons(state, campaign) if reason.subject not in waivers
         )
-        verdict.reasons = list(islice(reasons, MAX_LISTED_ITEMS))
+        verdict.reasons = list(islice(_sort_reasons(reasons), MAX_LISTED_ITEMS))
         verdict.verdict = "incomplete" if verdict.reasons else "clean"
     return verdict
+
+
+def _sort_reasons(reasons: Iterator[Reason]) -> Iterator[Reason]:
+    """Reasons with one code come in the order of their records, which differs between coordinators."""
+    for _, group in groupby(reasons, lambda reason: reason.code):
+        yield from sorted(group, key=lambda reason: (reason.message, reason.subject or ""))
 
 
 def find_blocking_reasons(state: CoordinatorState, campaign: CampaignState) -> Iterator[Reason]:
@@ -90,7 +98,7 @@ def find_blocking_reasons(state: CoordinatorState, campaign: CampaignState) -> I
         if not restore.created_at:
             message = "two or more storage disks were empty, old or corrupt at once; saved data may be lost"
         yield Reason("restored", message, restore.id)
-    for builds in state.get_equivalent_builds(campaign.build_set):
+    for builds in sorted(state.get_equivalent_builds(campaign.build_set), key=lambda item: item.id):
         yield from _find_unfinished_work(state, builds)
         yield from _find_omitted_hits(state, builds, campaign.peak_fleet[1])
         yield from _find_dropped_hits(state, builds)
