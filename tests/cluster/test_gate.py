@@ -121,7 +121,9 @@ def test_closed_campaign_is_rechecked_for_a_later_finding(cluster, worker):
 
 
 @pytest.mark.parametrize("is_first_complete", [True, False])
-def test_new_duplicate_needs_a_recheck_of_only_itself(cluster, worker, is_first_complete):
+def test_new_duplicate_needs_a_recheck_of_only_itself_and_the_minimized_form(
+    cluster, worker, is_first_complete
+):
     clean = worker.run_clean_campaign()
     blocked = worker.save_finding("bug")
     first = worker.take_task(tasks.RecheckTask)
@@ -141,7 +143,7 @@ def test_new_duplicate_needs_a_recheck_of_only_itself(cluster, worker, is_first_
     assert [finding.status for finding in cluster.admin.list_findings(clean)] == ["pending"]
 
     second = worker.take_task(tasks.RecheckTask)
-    assert len(second.reproductions) == 1
+    assert len(second.reproductions) == 2 and second.reproductions[1] == first.reproductions[1]
     assert len({*first.reproductions, *second.reproductions}) == 3
     worker.submit_outcome(second, passed)
     worker.pass_reruns(clean)

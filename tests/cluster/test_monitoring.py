@@ -91,9 +91,7 @@ def test_log_message_is_one_printable_line(log_format):
         assert expected.items() <= json.loads(line).items()
 
 
-def test_grouped_findings_hide_other_clients_and_include_every_saved_finding(cluster, worker, monkeypatch):
-    monkeypatch.setattr(tuning, "INDEX_REUSE_FACTOR", 1e12)
-
+def test_grouped_findings_hide_other_clients_and_include_every_saved_finding(cluster, worker):
     def query_findings(identity, query=""):
         content = cluster.send_request("coordinator-1", identity, "GET", f"{path}?{query}")
         return msgspec.json.decode(content, type=api.FindingGroups)

@@ -91,7 +91,7 @@ def test_regeneration_gets_half_of_a_busy_fleet_and_forbids_clean_until_it_ends(
         worker.take_task(tasks.RecheckTask), tasks.Rechecked(tasks.RecheckResult(Statistics()))
     )
     unit = worker.take_task(tasks.ExploreTask)
-    assert [item.status for item in cluster.admin.list_findings(campaign)] == ["fixed"]
+    assert [item.status for item in cluster.admin.list_findings(campaign)] == ["pending"]
     assigned = worker.poll_tasks(4)
     assert [getattr(task, "batch_kind", None) for task in assigned[:3]] == ["unit", "unit", None]
     for task in assigned[:2]:

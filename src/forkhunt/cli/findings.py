@@ -65,6 +65,7 @@ def show_finding(
         *(f"finalized by {', '.join(clients)}: {value}" for value, clients in split),
         *_format_builds(detail.build_set),
         f"replayed by: {', '.join(detail.confirmed_by)}",
+        *(f"occurrence: {key}{' (shown)' * (key == detail.occurrence)}" for key in detail.occurrences),
         *map(_format_decision, detail.decisions),
     ]
     output.print_result(
@@ -82,12 +83,27 @@ def export_bundle(
     path: Annotated[
         Path | None, typer.Option("--output", metavar="BUNDLE", help="[default: ID.bundle]")
     ] = None,
+    campaign: Annotated[
+        str | None,
+        typer.Option(
+            metavar="ID",
+            help="Take the forms on this campaign's builds. [default: the latest that it blocks]",
+        ),
+    ] = None,
+    occurrence: Annotated[
+        str | None, typer.Option(metavar="ID", help="Take these forms instead. `findings show` lists all.")
+    ] = None,
     as_json: output.JsonOption = False,
 ) -> None:
     """Write a bundle, which replays with no cluster."""
+    if campaign is None and occurrence is None and not item.startswith("report-"):
+        blocked = (status.id for status in reversed(client.list_campaigns()) if status.verdict.finding_count)
+        campaign = next(
+            (key for key in blocked if client.get_finding(item, key).finding.status == "reproduces"), None
+        )
     path = path or Path(f"{item}{BUNDLE_SUFFIX}")
     with open_exporter(client) as exporter:
-        exporter.export_bundle(item, path)
+        exporter.export_bundle(item, path, campaign, occurrence)
     output.print_result({"id": item, "bundle": path}, str(path), as_json)
 
 

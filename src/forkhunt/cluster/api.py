@@ -262,7 +262,7 @@ class TimelineReply(Struct):
 
 
 class FindingDetail(Struct):
-    """What a bundle needs, except the content of the builds."""
+    """What a bundle needs, except the content of the builds. It is of one of the saved `occurrences`."""
 
     finding: Finding
     cause: Cause
@@ -271,6 +271,8 @@ class FindingDetail(Struct):
     minimized: Reproduction
     confirmed_by: tuple[str, ...]
     decisions: list[Decision]
+    occurrence: str = ""
+    occurrences: list[str] = []
 
 
 class ReportSummary(Struct):

@@ -29,6 +29,8 @@ _REASONS: Final[dict[FixReasonKind, str]] = {
     "repeated_output": "on the inputs of the old run, {clients} still does what the faulty build did",
     "disputed_output": "on the inputs of the old run, {clients} fails or still disagrees with the others",
     "uncontested_output": "the builds that contradicted the suspect were removed instead of fixed",
+    "rejected_transactions": "{clients} accepts none of the transactions that the old build did",
+    "missed_events": "a rule waits for a log line that only the old builds write",
     "rare_timing": "other timings rarely show the bug on the old builds, so these can only have moved it",
     "unchanged_suspect": "the finding names {clients}, whose build is unchanged",
     "unchanged_reported_client": "the report names {clients}, whose build is unchanged",

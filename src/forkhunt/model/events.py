@@ -14,8 +14,8 @@ from forkhunt.model.scenario import Match, Record
 
 FILE_OPERATIONS: Final = ("create", "write", "truncate", "before_sync", "sync", "rename", "remove")
 
-# The argument of an EVENT record. The text of a TRIGGER_EVENT is empty.
-LOG_EVENT, FILE_EVENT, TRIGGER_EVENT = range(3)
+# The argument of an EVENT record. The last two have no text. ACCEPTANCE_EVENT follows a successful `submit`.
+LOG_EVENT, FILE_EVENT, TRIGGER_EVENT, ACCEPTANCE_EVENT = range(4)
 # The trigger code, height and round. The text follows: a name, a space and a detail.
 EVENT_HEADER: Final = struct.Struct("<qqq")
 # As a height, it stands for the one after the node's last finalization.

@@ -1,8 +1,9 @@
 """What a run, and the triage of it, can establish."""
 
-from typing import Literal
+from collections.abc import Mapping
+from typing import Literal, Self
 
-from msgspec import field
+from msgspec import field, structs
 
 from forkhunt.model.behavior import Behavior
 from forkhunt.model.evidence import BrokenRule, CauseLocation, Evidence, Intervention
@@ -67,6 +68,17 @@ class Cause(Record):
     hit_classes: tuple[str, ...] = ()
     hit_key: str = ""
     removed_by: tuple[str, ...] = ()
+
+    def rename_clients(self, names: Mapping[str, str]) -> Self:
+        """Return this cause with the client names that `names` maps its own to."""
+        clients = tuple(sorted({names.get(name, name) for name in self.clients}))
+        # A summary starts with the names. That of an earlier release's recheck has those of other builds.
+        _, separator, predicate = self.summary.partition(": ")
+        summary = f"{' and '.join(clients)}: {predicate}" if clients and separator else self.summary
+        locations = (
+            structs.replace(item, client=names.get(item.client, item.client)) for item in self.locations
+        )
+        return structs.replace(self, clients=clients, summary=summary, locations=tuple(locations))
 
     @property
     def is_exact(self) -> bool:

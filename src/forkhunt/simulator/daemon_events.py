@@ -1,7 +1,7 @@
 """Reads the events of described daemons from a run's records."""
 
 from forkhunt.model import abi
-from forkhunt.model.events import EVENT_HEADER, FILE_EVENT, DaemonEvent
+from forkhunt.model.events import ACCEPTANCE_EVENT, EVENT_HEADER, FILE_EVENT, DaemonEvent
 from forkhunt.simulator.memory import KernelMemory
 from forkhunt.simulator.state import NONE, START_RULE
 
@@ -15,12 +15,21 @@ def read_daemon_events(memory: KernelMemory) -> tuple[DaemonEvent, ...]:
     for header, address, time_ms, node, restart_count, *position in records[records["kind"] == abi.EVENT][
         _FIELDS
     ].tolist():
+        if header >> 16 & 0xFFFF == ACCEPTANCE_EVENT:
+            continue
         start = address - arena_address
         text = str(arena[start + EVENT_HEADER.size : start + (header >> 32)], errors="replace")
         name, _, detail = text.partition(" ")
         is_file_operation = header >> 16 & 0xFFFF == FILE_EVENT
         events.append(DaemonEvent(time_ms, node, restart_count, is_file_operation, name, detail, *position))
     return tuple(events)
+
+
+def read_accepting_nodes(memory: KernelMemory) -> frozenset[int]:
+    """Return the nodes whose daemon accepted a transaction."""
+    records = memory.get_records()
+    events = records[records["kind"] == abi.EVENT]
+    return frozenset(events["node"][events["header"] >> 16 & 0xFFFF == ACCEPTANCE_EVENT].tolist())
 
 
 def read_start_times(memory: KernelMemory) -> dict[int, int]:

@@ -58,6 +58,8 @@ class RunResult(NamedTuple):
     events: tuple[DaemonEvent, ...] = ()
     # Only for described daemons: when each of `fired_rules` started.
     rule_start_times: Mapping[int, int] = MappingProxyType({})
+    # Only for described daemons: the nodes that accepted a transaction.
+    accepting_nodes: frozenset[int] = frozenset()
     # Only observers (forkhunt.observers) set the fields below. `leaders` is by height, then by round.
     deviations: tuple[Deviation, ...] = ()
     # What only shadows voted for or decided. It had no effect on the run.

@@ -12,7 +12,7 @@ from forkhunt.model.protocol import OTHER_DECISION
 from forkhunt.model.scenario import MAX_UINT64
 from forkhunt.model.segment import RESULTS_SEPARATOR
 from forkhunt.simulator import state
-from forkhunt.simulator.daemon_events import read_daemon_events, read_start_times
+from forkhunt.simulator.daemon_events import read_accepting_nodes, read_daemon_events, read_start_times
 from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.memory import read_payload
 from forkhunt.simulator.oracle import FaultModel, Finalization, Judgement, Wipe, judge_finalizations
@@ -159,6 +159,7 @@ def summarize_run(run: Run, reason: int) -> RunResult:
         over_budget_forks=judgement.over_budget_forks,
         is_truncated=is_truncated,
         events=read_daemon_events(memory) if run.protocol.has_connections else (),
+        accepting_nodes=read_accepting_nodes(memory) if run.protocol.has_connections else frozenset(),
         rule_start_times=read_start_times(memory) if run.protocol.has_connections else {},
         faulty_finalized_heights={
             node: int(nodes["finalized_height"][node])

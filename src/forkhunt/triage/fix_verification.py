@@ -4,7 +4,7 @@ A finding is fixed if neither its scenarios nor a search around them diverge, no
 instead, and no build that can descend from the faulty one still makes the faulty output.
 """
 
-from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from functools import partial
 from itertools import chain, islice
 from typing import Literal, NamedTuple
@@ -33,7 +33,7 @@ from forkhunt.triage.reproduction import find_divergence
 from forkhunt.triage.rerun import generate_neighbors, rerun_scenarios, retarget_rules, skip_rejected_scenario
 from forkhunt.triage.stalls import attribute_stall, is_stalled
 from forkhunt.triage.succession import Succession
-from forkhunt.triage.timing_variants import TimingVariants
+from forkhunt.triage.timing_variants import MissedInputs, TimingVariants
 from forkhunt.triage.unit_result import UnitResultBuilder
 
 # `explain/replay.py` has the meaning of each.
@@ -168,18 +168,16 @@ class FixVerifier:
         output_check = self._check_outputs(cause, old_runs, diverging)
         reasons += self._list_output_reasons(cause, old_runs[0], cases, output_check)
         if output_check.outcome == "unknown" and not reasons:
-            variants = TimingVariants(old_runs[0].scenario, partial(self._is_old_hit, old_runs[0]), seed)
-            for scenario, case in self._bind_variants(variants, cases):
-                if hit_cause := self._run_variant(builder, scenario, case)[1]:
-                    return FixCheck(builder, [FixReason("same_cause")], hit_cause, scenario.seed)
-                if self._list_other_causes(builder):
-                    break
-            else:
-                reasons += [] if variants.is_conclusive else [FixReason("rare_timing")]
+            reasons += self._compare_timings(builder, old_runs[0], cases, seed)
 
         builder.add_incidental_hits()
         if builder.hits.duplicates:
-            return FixCheck(builder, [FixReason("same_cause")], next(iter(builder.hits.duplicates)).cause)
+            return FixCheck(
+                builder,
+                [FixReason("same_cause")],
+                next(iter(builder.hits.duplicates)).cause,
+                self._diverging_seed,
+            )
         reasons += self._list_other_causes(builder)
         case, result = runs[0]
         missed = sorted(case.fired_rules - result.fired_rules), case.list_missed_nodes(result)
@@ -286,15 +284,28 @@ class FixVerifier:
         result = run.simulator.run(variant)
         return bool(result.divergences) and not self._has_only_unrelated_divergences(result)
 
-    def _bind_variants(
-        self, variants: Iterable[Scenario], cases: Sequence[_BoundCase]
-    ) -> Iterator[tuple[Scenario, _BoundCase]]:
-        """Yield the `variants` of the smallest form under the binding of each of its `cases`."""
+    def _compare_timings(
+        self, builder: UnitResultBuilder, smallest: _OldRun, cases: Sequence[_BoundCase], seed: int
+    ) -> list[FixReason]:
+        """Run timing variants of `smallest` until one diverges, or return why their success shows no fix."""
         cases = [case for case in cases if case.is_smallest]
         bindings = [case.binding for case in cases]
+        variants = TimingVariants(smallest.scenario, partial(self._is_old_hit, smallest), seed)
+        missed = MissedInputs(smallest.scenario, smallest.result, bindings)
         for variant in variants:
             bound = bind_scenario(self._simulator, self._succession.old_digests, variant, bindings)
-            yield from ((scenario, cases[bindings.index(binding)]) for scenario, binding in bound.items())
+            for scenario, binding in bound.items():
+                result, _ = self._run_variant(builder, scenario, cases[bindings.index(binding)])
+                if result.divergences:
+                    # A build that disagrees with itself gets a report instead of a hit.
+                    height = result.divergences[0].height
+                    return (
+                        [] if self._list_other_causes(builder) else [FixReason("divergence", height=height)]
+                    )
+                missed.add_run(scenario, result)
+        if missed.rejecting_clients:
+            return [FixReason("rejected_transactions", tuple(sorted(missed.rejecting_clients)))]
+        return [] if variants.is_conclusive else [FixReason("rare_timing")]
 
     def _run_variant(
         self, builder: UnitResultBuilder, scenario: Scenario, case: _BoundCase | None
@@ -358,6 +369,5 @@ class FixVerifier:
 
 
 def _bind_cause(cause: Cause, binding: Binding) -> Cause:
-    clients = tuple(sorted({binding.get(name, name) for name in cause.clients}))
     # Its classes are those of hits on other builds.
-    return structs.replace(cause, clients=clients, hit_classes=())
+    return structs.replace(cause.rename_clients(binding), hit_classes=())

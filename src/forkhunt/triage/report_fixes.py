@@ -22,18 +22,19 @@ from forkhunt.triage.reports import (
     STALL_KINDS,
     find_report_evidence,
     is_report_reproduced,
+    is_report_shown,
     run_report_scenario,
 )
 from forkhunt.triage.rerun import skip_rejected_scenario
 from forkhunt.triage.stalls import is_stalled
 from forkhunt.triage.succession import Succession
-from forkhunt.triage.timing_variants import TimingVariants
+from forkhunt.triage.timing_variants import MissedInputs, TimingVariants
 from forkhunt.triage.unit_result import UnitResultBuilder
 
 # `explain/replay.py` has the meaning of each.
 ReportDoubt = Literal[
     "repeated_output", "disputed_output", "uncontested_output", "rare_timing", "removed_suspect",
-    "missing_sanitizer", "unchanged_reported_client",
+    "rejected_transactions", "missed_events", "missing_sanitizer", "unchanged_reported_client",
 ]  # fmt: skip
 
 
@@ -120,17 +121,22 @@ def _bind_report(report: Report, binding: Binding) -> Report:
     return structs.replace(report, key=names + separator + symptom, client=client, suspects=suspects)
 
 
-def _list_showing_clients(succession: Succession, report: Report, scenarios: Iterable[Scenario]) -> set[str]:
+def _list_showing_clients(
+    succession: Succession, report: Report, scenarios: Iterable[Scenario], missed: MissedInputs | None = None
+) -> set[str]:
     """Return the current builds that show `report` in one of the old `scenarios`."""
     clients: set[str] = set()
     # Any stall would pass for one that experiments have tied to a build.
     for scenario in () if report.kind in STALL_KINDS else scenarios:
         for variant, binding in succession.bind_scenario(scenario, report.named_clients).items():
             bound = _bind_report(report, binding)
-            if not clients.issuperset(bound.named_clients) and is_report_reproduced(
-                succession.simulator, variant, bound
-            ):
+            if bound.named_clients and clients.issuperset(bound.named_clients):
+                continue
+            result = run_report_scenario(succession.simulator, variant, bound)
+            if is_report_shown(variant, result, bound):
                 clients.update(bound.named_clients)
+            if missed:
+                missed.add_run(variant, result)
     return clients
 
 
@@ -140,7 +146,8 @@ def _check_reported_output(succession: Succession, report: Report, showing: set[
         encoded, inputs = report.minimized_scenario, report.minimized_inputs
     simulator, scenario = apply_recorded_inputs(succession.old_simulator, encoded, inputs)
     checker = OutputChecker(succession, encoded, inputs, report.named_clients)
-    match find_report_evidence(scenario, run_report_scenario(simulator, scenario, report), report):
+    result = run_report_scenario(simulator, scenario, report)
+    match find_report_evidence(scenario, result, report):
         case Deviation() as deviation:
             check = checker.check_deviation(deviation)
         case Violation() as violation:
@@ -156,5 +163,11 @@ def _check_reported_output(succession: Succession, report: Report, showing: set[
     if check.outcome != "unknown" or showing:
         return None
     variants = TimingVariants(scenario, lambda variant: is_report_reproduced(simulator, variant, report), 0)
-    is_shown = any(_list_showing_clients(succession, report, [variant]) for variant in variants)
-    return None if is_shown or variants.is_conclusive else Doubt("rare_timing")
+    missed = MissedInputs(scenario, result, succession.lineage.list_bindings(report.named_clients))
+    if any(_list_showing_clients(succession, report, [variant], missed) for variant in variants):
+        return None
+    if missed.rejecting_clients:
+        return Doubt("rejected_transactions", tuple(sorted(missed.rejecting_clients)))
+    if missed.rules:
+        return Doubt("missed_events")
+    return None if variants.is_conclusive else Doubt("rare_timing")

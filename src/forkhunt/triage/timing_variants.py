@@ -4,7 +4,7 @@ The old and the current builds run the same variants of a scenario. If a change 
 timings, the next variant that shows it is as likely to do so on the current builds as on the old ones.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import islice
 from random import Random
 from typing import Final
@@ -13,7 +13,9 @@ from msgspec import structs
 
 from forkhunt.fuzzer.header import generate_seed
 from forkhunt.model.scenario import Match, Scenario, Skew
+from forkhunt.simulator.result import RunResult
 from forkhunt.triage import tuning
+from forkhunt.triage.binding import Binding
 from forkhunt.triage.budgets import take_within_work
 
 # The limit of `Match.time_ms`.
@@ -59,3 +61,28 @@ class TimingVariants:
         return structs.replace(
             at, time_ms=time_ms, skip=max(0, at.skip + has_selector * random.randint(-1, 1))
         )
+
+
+class MissedInputs:
+    """What an old run got from a daemon's description, and no run on the current builds has got yet.
+
+    A release can move its endpoint or reword a log line, and then never gets the transaction or the fault.
+    """
+
+    def __init__(self, scenario: Scenario, result: RunResult, bindings: Iterable[Binding]) -> None:
+        accepting = _list_accepting_clients(scenario, result)
+        self.rejecting_clients = {binding[name] for binding in bindings for name in accepting}
+        self.rules = {
+            index
+            for index in result.fired_rules
+            if scenario.rules[index].at.event or scenario.rules[index].at.log
+        }
+
+    def add_run(self, scenario: Scenario, result: RunResult) -> None:
+        """Remove what a variant has got on the current builds."""
+        self.rejecting_clients -= _list_accepting_clients(scenario, result)
+        self.rules -= result.fired_rules
+
+
+def _list_accepting_clients(scenario: Scenario, result: RunResult) -> set[str]:
+    return {name for node, name in enumerate(scenario.clients) if node in result.accepting_nodes}

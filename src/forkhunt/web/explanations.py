@@ -32,13 +32,13 @@ class Explainer:
         self._export_lock = threading.Lock()
         self._explain_lock = asyncio.Lock()
 
-    async def export_bundle(self, item_id: str) -> bytes:
+    async def export_bundle(self, item_id: str, campaign: str | None) -> bytes:
         """Return the bundle of a finding or report. A coordinator checks each time that it is visible."""
-        return await asyncio.to_thread(self._read_bundle, item_id)
+        return await asyncio.to_thread(self._read_bundle, item_id, campaign)
 
-    async def explain_item(self, item_id: str) -> str:
+    async def explain_item(self, item_id: str, campaign: str | None) -> str:
         """Return the key in `pages` of the explanation of a finding or report."""
-        bundle = await self.export_bundle(item_id)
+        bundle = await self.export_bundle(item_id, campaign)
         digest = hashlib.sha256(bundle).hexdigest()
         if digest not in self.pages:
             async with self._explain_lock:
@@ -48,10 +48,10 @@ class Explainer:
                     del self.pages[next(iter(self.pages))]
         return digest
 
-    def _read_bundle(self, item_id: str) -> bytes:
+    def _read_bundle(self, item_id: str, campaign: str | None) -> bytes:
         with self._export_lock, TemporaryDirectory(prefix="forkhunt-") as directory:
             path = Path(directory, "bundle")
-            self._exporter.export_bundle(item_id, path)
+            self._exporter.export_bundle(item_id, path, campaign)
             return path.read_bytes()
 
 

@@ -71,11 +71,11 @@ def _create_application(token: str, coordinators: Sequence[Peer], explainer: Exp
         return await handler(request)
 
     async def get_bundle(request: web.Request) -> web.Response:
-        bundle = await explainer.export_bundle(request.match_info["item"])
+        bundle = await explainer.export_bundle(request.match_info["item"], request.query.get("campaign"))
         return web.Response(body=bundle, content_type="application/zip", headers=SECURITY_HEADERS)
 
     async def explain_item(request: web.Request) -> web.Response:
-        digest = await explainer.explain_item(request.match_info["item"])
+        digest = await explainer.explain_item(request.match_info["item"], request.query.get("campaign"))
         return web.json_response({"page": f"local/pages/{digest}"}, headers=SECURITY_HEADERS)
 
     async def get_page(request: web.Request) -> web.Response:

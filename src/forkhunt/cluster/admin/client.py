@@ -79,11 +79,12 @@ class ClusterClient:
         path = f"/v1/campaigns/{_quote(campaign)}/findings?status=reproduces"
         return self._get(path, api.FindingGroups).findings
 
-    def get_finding(self, finding: str, campaign: str | None = None) -> api.FindingDetail:
+    def get_finding(
+        self, finding: str, campaign: str | None = None, occurrence: str | None = None
+    ) -> api.FindingDetail:
         """Return a finding with both of its forms."""
-        return self._get(
-            f"/v1/findings/{_quote(finding)}?{_encode_query(campaign=campaign)}", api.FindingDetail
-        )
+        query = _encode_query(campaign=campaign, occurrence=occurrence)
+        return self._get(f"/v1/findings/{_quote(finding)}?{query}", api.FindingDetail)
 
     def list_reports(self, campaign: str) -> list[api.ReportSummary]:
         """Return the reports on the builds of a campaign."""

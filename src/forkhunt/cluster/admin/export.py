@@ -20,13 +20,15 @@ class Exporter:
         self._directory = directory
         self._paths: dict[str, Path] = {}
 
-    def export_bundle(self, item_id: str, path: Path) -> None:
-        """Write the finding or report `item_id` to `path`."""
+    def export_bundle(
+        self, item_id: str, path: Path, campaign: str | None = None, occurrence: str | None = None
+    ) -> None:
+        """Write the finding or report `item_id` to `path`. The other arguments select a finding's forms."""
         if item_id.startswith("report-"):
             detail = self._client.get_report(item_id)
             bundle = self._create_bundle(detail.build_set, report=detail.report)
         else:
-            finding = self._client.get_finding(item_id)
+            finding = self._client.get_finding(item_id, campaign, occurrence)
             forms = {"original": finding.original, "minimized": finding.minimized}
             bundle = self._create_bundle(finding.build_set, cause=finding.cause, finding_id=item_id, **forms)
         write_bundle(path, bundle)

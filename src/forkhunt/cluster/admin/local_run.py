@@ -79,6 +79,7 @@ class _Watcher:
         builds: Mapping[str, Build],
     ):
         self.bundles: dict[str, Path] = {}
+        self._announced: set[str] = set()
         self._local = local
         self._client = client
         self._exporter = exporter
@@ -86,19 +87,20 @@ class _Watcher:
         self._builds = builds
 
     def wait_until_settled(self, report_progress: ProgressCallback) -> api.CampaignStatus:
-        announced: set[str] = set()
         while True:
             status = self._local.call_when_available(partial(self._client.get_campaign, self._campaign))
             if status.build_error is not None and not status.statistics.scenario_count:
                 raise InputError(self._restore_paths(status.build_error))
             new_findings = []
             # Bundles are written as findings arrive, so an interrupted run leaves them behind.
-            if status.verdict.finding_count > len(announced):
+            if status.verdict.finding_count > len(self._announced):
                 findings = self.export_findings()
                 new_findings = [
-                    item for item in findings if item.status == "reproduces" and item.id not in announced
+                    item
+                    for item in findings
+                    if item.status == "reproduces" and item.id not in self._announced
                 ]
-                announced.update(item.id for item in new_findings)
+                self._announced.update(item.id for item in new_findings)
             report_progress(status, new_findings)
             if status.is_settled:
                 return status
@@ -128,8 +130,12 @@ class _Watcher:
         disk.create_directory(directory)
         for item in items:
             path = self.bundles[item.id] = directory / f"{item.id}{BUNDLE_SUFFIX}"
-            if overwrites or not path.exists():
-                self._local.call_when_available(partial(self._exporter.export_bundle, item.id, path))
+            # An earlier campaign's bundle of a finding need not reproduce on these builds.
+            is_new = getattr(item, "status", None) == "reproduces" and item.id not in self._announced
+            if overwrites or is_new or not path.exists():
+                self._local.call_when_available(
+                    partial(self._exporter.export_bundle, item.id, path, self._campaign)
+                )
 
 
 def _get_cpu_seconds() -> float:

@@ -1,7 +1,6 @@
 """Groups a campaign's findings by client and status, without delaying other requests."""
 
 import asyncio
-import time
 from collections import defaultdict
 from collections.abc import Iterable
 from itertools import chain, islice
@@ -11,7 +10,8 @@ from msgspec import Meta, Struct
 
 from forkhunt.cluster import api
 from forkhunt.cluster.coordinator import grouping, tuning, views
-from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState
+from forkhunt.cluster.coordinator.state import CampaignState, CoordinatorState
+from forkhunt.cluster.streams import Lengths, covers_lengths
 from forkhunt.model.finding import Cause
 
 STATUSES: Final[tuple[api.FindingStatus, ...]] = get_args(api.FindingStatus)
@@ -38,17 +38,17 @@ class GroupQuery(Struct, forbid_unknown_fields=True):
 class _Index(NamedTuple):
     """`groups` holds finding ids by client and status. The client None has all findings.
 
-    `merged` holds the ids that are not in `groups`, by the id of their target.
+    `merged` holds the ids that are not in `groups`, by the id of their target. The scan began after the
+    records of `applied`.
     """
 
-    version: list[int]
-    expires_at: float
+    applied: Lengths
     groups: dict[str | None, dict[api.FindingStatus, list[str]]]
     merged: dict[str, list[str]]
 
 
 class FindingIndex:
-    """A reused index has every saved finding, but the progress of rechecks in it can be seconds old."""
+    """Requests share a scan only if it began after every record that had been applied when they arrived."""
 
     def __init__(self, state: CoordinatorState):
         self._state = state
@@ -59,7 +59,7 @@ class FindingIndex:
         self, campaign: CampaignState, query: GroupQuery, reader_client: str | None
     ) -> api.FindingGroups:
         """Return the counts and the page that a reader limited to `reader_client`, if any, may see."""
-        _, _, groups, merged = await self._get_index(self._state.builds[campaign.build_set], query.fold)
+        _, groups, merged = await self._get_index(campaign, query.fold)
         if reader_client is not None:
             groups = {key: groups.get(reader_client, {}) for key in (None, reader_client)}
         selected = [
@@ -70,11 +70,9 @@ class FindingIndex:
         page = list(islice(chain(*selected), query.offset, query.offset + query.limit))
 
         def describe_findings(ids: Iterable[str]) -> list[api.Finding]:
-            findings = (
-                views.describe_finding(self._state, self._state.findings[key], campaign, reader_client)
-                for key in ids
-            )
-            return [finding for finding in findings if reader_client in (None, *finding.clients)]
+            visible = (key for key in ids if views.is_finding_visible(self._state, key, reader_client))
+            shown = (views.get_finding(self._state, key, reader_client, campaign) for key in visible)
+            return [views.describe_finding(self._state, saved, campaign, reader_client) for saved in shown]
 
         return api.FindingGroups(
             reader_client=reader_client,
@@ -88,50 +86,55 @@ class FindingIndex:
             merged={key: describe_findings(merged[key][:MAX_LISTED_MERGES]) for key in page if key in merged},
         )
 
-    async def _get_index(self, builds: BuildState, is_folded: bool) -> _Index:
+    async def _get_index(self, campaign: CampaignState, is_folded: bool) -> _Index:
+        required, key = dict(self._state.applied), (campaign.build_set, is_folded)
         async with self._lock:
-            version = [len(self._state.decisions), *(len(item.saved) for item in self._state.builds.values())]
-            index = self._indexes.pop((builds.id, is_folded), None)
-            if index is None or index.version != version or index.expires_at < time.monotonic():
-                index = await self._scan_findings(builds, version, is_folded)
-            self._indexes[builds.id, is_folded] = index
+            index = self._indexes.pop(key, None)
+            if index is None or not covers_lengths(index.applied, required):
+                index = await self._scan_findings(campaign, is_folded)
+            self._indexes[key] = index
             if len(self._indexes) > tuning.MAX_CACHED_INDEXES:
                 del self._indexes[next(iter(self._indexes))]
             return index
 
-    async def _scan_findings(self, builds: BuildState, version: list[int], is_folded: bool) -> _Index:
+    async def _scan_findings(self, campaign: CampaignState, is_folded: bool) -> _Index:
+        builds, applied = self._state.builds[campaign.build_set], dict(self._state.applied)
         groups: dict[str | None, dict[api.FindingStatus, list[str]]] = defaultdict(lambda: defaultdict(list))
         merged: dict[str, list[str]] = defaultdict(list)
         ids = list(self._state.finding_ids)
-        cpu_seconds = 0.0
+        causes: dict[str, Cause] = {}
         for start in range(0, len(ids), tuning.FINDINGS_PER_STEP):
-            started_at = time.thread_time()
             for finding in ids[start : start + tuning.FINDINGS_PER_STEP]:
                 if not (status := views.get_finding_status(self._state, builds, finding)):
                     continue
                 is_merged = finding in self._state.merges
-                if is_folded and is_merged and (target := self._find_fold_target(builds, finding, status)):
+                if is_folded and is_merged and (target := self._find_fold_target(campaign, finding, status)):
                     merged[target].append(finding)
                     continue
-                for client in (None, *(self._get_cause(finding).clients or [UNATTRIBUTED])):
+                causes[finding] = self._get_cause(campaign, finding)
+                for client in (None, *(causes[finding].clients or [UNATTRIBUTED])):
                     groups[client][status].append(finding)
-            cpu_seconds += time.thread_time() - started_at
             await asyncio.sleep(0)
         for members in (members for group in groups.values() for members in group.values()):
             if is_folded and len(members) <= MAX_SORTED_LENGTH:
-                members.sort(key=lambda key: (self._get_cause(key).clients, self._get_cause(key).summary))
+                members.sort(key=lambda key: (causes[key].clients, causes[key].summary))
                 await asyncio.sleep(0)
-        return _Index(version, time.monotonic() + tuning.INDEX_REUSE_FACTOR * cpu_seconds, groups, merged)
+        return _Index(applied, groups, merged)
 
-    def _find_fold_target(self, builds: BuildState, finding: str, status: api.FindingStatus) -> str | None:
+    def _find_fold_target(
+        self, campaign: CampaignState, finding: str, status: api.FindingStatus
+    ) -> str | None:
         """Return the last finding in the merge chain, unless it would hide the `status` or a client."""
         target = grouping.list_merge_chain(self._state, finding)[-1]
         # Concurrent merges can form a cycle, which has no last finding.
         if target == finding or grouping.get_merge_target(self._state, target):
             return None
-        target_status = views.get_finding_status(self._state, builds, target)
-        has_clients = set(self._get_cause(finding).clients) <= set(self._get_cause(target).clients)
+        target_status = views.get_finding_status(self._state, self._state.builds[campaign.build_set], target)
+        has_clients = set(self._get_cause(campaign, finding).clients) <= set(
+            self._get_cause(campaign, target).clients
+        )
         return target if has_clients and target_status in STATUSES[: STATUSES.index(status) + 1] else None
 
-    def _get_cause(self, finding: str) -> Cause:
-        return self._state.findings[finding].occurrence.cause
+    def _get_cause(self, campaign: CampaignState, finding: str) -> Cause:
+        saved = views.get_finding(self._state, finding, None, campaign)
+        return views.bind_cause(self._state, saved, self._state.builds[campaign.build_set])

@@ -3,6 +3,7 @@
 import bisect
 import math
 from collections.abc import Iterable
+from itertools import groupby
 
 from forkhunt.cluster import records
 from forkhunt.cluster.coordinator import tuning
@@ -10,6 +11,7 @@ from forkhunt.cluster.coordinator.state import BuildState, CoordinatorState, Pen
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import ConfirmTask, RecheckTask
 from forkhunt.model.finding import Cause, Reproduction
+from forkhunt.model.grouping import can_share_id
 
 
 def count_confirmations(forms: Iterable[Reproduction]) -> int:
@@ -23,15 +25,21 @@ def _get_confirmation_ids(occurrence: records.Occurrence) -> list[str]:
     return [f"confirm-{index}-{occurrence.id}" for index in range(occurrence.confirmation_count)]
 
 
-def is_better_form(builds: BuildState, finding: str, cause: Cause) -> bool:
-    """Test whether `finding` would show the form of `cause`, once that has passed its replays."""
-    return finding not in builds.causes or cause.isolation > builds.causes[finding].isolation
+def is_other_bug(cause: Cause, shown: Cause) -> bool:
+    """Test whether two causes have one id only because neither of their writers knew the other."""
+    return cause != shown and not (can_share_id(cause, shown) or can_share_id(shown, cause))
+
+
+def is_form_needed(builds: BuildState, finding: str, cause: Cause) -> bool:
+    """Test whether a finding would show the form of `cause`, once that has passed its replays."""
+    shown = builds.causes.get(finding)
+    return shown is None or cause.isolation > shown.isolation or is_other_bug(cause, shown)
 
 
 def add_occurrence(state: CoordinatorState, occurrence: records.Occurrence) -> None:
     """Add `occurrence` with its confirmation tasks, unless its finding has as good a form."""
     builds = state.builds[occurrence.build_set]
-    if occurrence.id in state.added_ids or not is_better_form(builds, occurrence.finding, occurrence.cause):
+    if occurrence.id in state.added_ids or not is_form_needed(builds, occurrence.finding, occurrence.cause):
         return
     state.added_ids.add(occurrence.id)
     builds.pending_occurrences[occurrence.id] = PendingOccurrence(occurrence)
@@ -60,22 +68,39 @@ def save_occurrence(state: CoordinatorState, record: records.OccurrenceSaved) ->
     occurrence, finding = record.occurrence, record.occurrence.finding
     builds = state.builds[occurrence.build_set]
     builds.saved.add(finding)
-    if is_better_form(builds, finding, occurrence.cause):
-        builds.causes[finding] = occurrence.cause
-    for other in list(builds.pending_occurrences.values()):
-        if other.occurrence.finding == finding and not is_better_form(
-            builds, finding, other.occurrence.cause
-        ):
-            remove_occurrence(builds, other.occurrence.id)
+    remove_occurrence(builds, occurrence.id)
+    # Every order of arrival must give the same list.
+    ordered = sorted(
+        (record, *builds.occurrences.get(finding, ())),
+        key=lambda saved: (
+            saved.occurrence.id,
+            saved.occurrence.original,
+            saved.generation,
+            saved.confirmed_by,
+        ),
+    )
+    distinct = (next(copies) for _, copies in groupby(ordered, lambda saved: saved.occurrence.id))
+    shown, *others = sorted(distinct, key=lambda saved: saved.occurrence.cause.isolation, reverse=True)
+    previous = builds.occurrences.get(finding, [record])[0]
+    builds.occurrences[finding], builds.causes[finding] = [shown, *others], shown.occurrence.cause
+    for displaced in (previous, record):
+        if is_other_bug(displaced.occurrence.cause, shown.occurrence.cause):
+            # It is confirmed, so a coordinator saves it again, under an id of its own.
+            workers = dict(
+                zip(_get_confirmation_ids(displaced.occurrence), displaced.confirmed_by, strict=False)
+            )
+            builds.pending_occurrences[displaced.occurrence.id] = PendingOccurrence(
+                displaced.occurrence, workers
+            )
+    for other in [pending.occurrence for pending in builds.pending_occurrences.values()]:
+        if other.finding == finding and not is_form_needed(builds, finding, other.cause):
+            remove_occurrence(builds, other.id)
     if finding not in state.findings:
         bisect.insort(state.finding_ids, finding)
-    forms = sorted(
-        (record, state.findings.get(finding, record)),
-        key=lambda saved: (saved.occurrence.id, saved.occurrence.original),
-    )
-    state.findings[finding] = max(
-        forms, key=lambda saved: (-saved.generation, saved.occurrence.cause.isolation)
-    )
+    state.findings[finding] = min(
+        (other.occurrences[finding] for other in state.builds.values() if finding in other.saved),
+        key=lambda forms: (min(saved.generation for saved in forms), forms[0].occurrence.build_set),
+    )[0]
     keep_reproductions(state, finding, builds.id, [occurrence.minimized, occurrence.original])
 
 
@@ -120,13 +145,17 @@ def update_recheck(state: CoordinatorState, builds: BuildState, finding: str) ->
     # A task has one `origin`. `occurrence.build_set` is first, and so gets `RECHECK_EVENT_BUDGET`.
     origin = min(origins, key=lambda item: (item != occurrence.build_set, item))
     uncovered = tuple(position for position in by_origin[origin] if position not in covered)
+    # The evidence of a fix comes from the smallest form.
+    minimized = [
+        saved.occurrence.minimized for saved in state.builds[origin].occurrences.get(finding, [])[:1]
+    ]
     task = RecheckTask(
         id=task_id,
         build_set=builds.id,
         finding=finding,
         origin=origin,
         cause=state.builds[origin].causes.get(finding, occurrence.cause),
-        reproductions=uncovered,
+        reproductions=tuple(dict.fromkeys((*uncovered, *minimized))),
         event_budget=tuning.LATE_REPRODUCTION_EVENT_BUDGET * len(uncovered)
         if covered
         else tuning.RECHECK_EVENT_BUDGET,

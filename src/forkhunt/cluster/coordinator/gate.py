@@ -12,7 +12,7 @@ from forkhunt.cluster.coordinator import reruns
 from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.reports import count_reports, find_reports, find_unexplained_occurrences
 from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState
-from forkhunt.cluster.tasks import RerunTask
+from forkhunt.cluster.tasks import AnalyzeTask, ConfirmTask, RecheckTask, RerunTask
 
 MAX_LISTED_ITEMS: Final = 100
 
@@ -37,6 +37,8 @@ def evaluate_gate(state: CoordinatorState, campaign: CampaignState) -> Verdict:
         item.subject: item for builds in all_builds for item in reruns.list_regenerations(state, builds)
     }.values()
     shared_waivers = {item.subject: item.waiver for item in regenerations if item.waiver}
+    unsaved = [reason.subject for reason in _find_unsaved_divergences(state, all_builds[0]) if reason.subject]
+    shared_waivers |= {key: waiver for key in unsaved if (waiver := reruns.find_shared_waiver(state, key))}
     waivers = ChainMap(state.waivers.get(all_builds[0].digest_key, {}), shared_waivers)
     shown_waivers = {
         *waivers.values(),
@@ -104,6 +106,7 @@ def find_blocking_reasons(state: CoordinatorState, campaign: CampaignState) -> I
         yield from _find_dropped_hits(state, builds)
         yield from _find_unresolved_divergences(builds)
         yield from _find_inconclusive_rechecks(builds)
+    yield from _find_unsaved_divergences(state, state.builds[campaign.build_set])
     for report, client, is_blocking, message in find_reports(state, campaign):
         if is_blocking:
             summary = message.partition("\n")[0]  # A backtrace can follow.
@@ -172,10 +175,48 @@ def _find_unfinished_work(state: CoordinatorState, builds: BuildState) -> Iterat
     for task_id in (key for key, item in builds.quarantined.items() if not reruns.is_regeneration(item)):
         failures = builds.failures[task_id]
         message = f"task {task_id} failed {len(failures)} times: {failures[-1].failure.message}"
-        # The chunk of a rerun can grow, and a waiver must not cover batches appended later.
+        # A rerun or a recheck can grow, and a waiver must not cover the scenarios that are added later.
         task = reruns.find_task(state, builds, task_id)
         subject = f"{task_id}-{task.start + len(task.batches)}" if isinstance(task, RerunTask) else task_id
+        if isinstance(task, RecheckTask):
+            subject += f"-{sum(map(len, state.reproductions[task.finding].values()))}"
         yield Reason("quarantined", message, subject)
+
+
+def _find_unsaved_divergences(state: CoordinatorState, builds: BuildState) -> Iterator[Reason]:
+    """Only a saved finding gets the test of a fix. A waiver of one of these holds for all builds."""
+    for origin in reruns.find_origins(state, builds):
+        if origin.digest_key != builds.digest_key and (subjects := _list_unsaved_subjects(state, origin)):
+            campaign = min(item.id for item in state.campaigns.values() if item.build_set == origin.id)
+            message = (
+                f"divergences of {campaign} whose triage failed, so that no fix is tested: {len(subjects)}"
+            )
+            yield Reason("unsaved", message, compute_id("unsaved", subjects))
+
+
+def _list_unsaved_subjects(state: CoordinatorState, builds: BuildState) -> list[str]:
+    """Return the unwaived subjects of the divergences of `builds` that no remaining task will save."""
+    subjects = [
+        *builds.unreproduced,
+        *(
+            key
+            for key, task in builds.quarantined.items()
+            if isinstance(task, AnalyzeTask) and not task.is_sample
+        ),
+    ]
+    if not (builds.get_tasks(AnalyzeTask) or builds.saved.issuperset(builds.hits)):
+        confirming = {
+            task.finding for task in builds.get_tasks(ConfirmTask).values() if isinstance(task, ConfirmTask)
+        }
+        confirming.update(pending.occurrence.finding for pending in builds.find_confirmed_occurrences())
+        unsaved = (key for key in builds.hits if key not in state.findings and key not in confirming)
+        subjects += (_compute_hits_subject(builds, finding) for finding in unsaved)
+    return sorted(set(subjects).difference(state.waivers.get(builds.digest_key, ())))
+
+
+def _compute_hits_subject(builds: BuildState, finding: str) -> str:
+    # The subject depends on the count, so that a waiver does not cover later hits.
+    return compute_id("hits", builds.id, finding, builds.hits[finding])
 
 
 def _find_omitted_hits(state: CoordinatorState, builds: BuildState, executor_count: int) -> Iterator[Reason]:
@@ -205,6 +246,5 @@ def _find_unresolved_divergences(builds: BuildState) -> Iterator[Reason]:
     for task_id, message in builds.unreproduced.items():
         yield Reason("unreproduced", f"a divergence did not reproduce: {message}", task_id)
     for finding, count in builds.hits.items():
-        # The subject depends on the count, so that a waiver does not cover later hits.
         message = f"divergences attributed to {finding}, which has not passed its replays: {count}"
-        yield Reason("unconfirmed", message, compute_id("hits", builds.id, finding, count))
+        yield Reason("unconfirmed", message, _compute_hits_subject(builds, finding))

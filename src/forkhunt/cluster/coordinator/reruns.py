@@ -120,11 +120,16 @@ def list_regenerations(state: CoordinatorState, builds: BuildState) -> list[Rege
         if open_count := count_open_chunks(builds, origin, ["unit"]):
             # The subject depends on the count, so that a waiver does not cover later hits.
             subject = compute_id("omitted", origin.id, origin.count_hits("unit"))
-            waivers = (waivers[subject] for waivers in state.waivers.values() if subject in waivers)
-            waiver = min(waivers, key=lambda item: item.id, default=None)
+            waiver = find_shared_waiver(state, subject)
             failed_ids = sorted(task.id for task in failed if task.origin == origin.id)
             regenerations.append(Regeneration(origin, open_count, failed_ids, subject, waiver))
     return regenerations
+
+
+def find_shared_waiver(state: CoordinatorState, subject: str) -> Decision | None:
+    """Return a waiver of `subject` for any builds."""
+    waivers = (waivers[subject] for waivers in state.waivers.values() if subject in waivers)
+    return min(waivers, key=lambda item: item.id, default=None)
 
 
 def estimate_regeneration_seconds(state: CoordinatorState, builds: BuildState, origin: BuildState) -> float:

@@ -13,7 +13,7 @@ from forkhunt.cluster.api import compute_id
 from forkhunt.cluster.coordinator import grouping, report_records, reruns, tuning
 from forkhunt.cluster.coordinator.corpus import create_corpus_records
 from forkhunt.cluster.coordinator.coverage import find_new_coverage
-from forkhunt.cluster.coordinator.findings import count_confirmations, is_better_form
+from forkhunt.cluster.coordinator.findings import count_confirmations, is_form_needed, is_other_bug
 from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.report_records import MAX_MESSAGE_LENGTH
 from forkhunt.cluster.coordinator.sampling import HitSampler
@@ -93,11 +93,17 @@ async def save_confirmed_occurrences(log: ReplicatedLog, state: CoordinatorState
         pending for builds in state.builds.values() for pending in builds.find_confirmed_occurrences()
     ]
     for pending in confirmed:
-        shown = state.findings.get(pending.occurrence.finding)
-        generation = int(shown is not None and shown.occurrence.build_set != pending.occurrence.build_set)
+        occurrence = pending.occurrence
+        builds = state.builds[occurrence.build_set]
+        if is_other_bug(occurrence.cause, builds.causes.get(occurrence.finding, occurrence.cause)):
+            cause = grouping.assign_signature(state, builds, occurrence.cause)
+            finding = grouping.compute_finding_id(builds, cause.signature)
+            occurrence = structs.replace(occurrence, finding=finding, cause=cause)
+        shown = state.findings.get(occurrence.finding)
+        generation = int(shown is not None and shown.occurrence.build_set != occurrence.build_set)
         workers = tuple(sorted(pending.confirmed_by.values()))
-        log.append_record(records.OccurrenceSaved(pending.occurrence, workers, generation))
-        _logger.info("finding confirmed", extra={"finding": pending.occurrence.finding})
+        log.append_record(records.OccurrenceSaved(occurrence, workers, generation))
+        _logger.info("finding confirmed", extra={"finding": occurrence.finding})
     if confirmed:
         await log.save_records()
     # The coordinator that saved a finding can have failed before its merges.
@@ -296,7 +302,7 @@ class _SubmissionWriter:
             finding = grouping.compute_finding_id(self._builds, cause.signature)
             # A sample was already counted as a duplicate, though not of a new finding.
             self._count_hits(cause.signature, not task.is_sample or finding not in self._builds.hits)
-            if is_better_form(self._builds, finding, cause):
+            if is_form_needed(self._builds, finding, cause):
                 original = analysis.original or candidate
                 if original.event_count > tuning.MAX_FURTHER_ORIGINAL_EVENT_COUNT and any(
                     key == finding or can_represent(other, cause)
@@ -320,7 +326,7 @@ class _SubmissionWriter:
     ) -> None:
         finding = grouping.compute_finding_id(self._builds, cause.signature)
         occurrence_id = compute_id("occurrence", self._submission.task.id, cause, original, minimized)
-        if not is_better_form(self._builds, finding, cause) or occurrence_id in self._state.added_ids:
+        if not is_form_needed(self._builds, finding, cause) or occurrence_id in self._state.added_ids:
             return
         occurrence = records.Occurrence(
             id=occurrence_id,

@@ -55,6 +55,7 @@ class _FindingQuery(msgspec.Struct, forbid_unknown_fields=True):
     after: str = ""
     limit: Annotated[int, msgspec.Meta(ge=1, le=api.MAX_PAGE_LENGTH)] = api.MAX_PAGE_LENGTH
     campaign: str | None = None
+    occurrence: str | None = None
 
 
 class _StartQuery(msgspec.Struct, forbid_unknown_fields=True):
@@ -184,8 +185,9 @@ class Coordinator:
         return views.list_findings(self.state, query.after, query.limit, campaign, call.identity.client)
 
     async def _get_finding(self, call: Call) -> api.FindingDetail:
-        _, campaign = await self._read_finding_query(call)
-        saved = views.get_finding(self.state, call.request.match_info["finding"], call.identity.client)
+        query, campaign = await self._read_finding_query(call)
+        finding, client = call.request.match_info["finding"], call.identity.client
+        saved = views.get_finding(self.state, finding, client, campaign, query.occurrence)
         occurrence = saved.occurrence
         return api.FindingDetail(
             finding=views.describe_finding(self.state, saved, campaign, call.identity.client),
@@ -194,6 +196,10 @@ class Coordinator:
             original=await self.log.read_payload(occurrence.original, Reproduction),
             minimized=await self.log.read_payload(occurrence.minimized, Reproduction),
             confirmed_by=saved.confirmed_by,
+            occurrence=occurrence.id,
+            occurrences=sorted(
+                item.occurrence.id for item in views.list_occurrences(self.state, finding, client)
+            ),
             decisions=[] if call.identity.client else views.list_decisions(self.state, occurrence.finding),
         )
 

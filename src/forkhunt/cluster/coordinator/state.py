@@ -178,6 +178,8 @@ class BuildState(Struct):
     saved: set[str] = set()
     # The causes of the saved findings, in the client names of this set.
     causes: dict[str, Cause] = {}
+    # Every saved occurrence. The first is the one that is shown, and that `causes` has.
+    occurrences: dict[str, list[OccurrenceSaved]] = {}
     hits: dict[str, int] = {}
     # The most hits that any completion of a task had, by a key from `reducer._count_hits`.
     task_hits: dict[str, dict[str, int]] = {}

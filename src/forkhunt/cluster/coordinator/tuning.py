@@ -142,8 +142,6 @@ MAX_FAILED_REGENERATIONS: Final = 16
 
 # A gate query takes several iterations of the event loop, and waits for one step in each.
 FINDINGS_PER_STEP: Final = 25
-# An index is reused for this multiple of the time that its scan took, unless a finding is saved.
-INDEX_REUSE_FACTOR: Final = 20
 # Bounds the memory for indexes, each of which covers all findings.
 MAX_CACHED_INDEXES: Final = 8
 # Probing opens a connection to every server, so all readers share one probe.

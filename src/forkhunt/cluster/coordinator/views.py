@@ -2,7 +2,7 @@
 
 import bisect
 from collections.abc import Iterator
-from itertools import islice
+from itertools import chain, islice
 from typing import Final
 
 from msgspec import structs
@@ -27,6 +27,7 @@ from forkhunt.cluster.records import OccurrenceSaved, ReportAdded
 from forkhunt.cluster.tasks import HIT_KINDS, TRIAGE_TASK_TYPES
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.model.campaign import CLIENT_NAME
+from forkhunt.model.finding import Cause
 
 _RESTRICTED_MESSAGE: Final = "details need an unrestricted reader"
 
@@ -41,7 +42,7 @@ def restrict_verdict(state: CoordinatorState, verdict: Verdict, client: str | No
             Reason(reason.code, _RESTRICTED_MESSAGE) if reason.subject else reason
             for reason in verdict.reasons
         ],
-        findings=[finding for finding in verdict.findings if _is_visible(state.findings[finding], client)],
+        findings=[finding for finding in verdict.findings if is_finding_visible(state, finding, client)],
         waivers=[_restrict_waiver(state, waiver, client) for waiver in verdict.waivers],
         coverage={name: summary for name, summary in verdict.coverage.items() if name == client},
     )
@@ -104,17 +105,53 @@ def list_findings(
 ) -> FindingPage:
     """Return up to `limit` findings whose ids are greater than `after`."""
     ids = state.finding_ids
-    remaining = (state.findings[ids[index]] for index in range(bisect.bisect_right(ids, after), len(ids)))
-    page = list(islice((saved for saved in remaining if _is_visible(saved, client)), limit + 1))
-    findings = [describe_finding(state, saved, campaign, client) for saved in page[:limit]]
+    remaining = (ids[index] for index in range(bisect.bisect_right(ids, after), len(ids)))
+    page = list(islice((key for key in remaining if is_finding_visible(state, key, client)), limit + 1))
+    findings = [
+        describe_finding(state, get_finding(state, key, client, campaign), campaign, client)
+        for key in page[:limit]
+    ]
     return FindingPage(findings, findings[-1].id if len(page) > limit else None)
 
 
-def get_finding(state: CoordinatorState, finding: str, client: str | None) -> OccurrenceSaved:
-    """Return a finding. A hidden one gives the same error as one that does not exist."""
-    if finding not in state.findings or not _is_visible(state.findings[finding], client):
-        raise RequestError(404, f"finding {finding!r} does not exist")
-    return state.findings[finding]
+def list_occurrences(state: CoordinatorState, finding: str, client: str | None) -> list[OccurrenceSaved]:
+    """Return every saved occurrence of `finding` that names `client`."""
+    saved = (item for builds in state.builds.values() for item in builds.occurrences.get(finding, ()))
+    return [item for item in saved if client in (None, *item.occurrence.cause.clients)]
+
+
+def get_finding(
+    state: CoordinatorState,
+    finding: str,
+    client: str | None,
+    campaign: CampaignState | None = None,
+    occurrence_id: str | None = None,
+) -> OccurrenceSaved:
+    """Return the occurrence on the builds of `campaign`, or else the first. A hidden one does not exist."""
+    visible = [
+        item
+        for item in list_occurrences(state, finding, client)
+        if occurrence_id in (None, item.occurrence.id)
+    ]
+    if not visible:
+        detail = "" if occurrence_id is None else f" with the occurrence {occurrence_id!r}"
+        raise RequestError(404, f"finding {finding!r}{detail} does not exist")
+    first = state.findings[finding].occurrence.build_set
+    builds = state.builds[campaign.build_set if campaign else first]
+
+    def rank_occurrence(saved: OccurrenceSaved) -> tuple[bool, bool, bool, str]:
+        other = state.builds[saved.occurrence.build_set]
+        return other is not builds, other.digest_key != builds.digest_key, other.id != first, other.id
+
+    return min(visible, key=rank_occurrence)
+
+
+def bind_cause(state: CoordinatorState, saved: OccurrenceSaved, builds: BuildState) -> Cause:
+    """Return the cause of `saved`. A build that `builds` has too gets the name that it has there."""
+    cause, origin = saved.occurrence.cause, state.builds[saved.occurrence.build_set]
+    by_digest = {build.digest: name for name, build in builds.build_set.builds.items()}
+    names = {name: by_digest.get(build.digest, name) for name, build in origin.build_set.builds.items()}
+    return cause.rename_clients(names)
 
 
 def describe_finding(
@@ -123,17 +160,16 @@ def describe_finding(
     """Return the list entry of a finding."""
     occurrence, finding = saved.occurrence, saved.occurrence.finding
     builds = state.builds[campaign.build_set if campaign else occurrence.build_set]
-    # Lines move with a rebuild, so those of the campaign's own builds come first.
-    cause = builds.causes.get(finding, occurrence.cause)
+    cause = bind_cause(state, saved, builds)
     status = get_finding_status(state, builds, finding) if campaign else None
     reasons = []
     if status == "inconclusive":
         reasons = [_RESTRICTED_MESSAGE] if client else _list_inconclusive_reasons(state, builds, finding)
     return Finding(
         id=finding,
-        signature=occurrence.cause.signature,
-        summary=occurrence.cause.summary,
-        clients=occurrence.cause.clients,
+        signature=cause.signature,
+        summary=cause.summary,
+        clients=cause.clients,
         height=occurrence.height,
         hit_count=state.hit_counts.get(finding, 0),
         atom_count=occurrence.atom_count,
@@ -143,7 +179,7 @@ def describe_finding(
         inconclusive_reasons=tuple(reasons),
         first_hit_cpu_seconds=builds.first_hit_cpu_seconds.get(finding),
         locations=cause.locations,
-        stake_share=occurrence.cause.stake_share,
+        stake_share=cause.stake_share,
         campaign_hit_count=builds.hits.get(finding, 0) if campaign else None,
     )
 
@@ -171,7 +207,7 @@ def list_reports(state: CoordinatorState, campaign: CampaignState, client: str |
         parent = summary.merged_into
         if client is None or parent is None or parent in visible:
             return summary
-        if parent in state.findings and _is_visible(state.findings[parent], client):
+        if parent in state.findings and is_finding_visible(state, parent, client):
             return summary
         has_hidden_cause = parent in builds.saved or parent in blocking_ids
         return structs.replace(summary, merged_into=None, has_hidden_cause=has_hidden_cause)
@@ -201,18 +237,19 @@ def get_report(state: CoordinatorState, report_id: str, client: str | None) -> R
 
 def check_build_access(state: CoordinatorState, digest: str, client: str) -> None:
     """Allow the builds of `client`, and those in the bundles of its findings and blocking reports."""
-    with_findings = {
-        saved.occurrence.build_set for saved in state.findings.values() if _is_visible(saved, client)
-    }
     for builds in state.builds.values():
         names = [name for name, build in builds.build_set.builds.items() if build.digest == digest]
         if names and (
-            client in names or builds.id in with_findings or _has_blocking_report(state, builds, client)
+            client in names or _has_finding(builds, client) or _has_blocking_report(state, builds, client)
         ):
             return
     raise RequestError(
         404, f"build {digest} does not exist, or no finding or blocking report of {client} needs it"
     )
+
+
+def _has_finding(builds: BuildState, client: str) -> bool:
+    return any(client in saved.occurrence.cause.clients for saved in chain(*builds.occurrences.values()))
 
 
 def _has_blocking_report(state: CoordinatorState, builds: BuildState, client: str) -> bool:
@@ -230,8 +267,9 @@ def _is_report_visible(report: ReportAdded, client: str | None) -> bool:
     return client in (report.suspects or CLIENT_NAME.findall(report.message))
 
 
-def _is_visible(saved: OccurrenceSaved, client: str | None) -> bool:
-    return client is None or client in saved.occurrence.cause.clients
+def is_finding_visible(state: CoordinatorState, finding: str, client: str | None) -> bool:
+    """Test whether a reader limited to `client` may see the saved `finding`."""
+    return client is None or bool(list_occurrences(state, finding, client))
 
 
 def get_finding_status(state: CoordinatorState, builds: BuildState, finding: str) -> FindingStatus | None:
@@ -249,6 +287,8 @@ def get_finding_status(state: CoordinatorState, builds: BuildState, finding: str
         return "inconclusive"
     origins = _list_hit_origins(state, builds, finding)
     has_reruns = any(reruns.count_open_chunks(builds, origin, HIT_KINDS) for origin in origins)
+    omitting_ids = {item.origin.id for item in reruns.list_regenerations(state, builds) if not item.waiver}
+    has_reruns = has_reruns or any(origin.id in omitting_ids for origin in origins)
     return "pending" if has_reruns or _list_unexplained_reruns(builds, origins) else "fixed"
 
 

@@ -17,6 +17,7 @@ from forkhunt.model import abi
 from forkhunt.model.daemon import Launch
 from forkhunt.model.description import DaemonRequest, Query, ResultsQuery
 from forkhunt.model.errors import InputError
+from forkhunt.model.events import ACCEPTANCE_EVENT, CURRENT_HEIGHT, EVENT_HEADER, NO_TRIGGER
 from forkhunt.runtimes.native.console import Console
 from forkhunt.runtimes.native.described import encode_finalization
 from forkhunt.runtimes.native.errors import ClientError
@@ -171,6 +172,8 @@ class RpcClient:
     def _finish_submission(self, call: Call) -> None:
         if not (response := call.read_response()).is_success:
             self._log_error("submit", response.summary)
+        else:
+            self._outbox.add_events([(ACCEPTANCE_EVENT, EVENT_HEADER.pack(NO_TRIGGER, CURRENT_HEIGHT, 0))])
 
     def _handle_applied(self) -> None:
         self._has_applied = True

@@ -16,11 +16,11 @@ export function clearItem() {
   getElement("download").hidden = true;
 }
 
-async function downloadBundle(id) {
+async function downloadBundle(id, campaign) {
   setChildren("download-status", "Exporting…");
   try {
     const link = createElement("a");
-    link.href = URL.createObjectURL(await (await fetchResponse(`local/${id}/bundle`)).blob());
+    link.href = URL.createObjectURL(await (await fetchResponse(`local/${id}/bundle?campaign=${campaign.id}`)).blob());
     link.download = `${id}.bundle`;
     link.click();
     URL.revokeObjectURL(link.href);
@@ -43,15 +43,15 @@ function createFrame(path) {
   return frame;
 }
 
-async function loadExplanation(id, scenario) {
+async function loadExplanation(id, campaign, scenario) {
   const request = (explained = { id, scenario });
   setChildren("explanation", createElement("p.empty", "Replaying the bundle on this machine. The first time can take a minute."));
   let content;
   try {
-    content = [createFrame((await (await fetchResponse(`local/${id}/explanation`)).json()).page)];
+    content = [createFrame((await (await fetchResponse(`local/${id}/explanation?campaign=${campaign.id}`)).json()).page)];
   } catch (error) {
     const button = createElement("button", "Try again");
-    button.addEventListener("click", () => loadExplanation(id, scenario));
+    button.addEventListener("click", () => loadExplanation(id, campaign, scenario));
     content = [createElement("pre.error", `No explanation: ${error.message}`), button];
   }
   if (explained === request) setChildren("explanation", ...content);
@@ -118,7 +118,7 @@ export async function updateItem(requestedId, campaign, signal) {
   const { id } = detail.finding ?? detail;
   const replay = `forkhunt replay ${id}.bundle${!isReport || detail.report.minimized_scenario ? " --minimized" : ""}`;
   const commands = {
-    "Export": `forkhunt findings export ${id}`,
+    "Export": `forkhunt findings export ${id}${detail.occurrences?.length > 1 ? ` --campaign ${campaign.id}` : ""}`,
     "Replay": replay,
     "Test a fix": `${replay} --builds campaign.toml`,
     ...(hasProxy ? {} : { "Explain": `forkhunt explain ${id}.bundle --html ${id}.html` }),
@@ -132,7 +132,7 @@ export async function updateItem(requestedId, campaign, signal) {
     createElement("dl.commands", ...commandRows),
   );
   getElement("download").hidden = !hasProxy;
-  getElement("download").onclick = () => downloadBundle(id);
+  getElement("download").onclick = () => downloadBundle(id, campaign);
   const scenario = isReport ? detail.report.minimized_scenario : detail.minimized.scenario;
-  if (hasProxy && (explained?.id !== id || explained.scenario !== scenario)) loadExplanation(id, scenario);
+  if (hasProxy && (explained?.id !== id || explained.scenario !== scenario)) loadExplanation(id, campaign, scenario);
 }

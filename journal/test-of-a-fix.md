@@ -1,0 +1,30 @@
+# Any changed vote proved a fix
+
+**Found by** independent model testers of the verdicts (four cases) and a model audit of the journal (the last).
+
+| How it showed | Cause |
+|---|---|
+| A 1 ms change to block timestamps "fixed" an execution bug at height 7. The quoted proof was a prevote at height 1. | The first omitted vote of any node counted. |
+| A build that finalized another wrong value was `fixed`. | The successor only had to omit the old value. |
+| A finding that named two clients was `fixed` once one was fixed or removed. | The evidence of any suspect counted for all. |
+| A `value_difference` or a trap vanished after a timer change. | Only deviations were tested on their old inputs. |
+| For Raft, Tendermint and daemons, a timing shift passed. | It sufficed that the same rules fired, and one daemon run used up the search. |
+
+## Fix
+
+`triage/faulty_outputs.py` names the faulty output: the value at the height of the divergence, or the votes of the step in which the rule monitor saw a violation.
+Every old and new build shadows that node. An omission counts only if the build acts as a correct old one up to that step, and if an old build, as a shadow,
+does make the output. Otherwise the outcome is unknown.
+
+For an unknown outcome, `triage/timing_variants.py` runs the same variants on old and new builds. If a change only moves the bug, the next hit is as likely on
+either, so 10 old hits without a new one have a probability of 1 in 1,024. Seeds alone would not do: with batched deliveries, many seeds give the same block ids, so each
+variant also skews all clocks. The argument does not cover a change that moves the bug beyond what the variants vary; only the search around the finding does.
+
+| Option | Why not |
+|---|---|
+| Unknown is always `inconclusive` | No Raft, Tendermint or daemon fix would ever pass. |
+| Shadows also prove a fix without comparable outputs | No correct build says what the node should have done, so another wrong vote would pass. They only refute one. |
+
+**Cost.** A recheck repeats each form with shadows, and an unknown outcome takes up to 300 core-seconds more.
+
+**Tests.** `tests/triage/test_fix_evidence.py`.
