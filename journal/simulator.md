@@ -50,8 +50,8 @@ to `STATUS` (now 32 MiB); height 0 had no validator set; a frame with a good che
 it was unclear whether queue entries due in the current block count as queued; an oversized message was not called
 malformed. All three had chosen the same reading of the second and third.
 
-Still open: a restart checks every frame of the block file in one step, so about 16 MB of blocks (roughly 3,000 heights at
-64 nodes) would exhaust the Go client's fuel.
+A restart checks every frame of the block file in one step, so about 16 MB of blocks (roughly 3,000 heights at
+64 nodes) exhaust the Go client's fuel. That [does not block](large-restart-fuel.md).
 
 ## The stall timeout
 

@@ -23,11 +23,7 @@ PROTOCOL = load_protocol("nerova")
 HEIGHTS, HEIGHT_MS, VOTE_HEIGHT = 8, 100, 7
 MALFORMED_RECORD = b"\xff" * 8
 
-
-@pytest.fixture(autouse=True)
-def disable_rule_monitor(monkeypatch):
-    """These clients finalize without a quorum."""
-    monkeypatch.setattr(type(PROTOCOL), "find_violations", lambda *_: ())
+pytestmark = pytest.mark.usefixtures("disable_rule_monitor")
 
 
 def encode_vote(height):
@@ -223,3 +219,16 @@ def test_stall_of_a_build_with_a_known_stall_is_stored_if_there_is_a_finding():
     with observe_task(engine.simulator, [Cause("known", "", ("b",))], [known]) as builder:
         builder.add_run(scenario, engine.simulator.run(scenario), is_unique=True)
     assert list_stored_scenarios(engine, builder) == {scenario}
+
+
+def test_runs_that_fill_a_cache_for_the_triage_of_a_hit_change_no_result(monkeypatch):
+    engine = create_engine()
+    hit, other = create_scenario("abc", (2, "c value 2")), create_scenario("abc", (1, "b failure 3"))
+
+    def fill_cache(*_):
+        with exclude_work():
+            engine.simulator.run(other)
+
+    monkeypatch.setattr("forkhunt.triage.duplicates.DuplicateFinder.match_hit", fill_cache)
+    result = submit_scenario(engine, hit)
+    assert (len(result.candidates), result.reports) == (1, ())

@@ -4,7 +4,6 @@ import pytest
 from scripted_runtime import encode_finalization, encode_timer
 from test_stall_reasons import report_stalls
 
-from forkhunt.files.plugins import load_protocol
 from forkhunt.model import abi
 from forkhunt.model.finding import KnownReport
 from forkhunt.model.scenario import Crash, Match, Scenario, Submit
@@ -12,11 +11,7 @@ from forkhunt.protocols.nerova.inputs.transaction_types import BatchStep, Transa
 from forkhunt.triage import stalls, tuning
 from forkhunt.triage.unit_result import observe_task
 
-
-@pytest.fixture(autouse=True)
-def disable_rule_monitor(monkeypatch):
-    """These clients finalize without a quorum."""
-    monkeypatch.setattr(type(load_protocol("nerova")), "find_violations", lambda *_: ())
+pytestmark = pytest.mark.usefixtures("disable_rule_monitor")
 
 
 def create_client(recovery_ms, weights=()):

@@ -94,6 +94,7 @@ class ObservationSink:
         # The scenarios that diverged since the last `triage_run`.
         self._recent_scenarios: dict[_Symptom, Scenario] = {}
         self._claimed_symptoms: set[_Symptom] = set()
+        self._has_diverging_run = False
         self._scripts: list[tuple[Scenario, set[KnownReport]]] = []
         self._kept_scenarios: list[Scenario] = []
 
@@ -135,6 +136,7 @@ class ObservationSink:
     def triage_run(self, simulator: Simulator, scenario: Scenario, result: RunResult) -> Iterator[None]:
         """Follow up a run that is no experiment. Within the block, the caller makes its divergences hits."""
         self.add_observation(PublishedRun(simulator.protocol, simulator.runtimes, scenario, result))
+        self._has_diverging_run |= bool(result.divergences)
         for divergence in result.divergences:
             self._recent_scenarios.pop(self._classify_divergence(divergence), None)
         # The stage also ran these with shadows, probes or a sanitizer, or for more heights.
@@ -246,7 +248,7 @@ class ObservationSink:
         return list(dict.fromkeys([*self._kept_scenarios, *unclaimed]))
 
     def _has_hit(self) -> bool:
-        return bool(self._known_causes or self._claimed_symptoms)
+        return bool(self._known_causes or self._claimed_symptoms or self._has_diverging_run)
 
     def _are_task_builds(self, runtimes: Mapping[str, Runtime]) -> bool:
         """Return False only on proof that a runtime is of another build, or has a switch set."""

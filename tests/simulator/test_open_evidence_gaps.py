@@ -1,0 +1,48 @@
+"""Known ways in which an observation is not stored, or names the wrong build."""
+
+import pytest
+from test_masked_evidence import (
+    create_engine,
+    create_scenario,
+    list_stored_scenarios,
+    submit_scenario,
+)
+from test_stall_blame import create_client
+from test_stall_reasons import report_stalls
+
+from forkhunt.model import abi
+from forkhunt.model.scenario import Inject, Match
+from forkhunt.triage.unit_result import observe_task
+
+pytestmark = pytest.mark.usefixtures("disable_rule_monitor")
+
+
+@pytest.mark.xfail(strict=True, reason="a task stores one experiment for each symptom and height")
+def test_experiments_store_two_divergences_with_one_symptom_and_height():
+    engine = create_engine()
+    scenarios = {create_scenario("abcc", (node, "c value 2")) for node in (2, 3)}
+    with observe_task(engine.simulator, has_stored_hit=True) as builder:
+        assert all(engine.simulator.run(scenario).divergences for scenario in scenarios)
+    assert list_stored_scenarios(engine, builder) == scenarios
+
+
+@pytest.mark.xfail(strict=True, reason="it cannot be told from a stall of the protocol")
+def test_halt_of_every_build_after_a_byzantine_message_blocks():
+    run_client, halted_nodes = create_client(100), set()
+
+    def run_step(item):
+        if item.kind == abi.START:
+            halted_nodes.discard(item.node)
+        elif item.kind == abi.MESSAGE:
+            halted_nodes.add(item.node)
+        return [] if item.node in halted_nodes else run_client(item)
+
+    rule = Inject(at=Match(time_ms=1), sender=2, data="00")
+    _, (report,) = report_stalls(dict.fromkeys("ab", run_step), ("a", "b", "b"), rule, byzantine=(2,))
+    assert report.is_blocking
+
+
+@pytest.mark.xfail(strict=True, reason="outputs alone cannot show that the majority is wrong")
+def test_bug_that_most_builds_share_names_them():
+    result = submit_scenario(create_engine(), create_scenario("aaa", (0, "a vote 2"), (0, "b vote 2")))
+    assert {"a", "b"} <= {name for report in result.reports for name in report.named_clients}
