@@ -8,7 +8,8 @@
 - **Fix:** each occurrence ends in one of three ways (`triage/variants.py`). An experiment ties it to a stored cause. Or it is stored: as a report,
   or in `other_scenarios`, which the minimize task tests once it has the cause. Or it is counted, and the count is the reason `unexplained` once
   the symptom is waived. Forms of earlier releases count as having no evidence, and their symptoms get that reason too.
-- **Cost:** each occurrence takes about three more runs, unless the builds already have a divergence. A frequent bug without evidence needs four waivers.
+- **Cost:** each occurrence takes about three more runs, unless the builds already have a divergence. A frequent bug without evidence needs
+  one waiver for each of its symptoms, and three more.
 - **Tests:** `tests/triage/test_variants.py`, `tests/cluster/test_waiver_properties.py`, `tests/gate/test_waiver_orders.py`, and for logs that
   bd9548c and b9eb912 wrote, `tests/cluster/test_concurrent_reports.py`.
 
@@ -17,4 +18,6 @@
 | Store and minimize every occurrence | A frequent bug has millions. |
 | Test only after a waiver | It needs all of them stored, and workers after every waiver. |
 | Compare triggers or broken rules where there is no other evidence | Unrelated bugs share both. |
+| The limit on waivers, and the counted reason, for each symptom | `header-type-unset.patch` has five symptoms, and needed 16 waivers. |
+| Only the best repair as the mask | It can be the switch that two halts share, which hides the second in one scenario. |
 | A report for every occurrence without evidence | A frequent one would never reach `clean`. The counted reason bounds the waivers, and names what they accept. |

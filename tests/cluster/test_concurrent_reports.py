@@ -7,7 +7,7 @@ from create_fixtures import read_entries, replay_entries
 from create_waiver_fixture import submit_concurrent_reports
 from msgspec import structs
 
-from forkhunt.cluster import api, records, tasks
+from forkhunt.cluster import api, records
 from forkhunt.cluster.coordinator.gate import evaluate_gate
 from forkhunt.cluster.coordinator.reducer import apply_record
 from forkhunt.model.campaign import GateOptions
@@ -29,8 +29,9 @@ def test_two_bugs_with_one_symptom_in_one_log_round_need_two_waivers(cluster, wo
 def test_old_waiver_covers_neither_the_second_record_nor_the_untested_occurrences(directory):
     state = replay_entries(read_entries(directory))
     [campaign], [builds] = state.campaigns.values(), state.builds.values()
-    for index, task_id in enumerate(list(builds.get_tasks(tasks.MinimizeTask))):
-        apply_record(state, (1, index), records.TaskCompleted(builds.id, task_id, "worker", 0))
+    for index, task_id in enumerate([key for unfinished in builds.tasks.values() for key in unfinished]):
+        record = records.TaskCompleted(builds.id, task_id, "worker", 0, check_version=records.CHECK_VERSION)
+        apply_record(state, (1, index), record)
     reasons = []
     while (verdict := evaluate_gate(state, campaign)).reasons and len(reasons) < 4:
         reasons.append(reason := verdict.reasons[0])

@@ -165,3 +165,35 @@ def test_second_bug_from_the_search_around_a_report_is_rerun_on_later_builds(clu
         campaign = cluster.admin.stop_campaign(cluster.start_campaign(Behavior(salt=salt))).id
         scenarios = list_rerun_scenarios(cluster, worker, campaign, *reports)
     assert scenarios == {first.scenario, second.scenario}
+
+
+def test_occurrences_that_are_only_counted_are_rerun_on_later_builds(cluster, worker):
+    driver, reports = Driver(cluster, worker), [create_report("none", bug, 0) for bug in range(6)]
+    for report in reports:
+        driver.submit_result(tasks.ExploreTask, report)
+    driver.settle_campaign()
+    assert "unexplained" in get_codes(driver.waive_reasons(range(6), waives_unexplained=False))
+    campaign = cluster.admin.stop_campaign(cluster.start_campaign(Behavior(salt=1))).id
+    assert list_rerun_scenarios(cluster, worker, campaign) == {report.scenario for report in reports}
+
+
+def test_further_symptoms_of_a_frequent_bug_need_one_waiver_each(cluster, worker):
+    driver = Driver(cluster, worker)
+    for index in range(5):
+        driver.submit_result(tasks.ExploreTask, *(create_report(symptom, 1, index) for symptom in "abc"))
+    driver.settle_campaign()
+    assert driver.waive_reasons({1}, waives_unexplained=True).verdict == "clean"
+    assert driver.waiver_count == 3 + tuning.MAX_SEPARATE_WAIVERS
+
+
+def test_every_subject_of_one_verdict_can_be_waived_after_the_others(cluster, worker):
+    driver = Driver(cluster, worker)
+    for index in range(2):
+        driver.submit_result(tasks.ExploreTask, *(create_report(symptom, 1, index) for symptom in "abc"))
+    driver.settle_campaign()
+    for _ in range(2):
+        for reason in cluster.admin.get_verdict(driver.campaign).reasons:
+            cluster.admin.make_decision(
+                api.DecisionRequest(reason.subject, "waive", reason.subject, "known", driver.campaign)
+            )
+    assert cluster.admin.get_verdict(driver.campaign).verdict == "clean"

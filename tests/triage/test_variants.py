@@ -10,6 +10,7 @@ from forkhunt.model.scenario import Match, Scenario, Submit
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.protocols.nerova.inputs.transaction_types import BatchStep, Transaction
 from forkhunt.triage import tuning
+from forkhunt.triage.attribution.occurrences import Occurrence
 from forkhunt.triage.unit_result import observe_task
 
 # The C build traps if `amount % 4 == 1`, and at the same instruction if `amount % 6 == 0`.
@@ -79,6 +80,8 @@ def test_occurrences_beyond_the_size_limit_are_counted(engine, monkeypatch):
     report_filter = search_transfers(engine, [], FIRST_AMOUNTS)
     ((report, _),) = report_filter.reports
     assert 0 < len(report.other_scenarios) < 10
+    kept = map(encode_scenario, report_filter.omitted_scenarios)
+    assert list_amounts(engine, report.scenario, *report.other_scenarios, *kept) == list(FIRST_AMOUNTS)
     assert report_filter.untested_counts == {
         report.identity: len(FIRST_AMOUNTS) - 1 - len(report.other_scenarios)
     }
@@ -123,3 +126,24 @@ def test_symbol_with_a_suffix_keeps_its_frames_and_outer_callers_are_in_the_back
 )
 def test_failure_without_a_statement_has_no_backtrace(message):
     assert get_backtrace(message) == ()
+
+
+def test_second_halt_of_one_scenario_is_not_hidden_by_the_switch_that_both_share(build_clients, load_engine):
+    engine = load_engine(build_clients(patches=[PATCH.with_name("two-halts.patch")]))
+    scenario = create_transfers(9173)
+    bond = Submit(at=Match(4), transaction=Transaction(steps=(BatchStep(kind="bond", amount=9183),)))
+    scenario = structs.replace(scenario, rules=(*scenario.rules, bond))
+    reports = engine.run_scenarios([encode_scenario(scenario)], ()).reports
+    engine.take_observations()
+    minimized = engine.minimize_report(next(report for report in reports if report.is_attributed))
+    variants = [report.scenario for report in engine.take_observations().reports if report.is_attributed]
+    assert sorted(list_amounts(engine, minimized.minimized_scenario, *variants)) == [9173, 9183]
+    evidence = minimized.cause.evidence
+    for best in minimized.form.list_interventions():
+        reordered = structs.replace(evidence, interventions=(best, *evidence.interventions))
+        form = structs.replace(minimized.form, cause=structs.replace(minimized.cause, evidence=reordered))
+        assert not Occurrence(engine.simulator, minimized, scenario).is_removed_by([form])
+
+
+def test_caller_of_a_sanitizer_is_a_statement():
+    assert get_backtrace("trap in copy\n  at __asan_loadN (asan.c)\n  at copy (a.c:3)")

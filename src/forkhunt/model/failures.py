@@ -11,7 +11,8 @@ _SOURCE_POSITION: Final = re.compile(r"[\w-]+\.[a-z]{1,4}:\d+")
 _VALUE: Final = re.compile(r"\b(0x)?[0-9a-f]*[0-9][0-9a-f]*\b", re.IGNORECASE)
 _IDENTIFIER: Final = re.compile(r"[A-Za-z_]\w*")
 _TOP_DIRECTORY: Final = re.compile(r" \((/?[^/()]+)/")
-_FILE_WITHOUT_LINE: Final = re.compile(r"\.[a-z]{1,4}\)$")
+# A function with a reserved name, such as a sanitizer's, has no bug of its own.
+_FILE_WITHOUT_LINE: Final = re.compile(r"^  at (?!__).*\.[a-z]{1,4}\)$")
 _FRAME_PREFIX: Final = "  at "
 _LOG_PREFIX: Final = "log: "
 # Two bugs can fail in one helper function, but outer frames differ between occurrences of one bug.

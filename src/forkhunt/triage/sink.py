@@ -245,7 +245,7 @@ class ObservationSink:
     def list_kept_scenarios(self) -> list[Scenario]:
         """Return the scenarios that later builds must rerun: no hit or report has all that they showed."""
         unclaimed = (run.scenario for run, _ in self._divergences.values())
-        return list(dict.fromkeys([*self._kept_scenarios, *unclaimed]))
+        return list(dict.fromkeys([*self._kept_scenarios, *unclaimed, *self.report_filter.omitted_scenarios]))
 
     def _has_hit(self) -> bool:
         return bool(self._known_causes or self._claimed_symptoms or self._has_diverging_run)

@@ -28,6 +28,8 @@ class ReportFilter:
         self._minimized: tuple[KnownReport, tuple[str, ...]] | None = None
         self.reports: list[ObservedReport] = []
         self.untested_counts: Counter[KnownReport] = Counter()
+        # Those of blocking reports beyond the size limit, which later builds must rerun.
+        self.omitted_scenarios: list[Scenario] = []
         # A dictionary for its order.
         self._forms: defaultdict[KnownReport, dict[ReportForm, None]] = defaultdict(dict)
         for known in known_reports:
@@ -92,7 +94,8 @@ class ReportFilter:
         ):
             return True
         if (index := self._open_indexes.get((identity, frames))) is not None:
-            self._defer_test(index, report.scenario)
+            max_size = tuning.MAX_UNEXPLAINED_SIZE if similar else tuning.MAX_DEFERRED_SIZE
+            self._defer_test(index, report.scenario, scenario, max_size)
         return index is not None
 
     def ignore_reductions(self, identity: KnownReport, failure_frames: tuple[str, ...]) -> None:
@@ -106,17 +109,18 @@ class ReportFilter:
         """Give the next occurrence of each identity a report of its own."""
         self._open_indexes.clear()
 
-    def _defer_test(self, index: int, scenario: bytes) -> None:
+    def _defer_test(self, index: int, scenario: bytes, decoded: Scenario, max_size: int) -> None:
         report, evidence = self.reports[index]
         if scenario == report.scenario or not self._is_new(index, scenario):
             return
         # Only a report that blocks by default is minimized, and so gets a cause to test against.
-        if report.is_blocking and self._deferred_size + len(scenario) <= tuning.MAX_DEFERRED_SIZE:
+        if report.is_blocking and self._deferred_size + len(scenario) <= max_size:
             self._deferred_size += len(scenario)
             report = structs.replace(report, other_scenarios=(*report.other_scenarios, scenario))
             self.reports[index] = ObservedReport(report, evidence)
         else:
             self.count_untested(report.identity)
+            self.omitted_scenarios += [decoded] * report.is_blocking
 
     def _is_new(self, *key: object) -> bool:
         is_new = key not in self._seen

@@ -68,9 +68,11 @@ def _validate_waiver(state: CoordinatorState, subject: str, campaign_id: str) ->
     campaign = state.get_campaign(campaign_id)
     if any(subject in builds.saved for builds in state.get_equivalent_builds(campaign.build_set)):
         raise RequestError(409, f"{subject} reproduces on these builds, so it cannot be waived")
-    for report, *_ in reports.find_reports(state, campaign):
-        if report.id == subject and report.kind == "self_disagreement":
-            raise RequestError(409, f"{subject} stands for divergences, so it cannot be waived")
-    if all(reason.subject != subject for reason in gate.find_blocking_reasons(state, campaign)):
+    # Another waiver, or a concurrent report, can have changed the list since the admin read it.
+    item = reports.find_report(state, campaign, subject)
+    if item and item.report.kind == "self_disagreement":
+        raise RequestError(409, f"{subject} stands for divergences, so it cannot be waived")
+    reasons = gate.find_blocking_reasons(state, campaign)
+    if not (item and item.is_blocking) and all(reason.subject != subject for reason in reasons):
         raise RequestError(404, f"{subject!r} is not the subject of a reason in the verdict of {campaign_id}")
     return state.builds[campaign.build_set].digest_key

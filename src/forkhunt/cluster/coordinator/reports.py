@@ -12,7 +12,7 @@ from forkhunt.cluster.coordinator.waivers import classify_report
 from forkhunt.cluster.records import ReportAdded
 from forkhunt.model.inheritance import is_report_inherited
 
-_MAX_NAMED_REPORTS: Final = 8
+_MAX_NAMED_REPORTS: Final = 4
 
 
 class ApplicableReport(NamedTuple):
@@ -52,27 +52,32 @@ def find_reports(state: CoordinatorState, campaign: CampaignState) -> Sequence[A
     return _get_index(state, campaign).reports
 
 
+def find_report(state: CoordinatorState, campaign: CampaignState, report_id: str) -> ApplicableReport | None:
+    """Return the report `report_id` if it applies to `campaign`, even if another is listed in its place."""
+    items = (item for items in _group_by_symptom(state, campaign) for item in items)
+    return next((item for item in items if item.report.id == report_id), None)
+
+
 def count_reports(state: CoordinatorState, campaign: CampaignState) -> dict[str, int]:
     """Return the number of `find_reports` by kind."""
     return dict(_get_index(state, campaign).counts_by_kind)
 
 
 def find_unexplained_occurrences(state: CoordinatorState, campaign: CampaignState) -> Iterator[Reason]:
-    """Yield a reason for each waived symptom with occurrences that are not shown to have a waived cause."""
-    for first, unknown_ids, sources, other_count, is_sampled in _get_index(state, campaign).waived_symptoms:
+    """Once every blocking report is waived, yield one reason for the occurrences that no waiver covers."""
+    descriptions, contents = [], []
+    for first, report_ids, sources, other_count, is_sampled in _get_index(state, campaign).waived_symptoms:
         count = sum(state.builds[key].untested_counts.get(symptom, 0) for key, symptom in sources)
-        if not (count := count + other_count + len(unknown_ids)) and not is_sampled:
-            continue
-        message = (
-            f"{format_report_title(first.report.kind, first.client)}: further occurrences of the symptom of "
-        )
-        message += f"{first.report.id} that are not shown to have a waived cause: {count:,}"
-        if unknown_ids:
-            message += f", such as {', '.join(unknown_ids[:_MAX_NAMED_REPORTS])}"
-        if is_sampled:
-            message += ", and all that an earlier release of forkhunt did not test"
+        if (count := count + other_count + len(report_ids)) or is_sampled:
+            amount = f"{count:,}" + ", and all that an earlier release of forkhunt dropped," * is_sampled
+            title = format_report_title(first.report.kind, first.client)
+            examples = f", such as {', '.join(report_ids[:_MAX_NAMED_REPORTS])}" if report_ids else ""
+            descriptions.append(f"{amount} like {first.report.id} ({title}){examples}")
+            contents.append((sources, report_ids, count))
+    if descriptions:
+        message = f"occurrences that are not shown to have a waived cause: {'; '.join(descriptions)}"
         # The subject depends on the occurrences, so that a waiver does not cover later ones.
-        yield Reason("unexplained", message, compute_id("unexplained", first.report.id, unknown_ids, count))
+        yield Reason("unexplained", message, compute_id("unexplained", sorted(contents)))
 
 
 def _get_index(state: CoordinatorState, campaign: CampaignState) -> _ReportIndex:
@@ -89,8 +94,13 @@ def _collect_reports(
     state: CoordinatorState, campaign: CampaignState, waivers: Container[str]
 ) -> _ReportIndex:
     listed, waived_symptoms = [], []
-    for items in _group_by_symptom(state, campaign):
-        waived = [item for item in items if item.report.id in waivers]
+    groups = [
+        (items, [item for item in items if item.report.id in waivers])
+        for items in _group_by_symptom(state, campaign)
+    ]
+    # Each occurrence of a frequent bug without evidence would otherwise need its own waiver.
+    lists_unknown = 1 + sum(len(waived[1:]) for _, waived in groups) < tuning.MAX_SEPARATE_WAIVERS
+    for items, waived in groups:
         waived_reports = [item.report for item in waived]
         relations = [
             (item, classify_report(state, item.report, waived_reports))
@@ -99,13 +109,14 @@ def _collect_reports(
         ]
         unknown = [item for item, relation in relations if relation == "unknown"]
         uncovered = [item for item, relation in relations if relation == "different"]
-        # Each occurrence of a frequent bug without evidence would otherwise need its own waiver.
-        uncovered += unknown if len(waived) < tuning.MAX_SEPARATE_WAIVERS or len(unknown) == 1 else ()
+        uncovered += unknown if lists_unknown else ()
         listed += [*waived, *uncovered[:1]]
         if not uncovered and waived[0].is_blocking:
             waived_symptoms.append(
                 _describe_symptom(state, waived[0], unknown, [item.report for item in items])
             )
+    if any(item.is_blocking and item.report.id not in waivers for item in listed):
+        waived_symptoms = []
     return _ReportIndex(listed, Counter(item.report.kind for item in listed), waived_symptoms)
 
 

@@ -390,6 +390,9 @@ class _SubmissionWriter:
                 self._log, self._state, self._submission.task, report, can_omit=self._is_final
             ):
                 self._untested_counts[report_records.get_symptom(report)] += 1 + len(report.other_scenarios)
+                has_space = self._builds.count_hits("hits") < tuning.MAX_KEPT_HITS
+                if report.is_blocking and has_space and not self._is_derived_from_rerun():
+                    self._keep_hits([report.scenario, *report.other_scenarios])
 
     def _add_minimized_report(self, task: MinimizeTask, report: Report) -> None:
         if (added := self._builds.reports.get(task.report_id)) and not self._is_repeated:

@@ -153,7 +153,7 @@ MAX_CACHED_FEED_BLOCKS: Final = 512
 # Compressed bytes. A gate query can wait for the encoding and encryption of several pages.
 FEED_PAGE_SIZE: Final = 256 << 10
 
-# After this many waivers of one symptom, its occurrences without evidence of their cause are one reason.
+# After this many waivers, occurrences without evidence are one reason. All symptoms' first ones count as one.
 MAX_SEPARATE_WAIVERS: Final = 3
 # Of a symptom that has evidence, the search stores this many occurrences that no stored cause explains.
 MAX_UNEXPLAINED_REPORTS: Final = 16

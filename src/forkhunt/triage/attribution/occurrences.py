@@ -5,6 +5,7 @@ from functools import cached_property
 
 from msgspec import structs
 
+from forkhunt.model.evidence import Mask
 from forkhunt.model.failures import get_backtrace
 from forkhunt.model.finding import Cause, Report, ReportForm
 from forkhunt.model.scenario import Scenario
@@ -30,6 +31,15 @@ def _has_all_switches(inspector: Inspector, form: ReportForm, difference: Differ
         ):
             missing -= switches
     return not missing
+
+
+def _list_masks(form: ReportForm) -> list[Mask]:
+    """Return each independent way to hide the fault of `form`. One that two bugs share would hide both."""
+    masks = [form.evidence.get_mask()] if form.evidence else []
+    for item in form.list_interventions() if form.evidence and form.evidence.get_repair() else ():
+        if all(set(item.switches).isdisjoint(repair.switches) for (repair,) in masks):
+            masks.append((item,))
+    return masks
 
 
 class Occurrence:
@@ -66,7 +76,12 @@ class Occurrence:
         # A build with switches has no sanitizer.
         if inspector is None or (self.scenario.sanitized and not self._is_shown_with_mask(inspector, ())):
             return False
-        return not self._is_shown_with_mask(inspector, forms)
+        choices = [_list_masks(form) for form in forms if self._get_inspector(form) is inspector]
+        masks = (
+            tuple(item for options in choices for item in options[index % len(options)])
+            for index in range(len(choices[0]))
+        )
+        return not any(self._is_shown_with_mask(inspector, mask) for mask in masks)
 
     def find_explanation(
         self, forms: Sequence[ReportForm], known_forms: Sequence[ReportForm], failure_message: str = ""
@@ -90,13 +105,7 @@ class Occurrence:
         inspector = form.evidence and get_inspectors(self._simulator).get(form.evidence.client)
         return inspector if inspector and form.cause and inspector.get_evidence(form.cause) else None
 
-    def _is_shown_with_mask(self, inspector: Inspector, forms: Sequence[ReportForm]) -> bool:
-        mask = [
-            item
-            for form in forms
-            if form.evidence and self._get_inspector(form) is inspector
-            for item in form.evidence.get_mask()
-        ]
+    def _is_shown_with_mask(self, inspector: Inspector, mask: Mask) -> bool:
         scenario = structs.replace(self.scenario, sanitized=False)
         with inspector.apply_interventions(self._simulator, mask) as masked:
             if self._report.kind in STALL_KINDS:
