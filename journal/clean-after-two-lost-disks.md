@@ -9,6 +9,7 @@
 **Fix.** Two detectors add the record of a restore, which forbids `clean` until it is waived.
 
 - A disk is `incomplete` from when it is created, rebuilt or found older than its node's last incarnation until it has caught up.
+  A rebuild by a running node does not count if it keeps the length of every stream.
   A node that is incomplete beside another one records the loss before it votes, unless the cluster has no data or the third was just restored.
 - A coordinator writes down every second how far it has read. If the log is shorter at its next start, and has no new restore, it records the loss.
 

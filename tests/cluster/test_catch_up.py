@@ -201,3 +201,18 @@ def test_node_that_reaches_neither_peer_reports_that(nodes, monkeypatch):
     assert pull_and_list_problems() == ["it reaches neither of the other storage nodes"]
     nodes.start_nodes(1)
     assert pull_and_list_problems() == []
+
+
+@pytest.mark.parametrize(("page_index", "expected_count"), [(2, 0), (1, 1)])
+def test_simultaneous_rebuilds_record_a_loss_only_if_rows_are_missing(nodes, page_index, expected_count):
+    """Page 1 holds the table, and page 2 its index."""
+    nodes.write_entries(ENTRIES, 0, 1, 2)
+    for index in (0, 1):
+        nodes.run_step(nodes.nodes[index].scrub_data())
+        with (nodes.directories[index] / "log.sqlite").open("r+b") as file:
+            file.seek(4096 * page_index)
+            file.write(bytes(4096))
+        nodes.run_step(nodes.nodes[index].scrub_data())
+        assert not nodes.nodes[index].is_ready
+    assert nodes.run_maintenance(0, 1)
+    assert len(list_loss_subjects(nodes, 0)) == expected_count

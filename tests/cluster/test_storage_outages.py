@@ -2,7 +2,9 @@
 
 import asyncio
 import errno
+import hashlib
 import json
+import random
 import threading
 from contextlib import asynccontextmanager
 from types import SimpleNamespace
@@ -10,8 +12,13 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 from cluster_harness import COORDINATORS, STORAGE_NODES, TIMEOUT_S, wait_until
+from create_fixtures import read_entries
+from storage_harness import flip_bits
 from test_catch_up import refuse_writes
+from test_damaged_database import choose_offset
+from test_restore import stop_after_repair
 from test_storage_faults import restart_coordinators, send_entries
+from test_storage_verification import get_states
 
 from forkhunt.cluster import api, records
 from forkhunt.cluster.admin.backup import create_backup
@@ -19,7 +26,7 @@ from forkhunt.cluster.coordinator import log
 from forkhunt.cluster.storage import node, server
 from forkhunt.cluster.storage.messages import PullReply, PullRequest
 from forkhunt.cluster.streams import Entry
-from forkhunt.cluster.transport import peers
+from forkhunt.cluster.transport import blobs, peers
 from forkhunt.cluster.transport.errors import WriteRefusedError
 from forkhunt.model.errors import UnavailableError
 
@@ -126,3 +133,37 @@ def test_reply_can_take_any_time_while_it_arrives(stopped_cluster, monkeypatch):
 def test_invalid_reply_makes_only_its_sender_unavailable(stopped_cluster, monkeypatch):
     with pytest.raises(UnavailableError, match="invalid reply"):
         post_pull(stopped_cluster.config, monkeypatch, PullReply(0, (1, 1, 1), {-7: 1}, [], [], True), 0)
+
+
+def test_upload_is_refused_while_two_disks_fail(cluster, monkeypatch):
+    commit_file = blobs.commit_file
+
+    def commit_unless_failing(source, target):
+        if target.parts[-3] in STORAGE_NODES[:2]:
+            raise OSError(errno.EIO, "Input/output error")
+        commit_file(source, target)
+
+    monkeypatch.setattr(blobs, "commit_file", commit_unless_failing)
+    path = f"/v1/builds/{hashlib.sha256(b'build').hexdigest()}"
+    with pytest.raises(WriteRefusedError):
+        cluster.send_request("coordinator-0", "admin", "PUT", path, b"build")
+
+
+def test_cluster_serves_while_a_node_repairs_any_damaged_byte(cluster, worker):
+    campaign, generator = worker.save_finding("bug"), random.Random(1)
+    stop_after_repair(cluster)
+    directory = cluster.directory / "storage-0"
+    entries = set(read_entries(directory))
+    builds = {path: path.read_bytes() for path in sorted(directory.glob("builds/*"))}
+    cluster.start_nodes(*STORAGE_NODES, *COORDINATORS)
+    cluster.wait_until_ready()
+    for path in [*builds, *[directory / "log.sqlite"] * 20]:
+        cluster.stop_nodes("storage-0")
+        content = path.read_bytes()
+        offset = generator.randrange(len(content)) if path in builds else choose_offset(content, generator)
+        flip_bits(path, offset, generator.randrange(1, 256))
+        cluster.start_nodes("storage-0")
+        assert wait_until(lambda: cluster.admin.get_verdict(campaign)).verdict == "blocked"
+        wait_until(lambda: get_states(cluster) == ["ready"] * 3)
+        assert set(cluster.inspect_storage("storage-0").entries) >= entries
+        assert {build: build.read_bytes() for build in builds} == builds

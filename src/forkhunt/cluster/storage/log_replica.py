@@ -10,6 +10,7 @@ from typing import Final
 from forkhunt.cluster.host import disk
 from forkhunt.cluster.storage.database import open_database, rebuild_database
 from forkhunt.cluster.storage.log_store import DATABASE_NAME, CorruptDatabaseError, LogStore
+from forkhunt.cluster.streams import covers_lengths
 from forkhunt.files.atomic_file import is_disk_full
 from forkhunt.model.errors import UnavailableError
 
@@ -61,13 +62,7 @@ class LogReplica:
                 yield store
             except CorruptDatabaseError as error:
                 if store is self.store and not self._rebuild_error:
-                    self._revoke_votes()
-                    store.close()
-                    try:
-                        self.store = rebuild_database(self._directory, error)
-                    except (OSError, CorruptDatabaseError) as cause:
-                        self._rebuild_error = cause
-                        raise
+                    self._rebuild_store(error)
                 raise UnavailableError(f"the database in {self._directory} was corrupt") from None
 
     async def verify_structure(self) -> None:
@@ -87,3 +82,17 @@ class LogReplica:
                     index = index + len(contents) if contents else store.find_next_index(stream, index)
                     inspect_contents(contents)
                     await asyncio.sleep(step_interval_s)
+
+    def _rebuild_store(self, error: CorruptDatabaseError) -> None:
+        corrupt = self.store
+        self._revoke_votes()
+        corrupt.close()
+        try:
+            self.store = rebuild_database(self._directory, error)
+            # Unlike a starting node, this one knows what it held. An entry before a stream's end is repaired.
+            if covers_lengths(self.store.lengths, corrupt.lengths):
+                self.store.merge_crash_vector(corrupt.crash_vector)
+                self.store.set_disk_state(corrupt.disk_state)
+        except (OSError, CorruptDatabaseError) as cause:
+            self._rebuild_error = cause
+            raise

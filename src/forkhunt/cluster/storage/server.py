@@ -3,6 +3,8 @@
 import asyncio
 import shutil
 import socket
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Final
 
@@ -39,15 +41,24 @@ async def serve_storage(cluster: Cluster, index: int, directory: Path, listener:
             node.close()
 
 
+@contextmanager
+def _convert_disk_error() -> Iterator[None]:
+    """Tell the coordinator that the disk has refused, so that it does not wait for this node."""
+    try:
+        yield
+    except (ConnectionError, TimeoutError):
+        raise
+    except OSError as error:
+        raise WriteRefusedError(str(error)) from None
+
+
 def _create_routes(node: StorageNode) -> list[Route]:
     checkpoint_path = node.directory / CHECKPOINT_NAME
 
     async def exchange_entries(call: Call) -> object:
         request = await call.read_body(ExchangeRequest)
-        try:
+        with _convert_disk_error():
             return node.exchange_entries(request)
-        except OSError as error:
-            raise WriteRefusedError(str(error)) from None
 
     async def serve_pull(call: Call) -> object:
         request = await call.read_body(PullRequest)
@@ -65,7 +76,7 @@ def _create_routes(node: StorageNode) -> list[Route]:
         return web.FileResponse(path)
 
     async def write_build(call: Call) -> object:
-        with node.log.record_write_error():
+        with _convert_disk_error(), node.log.record_write_error():
             await node.blobs.write_blob(call.request.match_info["digest"], call.request.content.iter_any())
         return None
 
