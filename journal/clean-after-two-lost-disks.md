@@ -11,7 +11,8 @@
 - A disk is `incomplete` from when it is created, rebuilt or found older than its node's last incarnation until it has caught up.
   A rebuild by a running node does not count if it keeps the length of every stream.
   A node that is incomplete beside another one records the loss before it votes, unless the cluster has no data or the third was just restored.
-- A coordinator writes down every second how far it has read. If the log is shorter at its next start, and has no new restore, it records the loss.
+- A coordinator records the loss if the log is shorter than what it has read, and has no new restore. For its next start, it writes down every second
+  how far it has read. The first version recorded only at a start, and a tester got a stale `clean` from a second coordinator.
 
 **Cost.** The nodes cannot know whether the third disk had everything, so the waiver is needed even then, for each set of builds.
 

@@ -21,7 +21,8 @@ verified after a repair. And a corrupt database was replaced by an empty one, al
 - A storage reply that cannot be decoded makes its sender unavailable.
 
 **Cost.** A start reads the log from the disk instead of the page cache, and looks up each row in the index. A repair reads all data again.
-A rebuild blocks the node, and needs space for a second copy. None of this was measured on a large log.
+A rebuild blocks the node, and needs space for a second copy. For a million records in 903 MiB, in one run on a shared machine,
+the check from the disk took 16 s (`quick_check`: 12 s), and a rebuild 44 s.
 
 **Tests.** `tests/cluster/test_damaged_database.py` has a sweep of 2,600 flips, and sweeps in which no other node holds the entries. One longer run
 of 20,893 faults (bytes, sectors, pages and truncations, of stopped, killed and running nodes) had no failure either.

@@ -234,21 +234,30 @@ def test_two_lost_disks_forbid_clean_without_a_restore(cluster, worker, call):
     assert_clean_after_one_waiver(call, campaign, reason.subject)
 
 
-def test_old_copies_of_all_storage_directories_forbid_clean(cluster, worker, call, tmp_path):
+@pytest.mark.parametrize("is_restarted", [True, False])
+def test_old_copies_of_all_storage_directories_forbid_clean(cluster, worker, call, tmp_path, is_restarted):
     campaign = worker.run_clean_campaign()
     stop_after_repair(cluster)
     for name in STORAGE_NODES:
         shutil.copytree(cluster.directory / name, tmp_path / name)
     start_servers(cluster)
     assert call("gate", campaign)["verdict"] == "clean"
+    cluster.stop_nodes(*COORDINATORS[1:])  # Only coordinator-0 reads the record that is then lost.
     store_entry(cluster, create_payload(7, 0))
     cluster.wait_until_ready()
-    stop_after_repair(cluster)
+    names = [*COORDINATORS[:is_restarted], *STORAGE_NODES]
+    cluster.stop_nodes(*names)
     for name in STORAGE_NODES:
         shutil.copytree(tmp_path / name, cluster.directory / name, dirs_exist_ok=True)
-    cluster.start_nodes(*STORAGE_NODES, *COORDINATORS)
-    [reason] = wait_until(lambda: cluster.admin.get_verdict(campaign)).reasons
+    cluster.start_nodes(*names)
+    stream_count = len({entry.stream for entry in read_entries(tmp_path / "storage-0")})
+    wait_until(
+        lambda: all(len(cluster.inspect_storage(name).lengths) > stream_count for name in STORAGE_NODES)
+    )
+    cluster.stop_nodes("coordinator-0")
+    cluster.start_nodes(*COORDINATORS)
     cluster.wait_until_ready()
+    [reason] = cluster.admin.get_verdict(campaign).reasons
     assert_clean_after_one_waiver(call, campaign, reason.subject)
 
 

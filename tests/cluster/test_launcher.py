@@ -1,5 +1,7 @@
 """`cluster init`, `up`, `down`, `status` and `revoke` on directories that are already in use."""
 
+import shutil
+
 import pytest
 from cluster_harness import wait_until
 from test_commands import call_command  # noqa: F401
@@ -73,3 +75,11 @@ def test_down_fails_for_a_node_in_another_pid_namespace(tmp_path, call_command, 
     call_command("cluster", "init", "--cluster", tmp_path)
     monkeypatch.setattr(disk, "get_lock_owner", lambda directory: 0)
     assert "PID namespace" in call_command("cluster", "down", "--cluster", tmp_path, expected_code=2)["error"]
+
+
+def test_copy_of_a_directory_does_not_serve_the_ports_of_the_original(tmp_path, monkeypatch):
+    monkeypatch.setattr(launcher, "LOCAL_HOST", "127.0.0.78")
+    monkeypatch.setattr(launcher.LocalCluster, "_start_node", lambda *arguments: None)
+    original = launcher.initialize_cluster(tmp_path / "original")
+    launcher.LocalCluster(shutil.copytree(original.directory, tmp_path / "copy")).start_nodes()
+    assert not set(Cluster(tmp_path / "copy").coordinators) & set(original.coordinators)

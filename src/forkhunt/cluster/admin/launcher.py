@@ -8,7 +8,7 @@ import subprocess
 import sys
 import time
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Final, NamedTuple, TypeVar
@@ -38,6 +38,8 @@ COORDINATOR_COUNT: Final = 3
 WORKER_COUNT: Final = 2
 # Below the ephemeral range, where an outgoing connection could take the port of a stopped node.
 AUTOMATIC_PORTS: Final = range(10_000, 16_384)
+# This file identifies the directory for which the automatic ports were chosen.
+PORT_OWNER_NAME: Final = "port-owner"
 START_TIMEOUT_S: Final = 300.0
 STOP_TIMEOUT_S: Final = 5.0
 MAX_RESTARTS_AFTER_ERRORS: Final = 3
@@ -127,13 +129,7 @@ class LocalCluster:
                 and nodes is None
                 and not any(map(self._is_running, self.get_nodes()))
             ):
-                # A waiting gate and the dashboard keep the addresses that they read when they started.
-                addresses = [*self.cluster.storage, *self.cluster.coordinators]
-                try:
-                    listeners = _listen_on_addresses(stack, addresses)
-                except InputError:
-                    listeners = _listen_on_free_ports(stack, len(addresses))
-                    self.cluster = _write_config(self.cluster.directory, list(listeners), True)
+                listeners = self._listen_on_automatic_ports(stack)
             stopped = [node for node in nodes or self.get_nodes() if not self._is_running(node)]
             # Bound here, a port cannot be taken meanwhile, and connections queue until the node is up.
             addresses = [node.address for node in stopped if node.address]
@@ -223,6 +219,17 @@ class LocalCluster:
             self._forget_child(node)
         return [node.name for node in running]
 
+    def _listen_on_automatic_ports(self, stack: ExitStack) -> dict[Endpoint, socket.socket]:
+        """Keep the ports if possible, because a waiting gate and the dashboard have read them."""
+        directory, addresses = self.cluster.directory, [*self.cluster.storage, *self.cluster.coordinators]
+        with suppress(FileNotFoundError, InputError):
+            # On the same ports, a copy of the directory would answer for the original.
+            if (directory / PORT_OWNER_NAME).read_bytes() == _get_directory_id(directory):
+                return _listen_on_addresses(stack, addresses)
+        listeners = _listen_on_free_ports(stack, len(addresses), {address.port for address in addresses})
+        self.cluster = _write_config(directory, list(listeners), True)
+        return listeners
+
     def _forget_child(self, node: NodeProcess) -> None:
         if (child := self._children.pop(node.name, None)) and child.stdout:
             child.stdout.close()
@@ -275,9 +282,12 @@ def _listen_on_addresses(stack: ExitStack, addresses: Sequence[Endpoint]) -> dic
     return listeners
 
 
-def _listen_on_free_ports(stack: ExitStack, count: int) -> dict[Endpoint, socket.socket]:
+def _listen_on_free_ports(
+    stack: ExitStack, count: int, excluded_ports: Collection[int] = ()
+) -> dict[Endpoint, socket.socket]:
     listeners: dict[Endpoint, socket.socket] = {}
-    for port in random.SystemRandom().sample(AUTOMATIC_PORTS, 1000):
+    ports = [port for port in AUTOMATIC_PORTS if port not in excluded_ports]
+    for port in random.SystemRandom().sample(ports, 1000):
         with suppress(InputError):
             listeners[Endpoint(LOCAL_HOST, port)] = stack.enter_context(
                 create_listener(Endpoint(LOCAL_HOST, port))
@@ -293,4 +303,11 @@ def _write_config(directory: Path, addresses: Sequence[Endpoint], automatic_port
     write_atomically(
         directory / CONFIG_NAME, msgspec.json.format(msgspec.json.encode(config)) + b"\n", PRIVATE_MODE
     )
+    if automatic_ports:
+        write_atomically(directory / PORT_OWNER_NAME, _get_directory_id(directory), PRIVATE_MODE)
     return Cluster(directory)
+
+
+def _get_directory_id(directory: Path) -> bytes:
+    status = directory.stat()
+    return f"{status.st_dev} {status.st_ino}\n".encode()

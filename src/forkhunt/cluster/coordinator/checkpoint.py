@@ -13,9 +13,9 @@ from typing import Final
 import msgspec
 import zstandard
 
-from forkhunt.cluster import records
 from forkhunt.cluster.coordinator import quorum
 from forkhunt.cluster.coordinator.state import CoordinatorState
+from forkhunt.cluster.storage.losses import has_unread_restore
 from forkhunt.cluster.storage.messages import ExchangeReply, ExchangeRequest
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.peers import Peer, call_hedged, call_with_retries
@@ -81,16 +81,9 @@ async def load_checkpoint(nodes: Sequence[Peer]) -> CoordinatorState:
 
 
 async def _has_later_restore(nodes: Sequence[Peer], state: CoordinatorState) -> bool:
-    """A restore is the first entry of its stream, and a page has an entry of every stream."""
     request = ExchangeRequest([], state.applied)
     calls = [partial(node.post, "/v1/exchange", request, ExchangeReply) for node in nodes]
-    heads = (
-        entry for reply in await quorum.collect_majority(calls) for entry in reply.entries if entry.index == 0
-    )
-    # An entry of a later release is left to the log, which refuses every request.
-    with suppress(UnavailableError):
-        return any(isinstance(records.decode_entry(entry).record, records.BackupRestored) for entry in heads)
-    return False
+    return has_unread_restore(await quorum.collect_majority(calls))
 
 
 async def write_checkpoints(nodes: Sequence[Peer], state: CoordinatorState) -> None:

@@ -26,6 +26,7 @@ from forkhunt.cluster.records import (
     encode_entry,
     get_payload_data,
 )
+from forkhunt.cluster.storage.losses import create_loss_entry, has_unread_restore
 from forkhunt.cluster.storage.messages import PAGE_SIZE, ExchangeReply, ExchangeRequest
 from forkhunt.cluster.streams import (
     Entry,
@@ -206,6 +207,12 @@ class ReplicatedLog:
             else:
                 seen, saved = unite_lengths(reply.lengths for reply in replies), get_saved_lengths(replies)
             if not covers_lengths(seen, self.applied):
+                if not is_read_only and not has_unread_restore(replies):
+                    # Otherwise a coordinator that never read those records would answer `clean`.
+                    request = ExchangeRequest([create_loss_entry(seen, ())], seen)
+                    await quorum.collect_majority(
+                        [partial(link.exchange_entries, request) for link in self._links]
+                    )
                 raise UnavailableError(
                     "the storage nodes lack records that this coordinator has read; "
                     "after a restore from backup, restart the coordinators"
