@@ -264,6 +264,14 @@ def test_inputs_beyond_a_size_limit_are_neither_written_nor_read(monkeypatch):
         decode_inputs(encoded)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="over 4 MiB of inputs are not recorded")
+def test_large_inputs_are_recorded_for_later_plugin_versions():
+    inputs = structs.replace(
+        decode_inputs(read_bundle(FORK_BUNDLE).original.inputs), genesis=Random(0).randbytes(5 << 20)
+    )
+    assert len(encode_inputs(inputs)) > 0
+
+
 def test_fault_limit_beyond_64_bits_is_recorded(monkeypatch):
     # A faulty build can report validator weights whose sum is far above 2^64.
     monkeypatch.setattr(Nerova, "get_fault_limit", lambda self, total_weight: 1 << 66)

@@ -81,6 +81,16 @@ def test_comparison_of_a_large_mapping_is_no_busy_loop(start_probe, monkeypatch)
     assert sum(durations) > sandbox.STEP_CPU_SECONDS
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a busy loop is measured in the host's CPU time"
+)
+def test_result_is_independent_of_the_speed_of_the_host(start_probe, monkeypatch):
+    read_cpu_time = sandbox.Sandbox._read_cpu_time
+    monkeypatch.setattr(sandbox.Sandbox, "_read_cpu_time", lambda self: 1e6 * read_cpu_time(self))
+    monkeypatch.setattr(sandbox, "_UNMETERED_SECONDS", 0)
+    assert start_probe("check_clocks", compile_c(PROGRAMS / "system.c")).failure is None
+
+
 def test_limit_of_comparisons_blames_no_client(start_probe, monkeypatch):
     monkeypatch.setattr("forkhunt.runtimes.native.linux.mappings.MAX_COMPARED_SIZE", 1 << 28)
     with pytest.raises(UnsupportedError, match="writable shared mappings"):

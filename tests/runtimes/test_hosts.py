@@ -142,3 +142,14 @@ def test_wasmtime_variable_changes_neither_a_run_nor_the_cache(tmp_path, values)
         for value in values
     }
     assert [b"unreachable" in output for output in outputs] == [True]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the host's frame sizes decide the depth")
+def test_recursion_within_the_portable_stack_limit_succeeds(tmp_path):
+    # 400 frames are charged 1.7 of 2 MiB, but each keeps 4,000 operands live across its call.
+    loads = " ".join(f"(i64.load (i32.const {8 * index}))" for index in range(4000))
+    function = f"""(func $recurse (param $depth i32) (result i64)
+        (if (i32.eqz (local.get $depth)) (then (return (i64.const 0))))
+        {loads} (call $recurse (i32.sub (local.get $depth) (i32.const 1))) {"(i64.rotl) " * 4000})"""
+    build = write_build(tmp_path, assemble_client("(drop (call $recurse (i32.const 400)))", function))
+    assert run_with_limit("-s 8192", RECURSION, build.path).stdout == "\n"
