@@ -12,6 +12,14 @@
 
 A query that is sent during an outage still counts for no fault: the promise allows its refusal.
 
+Both checkers were run on histories of b9eb912 with the real engine:
+
+| Case | Wrong runs | Old checker | New checker |
+|---|---|---|---|
+| Two traps, and `clean` after one waiver | 1 of 1 | Nothing | `known_failure` |
+| Two schedulers, and `clean` beside `incomplete` | 2 of 4 | Nothing | `disagreement` in those 2 |
+| A control of each | 0 of 2 | Nothing | Nothing |
+
 **Cost.** None. No limit, timing, workload or seed changed.
 
 **Test.** `tests/history/test_checker.py`.

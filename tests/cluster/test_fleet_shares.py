@@ -13,6 +13,7 @@ from forkhunt.cluster.coordinator.fleet import Fleet
 from forkhunt.cluster.coordinator.reducer import apply_record
 from forkhunt.cluster.coordinator.shares import Shares
 from forkhunt.cluster.coordinator.state import CoordinatorState
+from forkhunt.model.finding import Report
 from forkhunt.model.work import Analysis, DuplicateHits, ExploreResult, RecheckResult, Statistics
 
 PASSED = tasks.Explored(ExploreResult(fake_engine.create_statistics(1)))
@@ -65,6 +66,31 @@ def test_own_triage_uses_up_no_duration_while_the_builds_can_become_clean(cluste
     campaign = add_candidates(cluster, worker)
     assert run_tasks(worker, 2) == {"analyze": 2}
     assert get_elapsed_s(cluster, worker, campaign) == 0
+
+
+def start_minimization(cluster: ThreadCluster, worker: ScriptedWorker) -> str:
+    campaign = cluster.start_campaign(duration_s=1e-6)
+    report = Report("client_failure", "alpha", "alpha", "a trap", b"scenario")
+    outcome = tasks.Explored(ExploreResult(Statistics(), reports=(report,)))
+    worker.submit_outcome(worker.take_task(tasks.ExploreTask), outcome, work_seconds=0.0)
+    worker.take_task(tasks.MinimizeTask)
+    worker.unreported_cpu_seconds = 60.0
+    return campaign
+
+
+def test_search_does_not_wait_for_a_minimization_that_uses_up_no_duration(cluster, worker):
+    start_minimization(cluster, worker)
+    assert run_tasks(worker, 1) == {"explore": 1}
+
+
+@pytest.mark.xfail(
+    strict=True, reason="no running task is cut short, because its result can change the verdict"
+)
+def test_campaign_settles_at_the_end_of_its_duration(cluster, worker):
+    campaign = start_minimization(cluster, worker)
+    run_tasks(worker, 1)
+    worker.poll_tasks(0)
+    assert cluster.admin.get_campaign(campaign).is_settled
 
 
 def test_submitted_scenarios_and_another_search_of_the_same_builds_use_up_no_duration(cluster, worker):

@@ -20,8 +20,10 @@ from forkhunt.cluster.coordinator.shares import Shares
 from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState
 from forkhunt.cluster.tasks import (
     TRIAGE_TASK_TYPES,
+    AnalyzeTask,
     Assignment,
     AuditTask,
+    ConfirmTask,
     ExploreTask,
     Failed,
     PollReply,
@@ -310,11 +312,14 @@ class Scheduler:
         ):
             return False
         # A poll has one CPU time for all its tasks, and `campaign` must not wait for those of others.
+        builds = self._state.builds[campaign.build_set]
+        # An analysis or a confirmation usually blocks the builds, and then counts.
+        triage_types = TRIAGE_TASK_TYPES if builds.saved else (AnalyzeTask, ConfirmTask)
         own_ids = {
             task.id
-            for tasks in self._state.builds[campaign.build_set].tasks.values()
+            for tasks in builds.tasks.values()
             for task in tasks.values()
-            if isinstance(task, TRIAGE_TASK_TYPES)
+            if isinstance(task, triage_types)
             or (isinstance(task, ExploreTask | AuditTask) and task.campaign == campaign.id)
         }
         running_work_s = sum(

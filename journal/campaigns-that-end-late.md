@@ -1,0 +1,16 @@
+# Campaigns end long after their duration
+
+**Found by** a model audit of the journal and the benchmarks. **Not fixed.**
+
+**Cause.** A CometBFT campaign of 120 s (seed 20) took 356 s on 3 executors of a shared machine. Its first units do not count. Its ten blocking
+reports were then minimized, with up to 46 s between results, and six audits followed the close. Each of these tasks can change the verdict.
+
+| Option | Why not |
+|---|---|
+| Cancel the running tasks at the close | `clean` would ignore what they had seen. |
+| Count minimizations toward the duration | A waiver then gives `clean` after [a part of the search](duration-used-by-other-work.md). |
+| Give the last analyses all executors | [It did not help](fleet.md#campaigns-that-end-late). |
+
+One wait was removed: a running minimization no longer holds back the last units of builds that are not blocked.
+
+**Test.** `tests/cluster/test_fleet_shares.py` has a test of that, and the expected failure.
