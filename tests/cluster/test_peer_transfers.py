@@ -23,7 +23,7 @@ from forkhunt.cluster.worker import builds as worker_builds
 from forkhunt.cluster.worker.link import CoordinatorLink
 from forkhunt.model.build import Build
 
-CONTENT = b"build" * 100_000
+CONTENT = b"\0asm." * 100_000
 DIGEST = hashlib.sha256(CONTENT).hexdigest()
 PATH = f"/v1/builds/{DIGEST}"
 
@@ -202,8 +202,8 @@ def test_worker_with_a_task_precedes_an_earlier_prefetch(monkeypatch):
 def test_saved_build_is_not_uploaded_again(cluster, monkeypatch, tmp_path):
     uploads = record_calls(monkeypatch, "receive_build")
     (tmp_path / "build").write_bytes(CONTENT)
-    (tmp_path / "empty").touch()
-    other = Build(hashlib.sha256().hexdigest(), "wasm", tmp_path / "empty")
+    (tmp_path / "small").write_bytes(CONTENT[:4])
+    other = Build(hashlib.sha256(CONTENT[:4]).hexdigest(), "wasm", tmp_path / "small")
     builds = {"go": Build(DIGEST, "wasm", tmp_path / "build"), "rust": other}
     cluster.stop_nodes("storage-2")  # Its copy could lag.
     for seed in range(2):
