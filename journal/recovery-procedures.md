@@ -9,8 +9,9 @@ commands from the page.
 **The restore after `records lost`** never ended if the lost record was newer than the backup: the other nodes counted it, so the restored one could
 not catch up. Cutting the stream there would discard intact records, among them findings. Instead, the restored node writes a tombstone, which depends on an entry
 that cannot exist. Its peers repair themselves from that, and coordinators treat the rest of the stream as orphans, whose findings they already recover.
-The cost: an intact copy that turns up after the restore no longer replaces the tombstone.
-Test: `test_restore_after_records_lost_keeps_later_findings`.
+The first version kept a tombstone for ever. A tester then restored a newer backup, which left two entries at one position. Now an original replaces
+its tombstone on every node before its holder votes, and coordinators read the stream again.
+Tests: `test_restore_after_records_lost_keeps_later_findings` and `test_lost_record_that_turns_up_replaces_its_tombstone`.
 
 The same tester suspected that **an analysis in flight during a restore** could save a finding whose scenario is an orphan, which later backups omit. It did.
 The coordinator now copies that payload. Test: `test_analysis_in_flight_during_a_restore_gives_a_finding_that_later_backups_hold`.

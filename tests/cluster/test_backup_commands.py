@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 from cluster_harness import COORDINATORS, STORAGE_NODES, TIMEOUT_S, get_codes, wait_until
 from create_fixtures import read_entries
-from storage_harness import flip_bits
+from storage_harness import DirectCluster, flip_bits
 from test_commands import call_command  # noqa: F401
 from test_full_disk import small_disk  # noqa: F401
 from test_restore import stop_after_repair, store_entry
@@ -22,6 +22,7 @@ from test_storage_faults import damage_entries
 from forkhunt.cluster import records, tasks
 from forkhunt.cluster.admin import backup
 from forkhunt.cluster.storage.log_store import LogStore
+from forkhunt.cluster.storage.losses import TOMBSTONE_DATA
 from forkhunt.cluster.storage.node import StorageNode
 from forkhunt.cluster.streams import Entry
 from forkhunt.model.errors import InputError
@@ -311,3 +312,43 @@ def test_backup_does_not_begin_each_request_with_a_paused_node(cluster, call, tm
     cluster.nodes["storage-0"].pause()
     call("cluster", "backup", tmp_path / "backup")
     assert len(first_nodes) >= 3 and first_nodes[0] not in first_nodes[1:]
+
+
+@pytest.mark.parametrize("source", ["backup", "old_disk"])
+def test_lost_record_that_turns_up_replaces_its_tombstone(cluster, call, tmp_path, source):
+    call("cluster", "backup", tmp_path / "older")
+    entries = [create_payload(7, index) for index in range(3)]
+    for entry in entries:
+        store_entry(cluster, entry)
+    call("cluster", "backup", tmp_path / "newer")
+    stop_after_repair(cluster)
+    (cluster.directory / "storage-0").rename(tmp_path / "old_disk")
+    for name in STORAGE_NODES[1:]:
+        damage_entries(cluster, name, "entry_index = 1")
+    call("cluster", "restore", tmp_path / "older")
+    start_servers(cluster)
+    assert cluster.admin.get_health().lengths[7] == 1
+
+    names = [*COORDINATORS, *STORAGE_NODES] if source == "backup" else ["storage-0"]
+    cluster.stop_nodes(*names)
+    cluster.erase_disk("storage-0")
+    if source == "backup":
+        call("cluster", "restore", tmp_path / "newer")
+    else:
+        (tmp_path / "old_disk").rename(cluster.directory / "storage-0")
+    cluster.start_nodes(*names)
+    cluster.wait_until_ready()
+    for name in STORAGE_NODES:
+        assert set(cluster.inspect_storage(name).entries) >= set(entries)
+    for name in COORDINATORS:
+        assert cluster.connect_client(name).get_health().lengths[7] == 3
+
+
+def test_backup_copies_no_tombstone_from_a_node_that_has_yet_to_replace_it(tmp_path):
+    with closing(DirectCluster(tmp_path)) as nodes, closing(LogStore(tmp_path)) as store:
+        nodes.start_nodes(0, 1, 2)
+        assert nodes.run_maintenance(0, 1, 2)
+        nodes.write_entries([Entry(7, 0, TOMBSTONE_DATA)], 0)
+        nodes.write_entries([create_payload(7, 0)], 1, 2)
+        nodes.run_step(backup._copy_entries(list(nodes.peers), store, {7: 1}))
+        assert store.read_page({}) == [create_payload(7, 0)]

@@ -78,3 +78,10 @@ def test_flipped_bits_never_give_wrong_data(tmp_path):
         except (CorruptDatabaseError, InputError):
             detected_count += 1
     assert detected_count > 100
+
+
+def test_page_does_not_depend_on_the_order_in_which_streams_arrived(tmp_path):
+    entries = [Entry(1, 0, b"a"), Entry(2, 0, b"b")]
+    with closing(LogStore(tmp_path)) as store:
+        store.append_entries(reversed(entries))
+        assert store.read_page({}) == entries

@@ -19,6 +19,7 @@ from forkhunt.cluster.host import disk
 from forkhunt.cluster.storage.builds import download_build, find_build_references
 from forkhunt.cluster.storage.database import RESTORE_STAGING_NAME, open_database
 from forkhunt.cluster.storage.log_store import DATABASE_NAME, WAL_NAME, CorruptDatabaseError, LogStore
+from forkhunt.cluster.storage.losses import TOMBSTONE_DATA
 from forkhunt.cluster.storage.messages import PullReply, PullRequest
 from forkhunt.cluster.streams import Entry, Lengths, covers_lengths, create_stream_id
 from forkhunt.cluster.transport.blobs import BlobStore
@@ -153,7 +154,9 @@ async def _copy_entries(nodes: list[Peer], log: LogStore, lengths: Lengths) -> s
 
     async def read_page(node: Peer) -> list[Entry]:
         reply = await node.post("/v1/pull", PullRequest(cursors=log.lengths), PullReply)
-        if entries := [entry for entry in reply.entries if entry.index < lengths.get(entry.stream, 0)]:
+        entries = [entry for entry in reply.entries if entry.index < lengths.get(entry.stream, 0)]
+        # A coordinator has applied these entries, so another node holds the original of a tombstone.
+        if entries and all(entry.data != TOMBSTONE_DATA for entry in entries):
             return entries
         raise UnavailableError(f"storage node {reply.node} lacks saved entries")
 

@@ -26,7 +26,7 @@ from forkhunt.cluster.records import (
     encode_entry,
     get_payload_data,
 )
-from forkhunt.cluster.storage.losses import create_loss_entry, has_unread_restore
+from forkhunt.cluster.storage.losses import TOMBSTONE_DATA, create_loss_entry, has_unread_restore
 from forkhunt.cluster.storage.messages import PAGE_SIZE, ExchangeReply, ExchangeRequest
 from forkhunt.cluster.streams import (
     Entry,
@@ -75,6 +75,7 @@ class ReplicatedLog:
         self._recover_orphans = recover_orphans
         # The stored lengths of the streams that end in orphans, and of those that lost their dependencies.
         self._abandoned: Lengths = {}
+        self._tombstones: set[Position] = set()
         self._declared: Lengths = {}
         self._length = 0
         self._applied_count = 0
@@ -217,13 +218,17 @@ class ReplicatedLog:
                     "the storage nodes lack records that this coordinator has read; "
                     "after a restore from backup, restart the coordinators"
                 )
-            if any(seen.get(stream, 0) > length for stream, length in self._abandoned.items()):
+            returned = {item for item in self._tombstones for reply in replies if reply.has_original(item)}
+            self._tombstones = (self._tombstones - returned).union(*(reply.tombstones for reply in replies))
+            if returned or any(seen.get(stream, 0) > length for stream, length in self._abandoned.items()):
                 self._abandoned = {}  # A disk from before the restore has brought lost records back.
             # Any later majority also holds everything that was saved before the round began.
             target = seen if target is None else intersect_lengths(target, seen)
+            received = chain(request.entries, *(reply.entries for reply in replies))
+            # An original takes precedence over its tombstone.
             entries = {
                 (entry.stream, entry.index): entry
-                for entry in chain(request.entries, *(reply.entries for reply in replies))
+                for entry in sorted(received, key=lambda entry: entry.data != TOMBSTONE_DATA)
             }
             known = pending | entries
             self._apply_entries(known, saved)

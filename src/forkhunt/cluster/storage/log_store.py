@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Final, cast
 
 from forkhunt.cluster.host import disk
+from forkhunt.cluster.storage.losses import TOMBSTONE_DATA
 from forkhunt.cluster.storage.messages import PAGE_SIZE, CrashVector, DiskState, merge_crash_vectors
 from forkhunt.cluster.streams import Entry, Lengths, Position
 from forkhunt.files.atomic_file import PRIVATE_MODE, create_full_disk_error, name_full_disk, sync_path
@@ -64,6 +65,8 @@ class LogStore:
         self.lengths: Lengths = {}
         # Entries that failed verification. They are never returned.
         self.damaged: set[Position] = set()
+        # Complete once every entry has been read.
+        self.tombstones: set[Position] = set()
         self.crash_vector: CrashVector = (0, 0, 0)
         self.disk_state: DiskState = "incomplete"
         self._path = directory / DATABASE_NAME
@@ -103,10 +106,10 @@ class LogStore:
             self.lengths.update(new_lengths)
 
     def repair_entry(self, entry: Entry) -> None:
-        """Replace a damaged entry. Verify the structure first: a damaged pointer leads to an intact row."""
-        if (position := (entry.stream, entry.index)) in self.damaged:
+        """Replace a damaged entry or a tombstone. Verify the structure first, or intact rows can be lost."""
+        if (position := (entry.stream, entry.index)) in self.damaged or position in self.tombstones:
             self._write_entries([entry])
-            self.damaged.remove(position)
+            self.damaged.discard(position)
 
     def import_rows(self, rows: Iterable[Entry]) -> None:
         """Store `rows` of another database, in any order. They can be read after the next open."""
@@ -128,7 +131,7 @@ class LogStore:
         streams = [stream for stream, length in self.lengths.items() if length > cursors.get(stream, 0)]
         return [
             entry
-            for stream in streams
+            for stream in sorted(streams)
             for entry in self.read_stream(stream, cursors.get(stream, 0), PAGE_SIZE // len(streams))
         ]
 
@@ -142,6 +145,8 @@ class LogStore:
         contents: list[bytes] = []
         length = self.lengths.get(stream, 0)
         for data in self._select_contents(stream, start, length):
+            if data == TOMBSTONE_DATA:
+                self.tombstones.add((stream, start + len(contents)))
             contents.append(data)
             max_size -= len(data) + _ENTRY_OVERHEAD
             if max_size < 0:
@@ -209,7 +214,8 @@ class LogStore:
         with self._open_transaction() as connection:
             connection.execute("DELETE FROM entries WHERE stream = ? AND entry_index >= ?", (stream, length))
         self.lengths[stream] = length
-        self.damaged = {(other, index) for other, index in self.damaged if other != stream or index < length}
+        for positions in (self.damaged, self.tombstones):
+            positions -= {(other, index) for other, index in positions if other == stream and index >= length}
 
     def _load_database(self) -> None:
         with self._open_transaction() as connection:
@@ -288,7 +294,9 @@ class LogStore:
 
     def _write_entries(self, entries: Iterable[Entry]) -> None:
         rows = list(map(_create_row, entries))
-        replaced_keys = [row[:2] for row in rows if row[0] == _METADATA_STREAM or row[:2] in self.damaged]
+        replaced_keys = [
+            row[:2] for row in rows if row[0] == _METADATA_STREAM or row[1] < self.lengths.get(row[0], 0)
+        ]
         with self._open_transaction() as connection:
             # REPLACE would delete whichever row a damaged cell of the index points to.
             connection.executemany(
@@ -297,6 +305,8 @@ class LogStore:
                 [{"stream": stream, "index": index} for stream, index in replaced_keys],
             )
             connection.executemany("INSERT INTO entries VALUES (?, ?, ?, ?)", rows)
+        self.tombstones.difference_update(replaced_keys)
+        self.tombstones.update(row[:2] for row in rows if row[2] == TOMBSTONE_DATA)
 
     def _insert_missing_rows(self, entries: Iterable[Entry]) -> None:
         with self._open_transaction() as connection:

@@ -4,7 +4,7 @@ from typing import Final, Literal
 
 from msgspec import Struct
 
-from forkhunt.cluster.streams import Entry, Lengths
+from forkhunt.cluster.streams import Entry, Lengths, Position
 
 PAGE_SIZE: Final = 4 << 20
 
@@ -34,11 +34,20 @@ class ExchangeRequest(Struct):
     cursors: Lengths
 
 
-class ExchangeReply(Acknowledgement):
+class _TombstoneList(Acknowledgement, kw_only=True):
+    # The positions at which the node holds a tombstone. Only there can two nodes' entries differ.
+    tombstones: set[Position] = set()
+
+
+class ExchangeReply(_TombstoneList):
     """`lengths` counts only entries that are durable on the node."""
 
     lengths: Lengths
     entries: list[Entry]
+
+    def has_original(self, position: Position) -> bool:
+        """Return whether the node counts an entry at `position` that is no tombstone."""
+        return position[1] < self.lengths.get(position[0], 0) and position not in self.tombstones
 
 
 class PullRequest(Struct):

@@ -5,6 +5,7 @@ import logging
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import Final
 
@@ -103,7 +104,13 @@ class StorageNode:
             for entry in request.entries:
                 if entry.index == cursors.get(entry.stream, 0):
                     cursors[entry.stream] = entry.index + 1
-            return ExchangeReply(vote.node, vote.crash_vector, dict(store.lengths), store.read_page(cursors))
+            return ExchangeReply(
+                vote.node,
+                vote.crash_vector,
+                dict(store.lengths),
+                store.read_page(cursors),
+                tombstones=set(store.tombstones),
+            )
 
     def serve_pull(self, request: PullRequest) -> PullReply:
         """Serve a peer, even during catch-up: otherwise two restarted nodes would wait for each other."""
@@ -116,6 +123,7 @@ class StorageNode:
             crash_vector=self.crash_vector,
             lengths=dict(store.lengths),
             entries=entries,
+            tombstones=set(store.tombstones),
             builds=sorted(self.blobs.digests),
             is_ready=self.is_ready and self._is_log_verified() and not self._builds.has_repairable_damage(),
             problems=self._list_problems(),
@@ -184,6 +192,10 @@ class StorageNode:
         # Two disks outlast the loss of one. A peer that forgets the incarnation learns it when it catches up.
         if not any(reply.is_vector_durable for reply in replies):
             raise UnavailableError("neither peer can persist the new incarnation")
+        with self.log.use_store() as store:
+            for stream, index in {position for reply in replies for position in reply.tombstones}:
+                if (stream, index) not in store.tombstones and store.read_stream(stream, index, 0):
+                    raise UnavailableError("a peer has yet to replace a tombstone by this node's entry")
         builds = [digest for reply in replies for digest in reply.builds]
         await self._builds.fetch_missing_builds(builds, self._peers)
         return [reply.disk_state for reply in replies]
@@ -251,7 +263,22 @@ class StorageNode:
             target = intersect_lengths(target, reply.lengths)
             if not reply.entries and not covers_lengths(self.log.store.lengths, target):
                 await self._pull_around_damage(peer, target)
+        for position in list(filter(first_reply.has_original, self.log.store.tombstones)):
+            with suppress(RequestError):  # The peer's entry is damaged.
+                await self._replace_tombstone(await self._read_entry(position, peer))
         return first_reply
+
+    async def _read_entry(self, position: Position, peer: Peer) -> Entry:
+        [entry] = await peer.post("/v1/entries", [position], list[Entry], self._pull_timeouts_s[peer])
+        return entry
+
+    async def _replace_tombstone(self, entry: Entry) -> None:
+        """A later restore, or an old disk, has brought a lost entry back."""
+        if entry.data != TOMBSTONE_DATA:
+            await self.log.verify_structure()
+            with self.log.use_store() as store:
+                store.repair_entry(entry)
+            self._verified_store, self._is_structure_verified = None, False
 
     async def _pull_around_damage(self, damaged_peer: Peer, target: Lengths) -> None:
         lengths = dict(self.log.store.lengths)
@@ -335,11 +362,8 @@ class StorageNode:
             raise errors[0]
 
     async def _repair_entry(self, position: Position) -> None:
-        async def read_entry(peer: Peer) -> list[Entry]:
-            return await peer.post("/v1/entries", [position], list[Entry], self._pull_timeouts_s[peer])
-
         try:
-            [entry] = await call_hedged(self._peers, read_entry, DEFAULT_TIMEOUT_S)
+            entry = await call_hedged(self._peers, partial(self._read_entry, position), DEFAULT_TIMEOUT_S)
         except RequestError:
             await self._abandon_entry(position)
         else:
