@@ -217,9 +217,7 @@ forked `quorum-two-f-plus-one` in one of three trials of 30 core-seconds, becaus
 
 ## The test of feedback
 
-`test_feedback_finds_a_masked_bug_more_often_and_its_hits_replay` has the body of 30283d6 again, with independent units, and a second
-case that shares the corpus. Both pass on the shipped stages, but narrowly: at 54be47b `guided` has 1 or 2 hits in each case, and
-`unguided` none. A unit of 1.5 seconds leaves a burst little time, so a change of the random streams can fail it.
+With 4 and 8 units, it passed partly by chance. [feedback-test-by-chance.md](feedback-test-by-chance.md) has its replacement.
 
 ## Escalation
 

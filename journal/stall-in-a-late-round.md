@@ -9,9 +9,10 @@ scripts on the correct builds, as a rerun does, reproduced it in 1 of 128.
 The mixed cluster needed 21 seconds more, and finished. Each build alone finished at once.
 A script has no jitter, so all 20 trials agreed.
 
-**Fix.** A stall names no build if the cluster finishes once it has as much time again as the run had before its timeout began. No
-timeout that grows with the rounds exceeds that.
+**Fix.** A stall names no build if the cluster finishes with one more second for each round that it has reached, up to the time
+that the run has had. The first attempt doubled the run's time whatever the round. A model tester showed that this excused a build that
+ignored all messages for a minute after a long downtime.
 
-**Cost.** One more run for each stall. A build that recovers late, but within that time, is no longer named.
+**Cost.** One more run for each stall after round 0.
 
-**Test.** `test_timeout_beyond_that_of_the_simulator_is_no_stall_after_a_long_fault` in `tests/simulator/test_stall_blame.py`.
+**Test.** `test_timeout_beyond_that_of_the_simulator_is_no_stall_in_a_late_round` in `tests/simulator/test_stall_blame.py`.

@@ -91,24 +91,30 @@ def test_unit_is_independent_of_hash_seed_and_earlier_units(
 
 @pytest.mark.parametrize("shares_corpus", [False, True])
 @pytest.mark.parametrize(
-    ("bug", "seed_count", "factor"), [("quorum-two-f-plus-one", 8, 2), ("second-vote-after-restart", 4, 1)]
+    ("bug", "max_seed_count", "factor", "margin"),
+    [("quorum-two-f-plus-one", 96, 2, 4), ("second-vote-after-restart", 48, 1, 6)],
 )
 def test_feedback_finds_a_masked_bug_more_often_and_its_hits_replay(
     build_clients: Callable[..., Path],
     load_engine: Callable[[Path], LocalEngine],
     bug: str,
-    seed_count: int,
+    max_seed_count: int,
     factor: int,
+    margin: int,
     shares_corpus: bool,
 ) -> None:
+    """A sequential test: a unit has less than one hit on average, so a lead of one hit would be chance."""
     engine = load_engine(build_clients([bug]))
     hit_counts: Counter[str] = Counter()
-    for strategy in ("guided", "unguided"):
-        options, corpus = SearchOptions(strategy, (16,), (1,)), ()
-        for seed in range(seed_count):
+    corpora = {"guided": (), "unguided": ()}
+    for seed in range(max_seed_count):
+        for strategy, corpus in corpora.items():
+            options = SearchOptions(strategy, (16,), (1,))
             result = engine.explore(ExploreRequest(seed, 1_500_000, None, 1000, options, corpus))
-            corpus += result.corpus if shares_corpus else ()
+            corpora[strategy] += result.corpus if shares_corpus else ()
             for candidate in result.candidates:
                 hit_counts[strategy] += 1
                 assert engine.confirm(candidate, 1).reproduced_count == 1
-    assert hit_counts["guided"] > factor * hit_counts["unguided"]
+        if hit_counts["guided"] >= factor * hit_counts["unguided"] + margin:
+            break
+    assert hit_counts["guided"] >= factor * hit_counts["unguided"] + margin

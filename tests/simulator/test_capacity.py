@@ -63,3 +63,28 @@ def test_long_run_beyond_a_limit_is_counted_as_rejected_and_blames_nobody(counte
     result = LocalEngine(simulator).run_scenarios([encode_scenario(scenario)], ())
     assert [report.key for report in result.reports if report.kind != "violation"] == []
     assert result.statistics.rejected_scenario_count == expected_count
+
+
+@pytest.mark.usefixtures("disable_rule_monitor")
+@pytest.mark.parametrize(
+    ("message_count", "expected"), [(1, []), (1000, ["b: output exceeds the capacity of a run"])]
+)
+def test_run_that_only_its_shadows_fill_is_counted_as_rejected(message_count, expected):
+    def run_node(item):
+        return (
+            [encode_send(), encode_timer(0, 10)] if item.kind == abi.START else [encode_finalization(1, b"v")]
+        )
+
+    def run_shadow(item):
+        if item.kind == abi.TIMER and simulator._workspace.memory["has_shadows"]:
+            simulator._workspace.memory["arena_size"] = state.ARENA_CAPACITY
+        return [encode_send() * (message_count - 1), *run_node(item)]
+
+    runtimes = {"a": ScriptedRuntime(run_node), "b": ScriptedRuntime(run_shadow)}
+    simulator = Simulator(load_protocol("nerova"), runtimes)
+    scenario = Scenario(version=1, protocol="nerova", heights=1, clients=("a",), stakes=(1,))
+    result = LocalEngine(simulator).run_scenarios([encode_scenario(scenario)], ())
+    assert ([report.key for report in result.reports], result.statistics.rejected_scenario_count) == (
+        expected,
+        1,
+    )

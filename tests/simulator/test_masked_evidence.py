@@ -4,6 +4,7 @@ from collections import defaultdict
 from unittest.mock import Mock
 
 import pytest
+from msgspec import structs
 from scripted_runtime import ScriptedRuntime, encode_finalization, encode_timer
 
 from forkhunt.engine.local import LocalEngine
@@ -11,7 +12,7 @@ from forkhunt.files.plugins import load_protocol
 from forkhunt.model import abi
 from forkhunt.model.behavior import Behavior
 from forkhunt.model.finding import Cause, KnownReport
-from forkhunt.model.scenario import Inject, Match, Scenario
+from forkhunt.model.scenario import Crash, Inject, Match, Scenario
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.runtimes.work_clock import exclude_work
@@ -232,3 +233,15 @@ def test_runs_that_fill_a_cache_for_the_triage_of_a_hit_change_no_result(monkeyp
     monkeypatch.setattr("forkhunt.triage.duplicates.DuplicateFinder.match_hit", fill_cache)
     result = submit_scenario(engine, hit)
     assert (len(result.candidates), result.reports) == (1, ())
+
+
+@pytest.mark.parametrize(
+    ("bug", "crash_height", "kind"),
+    [("failure", 1, "client_failure"), ("failure", 100, "client_failure"), ("vote", 5, "deviation")],
+)
+def test_problem_of_a_shadow_counts_although_its_node_has_a_crash_rule(bug, crash_height, kind):
+    engine, scenario = create_engine(), create_scenario("aaa", (0, f"c shadow_{bug} 4"))
+    injection = structs.replace(scenario.rules[0], at=Match(time_ms=2 * HEIGHT_MS))
+    crash = Crash(at=Match(crash_height, type="finalize"), nodes=(0,), down_ms=1)
+    result = submit_scenario(engine, structs.replace(scenario, rules=(injection, crash)))
+    assert list_reports(engine, result) == {(kind, "c")}

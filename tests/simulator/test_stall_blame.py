@@ -1,5 +1,7 @@
 """Stalls that several builds have, that end by themselves, or whose tests are slow."""
 
+import struct
+
 import pytest
 from scripted_runtime import encode_finalization, encode_timer
 from test_stall_reasons import report_stalls
@@ -14,14 +16,15 @@ from forkhunt.triage.unit_result import observe_task
 pytestmark = pytest.mark.usefixtures("disable_rule_monitor")
 
 
-def create_client(recovery_ms, weights=()):
+def create_client(recovery_ms, weights=(), round_number=0):
     """Return a client that finalizes after 100 ms, or `recovery_ms` after a restart, if that is not None."""
 
     def run_step(item):
         if item.kind == abi.TIMER:
             return [encode_finalization(1, b"v", weights)]
         delay_ms = recovery_ms if item.time_ms else 100
-        return [encode_timer(0, delay_ms)] if delay_ms else []
+        message = abi.encode_record(abi.SEND, 63, struct.pack("<BQI", 2, 1, round_number))
+        return [encode_timer(0, delay_ms), message] if delay_ms else []
 
     return run_step
 
@@ -56,10 +59,12 @@ def test_halt_that_needs_a_transaction_blocks_only_if_the_validators_are_known_t
     assert report.is_blocking == expected
 
 
-@pytest.mark.parametrize(("down_ms", "expected"), [(100, [("a",)]), (600_000, [])])
-def test_timeout_beyond_that_of_the_simulator_is_no_stall_after_a_long_fault(down_ms, expected):
-    scripts = {"a": create_client(20_000), "b": create_client(100), "c": create_client(100)}
-    _, reports = report_stalls(scripts, ("a", "b", "c"), create_restart(0, down_ms=down_ms))
+@pytest.mark.parametrize(
+    ("down_ms", "round_number", "expected"), [(100, 50, [("a",)]), (600_000, 1, [("a",)]), (600_000, 50, [])]
+)
+def test_timeout_beyond_that_of_the_simulator_is_no_stall_in_a_late_round(down_ms, round_number, expected):
+    scripts = {name: create_client(20_000 if name == "a" else 100, (), round_number) for name in "abc"}
+    _, reports = report_stalls(scripts, ("a",) * 3, create_restart(0, 1, 2, down_ms=down_ms))
     assert list_named_clients(reports) == expected
 
 

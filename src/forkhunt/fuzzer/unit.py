@@ -71,9 +71,7 @@ class SearchUnit:
             # Each further node of a looping build would use up its fuel, and show nothing new.
             return Trial(scenario, result) if result.failures else self._finish_prefix(scenario, result)
         if is_stopped or (has_shadows and not has_no_reports(result)):
-            result = self.simulator.run(scenario)._replace(
-                deviations=result.deviations, features=result.features
-            )
+            result = self.simulator.run(scenario).add_deviations(result)._replace(features=result.features)
         return Trial(scenario, result)
 
     def _shorten_hit(self, scenario: Scenario, result: RunResult) -> Trial | None:

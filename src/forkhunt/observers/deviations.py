@@ -98,6 +98,7 @@ def observe_deviations(run: Run, result: RunResult) -> RunResult:
         deviations=tuple(deviations),
         shadow_deviations=tuple(shadow_deviations),
         shadow_failures=tuple(run.shadow_failures),
+        shadow_crashes=tuple(run.crashes),
     )
 
 
@@ -232,6 +233,8 @@ def _compare_until_decisive(
     """A shadow is compared up to a differing proposal, vote or decision, or until it fails."""
     failures = (*run.failures, *run.shadow_failures)
     failure_times_ms = {failure.client: failure.time_ms for failure in failures if failure.node == node}
+    # A full run has stored only some outputs of its last step.
+    full_ms = run.memory["now"] if run.memory["is_exhausted"] else NEVER
     protocol, digests = run.protocol, outputs["digest"].tolist()
     leading_types = [protocol.message_types[name] for name in protocol.round_steps[:1]]
     compared = list(shadows)
@@ -249,7 +252,7 @@ def _compare_until_decisive(
         compared = [
             name
             for name in compared
-            if end_times_ms[name] >= time_ms and failure_times_ms.get(name, NEVER) > time_ms
+            if end_times_ms[name] >= time_ms and failure_times_ms.get(name, full_ms) > time_ms
         ]
         is_send = record["kind"] == abi.SEND
         # A shadow that has already decided this height has nothing more to send for it.

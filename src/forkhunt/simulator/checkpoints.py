@@ -48,7 +48,7 @@ class Checkpoint:
         self._copies = [(part, part.copy()) for part in live_parts]
         self._snapshots = {node: instance.save() for node, instance in run.instances.items()}
         self._disks, self._failures = dict(run.disks), tuple(run.failures)
-        self._shadow_failures = tuple(run.shadow_failures)
+        self._shadow_failures, self._crashes = tuple(run.shadow_failures), tuple(run.crashes)
         self._wipes = tuple(run.wipes)
 
     def is_usable_for(self, run: Run) -> bool:
@@ -66,7 +66,7 @@ class Checkpoint:
         if self._progress:
             memory.rows[["skip", "end_time"]][: len(self._progress)] = self._progress
         run.disks, run.failures = dict(self._disks), list(self._failures)
-        run.shadow_failures = list(self._shadow_failures)
+        run.shadow_failures, run.crashes = list(self._shadow_failures), list(self._crashes)
         run.wipes = list(self._wipes)
         for node, snapshot in self._snapshots.items():
             row = memory.nodes[node]

@@ -24,6 +24,14 @@ class ClientFailure(NamedTuple):
     message: str
 
 
+class NodeCrash(NamedTuple):
+    """A crash that an output triggers `is_within_step`, and cuts each build's writes at another point."""
+
+    node: int
+    time_ms: int
+    is_within_step: bool
+
+
 class RunResult(NamedTuple):
     """`finalized_heights` has the last height of each honest node that did not fail, by node."""
 
@@ -54,6 +62,8 @@ class RunResult(NamedTuple):
     output_size: int = 0
     # The run was too long for the rule monitor to read all its steps, or for the simulator to finish it.
     is_truncated: bool = False
+    # Only after a stall or lag: the highest round of an honest node's messages since the last finalization.
+    last_round: int = 0
     # The named log lines and the file operations of described daemons.
     events: tuple[DaemonEvent, ...] = ()
     # Only for described daemons: when each of `fired_rules` started.
@@ -66,7 +76,18 @@ class RunResult(NamedTuple):
     shadow_deviations: tuple[Deviation, ...] = ()
     # Each names the node whose inputs the shadow got.
     shadow_failures: tuple[ClientFailure, ...] = ()
+    # The crashes of the run that had the shadows.
+    shadow_crashes: tuple[NodeCrash, ...] = ()
     leaders: Mapping[int, Mapping[int, int]] | None = None
+
+    def add_deviations(self, shadowed: "RunResult") -> "RunResult":
+        """Return this result with the deviations of `shadowed`, which ran its scenario with shadows."""
+        is_cut_short = shadowed.is_truncated and shadowed.ending == "stopped"
+        return self._replace(
+            deviations=shadowed.deviations,
+            shadow_crashes=shadowed.shadow_crashes,
+            is_truncated=self.is_truncated or is_cut_short,
+        )
 
     def get_divergence(self, height: int) -> Divergence | None:
         """Return the first divergence at `height`, if there is one."""

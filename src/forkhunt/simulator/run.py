@@ -27,8 +27,8 @@ from forkhunt.simulator.disk import (
 from forkhunt.simulator.disk_log import read_disk_operations
 from forkhunt.simulator.history import MessageHistory, read_message
 from forkhunt.simulator.memory import KernelMemory, get_address, read_payload
-from forkhunt.simulator.result import ClientFailure
-from forkhunt.simulator.rule_table import compile_rules
+from forkhunt.simulator.result import ClientFailure, NodeCrash
+from forkhunt.simulator.rule_table import compile_rules, is_timed
 
 NEVER: Final = 1 << 62
 _SEED_MULTIPLIER: Final = 0x9E3779B97F4A7C15
@@ -41,11 +41,11 @@ _DISK_OPERATION_WORK: Final = 2
 _EXT4_OPERATION_WORK: Final = 15
 # A failed client never restarts.
 _FAILED_DOWN_MS: Final = 1 << 40
-# The end of the message of a failure at a limit that all nodes and shadows share.
-CAPACITY_SUFFIX: Final = "the capacity of a run"
+# All nodes and shadows share that capacity.
+OVERSIZED_FILES_MESSAGE: Final = "files exceed the capacity of a run"
 _FAILURE_MESSAGES: Final = {
     state.MALFORMED_OUTPUT: "malformed outbox record",
-    state.OVERSIZED_FILES: f"files exceed {CAPACITY_SUFFIX}",
+    state.OVERSIZED_FILES: OVERSIZED_FILES_MESSAGE,
 }
 
 
@@ -121,6 +121,7 @@ class Run:
         self.wipes: list[tuple[int, int]] = []
         self.failures: list[ClientFailure] = []
         self.shadow_failures: list[ClientFailure] = []
+        self.crashes: list[NodeCrash] = []
         self.adversary_calls: list[AdversaryCall] = []
         # Only in a traced run. By (sender, message): a bit for each node to which a rule has injected it.
         self.injection_targets: dict[tuple[int, bytes], int] = {}
@@ -198,6 +199,8 @@ class Run:
             if isinstance(rule, Corrupt | Forge | Inject | Reset):
                 self._inject(rule, detail, argument)
             elif isinstance(rule, Crash):
+                if kind == state.CRASH_REQUEST:
+                    self.crashes.append(NodeCrash(argument, memory["now"], not is_timed(rule)))
                 # Shadows go first, so that they have their files before their node's START.
                 for node in (*self.get_shadows(argument), argument):
                     if kind == state.CRASH_REQUEST:

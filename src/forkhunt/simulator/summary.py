@@ -1,6 +1,7 @@
 """Turns the kernel state at the end of a run into a `RunResult`."""
 
 import ctypes
+from collections.abc import Collection
 from itertools import compress
 from operator import itemgetter
 from typing import Final
@@ -17,12 +18,13 @@ from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.memory import read_payload
 from forkhunt.simulator.oracle import FaultModel, Finalization, Judgement, Wipe, judge_finalizations
 from forkhunt.simulator.result import Ending, RunResult
-from forkhunt.simulator.run import CAPACITY_SUFFIX, Run
+from forkhunt.simulator.run import Run
 from forkhunt.simulator.step_log import KernelStepLog
 
 # Far beyond any run of the search. At 64 nodes, a height has about 130 of the 8 million records.
 _LONG_RUN_MS: Final = 3_600_000
 _LONG_RUN_HEIGHTS: Final = 20_000
+_FLOOD_FACTOR: Final = 10
 
 
 def _list_finalizations(run: Run, conflict_height: int) -> list[tuple[int, Finalization]]:
@@ -112,9 +114,29 @@ def _list_compared_clients(run: Run) -> list[int]:
     return list(compress(heights["clients"].tolist(), value_sizes))
 
 
-def _has_flood(run: Run) -> bool:
-    """Test whether `run`, which has used up its capacity, was too short for correct clients to do so."""
-    return run.memory["now"] < _LONG_RUN_MS and run.memory["highest_height"] < _LONG_RUN_HEIGHTS
+def _find_flooding_node(run: Run) -> int | None:
+    """Return the node or shadow that has used up the capacity of `run`, unless correct clients can have."""
+    memory = run.memory
+    if memory["now"] >= _LONG_RUN_MS or memory["highest_height"] >= _LONG_RUN_HEIGHTS:
+        return None
+    if not memory["has_shadows"]:
+        return int(memory.nodes["output_size"][: memory["instance_count"]].argmax())
+    # Shadows multiply the output, so only one that exceeds its node is to blame. A plain run shows the rest.
+    records = memory.get_records()
+    sizes = np.bincount(
+        records["node"], abi.RECORD_HEADER.size + (records["header"] >> 32), len(memory.nodes)
+    )
+    index = int(sizes.argmax())
+    nodes = (node for node in range(memory["instance_count"]) if index in run.get_shadows(node))
+    return index if sizes[index] > _FLOOD_FACTOR * sizes[next(nodes, index)] else None
+
+
+def _get_last_round(run: Run, nodes: Collection[int]) -> int:
+    """Return the highest round in the messages that `nodes` sent since their last finalization."""
+    records = run.memory.get_records()
+    is_sent = (records["kind"] == abi.SEND) & (records["input_type"] != state.NONE)
+    is_late = (records["time"] >= run.memory["progress_time"]) & np.isin(records["node"], [*nodes])
+    return int(records["round_number"][is_sent & is_late].max(initial=0))
 
 
 def summarize_run(run: Run, reason: int) -> RunResult:
@@ -122,10 +144,11 @@ def summarize_run(run: Run, reason: int) -> RunResult:
     memory = run.memory
     nodes = memory.nodes[: memory["instance_count"]]
     is_truncated = memory["logged_step_count"] < memory["step_count"]
-    if reason == state.EXHAUSTED and not _has_flood(run):
-        reason, is_truncated = state.STOPPED, True
-    elif reason == state.EXHAUSTED:
-        run.add_failure(int(nodes["output_size"].argmax()), f"output exceeds {CAPACITY_SUFFIX}")
+    if reason == state.EXHAUSTED:
+        if (node := _find_flooding_node(run)) is not None:
+            run.add_failure(node, "output exceeds the capacity of a run")
+        if node is None or memory["has_shadows"]:
+            reason, is_truncated = state.STOPPED, True
     is_counted = (nodes["is_honest"] != 0) & (nodes["status"] != state.FAILED)
     heights = dict(
         zip(np.flatnonzero(is_counted).tolist(), nodes["finalized_height"][is_counted].tolist(), strict=True)
@@ -158,6 +181,7 @@ def summarize_run(run: Run, reason: int) -> RunResult:
         output_size=int(nodes["output_size"].sum()),
         over_budget_forks=judgement.over_budget_forks,
         is_truncated=is_truncated,
+        last_round=_get_last_round(run, heights) if ending in ("lag", "stall") else 0,
         events=read_daemon_events(memory) if run.protocol.has_connections else (),
         accepting_nodes=read_accepting_nodes(memory) if run.protocol.has_connections else frozenset(),
         rule_start_times=read_start_times(memory) if run.protocol.has_connections else {},

@@ -12,7 +12,7 @@ from msgspec import structs
 from forkhunt.model.behavior import Deviation
 from forkhunt.model.scenario import Crash, Match, Rule, Scenario
 from forkhunt.observers.deviations import run_with_shadows
-from forkhunt.simulator.result import RunResult
+from forkhunt.simulator.result import ClientFailure, NodeCrash, RunResult
 from forkhunt.simulator.rule_table import is_timed
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.simulator.trace import TraceStep
@@ -30,9 +30,15 @@ def _is_crash_within_step(rule: Rule, node: int) -> bool:
     return isinstance(rule, Crash) and node in rule.nodes and not is_timed(rule)
 
 
-def has_equal_inputs(scenario: Scenario, node: int) -> bool:
-    """Test whether `node` crashes only between steps."""
-    return not any(_is_crash_within_step(rule, node) for rule in scenario.rules)
+def has_equal_inputs(result: RunResult, evidence: Deviation | ClientFailure) -> bool:
+    """Test whether, up to `evidence` in `result`, its node has crashed only between steps."""
+    return not any(crash.is_within_step for crash in list_earlier_crashes(result, evidence))
+
+
+def list_earlier_crashes(result: RunResult, evidence: Deviation | ClientFailure) -> list[NodeCrash]:
+    """Return the crashes of the node of `evidence` that do not follow it, in the run with shadows."""
+    crashes = (crash for crash in result.shadow_crashes if crash.node == evidence.node)
+    return [crash for crash in crashes if crash.time_ms <= evidence.time_ms]
 
 
 def list_leading_deviations(deviations: Iterable[Deviation]) -> list[Deviation]:
@@ -54,13 +60,13 @@ def list_confirmed_deviations(
     votes = (item for item in result.shadow_deviations if of_shadows and not item.behavior.is_other_decision)
     for deviation in (*list_leading_deviations(result.deviations), *votes):
         is_own = len(deviation.clients) <= len(deviation.other_clients)
-        if (is_own or of_shadows) and has_equal_inputs(scenario, deviation.node):
+        if (is_own or of_shadows) and has_equal_inputs(result, deviation):
             yield deviation
 
 
-def _move_crashes_between_steps(simulator: Simulator, scenario: Scenario, node: int) -> Scenario:
+def move_crashes_between_steps(simulator: Simulator, scenario: Scenario, node: int) -> Scenario:
     """Return `scenario` in which `node` crashes after each step in which it crashed."""
-    if has_equal_inputs(scenario, node):
+    if not any(_is_crash_within_step(rule, node) for rule in scenario.rules):
         return scenario
     times_ms: list[int] = []
 
@@ -114,7 +120,7 @@ def confirm_deviation(
             if client == deviation.client and client in node_clients
             else replace_client(scenario, (deviation.node,), client)
         )
-        variant = _move_crashes_between_steps(simulator, variant, deviation.node)
+        variant = move_crashes_between_steps(simulator, variant, deviation.node)
         # An earlier deviation of that build must not stand in for this one.
         for confirmed in sorted(
             list_confirmed_deviations(variant, run_with_shadows(simulator, variant)),

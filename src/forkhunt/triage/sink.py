@@ -25,13 +25,15 @@ from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.publication import Observation, PublishedRun, PublishedSession, listen_to_runs
 from forkhunt.simulator.releases import list_comparable_groups
 from forkhunt.simulator.result import ClientFailure, Hit, RunResult
-from forkhunt.simulator.run import CAPACITY_SUFFIX, get_crashing_nodes, get_faulty_nodes
+from forkhunt.simulator.run import OVERSIZED_FILES_MESSAGE, get_faulty_nodes
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import reports, tuning
 from forkhunt.triage.deviation_checks import (
     confirm_deviation,
     has_equal_inputs,
+    list_earlier_crashes,
     list_leading_deviations,
+    move_crashes_between_steps,
 )
 from forkhunt.triage.failure_checks import find_blocking_failure, is_deep_run, is_out_of_fuel
 from forkhunt.triage.reports import ObservedReport, ReportEvidence
@@ -322,11 +324,11 @@ class ObservationSink:
             if not deviation.behavior.is_other_decision:
                 votes.append(deviation)
             # A shadow that recovers another state casts other votes, and counts them.
-            elif deviation.node not in get_crashing_nodes(run.scenario):
+            elif not list_earlier_crashes(run.result, deviation):
                 self._note_difference(run, _convert_deviation(deviation))
         by_identity: dict[KnownReport, dict[int, Deviation]] = {}
         # Those without a crash within a step are the likeliest to be confirmed.
-        for deviation in sorted(votes, key=lambda item: not has_equal_inputs(run.scenario, item.node)):
+        for deviation in sorted(votes, key=lambda item: not has_equal_inputs(run.result, item)):
             by_identity.setdefault(self._identify_deviation(deviation), {}).setdefault(
                 deviation.node, deviation
             )
@@ -359,7 +361,7 @@ class ObservationSink:
         if isinstance(seen, ClientFailure) and seen in run.result.shadow_failures:
             # A faulty node can receive messages that were forged with its own key.
             is_honest = seen.node not in get_faulty_nodes(scenario)
-            is_valid = is_honest and has_exact_shadows(simulator) and has_equal_inputs(scenario, seen.node)
+            is_valid = is_honest and has_exact_shadows(simulator)
             scenario = replace_client(scenario, (seen.node,), seen.client)
             result = simulator.run(scenario)
         else:
@@ -379,16 +381,23 @@ class ObservationSink:
         if evidence:
             self._add_report(simulator, identity, scenario, evidence)
         elif is_valid:
-            self._report_with_shadows(simulator, run.scenario, identity, seen)
+            self._report_with_shadows(run, identity, seen)
 
-    def _report_with_shadows(
-        self, simulator: Simulator, scenario: Scenario, identity: KnownReport, seen: ReportEvidence
-    ) -> None:
+    def _report_with_shadows(self, run: PublishedRun, identity: KnownReport, seen: ReportEvidence) -> None:
         """With shadows, a build gets one input in each step, or another build's timeouts. Both are legal."""
+        simulator, scenario = self._get_simulator(run), run.scenario
+        if (
+            isinstance(seen, ClientFailure)
+            and seen in run.result.shadow_failures
+            and not has_equal_inputs(run.result, seen)
+        ):
+            scenario = move_crashes_between_steps(simulator, scenario, seen.node)
         result = run_with_shadows(simulator, scenario)
+        failures = tuple(item for item in result.shadow_failures if has_equal_inputs(result, item))
+        result = result._replace(shadow_failures=failures)
         evidence = self._find_evidence(result, identity, seen)
         if isinstance(evidence, ClientFailure):
-            if evidence.message.endswith(CAPACITY_SUFFIX):
+            if evidence.message == OVERSIZED_FILES_MESSAGE:
                 return
             if is_out_of_fuel(simulator, evidence) and is_deep_run(scenario, result):
                 identity = structs.replace(identity, kind="slow_step")
@@ -403,7 +412,7 @@ class ObservationSink:
             if confirmed := confirm_deviation(simulator, run.scenario, deviation):
                 self._add_report(simulator, reports.identify_deviation(confirmed.deviation), *confirmed)
                 return
-            if has_equal_inputs(run.scenario, deviation.node):
+            if has_equal_inputs(run.result, deviation):
                 # On a node, a build proposes other blocks and draws other timeouts, and so gets other inputs.
                 if not self._check_halt(simulator, run.scenario, deviation):
                     self._add_report(simulator, identity, run.scenario, deviation, is_shadow_only=True)
@@ -516,4 +525,4 @@ def add_deviations(simulator: Simulator, scenario: Scenario, result: RunResult) 
     """Return `result` with the deviations of a second run with shadows, unless it already diverges."""
     if result.divergences or not list_comparable_groups(simulator):
         return result
-    return result._replace(deviations=run_with_shadows(simulator, scenario).deviations)
+    return result.add_deviations(run_with_shadows(simulator, scenario))

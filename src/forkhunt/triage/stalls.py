@@ -328,9 +328,13 @@ def attribute_stall(
     simulator: Simulator, scenario: Scenario, result: RunResult, names: Sequence[str] = ()
 ) -> Stall:
     """Return the reason for the stall or lag in `result`. `names`, if any, are the only builds to try."""
-    # Clients' timeouts grow with each round, and so can exceed the simulator's after a long fault.
-    extended = _extend_timeout(scenario, 2 * max(0, result.duration_ms - STALL_TIMEOUT_MS))
-    if simulator.run(extended).ending == "finished":
+    # Clients' timeouts grow with each round, and so can exceed the simulator's, but not the time so far.
+    start_ms = max(0, result.duration_ms - STALL_TIMEOUT_MS)
+    extension_ms = min(start_ms, result.last_round * tuning.ROUND_EXTENSION_MS)
+    if (
+        extension_ms
+        and simulator.run(_extend_timeout(scenario, start_ms + extension_ms)).ending == "finished"
+    ):
         return Stall("protocol", (), scenario, result)
     reached = _remove_unreached_rules(scenario, result)
     if stall := _find_incompatibility(simulator, reached):

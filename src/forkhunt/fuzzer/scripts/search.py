@@ -264,7 +264,7 @@ class ScriptSearch:
         result = simulator.run(scenario)
         if not result.divergences:
             honest = set(range(len(scenario.clients))).difference(scenario.byzantine)
-            result = result._replace(deviations=run_with_shadows(simulator, scenario, honest).deviations)
+            result = result.add_deviations(run_with_shadows(simulator, scenario, honest))
         # A script can leave nodes in states from which the protocol does not recover, which is no stall.
         self._counter.add_run(scenario, result._replace(ending="finished"), is_unique=False, is_small=True)
         return bool(result.divergences)

@@ -1,0 +1,21 @@
+# The test of feedback passed by chance
+
+**Found by** a model audit of the journal. It then failed after a change that only shifted the units' random streams.
+
+**How it showed.** `guided` had to have more hits than `unguided`, or twice as many, in 4 or 8 units. It had one or two, against none.
+
+| Hits in 32 units | `guided` | `guided`, with a shared corpus | `unguided` |
+|---|---|---|---|
+| `quorum-two-f-plus-one` | 7 | 7 | 1 |
+| `second-vote-after-restart` | 20 | 16 | 5 |
+
+**Cause.** The claim is true, but the samples were too small. At these rates, each of the four cases fails for about one random stream in
+four. With equal rates, it passes for 17 to 30% of them.
+
+**Fix.** The units, budgets and factors are the same, and the seeds still count from 0. The test now adds units until `guided` exceeds the
+old bound by 4 or 6 hits, and fails after 96 or 48 units. By a Poisson model, a case then fails wrongly for at most 1% of the streams, and passes wrongly
+for about 12% at most.
+
+**Cost.** About three times as many units.
+
+**Test.** `test_feedback_finds_a_masked_bug_more_often_and_its_hits_replay` in `tests/search/test_search.py`.
