@@ -187,7 +187,9 @@ def test_verdicts_share_one_scan_of_the_reports_until_another_is_added(cluster, 
     assert verdict.report_counts == {"stall": 1, "client_failure": 1}
 
 
-@pytest.mark.parametrize(("second_repairs", "expected_count"), [((1, 2, 3), 0), ((1,), 1), ((1, 3), 1)])
+@pytest.mark.parametrize(
+    ("second_repairs", "expected_count"), [((1, 2), 0), ((1, 2, 3), 1), ((1,), 1), ((1, 3), 1)]
+)
 def test_waiver_does_not_cover_a_bug_that_shares_only_one_of_its_repairs(
     cluster, worker, second_repairs, expected_count
 ):

@@ -19,3 +19,11 @@ def test_assertions_after_many_lines_have_different_backtraces(first_line):
     assert list(map(list_failure_frames, messages)) == [("recovery.c:10",), ("recovery.c:14",)]
     assert get_backtrace(messages[0]) != get_backtrace(messages[1])
     assert ("Assertion" in messages[0].partition("\n")[0]) == (not first_line)
+
+
+def test_rust_panics_at_one_position_differ_by_their_message():
+    header = "exited with status 101\nlog: thread 'main' panicked at main.rs:9:5:\nlog: "
+    first, again, other = (
+        get_backtrace(header + text) for text in ("bad record 7", "bad record 8", "no snapshot")
+    )
+    assert first == again != other

@@ -33,8 +33,8 @@ def _compare_reports(state: CoordinatorState, report: ReportAdded, waived: Repor
         )
     switches = _list_switches(state, report, form, waived)
     expected = _list_switches(state, waived, waived_form, report)
-    # Two bugs can share a switch on their way to the symptom, but each has one that the other lacks.
-    if expected and expected <= switches:
+    # Two bugs can share the switches on their way to the symptom.
+    if expected and expected == switches:
         return "covered"
     return "different" if switches - expected else "unknown"
 

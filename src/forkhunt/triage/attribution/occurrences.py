@@ -9,6 +9,7 @@ from forkhunt.model.evidence import Mask
 from forkhunt.model.failures import get_backtrace
 from forkhunt.model.finding import Cause, Report, ReportForm
 from forkhunt.model.scenario import Scenario
+from forkhunt.observers.input_traces.replay import FAILED
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.attribution.reports import find_client_difference
@@ -19,8 +20,8 @@ from forkhunt.triage.causes.matching import Matcher
 from forkhunt.triage.reports import STALL_KINDS, is_report_reproduced, run_report_scenario
 
 
-def _has_all_switches(inspector: Inspector, form: ReportForm, difference: Difference) -> bool:
-    """Two bugs can share a switch on their way to the symptom, but each has one that the other lacks."""
+def _has_equal_switches(inspector: Inspector, form: ReportForm, difference: Difference) -> bool:
+    """Two bugs can share the switches on their way to the symptom, so the sets must be equal."""
     clients, missing = (difference.client, *difference.references), form.list_switches()
     for item in form.list_interventions():
         switches = {(item.client, switch) for switch in item.switches}
@@ -30,7 +31,7 @@ def _has_all_switches(inspector: Inspector, form: ReportForm, difference: Differ
             and is_repaired(inspector.replayers[item.client], difference, item.switches)
         ):
             missing -= switches
-    return not missing
+    return not missing and not inspector.has_other_repair(difference, form.list_interventions())
 
 
 def _list_masks(form: ReportForm) -> list[Mask]:
@@ -58,16 +59,21 @@ class Occurrence:
         """Test whether each switch of `form` removes a difference. Those of `known_causes` can be first."""
         if (inspector := self._get_inspector(form)) is None or form.evidence is None:
             return False
-        if (client := form.evidence.client) not in self._differences:
-            self._differences[client] = find_client_difference(
-                self._simulator, self.scenario, self.result, self._report, client
-            )
-        if (first := self._differences[client]) is None:
+        if (first := self._find_difference(form.evidence.client)) is None:
             return False
-        return _has_all_switches(inspector, form, first) or any(
-            _has_all_switches(inspector, form, part.difference)
+        return _has_equal_switches(inspector, form, first) or any(
+            _has_equal_switches(inspector, form, part.difference)
             for part in Matcher(inspector, known_causes).split_difference(first)
             if part.difference is not first
+        )
+
+    def has_repair(self) -> bool:
+        """Test whether rare code causes this failure, unlike one that has only a backtrace."""
+        difference = self._find_difference(client := self._report.client or "")
+        return (
+            difference is not None
+            and difference.get_digest(client) == FAILED
+            and get_inspectors(self._simulator)[client].has_other_repair(difference, ())
         )
 
     def is_removed_by(self, forms: Sequence[ReportForm]) -> bool:
@@ -88,9 +94,9 @@ class Occurrence:
     ) -> ReportForm | None:
         """Return one of `forms`, which have its identity and failure frames, if only their causes give it."""
         backtrace = get_backtrace(failure_message)
-        for form in forms if backtrace else ():
-            if form.backtrace == backtrace and not form.is_exact:
-                return form
+        similar = [form for form in forms if backtrace and form.backtrace == backtrace and not form.is_exact]
+        if similar and not self.has_repair():
+            return similar[0]
         causes = [form.cause for form in known_forms if form.cause]
         # Concurrent tasks store many forms of one cause.
         exact = {form.evidence: form for form in forms if form.evidence}.values()
@@ -100,6 +106,13 @@ class Occurrence:
         ):
             return first
         return None
+
+    def _find_difference(self, client: str) -> Difference | None:
+        if client not in self._differences and client in get_inspectors(self._simulator):
+            self._differences[client] = find_client_difference(
+                self._simulator, self.scenario, self.result, self._report, client
+            )
+        return self._differences.get(client)
 
     def _get_inspector(self, form: ReportForm) -> Inspector | None:
         inspector = form.evidence and get_inspectors(self._simulator).get(form.evidence.client)

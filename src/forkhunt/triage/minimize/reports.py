@@ -98,7 +98,7 @@ class ReportMinimizer:
         scenarios, variants = self._list_reductions(), []
         report = self._diagnose_form(scenarios[-1])
         # Simplifying a value can reach another bug with the same symptom.
-        while report.form.is_exact and scenarios[1:] and not self._has_cause(self.original, report):
+        while report.form.is_testable and scenarios[1:] and not self._has_cause(self.original, report):
             variants.append(scenarios.pop())
             while scenarios[1:] and (
                 len(variants) >= tuning.MAX_DIAGNOSED_FORM_COUNT
@@ -123,7 +123,10 @@ class ReportMinimizer:
         return Occurrence(self._simulator, self._report, scenario)
 
     def _has_cause(self, occurrence: Occurrence, report: Report) -> bool:
-        return occurrence.has_cause(report.form, self._known_causes)
+        form = report.form
+        return (
+            occurrence.has_cause(form, self._known_causes) if form.is_exact else not occurrence.has_repair()
+        )
 
     def _get_backtrace(self, scenario: Scenario) -> tuple[str, ...]:
         failure = find_report_evidence(scenario, self._simulator.run(scenario), self._report)
