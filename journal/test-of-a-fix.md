@@ -23,6 +23,8 @@ variant also skews all clocks. The argument does not cover a change that moves t
 | Option | Why not |
 |---|---|
 | Unknown is always `inconclusive` | No Raft, Tendermint or daemon fix would ever pass. |
+| For a report, only its own message is a hit | 3 of 108 variants of raftkv's nine failures without fsync had that message, and 17 had some failure. Any of its kind counts while the new builds have none. |
+| The original of a report gets timing variants too | About 200 core-seconds each for raftkv. Only the minimized form of each cause gets them. |
 | Shadows also prove a fix without comparable outputs | No correct build says what the node should have done, so another wrong vote would pass. They only refute one. |
 
 **Cost.** A recheck repeats each form with shadows, and an unknown outcome takes up to 300 core-seconds more.

@@ -2,6 +2,7 @@
 
 import hashlib
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from msgspec import structs
@@ -11,12 +12,18 @@ from test_reports import PATCHES, PLAIN, WRONG_PARENT, submit_scenarios
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
 from forkhunt.engine.local import create_engine
 from forkhunt.files.build_settings import apply_settings
+from forkhunt.model import abi
 from forkhunt.model.build import Build
 from forkhunt.model.finding import Cause, KnownReport
 from forkhunt.model.scenario import Crash, Match, Scenario
+from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.settings import BuildSettings, ExecutionOptions
+from forkhunt.model.violation import Violation
 from forkhunt.model.work import RecheckRequest, RerunRequest
+from forkhunt.observers.node_outputs import BuildOutputs, Output
 from forkhunt.protocols.raft.genesis import RaftGenesis
+from forkhunt.triage.faulty_outputs import OutputChecker
+from forkhunt.triage.succession import NodeComparison
 
 GATE_INPUTS = Path(__file__).parents[1] / "gate" / "inputs"
 # It has the one block id that triggers parent-id-reward.patch.
@@ -150,3 +157,37 @@ def test_failure_is_a_doubt_only_if_it_remains_and_no_rerun_shows_it(load_builds
     previous = load_builds() | {"c-previous": apply_settings(old["c"], BuildSettings(release_of="c"))}
     [doubt] = list_doubts(report, old, previous, scenarios=())
     assert "whose build is unchanged" in doubt
+
+
+def test_vote_that_was_only_early_is_not_repeated_by_a_later_one():
+    def create_outputs(time_ms):
+        return BuildOutputs({1: Output(0, "c", time_ms, 1, abi.SEND, b"vote")}, None)
+
+    violation = Violation(0, "c", "precommit_quorum", 1, 0, 0, 10)
+    outcomes = []
+    for time_ms in (10, 20):
+        succession = Mock(**{"simulator.protocol.has_comparable_outputs": False})
+        succession.compare_nodes.return_value = {
+            0: NodeComparison(create_outputs(10), {}, {"c": create_outputs(time_ms)})
+        }
+        outcomes.append(OutputChecker(succession, b"", b"", ["c"]).check_violations([violation]).outcome)
+    assert outcomes == ["repeated", "unknown"]
+
+
+def test_another_wrong_value_is_no_fix(load_builds):
+    result = recheck_scenario(load_builds("parent-id-reward"), load_builds("wrong-fix", "longer-pause"))
+    assert "c fails or still disagrees" in " ".join(result.inconclusive_reasons)
+
+
+def test_fix_of_one_of_two_suspects_is_no_fix(load_builds, rebuild_client):
+    old = load_builds("parent-id-reward")
+    old["zig"] = rebuild_client(old["c"])
+    new = old | {"c": load_builds("longer-pause")["c"]}
+    assert recheck_scenario(old, new, cause=Cause("", "", ("c", "zig"))).cause.clients == ("zig",)
+
+
+def test_unknown_client_name_rejects_only_its_scenario(load_builds):
+    engine = create_engine("nerova", load_builds("parent-id-reward"))
+    scenarios = structs.replace(RARE_ID, clients=("Go", "rust", "c", "c")), RARE_ID
+    result = engine.rerun(RerunRequest(tuple(map(encode_scenario, scenarios)), engine.simulator.digests))
+    assert (result.statistics.rejected_scenario_count, result.candidates[0].height) == (1, 7)

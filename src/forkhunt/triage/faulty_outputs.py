@@ -61,6 +61,11 @@ def _list_votes(build: BuildOutputs, end_time_ms: int) -> set[int]:
     return {key for key, item in build.outputs.items() if item.payload and item.time_ms < end_time_ms}
 
 
+def _list_times(build: BuildOutputs) -> dict[int, int]:
+    """Return the time of each output, by digest. An output can be faulty only because it is early."""
+    return {key: item.time_ms for key, item in build.outputs.items()}
+
+
 def _select_nodes(scenario: Scenario, nodes: Iterable[int]) -> list[int]:
     by_client: dict[str, list[int]] = {}
     for node in nodes:
@@ -235,8 +240,7 @@ class OutputChecker:
         actual, old, new = comparison
 
         def describe_behavior(build: BuildOutputs) -> tuple[set[int], dict[int, int], bool]:
-            # An output can be faulty only because it is early.
-            times_ms = {key: build.outputs[key].time_ms for key in faulty & build.outputs.keys()}
+            times_ms = {key: time for key, time in _list_times(build).items() if key in faulty}
             return _list_votes(build, time_ms + 1), times_ms, bool(build.outputs)
 
         omitting = [build for build in old.values() if not faulty <= _list_votes(build, time_ms + 1)]
@@ -254,7 +258,7 @@ class OutputChecker:
     def _check_all_outputs(self, comparisons: Collection[NodeComparison]) -> OutputCheck:
         """The faulty output is not known, so it is repeated only if all outputs of all these nodes are."""
         repeating = [
-            [name for name in new if list(new[name].outputs) == list(actual.outputs)]
+            [name for name in new if _list_times(new[name]) == _list_times(actual)]
             for actual, _, new in comparisons
         ]
         names = (name for group in repeating for name in group if all(repeating))

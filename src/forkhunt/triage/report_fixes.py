@@ -1,6 +1,6 @@
 """Finds the earlier reports that are not shown to be fixed, although their rerun does not show them."""
 
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Literal, NamedTuple
 
 from msgspec import structs
@@ -14,15 +14,16 @@ from forkhunt.model.violation import Violation
 from forkhunt.model.work import RerunRequest
 from forkhunt.runtimes.interface import Runtime
 from forkhunt.runtimes.wasm.sanitized import select_sanitized_runtime
-from forkhunt.simulator.result import ClientFailure
+from forkhunt.simulator.result import ClientFailure, RunResult
+from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.binding import Binding
 from forkhunt.triage.faulty_outputs import OutputChecker
 from forkhunt.triage.inputs.replay import apply_recorded_inputs
 from forkhunt.triage.reports import (
     STALL_KINDS,
     find_report_evidence,
-    is_report_reproduced,
     is_report_shown,
+    list_evident_reports,
     run_report_scenario,
 )
 from forkhunt.triage.rerun import skip_rejected_scenario
@@ -58,7 +59,11 @@ def has_reported_files(succession: Succession, report: Report) -> bool:
 
 
 def find_report_doubt(
-    succession: Succession, report: Report, rerun_scenarios: Collection[bytes]
+    succession: Succession,
+    report: Report,
+    rerun_scenarios: Collection[bytes],
+    *,
+    compares_timings: bool = True,
 ) -> Doubt | None:
     """Return why a current build can have the bug of `report`, although no run of it shows that.
 
@@ -95,7 +100,7 @@ def find_report_doubt(
         )
     ):
         return Doubt("unchanged_reported_client", report.named_clients)
-    return _check_reported_output(succession, report, showing)
+    return _check_reported_output(succession, report, showing, compares_timings)
 
 
 def list_report_doubts(builder: UnitResultBuilder, request: RerunRequest) -> Iterator[tuple[Report, Doubt]]:
@@ -105,7 +110,11 @@ def list_report_doubts(builder: UnitResultBuilder, request: RerunRequest) -> Ite
     succession = Succession(builder.simulator, request.old_builds)
     for report in request.reports:
         with skip_rejected_scenario(builder):
-            if doubt := find_report_doubt(succession, report, request.scenarios):
+            # The minimized form of its cause has a rerun too, and far more of that one's variants show it.
+            is_minimized = report.minimized_scenario is not None
+            if doubt := find_report_doubt(
+                succession, report, request.scenarios, compares_timings=is_minimized
+            ):
                 yield report, doubt
 
 
@@ -122,7 +131,10 @@ def _bind_report(report: Report, binding: Binding) -> Report:
 
 
 def _list_showing_clients(
-    succession: Succession, report: Report, scenarios: Iterable[Scenario], missed: MissedInputs | None = None
+    succession: Succession,
+    report: Report,
+    scenarios: Iterable[Scenario],
+    on_run: Callable[[Scenario, RunResult], None] = lambda *_: None,
 ) -> set[str]:
     """Return the current builds that show `report` in one of the old `scenarios`."""
     clients: set[str] = set()
@@ -135,12 +147,13 @@ def _list_showing_clients(
             result = run_report_scenario(succession.simulator, variant, bound)
             if is_report_shown(variant, result, bound):
                 clients.update(bound.named_clients)
-            if missed:
-                missed.add_run(variant, result)
+            on_run(variant, result)
     return clients
 
 
-def _check_reported_output(succession: Succession, report: Report, showing: set[str]) -> Doubt | None:
+def _check_reported_output(
+    succession: Succession, report: Report, showing: set[str], compares_timings: bool
+) -> Doubt | None:
     encoded, inputs = report.scenario, report.inputs
     if report.minimized_scenario:
         encoded, inputs = report.minimized_scenario, report.minimized_inputs
@@ -160,11 +173,29 @@ def _check_reported_output(succession: Succession, report: Report, showing: set[
         return Doubt("repeated_output" if check.outcome == "repeated" else "disputed_output", tuple(clients))
     if check.outcome == "uncontested":
         return Doubt("uncontested_output")
-    if check.outcome != "unknown" or showing:
+    if check.outcome != "unknown" or showing or not compares_timings:
         return None
-    variants = TimingVariants(scenario, lambda variant: is_report_reproduced(simulator, variant, report), 0)
+    return _compare_timings(succession, report, simulator, scenario, result)
+
+
+def _compare_timings(
+    succession: Succession, report: Report, old_simulator: Simulator, scenario: Scenario, result: RunResult
+) -> Doubt | None:
     missed = MissedInputs(scenario, result, succession.lineage.list_bindings(report.named_clients))
-    if any(_list_showing_clients(succession, report, [variant], missed) for variant in variants):
+    current_kinds: set[str] = set()
+
+    def add_run(variant: Scenario, result: RunResult) -> None:
+        missed.add_run(variant, result)
+        current_kinds.update(identity.kind for identity, _ in list_evident_reports(result))
+
+    def is_old_hit(variant: Scenario) -> bool:
+        result = run_report_scenario(old_simulator, variant, report)
+        # One torn write fails with many messages. Any counts, as long as the current builds have none.
+        kinds = {identity.kind for identity, _ in list_evident_reports(result)}
+        return report.kind in kinds - current_kinds or is_report_shown(variant, result, report)
+
+    variants = TimingVariants(scenario, is_old_hit, 0)
+    if any(_list_showing_clients(succession, report, [variant], add_run) for variant in variants):
         return None
     if missed.rejecting_clients:
         return Doubt("rejected_transactions", tuple(sorted(missed.rejecting_clients)))
