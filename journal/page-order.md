@@ -9,4 +9,7 @@ and several tests compare pages.
 
 **Fix.** A page is always in the order of the ids.
 
+`test_write_fills_the_gap_of_a_lagging_node` failed through the same hedge: the lagging node rightly lacked the second stream. Its admin now uses
+one coordinator, and its assertions are unchanged.
+
 **Test.** `test_page_does_not_depend_on_the_order_in_which_streams_arrived`.

@@ -352,3 +352,21 @@ def test_backup_copies_no_tombstone_from_a_node_that_has_yet_to_replace_it(tmp_p
         nodes.write_entries([create_payload(7, 0)], 1, 2)
         nodes.run_step(backup._copy_entries(list(nodes.peers), store, {7: 1}))
         assert store.read_page({}) == [create_payload(7, 0)]
+
+
+def test_waived_restore_in_old_directories_does_not_excuse_their_age(cluster, worker, call, tmp_path):
+    campaign = worker.run_clean_campaign()
+    call("cluster", "backup", tmp_path / "backup")
+    for label in ("original", "first-restore"):
+        stop_after_repair(cluster)
+        for name in STORAGE_NODES:
+            (cluster.directory / name).rename(tmp_path / f"{label}-{name}")
+        subject = call("cluster", "restore", tmp_path / "backup")["subject"]
+        start_servers(cluster)
+        assert_clean_after_one_waiver(call, campaign, subject)
+    stop_after_repair(cluster)
+    for name in STORAGE_NODES:
+        cluster.erase_disk(name)
+        (tmp_path / f"first-restore-{name}").rename(cluster.directory / name)
+    start_servers(cluster)
+    assert get_codes(cluster.admin.get_verdict(campaign)) == {"restored"}

@@ -115,6 +115,8 @@ def test_record_on_one_node_is_written_back_before_it_is_shown(disable_repair, c
 
 
 def test_write_fills_the_gap_of_a_lagging_node(disable_repair, cluster, worker):
+    # A hedged request would start a second stream, whose gap no later write has to fill.
+    cluster.admin = cluster.connect_client("coordinator-0")
     cluster.nodes["storage-2"].pause()
     worker.save_finding("a")
     cluster.nodes["storage-2"].resume()

@@ -53,7 +53,7 @@ class HighWaterMark:
         state, mark = self._state, self._mark
         if self._is_validated:
             return
-        if covers_lengths(state.applied, mark.applied) or state.restores.keys() - mark.restore_ids:
+        if covers_lengths(state.applied, mark.applied) or self._has_later_restore():
             self._is_validated = True
             return
         if not self._is_loss_queued:
@@ -72,6 +72,13 @@ class HighWaterMark:
         finally:
             self._advance_mark()
             self._write_mark()
+
+    def _has_later_restore(self) -> bool:
+        restore_ids = self._state.restores.keys() - self._mark.restore_ids
+        if not self._mark.restore_ids <= self._state.restores.keys():
+            # The log predates a restore that the mark knows, so its own can be old, and waived long ago.
+            restore_ids = restore_ids.difference(*self._state.waivers.values())
+        return bool(restore_ids)
 
     def _advance_mark(self) -> bool:
         previous = self._mark
