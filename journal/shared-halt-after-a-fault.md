@@ -7,7 +7,7 @@
 **Cause.** A stall blocked only if another build finished, if it needed no fault, or if it needed the loss of unsynced writes.
 
 **Fix.** The scenario's crashes, pauses and network faults also run on a default cluster of honest nodes. It blocks if it stalls with
-two timings, with twice the time and a further minute, and finishes without the faults. The report names the builds that stall alone.
+two timings, with twice the time and a further minute, and finishes without the faults. The report names all builds.
 
 Transactions are the hard part. Of about 5,000 generated scenarios each for correct Nerova and Raft builds, and 513 for Tendermint,
 none stalled in this form without transactions. With them, one each of Nerova and Raft did, by changing validators. So transactions stay only

@@ -242,6 +242,16 @@ def test_violation_beyond_the_fault_budget_is_reported_only_after_lifting(load_b
     assert search.run_until(lambda: search.lift_reproducer(state), lambda: search.builder.new_hits, 5)
 
 
+@pytest.mark.xfail(strict=True, reason="correct clients have broken rules beyond the fault budget")
+def test_violation_beyond_the_fault_budget_is_stored_without_shadows_or_lifting(load_bugs):
+    simulator = load_bugs("lock-round-zero")
+    search = Search(create_simulator(simulator.protocol, {"go": simulator.builds["go"]}))
+    script = Script(item("setup"), LOCK_VIOLATION)
+    search.add_executions([search.executor.run_script(script, Placement("go", "go", "go"), WORK_LIMIT)])
+    search.builder.sink.finish()
+    assert search.builder.sink.reports or search.builder.sink.list_kept_scenarios()
+
+
 def test_score_prefers_the_fault_budget_and_then_fewer_votes(load_bugs):
     executor, scores = ScriptExecutor(load_bugs("lock-round-zero")), []
     second_quorum = (*LOCK_VIOLATION, item("cast", is_quorum=1, voters=2))

@@ -245,3 +245,10 @@ def test_problem_of_a_shadow_counts_although_its_node_has_a_crash_rule(bug, cras
     crash = Crash(at=Match(crash_height, type="finalize"), nodes=(0,), down_ms=1)
     result = submit_scenario(engine, structs.replace(scenario, rules=(injection, crash)))
     assert list_reports(engine, result) == {(kind, "c")}
+
+
+def test_outputs_that_a_shadow_omits_have_one_identity():
+    scenario = create_scenario("aaa", (0, "c shadow_omission 7"), (1, "c shadow_halt 2"))
+    assert {report.key for report in submit_scenario(create_engine(), scenario).reports} == {
+        "c: omitted output"
+    }

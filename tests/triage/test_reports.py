@@ -15,7 +15,7 @@ from forkhunt.explain import wording
 from forkhunt.files.bundle import write_bundle
 from forkhunt.model.build import Build
 from forkhunt.model.finding import KnownReport
-from forkhunt.model.scenario import Crash, Drop, Match, Scenario, Skew, Submit
+from forkhunt.model.scenario import Crash, Drop, Match, Scenario, Submit
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.model.work import RerunRequest
 from forkhunt.observers.deviations import run_with_shadows
@@ -338,8 +338,10 @@ def test_stall_that_any_build_has_with_some_seeds_names_nobody(clean_simulator, 
     simulator.run = run_scenario
     # Otherwise, trials with other latencies follow.
     monkeypatch.setattr(stalls, "has_exact_shadows", lambda _: False)
-    # After a fault that ends, a halt of every build would block.
-    scenario = structs.replace(PLAIN, rules=(Skew(nodes=(0,), offset_ms=100),))
+    scenario = structs.replace(PLAIN, rules=(Drop(duration_ms=100),))
+    assert stalls.attribute_stall(simulator, scenario, stalled)[:2] == ("unrecovered", ("c", "go", "rust"))
+    # As if a default cluster recovered.
+    monkeypatch.setattr(stalls, "_find_missing_recovery", lambda *_: None)
     assert stalls.attribute_stall(simulator, scenario, stalled)[:2] == ("protocol", ())
 
 

@@ -7,6 +7,8 @@ from collections.abc import Callable, Collection, Container, Iterator
 from functools import lru_cache
 from typing import Any, cast
 
+from msgspec import structs
+
 from forkhunt.model.build import Build
 from forkhunt.model.campaign import MAX_BUILDS
 from forkhunt.model.scenario import Crash, Scenario
@@ -14,11 +16,13 @@ from forkhunt.runtimes.interface import Instance, Runtime
 from forkhunt.runtimes.wasm.failure import OUT_OF_FUEL_LINE
 from forkhunt.runtimes.wasm.runtime import WasmRuntime
 from forkhunt.runtimes.work_clock import exclude_work
+from forkhunt.simulator.releases import get_comparable_group
 from forkhunt.simulator.result import ClientFailure, RunResult
 from forkhunt.simulator.run import derive_seed
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.simulator.trace import TraceStep
 from forkhunt.triage import tuning
+from forkhunt.triage.substitution import replace_client
 
 
 @lru_cache(maxsize=MAX_BUILDS)
@@ -141,6 +145,28 @@ def find_blocking_failure(
             )
             return next(similar, failure)
     return None
+
+
+def needs_byzantine_quorum(simulator: Simulator, scenario: Scenario, failure: ClientFailure) -> bool:
+    """Test whether `failure` needs Byzantine nodes that are a quorum, at which a correct client may stop.
+
+    It may not if its outputs are prescribed, or if another release of it goes on.
+    """
+    protocol = simulator.protocol
+    weights = protocol.get_initial_weights(scenario)
+    honest_weight = sum(weight for node, weight in enumerate(weights) if node not in scenario.byzantine)
+    has_quorum = scenario.byzantine and honest_weight <= protocol.get_fault_limit(sum(weights))
+    if protocol.has_comparable_outputs or not has_quorum:
+        return False
+
+    def is_failing(variant: Scenario) -> bool:
+        return any(other.node == failure.node for other in simulator.run(variant).failures)
+
+    stakes = tuple(1 if node in scenario.byzantine else 4 * len(weights) for node in range(len(weights)))
+    releases = set(get_comparable_group(simulator, failure.client)) - {failure.client}
+    return not is_failing(structs.replace(scenario, stakes=stakes)) and all(
+        is_failing(replace_client(scenario, (failure.node,), name)) for name in sorted(releases)
+    )
 
 
 def is_failure_blocking(

@@ -90,6 +90,9 @@ def identify_deviation(deviation: Deviation) -> KnownReport:
     is_tied = len(deviation.clients) == len(deviation.other_clients)
     sides = deviation.clients, deviation.other_clients
     suspects = list_suspects(*sides) if is_tied else (get_minority_client(deviation),)
+    if len(deviation.clients) > len(deviation.other_clients):
+        # The behavior is the majority's, and says little about why the suspect omits it.
+        return create_identity("deviation", f"{suspects[0]}: omitted output", suspects)
     return create_identity("deviation", _create_deviation_key(suspects, deviation), suspects)
 
 

@@ -82,6 +82,7 @@ def rerun_scenarios(builder: UnitResultBuilder, request: RerunRequest) -> None:
     """Run the scenarios of `request` under each binding. One that the plug-in rejects is only counted."""
     simulator = builder.simulator
     bindings = list_bindings(request.digests, simulator.digests)
+    builder.sink.has_submitted_scenarios = request.has_shadows and not request.event_budget
     # A dictionary for its order.
     parents: dict[Scenario, None] = {}
     for encoded in request.scenarios:

@@ -35,7 +35,12 @@ from forkhunt.triage.deviation_checks import (
     list_leading_deviations,
     move_crashes_between_steps,
 )
-from forkhunt.triage.failure_checks import find_blocking_failure, is_deep_run, is_out_of_fuel
+from forkhunt.triage.failure_checks import (
+    find_blocking_failure,
+    is_deep_run,
+    is_out_of_fuel,
+    needs_byzantine_quorum,
+)
 from forkhunt.triage.reports import ObservedReport, ReportEvidence
 from forkhunt.triage.self_disagreement import find_self_disagreement
 from forkhunt.triage.stall_checks import examine_stall
@@ -83,6 +88,8 @@ class ObservationSink:
         self._simulator = simulator.origin
         # The trace digests of runs that an earlier task has observed, and this one only repeats.
         self.repeated_digests: set[str] = set()
+        # A user's scenario must not fail, even outside the fault model.
+        self.has_submitted_scenarios = False
         self._known_causes = known_causes
         self.report_filter = ReportFilter(known_reports, has_hit=has_stored_hit or bool(known_causes))
         self.reports = self.report_filter.reports
@@ -326,14 +333,13 @@ class ObservationSink:
             # A shadow that recovers another state casts other votes, and counts them.
             elif not list_earlier_crashes(run.result, deviation):
                 self._note_difference(run, _convert_deviation(deviation))
-        by_identity: dict[KnownReport, dict[int, Deviation]] = {}
+        by_key: dict[tuple[KnownReport, Behavior], dict[int, Deviation]] = {}
         # Those without a crash within a step are the likeliest to be confirmed.
         for deviation in sorted(votes, key=lambda item: not has_equal_inputs(run.result, item)):
-            by_identity.setdefault(self._identify_deviation(deviation), {}).setdefault(
-                deviation.node, deviation
-            )
-        for identity, deviations in by_identity.items():
-            self._schedule_check(identity, None, run, partial(self._check_deviations, deviations.values()))
+            key = self._identify_deviation(deviation), deviation.behavior.clear_restart()
+            by_key.setdefault(key, {}).setdefault(deviation.node, deviation)
+        for key, deviations in by_key.items():
+            self._schedule_check(*key, run, partial(self._check_deviations, deviations.values()))
 
     def _identify_deviation(self, deviation: Deviation) -> KnownReport:
         return reports.widen_suspects(self._simulator, reports.identify_deviation(deviation), deviation)
@@ -370,6 +376,8 @@ class ObservationSink:
         if not evidence or scenario != run.scenario:
             self._kept_scenarios.append(run.scenario)
         if isinstance(evidence, ClientFailure):
+            if not self.has_submitted_scenarios and needs_byzantine_quorum(simulator, scenario, evidence):
+                return
             # A retry of an endless loop takes seconds.
             if is_out_of_fuel(simulator, evidence) and self.report_filter.absorb_occurrence(
                 simulator, reports.create_report(identity, scenario), scenario, evidence.message

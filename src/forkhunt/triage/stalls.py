@@ -318,9 +318,10 @@ def _find_missing_recovery(simulator: Simulator, scenario: Scenario) -> Stall | 
             if (
                 is_stalled(simulator.run(extended))
                 and test.is_specific([reference], tuning.REQUIRED_DATA_LOSS_COUNT)
-                and (suspects := test.list_stalling_alone(extended))
+                and test.list_stalling_alone(extended)
             ):
-                return Stall("unrecovered", tuple(suspects), faulty, result)
+                # A build that finishes alone with one timing is not shown to be correct.
+                return Stall("unrecovered", simulator.client_names, faulty, result)
     return None
 
 
