@@ -36,9 +36,10 @@ def test_later_campaign_has_its_own_bundle_and_client_names(cluster, worker, tmp
     for _ in range(2):
         worker.complete_confirmation(worker.take_task(tasks.ConfirmTask))
 
-    issue_certificate(cluster.directory / "tls", "beta", "reader", "beta")
-    [finding] = cluster.connect_client("coordinator-0", "beta").list_findings(second)
-    assert (finding.clients, finding.summary, finding.status) == (("beta",), "beta: forks", "reproduces")
+    for client in ("alpha", "beta"):
+        issue_certificate(cluster.directory / "tls", client, "reader", client)
+        [finding] = cluster.connect_client("coordinator-0", client).list_findings(second)
+        assert (finding.clients, finding.summary, finding.status) == (("beta",), "beta: forks", "reproduces")
     assert query_groups(cluster, second).counts == {"beta": {"reproduces": 1}}
     assert query_groups(cluster, first).counts == {"alpha": {"reproduces": 1}}
     path = tmp_path / "finding.bundle"

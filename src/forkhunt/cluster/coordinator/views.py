@@ -108,7 +108,7 @@ def list_findings(
     remaining = (ids[index] for index in range(bisect.bisect_right(ids, after), len(ids)))
     page = list(islice((key for key in remaining if is_finding_visible(state, key, client)), limit + 1))
     findings = [
-        describe_finding(state, get_finding(state, key, client, campaign), campaign, client)
+        describe_finding(state, get_finding(state, key, None, campaign), campaign, client)
         for key in page[:limit]
     ]
     return FindingPage(findings, findings[-1].id if len(page) > limit else None)
