@@ -245,7 +245,7 @@ def _find_regenerations(
         and reruns.list_regenerations(state, builds)
     ):
         limit = min(limit, tuning.INITIAL_UNIT_WINDOW + builds.completed_rerun_count)
-        free_count = max(0, limit - count_reruns(fleet.leases, builds))
+        free_count = max(0, limit - count_reruns(fleet, [builds.id])[builds.id])
         yield from islice(reruns.find_regeneration_tasks(state, builds, fleet.leases), free_count)
 
 

@@ -14,9 +14,10 @@ _BLOCKED_SHARE: Final = "blocked"
 _OLD_SHARE: Final = "old"
 
 
-def count_reruns(task_ids: Iterable[str], builds: BuildState) -> int:
-    """Return how many of `task_ids` are those of reruns on `builds`."""
-    return sum(task_id.endswith(builds.id) for task_id in filter(reruns.is_rerun_id, task_ids))
+def count_reruns(fleet: Fleet, build_sets: Iterable[str]) -> Counter[str]:
+    """Return the number of leased reruns on each of `build_sets`. A rerun's id ends with that of its set."""
+    lengths = set(map(len, build_sets))
+    return Counter(key[-length:] for key in filter(reruns.is_rerun_id, fleet.leases) for length in lengths)
 
 
 class Shares:
@@ -41,7 +42,7 @@ class Shares:
         self._executor_counts: Counter[str] = Counter()
         self._cpu_seconds: dict[str, float] = defaultdict(float)
         blocked_keys = {builds.digest_key for builds in state.builds.values() if builds.saved}
-        rerun_ids = list(filter(reruns.is_rerun_id, fleet.leases))
+        rerun_counts = count_reruns(fleet, state.builds)
         for builds in state.builds.values():
             name = _BLOCKED_SHARE if builds.digest_key in blocked_keys else builds.digest_key
             self._names[builds.id] = name = name if self.is_awaited(builds) else _OLD_SHARE
@@ -50,7 +51,7 @@ class Shares:
             leased = (
                 tasks[key] for tasks in builds.tasks.values() for key in tasks.keys() & fleet.leases.keys()
             )
-            self.add_executors(builds.id, sum(map(count_parts, leased)) + count_reruns(rerun_ids, builds))
+            self.add_executors(builds.id, sum(map(count_parts, leased)) + rerun_counts[builds.id])
 
     def is_awaited(self, builds: BuildState) -> bool:
         """Return whether `builds` is current, or has not settled since its last campaign closed."""
