@@ -10,15 +10,15 @@ Omitted hits also had no executor in a busy fleet of one.
 
 | Builds | Share |
 |---|---|
-| Not blocked, and open, latest or not yet settled | One each |
+| Not blocked, and open, latest or not yet settled | One for each open campaign, and at least one |
 | The same, but blocked | One together: their verdict is final, and each of their hits is a rerun for all others |
-| All older ones | A third of one, together |
+| All older ones, and the rechecks and reruns of blocked ones | A third of one, together |
 
 The next executor goes to the share with the fewest, and then to that with the least recent CPU time. Leases alone cannot divide one
 executor. CPU time alone reacts only when a task ends. The times come from the log, so a failover keeps them.
 
 Within a share, a build set counts once for each open campaign. With equal parts, 790 small campaigns on one blocked set got 22 CPU seconds
-of search in 15 minutes.
+of search in 15 minutes. With their own rechecks and reruns first, they got no unit in 6 minutes.
 
 **Cost.** Triage gets less than the whole fleet while other builds have work.
 

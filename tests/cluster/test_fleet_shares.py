@@ -12,7 +12,7 @@ from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.fleet import Fleet
 from forkhunt.cluster.coordinator.reducer import apply_record
 from forkhunt.cluster.coordinator.shares import Shares
-from forkhunt.cluster.coordinator.state import CoordinatorState
+from forkhunt.cluster.coordinator.state import CoordinatorState, Queue
 from forkhunt.model.finding import Report
 from forkhunt.model.work import Analysis, DuplicateHits, ExploreResult, RecheckResult, Statistics
 
@@ -114,6 +114,19 @@ def test_rechecks_on_old_releases_do_not_starve_the_search(cluster, worker):
     assert Counter(map(tasks.get_kind, worker.poll_tasks(8))) == {"recheck": 2, "explore": 6}
 
 
+def test_reruns_on_blocked_builds_leave_most_of_an_executor_to_their_search(cluster, worker):
+    cluster.start_campaign(scenario_limit=1)
+    earlier_unit = worker.take_task(tasks.ExploreTask)
+    cluster.start_campaign(Behavior(bugs={"bug": 1}))
+    worker.complete_unit(worker.take_task(tasks.ExploreTask), "bug")
+    worker.complete_analysis(worker.take_task(tasks.AnalyzeTask), "bug")
+    for _ in range(tuning.MIN_CONFIRMATION_COUNT):
+        worker.complete_confirmation(worker.take_task(tasks.ConfirmTask))
+    batches = tasks.create_hit_batches(b"%d" % index for index in range(20 * tasks.MAX_BATCH_LENGTH))
+    worker.submit_outcome(earlier_unit, tasks.Explored(PASSED.result, hit_batches=batches))
+    assert run_tasks(worker, 13)["explore"] == 9
+
+
 def test_blocked_builds_divide_their_share_by_their_open_campaigns(tmp_path):
     state = CoordinatorState()
     for index, build_set in enumerate(["few", "many", "many", "many"]):
@@ -122,8 +135,9 @@ def test_blocked_builds_divide_their_share_by_their_open_campaigns(tmp_path):
         state.builds[build_set].saved.add("finding")
     counts: Counter[str] = Counter()
     for _ in range(40):
-        counts[build_set := min(state.builds, key=Shares(state, Fleet()).get_usage)] += 1
-        state.hints.add_cpu_seconds(build_set, 0.1)
+        queue = min(map(Queue, state.builds), key=Shares(state, Fleet()).get_usage)
+        counts[queue.build_set] += 1
+        state.hints.add_cpu_seconds(queue, 0.1)
     assert counts == {"few": 10, "many": 30}
 
 

@@ -11,7 +11,7 @@ from forkhunt.cluster.api import compute_id
 from forkhunt.cluster.coordinator import reruns, tuning
 from forkhunt.cluster.coordinator.fleet import Fleet
 from forkhunt.cluster.coordinator.shares import Shares, count_reruns
-from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState
+from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState, Queue
 from forkhunt.cluster.records import CloseReason
 from forkhunt.cluster.tasks import (
     TRIAGE_TASK_TYPES,
@@ -28,21 +28,23 @@ from forkhunt.cluster.tasks import (
     Task,
 )
 
-_PLAIN_TASK_TYPES: Final = (RecheckTask, ScenarioTask, MinimizeTask, ExploreTask, AuditTask)
+_PLAIN_TASK_TYPES: Final = (ScenarioTask, MinimizeTask, ExploreTask, AuditTask)
 # The order of `find_urgent_tasks`.
-TASK_ORDER: Final = (ConfirmTask, AnalyzeTask, *_PLAIN_TASK_TYPES, RerunTask)
+TASK_ORDER: Final = (ConfirmTask, AnalyzeTask, RecheckTask, *_PLAIN_TASK_TYPES, RerunTask)
 
 
-def find_urgent_tasks(
-    state: CoordinatorState, fleet: Fleet, shares: Shares, builds: BuildState
-) -> Iterator[Task]:
-    """Yield the unleased tasks of `builds` that precede its new units, by priority."""
-    yield from _find_confirmations(builds, fleet)
-    yield from _find_analyses(builds, fleet, 0)
-    for task_type in _PLAIN_TASK_TYPES:
-        # Another recheck cannot change the verdict of blocked builds.
-        if task_type is not RecheckTask or shares.is_awaited(builds) or not builds.saved:
+def find_urgent_tasks(state: CoordinatorState, fleet: Fleet, shares: Shares, queue: Queue) -> Iterator[Task]:
+    """Yield the unleased tasks of `queue` that precede its new units, by priority."""
+    builds = state.builds[queue.build_set]
+    if not queue.has_only_checks:
+        yield from _find_confirmations(builds, fleet)
+        yield from _find_analyses(builds, fleet, 0)
+        for task_type in _PLAIN_TASK_TYPES if builds.saved else (RecheckTask, *_PLAIN_TASK_TYPES):
             yield from _find_unleased(builds, task_type, fleet)
+        if builds.saved:
+            return
+    elif shares.is_awaited(builds):
+        yield from _find_unleased(builds, RecheckTask, fleet)
     # These limits leave executors to the search.
     is_searching = builds.id in shares.open_campaigns
     limit = fleet.executor_count // (2 if is_searching else 1)
@@ -52,17 +54,19 @@ def find_urgent_tasks(
         yield from _find_regenerations(state, fleet, builds, limit)
 
 
-def find_spare_tasks(
-    state: CoordinatorState, fleet: Fleet, shares: Shares, builds: BuildState
-) -> Iterator[Task]:
-    """Yield the unleased tasks of `builds` for executors that would otherwise be idle."""
-    # A close or a backlog stops the search, so the fleet would wait for a few executors.
-    is_stalled = builds.id not in shares.open_campaigns or (
-        builds.saved and _is_large(fleet) and _has_backlog(builds, fleet)
-    )
-    yield from _find_analyses(builds, fleet, fleet.executor_count // (1 if is_stalled else 8))
-    for task_type in (ExploreTask, RecheckTask):
-        yield from _find_unleased(builds, task_type, fleet)
+def find_spare_tasks(state: CoordinatorState, fleet: Fleet, shares: Shares, queue: Queue) -> Iterator[Task]:
+    """Yield the unleased tasks of `queue` for executors that would otherwise be idle."""
+    builds = state.builds[queue.build_set]
+    if not queue.has_only_checks:
+        # A close or a backlog stops the search, so the fleet would wait for a few executors.
+        is_stalled = builds.id not in shares.open_campaigns or (
+            builds.saved and _is_large(fleet) and _has_backlog(builds, fleet)
+        )
+        yield from _find_analyses(builds, fleet, fleet.executor_count // (1 if is_stalled else 8))
+        yield from _find_unleased(builds, ExploreTask, fleet)
+        if builds.saved:
+            return
+    yield from _find_unleased(builds, RecheckTask, fleet)
     yield from _find_reruns(state, fleet, shares, builds, fleet.executor_count)
     yield from _find_regenerations(state, fleet, builds, fleet.executor_count)
 

@@ -16,7 +16,7 @@ from forkhunt.cluster.coordinator.corpus import evict_generations
 from forkhunt.cluster.coordinator.coverage import apply_coverage
 from forkhunt.cluster.coordinator.decision_records import apply_decision
 from forkhunt.cluster.coordinator.migrations import apply_legacy_record, is_outdated_check
-from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState, Feed
+from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState, Feed, Queue
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import (
     TRIAGE_TASK_TYPES,
@@ -60,7 +60,8 @@ def apply_record(state: CoordinatorState, position: Position, record: records.Lo
             _add_stored_task(state, stream, record.task)
         case records.TaskCompleted():
             _complete_task(state, record)
-            state.hints.add_cpu_seconds(record.build_set, record.cpu_seconds)
+            is_check = bool(state.builds[record.build_set].saved and (record.rechecked or record.rerun_end))
+            state.hints.add_cpu_seconds(Queue(record.build_set, is_check), record.cpu_seconds)
             _update_unsettled_ids(state, state.builds[record.build_set])
         case records.TaskFailed():
             _fail_task(state, record)

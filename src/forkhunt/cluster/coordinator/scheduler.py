@@ -17,7 +17,7 @@ from forkhunt.cluster.coordinator.fleet import Fleet
 from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.results import save_confirmed_occurrences
 from forkhunt.cluster.coordinator.shares import Shares
-from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState
+from forkhunt.cluster.coordinator.state import CampaignState, CoordinatorState, Queue
 from forkhunt.cluster.tasks import (
     TRIAGE_TASK_TYPES,
     AnalyzeTask,
@@ -240,8 +240,8 @@ class Scheduler:
         state, fleet = self._state, self.fleet
         shares = Shares(state, fleet)
 
-        def find_urgent_tasks(builds: BuildState) -> Iterator[Task]:
-            tasks = planner.find_urgent_tasks(state, fleet, shares, builds) if takes_over else ()
+        def find_urgent_tasks(queue: Queue) -> Iterator[Task]:
+            tasks = planner.find_urgent_tasks(state, fleet, shares, queue) if takes_over else ()
             return filterfalse(self._can_be_running_elsewhere, tasks)
 
         # Two schedulers could each reserve the last scenarios of a limit.
@@ -258,16 +258,16 @@ class Scheduler:
         self,
         idle: list[_Waiter],
         shares: Shares,
-        find_tasks: Callable[[BuildState], Iterator[Task]],
+        find_tasks: Callable[[Queue], Iterator[Task]],
         campaigns: Mapping[str, Sequence[CampaignState]],
     ) -> bool:
-        """Let the build sets take turns. Each gets its tasks, and then new units of its `campaigns`."""
-        queues = {key: find_tasks(builds) for key, builds in self._state.builds.items()}
-        units = {key: self._issue_units(items, idle) for key, items in campaigns.items()}
+        """Let the queues take turns. Each gets its tasks, and then new units of its `campaigns`."""
+        queues = {key: find_tasks(key) for key in shares.names}
+        units = {Queue(key): self._issue_units(items, idle) for key, items in campaigns.items()}
         # None stands for a new unit.
         heads = {key: head for key, queue in queues.items() if (head := next(queue, None)) or key in units}
 
-        def get_rank(key: str) -> tuple[float, ...]:
+        def get_rank(key: Queue) -> tuple[float, ...]:
             head, order = heads[key], planner.TASK_ORDER
             return *shares.get_usage(key), order.index(type(head)) if head else len(order)
 

@@ -7,8 +7,8 @@ from typing import Final
 
 from forkhunt.cluster.coordinator import reruns, tuning
 from forkhunt.cluster.coordinator.fleet import Fleet
-from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState
-from forkhunt.cluster.tasks import count_parts
+from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState, Queue
+from forkhunt.cluster.tasks import RecheckTask, count_parts, get_kind
 
 _BLOCKED_SHARE: Final = "blocked"
 _OLD_SHARE: Final = "old"
@@ -23,8 +23,8 @@ def count_reruns(fleet: Fleet, build_sets: Iterable[str]) -> Counter[str]:
 class Shares:
     """The standing of each build set during one scheduling pass.
 
-    Builds whose verdict is awaited have a share each, blocked builds have one together, and all older builds
-    have a smaller one together. The build sets of a share divide it by their numbers of open campaigns.
+    Builds whose verdict is awaited have a share each, and blocked builds have one together. A smaller one is
+    for older builds, and for the rechecks and reruns of blocked builds, which change no verdict.
     """
 
     def __init__(self, state: CoordinatorState, fleet: Fleet):
@@ -37,43 +37,41 @@ class Shares:
             builds.id for builds in dropwhile(lambda item: not item.count_hits("unit"), state.builds.values())
         }
         self._hints = state.hints
-        self._names: dict[str, str] = {}
-        # By the name of a share, and by the id of a build set.
-        self._executor_counts: Counter[str] = Counter()
-        self._cpu_seconds: dict[str, float] = defaultdict(float)
+        # The share of each queue.
+        self.names: dict[Queue, str] = {}
+        self._executor_counts: Counter[str | Queue] = Counter()
+        self._cpu_seconds: dict[str | Queue, float] = defaultdict(float)
         blocked_keys = {builds.digest_key for builds in state.builds.values() if builds.saved}
         rerun_counts = count_reruns(fleet, state.builds)
         for builds in state.builds.values():
+            main, checks = Queue(builds.id), Queue(builds.id, bool(builds.saved))
             name = _BLOCKED_SHARE if builds.digest_key in blocked_keys else builds.digest_key
-            self._names[builds.id] = name = name if self.is_awaited(builds) else _OLD_SHARE
-            for key in name, builds.id:
-                self._cpu_seconds[key] += state.hints.cpu_seconds.get(builds.id, 0.0)
-            leased = (
-                tasks[key] for tasks in builds.tasks.values() for key in tasks.keys() & fleet.leases.keys()
-            )
-            self.add_executors(builds.id, sum(map(count_parts, leased)) + rerun_counts[builds.id])
+            self.names[main] = name if self.is_awaited(builds) else _OLD_SHARE
+            self.names.setdefault(checks, _OLD_SHARE)
+            self.add_executors(checks, rerun_counts[builds.id])
+            for kind, tasks in builds.tasks.items():
+                count = sum(count_parts(tasks[key]) for key in tasks.keys() & fleet.leases.keys())
+                self.add_executors(checks if kind == get_kind(RecheckTask) else main, count)
+        for queue, name in self.names.items():
+            for key in name, queue:
+                self._cpu_seconds[key] += state.hints.cpu_seconds.get(queue, 0.0)
 
     def is_awaited(self, builds: BuildState) -> bool:
         """Return whether `builds` is current, or has not settled since its last campaign closed."""
         return builds.digest_key in self.current_keys or builds.id in self._hints.unsettled_ids
 
-    def add_executors(self, build_set: str, executor_count: int) -> None:
-        """Count `executor_count` further executors as working for `build_set`."""
-        for key in self._names[build_set], build_set:
+    def add_executors(self, queue: Queue, executor_count: int) -> None:
+        """Count `executor_count` further executors as working for `queue`."""
+        for key in self.names[queue], queue:
             self._executor_counts[key] += executor_count
 
-    def get_usage(self, build_set: str) -> tuple[float, ...]:
-        """Return a key that is lowest for the build set whose turn it is.
+    def get_usage(self, queue: Queue) -> tuple[float, ...]:
+        """Return a key that is lowest for the queue whose turn it is.
 
-        Recent CPU time breaks ties, so that shares take turns if they outnumber the executors.
+        Recent CPU time breaks ties, so that shares take turns if they outnumber the executors. A queue
+        with units counts once for each open campaign.
         """
-        name = self._names[build_set]
-        factor = tuning.EXECUTORS_PER_OLD_RERUN - 1 if name == _OLD_SHARE else 1
-        counts, seconds = self._executor_counts, self._cpu_seconds
-        weight = max(1, len(self.open_campaigns.get(build_set, ())))
-        return (
-            factor * counts[name],
-            factor * seconds[name],
-            counts[build_set] / weight,
-            seconds[build_set] / weight,
-        )
+        name, counts, seconds = self.names[queue], self._executor_counts, self._cpu_seconds
+        weight = 1 if queue.has_only_checks else max(1, len(self.open_campaigns.get(queue.build_set, ())))
+        factor = {_OLD_SHARE: tuning.EXECUTORS_PER_OLD_RERUN - 1, _BLOCKED_SHARE: 1}.get(name, 1 / weight)
+        return factor * counts[name], factor * seconds[name], counts[queue] / weight, seconds[queue] / weight

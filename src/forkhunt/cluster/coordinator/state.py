@@ -291,11 +291,18 @@ class CampaignIndex(NamedTuple):
     latest: list[CampaignState]
 
 
+class Queue(NamedTuple):
+    """The tasks of a build set. Blocked builds have another queue for their rechecks and reruns."""
+
+    build_set: str
+    has_only_checks: bool = False
+
+
 class SchedulingHints(Struct):
     """What only scheduling reads. It can depend on the order of the records."""
 
-    # By build set: its part of about the last `tuning.USAGE_WINDOW_S` CPU seconds.
-    cpu_seconds: dict[str, float] = {}
+    # Each queue's part of about the last `tuning.USAGE_WINDOW_S` CPU seconds.
+    cpu_seconds: dict[Queue, float] = {}
     # The build sets that have had tasks ever since a campaign on them closed or got a scenario.
     unsettled_ids: set[str] = set()
     # The build sets with a saved form whose merges this coordinator has yet to look for.
@@ -313,13 +320,11 @@ class SchedulingHints(Struct):
         if len(self.recent_batches) > tuning.MAX_RECENT_BATCHES:
             self.recent_batches.popitem(last=False)
 
-    def add_cpu_seconds(self, build_set: str, seconds: float) -> None:
-        """Count a completed task of `build_set`."""
+    def add_cpu_seconds(self, queue: Queue, seconds: float) -> None:
+        """Count a completed task of `queue`."""
         decay = math.exp(-seconds / tuning.USAGE_WINDOW_S)
         self.cpu_seconds = {key: value * decay for key, value in self.cpu_seconds.items()}
-        self.cpu_seconds[build_set] = (
-            self.cpu_seconds.get(build_set, 0.0) + (1 - decay) * tuning.USAGE_WINDOW_S
-        )
+        self.cpu_seconds[queue] = self.cpu_seconds.get(queue, 0.0) + (1 - decay) * tuning.USAGE_WINDOW_S
 
 
 class CoordinatorState(Struct, dict=True):
