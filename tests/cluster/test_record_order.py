@@ -11,7 +11,7 @@ import pytest
 from cluster_harness import TIMEOUT_S, ScriptedWorker
 from msgspec import msgpack
 from msgspec.structs import replace
-from test_reruns import collect_reruns
+from test_reruns import collect_reruns, read_scenarios
 
 from forkhunt.cluster import api, records, tasks
 from forkhunt.cluster.coordinator import checkpoint, gate, planner, reruns, seeds, views
@@ -21,7 +21,7 @@ from forkhunt.cluster.coordinator.reducer import apply_record
 from forkhunt.cluster.coordinator.state import CampaignState, CoordinatorState
 from forkhunt.cluster.streams import Lengths, covers_lengths
 from forkhunt.model.campaign import GateOptions
-from forkhunt.model.work import ExploreResult
+from forkhunt.model.work import ExploreResult, Observations
 
 STREAMS = (1, 2, 3)
 SCENARIO_LIMIT = 60
@@ -243,6 +243,19 @@ def test_hits_that_two_coordinators_store_at_once_are_rerun_once(cluster, worker
         workers = worker, ScriptedWorker(cluster, coordinator="coordinator-1")
         list(pool.map(lambda item: item.submit_outcome(unit, outcome), workers))
     assert collect_reruns(cluster, worker, campaign) == [b"hit"]
+
+
+def test_incidental_hit_of_several_tasks_is_rerun_once(cluster, worker):
+    campaign = worker.run_clean_campaign()
+    for salt in 1, 2:
+        cluster.start_campaign(fake_engine.Behavior(salt=salt), scenario_limit=1)
+    for index, unit in enumerate(worker.poll_tasks(2)):
+        observations = Observations(hit_scenarios=(b"shared", b"%d" % index))
+        result = ExploreResult(fake_engine.create_statistics(1))
+        worker.submit_outcome(unit, tasks.Explored(result, observations=observations))
+    build_set = cluster.admin.get_campaign(campaign).spec.build_set.get_id()
+    owed = [task for task in worker.poll_tasks(8) if task.build_set == build_set]
+    assert sorted(item for task in owed for item in read_scenarios(cluster, task)) == [b"0", b"1", b"shared"]
 
 
 def test_unique_scenarios_of_a_long_campaign_are_exact_and_need_little_memory():

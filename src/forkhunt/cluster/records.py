@@ -196,12 +196,16 @@ class DuplicateKept(BaseRecord):
 
 
 class HitsKept(BaseRecord):
-    """A compressed batch of `hit_count` scenarios that diverged on `build_set`. Copies have one `id`."""
+    """A compressed batch of `hit_count` scenarios that diverged on `build_set`. Copies have one `id`.
+
+    `scenario_ids` are those of scenarios that a task ran besides its own.
+    """
 
     build_set: str
     scenarios: Position
     hit_count: int
     id: str | None = None
+    scenario_ids: tuple[str, ...] = ()
 
 
 class HitsOmitted(BaseRecord):

@@ -87,7 +87,7 @@ def apply_record(state: CoordinatorState, position: Position, record: records.Lo
             findings.keep_reproductions(state, record.finding, record.build_set, [record.reproduction])
         case records.HitsKept():
             if record.id:
-                state.hints.add_batch(record.id, record.scenarios)
+                state.hints.add_batch(record.id, record.scenario_ids, record.scenarios)
             reruns.keep_batch(
                 state.builds[record.build_set], "hits", stream, record.scenarios, record.hit_count
             )

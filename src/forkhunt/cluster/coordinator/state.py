@@ -307,17 +307,18 @@ class SchedulingHints(Struct):
     unsettled_ids: set[str] = set()
     # The build sets with a saved form whose merges this coordinator has yet to look for.
     ungrouped_ids: set[str] = set()
-    # By `HitsKept.id`, oldest first: the lowest position of its payload.
+    # By each id in a `HitsKept`, oldest first: the lowest position of its payload.
     recent_batches: OrderedDict[str, Position] = field(default_factory=OrderedDict)
     # Payloads of hits that reruns can skip. No coordinator lists the lowest copy.
     repeated_batches: set[Position] = set()
 
-    def add_batch(self, batch_id: str, payload: Position) -> None:
+    def add_batch(self, batch_id: str, scenario_ids: Iterable[str], payload: Position) -> None:
         """Note a stored batch of hits. Two coordinators can store one result at the same time."""
         lowest, *others = sorted({payload, self.recent_batches.get(batch_id, payload)})
         self.recent_batches[batch_id] = lowest
         self.repeated_batches.update(others)
-        if len(self.recent_batches) > tuning.MAX_RECENT_BATCHES:
+        self.recent_batches.update(dict.fromkeys(scenario_ids, lowest))
+        while len(self.recent_batches) > tuning.MAX_RECENT_BATCHES:
             self.recent_batches.popitem(last=False)
 
     def add_cpu_seconds(self, queue: Queue, seconds: float) -> None:
