@@ -20,6 +20,9 @@ executor. CPU time alone reacts only when a task ends. The times come from the l
 Within a share, a build set counts once for each open campaign. With equal parts, 790 small campaigns on one blocked set got 22 CPU seconds
 of search in 15 minutes. With their own rechecks and reruns first, they got no unit in 6 minutes.
 
+The turns of the campaigns on one build set come from the log too. Each new scheduler used to begin with the oldest campaign, so under
+frequent failovers no later one ever got a unit.
+
 **Cost.** Triage gets less than the whole fleet while other builds have work.
 
 **Tests.** `tests/cluster/test_fleet_shares.py`, and [the long history check](history-check.md).

@@ -127,6 +127,15 @@ def test_reruns_on_blocked_builds_leave_most_of_an_executor_to_their_search(clus
     assert run_tasks(worker, 13)["explore"] == 9
 
 
+def test_campaigns_keep_their_turns_through_a_failover(cluster, worker):
+    cluster.start_campaign()
+    waiting = cluster.start_campaign(seed=1)
+    run_tasks(worker, 1)
+    assert (
+        ScriptedWorker(cluster, coordinator="coordinator-1").take_task(tasks.ExploreTask).campaign == waiting
+    )
+
+
 def test_blocked_builds_divide_their_share_by_their_open_campaigns(tmp_path):
     state = CoordinatorState()
     for index, build_set in enumerate(["few", "many", "many", "many"]):

@@ -43,6 +43,7 @@ def apply_record(state: CoordinatorState, position: Position, record: records.Lo
     match record:
         case records.CampaignStarted():
             _start_campaign(state, record)
+            state.hints.queue_campaign(record.id)
             for builds in state.builds.values() if record.spec.gate.blocking_reports else ():
                 report_records.keep_blocking_reports(state, builds)
         case records.CampaignClosed():
@@ -56,6 +57,7 @@ def apply_record(state: CoordinatorState, position: Position, record: records.Lo
             _resume_campaign(state, record)
         case records.UnitIssued():
             _issue_unit(state, stream, record)
+            state.hints.queue_campaign(record.task.campaign)
         case records.TaskAdded():
             _add_stored_task(state, stream, record.task)
         case records.TaskCompleted():

@@ -56,7 +56,6 @@ class Scheduler:
         self._pass_requested = asyncio.Event()
         self._lost_leases: Counter[str] = Counter()
         self._clocks: dict[str, CampaignClock] = {}
-        self._last_issued_at: dict[str, float] = {}
         # By id: when this scheduler first saw another's unit without a lease, oldest first.
         self._foreign_units: dict[str, float] = {}
         # By campaign filter: the executors that the last pass left without a task.
@@ -214,9 +213,6 @@ class Scheduler:
             for campaign in self._state.campaign_index.open
             if not executor_counts.keys().isdisjoint([None, campaign.id])
         }
-        self._last_issued_at = {
-            key: value for key, value in self._last_issued_at.items() if key in self._clocks
-        }
         has_closed = False
         for campaign_id, clock in self._clocks.items():
             campaign = self._state.campaigns[campaign_id]
@@ -337,14 +333,12 @@ class Scheduler:
             if planner.get_close_reason(campaign, self.get_elapsed_s(campaign.id)) is None
             and not self._is_duration_covered(campaign)
         ]
-        for item in planners:
-            # A stream of new campaigns must not overtake one that waits for its second unit.
-            self._last_issued_at.setdefault(item.campaign.id, time.monotonic())
+        hints = self._state.hints
         # Whether there is a unit depends only on a worker's campaign filter.
         exhausted_filters: set[str | None] = set()
         while waiter := next((item for item in idle if item.poll.campaign not in exhausted_filters), None):
             # The campaigns divide the share of their builds equally, and take turns if it is too small.
-            planners.sort(key=lambda item: (item.open_unit_count, self._last_issued_at[item.campaign.id]))
+            planners.sort(key=lambda item: (item.open_unit_count, hints.turns.get(item.campaign.id, 0)))
             task = next(filter(None, (item.create_unit(waiter.poll) for item in planners)), None)
             if task is None:
                 exhausted_filters.add(waiter.poll.campaign)
@@ -355,5 +349,5 @@ class Scheduler:
                 records.UnitIssued(task, elapsed_s, feature_count, peak_fleet, counts_only_own_work=True)
             )
             self._assign_task(task, waiter, idle)
-            self._last_issued_at[task.campaign] = time.monotonic()
+            hints.queue_campaign(task.campaign)
             yield task

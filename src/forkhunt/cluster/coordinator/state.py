@@ -311,6 +311,13 @@ class SchedulingHints(Struct):
     recent_batches: OrderedDict[str, Position] = field(default_factory=OrderedDict)
     # Payloads of hits that reruns can skip. No coordinator lists the lowest copy.
     repeated_batches: set[Position] = set()
+    # By campaign: the value of `turn_count` at its start or its last unit.
+    turns: dict[str, int] = {}
+    turn_count: int = 0
+
+    def queue_campaign(self, campaign_id: str) -> None:
+        """Put a campaign behind all others, so that neither old nor new ones can starve it."""
+        self.turns[campaign_id] = self.turn_count = self.turn_count + 1
 
     def add_batch(self, batch_id: str, scenario_ids: Iterable[str], payload: Position) -> None:
         """Note a stored batch of hits. Two coordinators can store one result at the same time."""
