@@ -197,3 +197,41 @@ def test_every_subject_of_one_verdict_can_be_waived_after_the_others(cluster, wo
                 api.DecisionRequest(reason.subject, "waive", reason.subject, "known", driver.campaign)
             )
     assert cluster.admin.get_verdict(driver.campaign).verdict == "clean"
+
+
+def test_counted_occurrence_from_the_search_around_a_report_is_rerun_on_later_builds(
+    cluster, worker, monkeypatch
+):
+    first, second = (create_report("none", bug, 0) for bug in (1, 2))
+    driver = Driver(cluster, worker)
+    driver.submit_result(tasks.ExploreTask, first)
+    driver.settle_campaign()
+    monkeypatch.setattr(tuning, "MAX_SEPARATE_WAIVERS", 0)
+    for salt, reports in ((1, (second,)), (2, ())):
+        campaign = cluster.admin.stop_campaign(cluster.start_campaign(Behavior(salt=salt))).id
+        scenarios = list_rerun_scenarios(cluster, worker, campaign, *reports)
+    assert scenarios == {first.scenario, second.scenario}
+
+
+NOT_REGENERATED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="beyond the limit, only a count is stored"
+)
+
+
+@pytest.mark.parametrize(
+    ("kind", "limit"),
+    [
+        ("blocking_reports", None),
+        pytest.param("blocking_reports", "MAX_UNMINIMIZED_REPORTS", marks=NOT_REGENERATED),
+        pytest.param("none", "MAX_KEPT_HITS", marks=NOT_REGENERATED),
+    ],
+)
+def test_every_occurrence_of_the_search_is_rerun_on_later_builds(cluster, worker, monkeypatch, kind, limit):
+    if limit:
+        monkeypatch.setattr(tuning, limit, 1)
+    driver, reports = Driver(cluster, worker), [create_report(kind, bug, 0) for bug in range(6)]
+    for report in reports:
+        driver.submit_result(tasks.ExploreTask, report)
+    driver.settle_campaign()
+    campaign = cluster.admin.stop_campaign(cluster.start_campaign(Behavior(salt=1))).id
+    assert list_rerun_scenarios(cluster, worker, campaign) == {report.scenario for report in reports}

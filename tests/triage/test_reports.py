@@ -105,11 +105,25 @@ def test_stall_of_the_protocol_does_not_hide_that_of_a_build(load_patched):
 
 @pytest.mark.parametrize(("known_client", "expected"), [("c", []), ("go", ["c"])])
 def test_known_stall_hides_only_that_of_its_own_build(load_patched, known_client, expected):
-    simulator = load_patched("halt-on-transaction").simulator
-    sink = ObservationSink(simulator, [KnownReport("stall", "earlier", known_client)], has_stored_hit=True)
+    engine = load_patched("halt-on-transaction")
+    simulator, reports = engine.simulator, submit_scenarios(engine, structs.replace(WITH_TRANSACTION, seed=1))
+    form = engine.minimize_report(next(report for report in reports if report.kind == "stall")).form
+    known = KnownReport("stall", "earlier", known_client, form=form if known_client == "c" else None)
+    sink = ObservationSink(simulator, [known])
     sink.check_stall(simulator, WITH_TRANSACTION, simulator.run(WITH_TRANSACTION))
     assert [report.client for report, _ in sink.reports] == expected
-    assert sink.report_filter.untested_counts.total() == 1
+    assert not sink.report_filter.untested_counts
+
+
+@pytest.mark.parametrize(("has_stored_hit", "expected"), [(False, (["c"], 0)), (True, ([], 1))])
+def test_known_stall_without_a_cause_hides_no_other_of_its_build(load_patched, has_stored_hit, expected):
+    simulator = load_patched("halt-on-transaction").simulator
+    sink = ObservationSink(simulator, [KnownReport("stall", "earlier", "c")], has_stored_hit=has_stored_hit)
+    sink.check_stall(simulator, WITH_TRANSACTION, simulator.run(WITH_TRANSACTION))
+    assert (
+        [report.client for report, _ in sink.reports],
+        sink.report_filter.untested_counts.total(),
+    ) == expected
 
 
 def test_build_that_only_writes_its_disk_differently_is_not_reported(load_patched):

@@ -71,6 +71,8 @@ def append_report(
 
 def _has_enough_reports(builds: BuildState, similar: list[ReportAdded]) -> bool:
     """Bound the minimizations of a symptom whose occurrences its stored causes fail to explain."""
+    if similar and not similar[0].is_blocking:
+        return len(similar) >= tuning.MAX_UNMINIMIZED_REPORTS
     if builds.hits or builds.get_tasks(AnalyzeTask):
         return bool(similar)  # No waiver helps these builds.
     pending = builds.get_tasks(MinimizeTask)

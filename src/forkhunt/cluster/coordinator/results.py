@@ -401,7 +401,11 @@ class _SubmissionWriter:
             ):
                 self._untested_counts[report_records.get_symptom(report)] += 1 + len(report.other_scenarios)
                 has_space = self._builds.count_hits("hits") < tuning.MAX_KEPT_HITS
-                if report.is_blocking and has_space and not self._is_derived_from_rerun():
+                task = self._submission.task
+                is_new = (
+                    task.event_budget if isinstance(task, RerunTask) else not self._is_derived_from_rerun()
+                )
+                if report.is_blocking and has_space and is_new:
                     self._keep_hits([report.scenario, *report.other_scenarios])
 
     def _add_minimized_report(self, task: MinimizeTask, report: Report) -> None:

@@ -157,3 +157,5 @@ FEED_PAGE_SIZE: Final = 256 << 10
 MAX_SEPARATE_WAIVERS: Final = 3
 # Of a symptom that has evidence, the search stores this many occurrences that no stored cause explains.
 MAX_UNEXPLAINED_REPORTS: Final = 16
+# The same for a symptom that blocks only through `blocking_reports`. Its reports cost no minimization.
+MAX_UNMINIMIZED_REPORTS: Final = 256
