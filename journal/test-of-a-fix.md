@@ -27,6 +27,9 @@ variant also skews all clocks. The argument does not cover a change that moves t
 | The original of a report gets timing variants too | About 200 core-seconds each for raftkv. Only the minimized form of each cause gets them. |
 | Shadows also prove a fix without comparable outputs | No correct build says what the node should have done, so another wrong vote would pass. They only refute one. |
 
+The first version had two false `inconclusive` results on correct builds. A shadow of a faulty proposer decided a block of its own, which counted as a
+disagreement (the history check found that). A vote that was only early counted as repeated when the fixed build cast it later.
+
 **Cost.** A recheck repeats each form with shadows, and an unknown outcome takes up to 300 core-seconds more.
 
 **Tests.** `tests/triage/test_fix_evidence.py`.

@@ -1,6 +1,7 @@
 """A fix needs evidence about the faulty output itself, from every build that can descend from the suspect."""
 
 import hashlib
+import json
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -16,12 +17,14 @@ from forkhunt.model import abi
 from forkhunt.model.build import Build
 from forkhunt.model.finding import Cause, KnownReport
 from forkhunt.model.scenario import Crash, Match, Scenario
-from forkhunt.model.scenario_codec import encode_scenario
+from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.model.settings import BuildSettings, ExecutionOptions
 from forkhunt.model.violation import Violation
 from forkhunt.model.work import RecheckRequest, RerunRequest
 from forkhunt.observers.node_outputs import BuildOutputs, Output
+from forkhunt.protocols.nerova.plugin import Nerova
 from forkhunt.protocols.raft.genesis import RaftGenesis
+from forkhunt.triage import fix_verification
 from forkhunt.triage.faulty_outputs import OutputChecker
 from forkhunt.triage.succession import NodeComparison
 
@@ -191,3 +194,34 @@ def test_unknown_client_name_rejects_only_its_scenario(load_builds):
     scenarios = structs.replace(RARE_ID, clients=("Go", "rust", "c", "c")), RARE_ID
     result = engine.rerun(RerunRequest(tuple(map(encode_scenario, scenarios)), engine.simulator.digests))
     assert (result.statistics.rejected_scenario_count, result.candidates[0].height) == (1, 7)
+
+
+def test_hit_of_another_bug_in_an_experiment_does_not_delay_the_fix(load_builds, monkeypatch):
+    def run_experiment(simulator, *_):
+        assert simulator.run(load_witness("memo-size-cap")).divergences
+        return []
+
+    monkeypatch.setattr(fix_verification, "_list_halts", run_experiment)
+    result = recheck_scenario(load_builds("parent-id-reward"), load_builds(bugs=["memo-size-cap"]))
+    assert (bool(result.candidates), result.inconclusive_reasons) == (True, ())
+
+
+def test_fixed_proposer_may_decide_another_block_as_a_shadow(load_builds):
+    document = {
+        "version": 1,
+        "protocol": "nerova",
+        "heights": 2,
+        "clients": ["rust", "go", "c"],
+        "stakes": [1, 1, 1000],
+        "rules": [
+            {
+                "action": "submit",
+                "at": {"height": 1, "type": "finalize", "senders": [2]},
+                "node": 2,
+                "transaction": {"fault": {"kind": "trailing"}},
+            }
+        ],
+    }
+    scenario = decode_scenario(json.dumps(document).encode(), Nerova())
+    result = recheck_scenario(load_builds(bugs=["transaction-trailing-bytes"]), load_builds(), scenario)
+    assert (result.reproduction, result.inconclusive_reasons) == (None, ())

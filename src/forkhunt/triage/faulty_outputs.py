@@ -22,6 +22,9 @@ from forkhunt.triage.succession import NodeComparison, Succession
 # For each client on each side. A shadow can leave the run on a node that proposes, and follow it on another.
 _COMPARED_NODE_COUNT: Final = 4
 
+# Finalized values by node and client name.
+_Values = dict[tuple[int, str], bytes]
+
 
 class OutputCheck(NamedTuple):
     """What the current builds do with a faulty output.
@@ -162,15 +165,19 @@ class OutputChecker:
         self, comparisons: Mapping[int, NodeComparison], height: int, *, is_of_shadows: bool = False
     ) -> OutputCheck:
         """Check that the current builds finalize one value at `height`, wherever an old one had another."""
-        old, new = (
-            {
-                (node, name): value
-                for node, comparison in comparisons.items()
-                for name, build in getattr(comparison, side).items()
-                if (value := _find_value(build, height)) is not None
-            }
-            for side in ("old", "new")
-        )
+        protocol, old, new = self._succession.simulator.protocol, _Values(), _Values()
+        for node, comparison in comparisons.items():
+            actual = None if is_of_shadows else _decode_finalization(comparison.actual, height)
+            for table, builds in (old, comparison.old), (new, comparison.new):
+                for name, build in builds.items():
+                    report = _decode_finalization(build, height)
+                    # A shadow of a proposer can decide a block of its own, which no other node has.
+                    if report and not (
+                        actual
+                        and actual.value != report.value
+                        and compare_values(protocol, actual, report).is_other_decision
+                    ):
+                        table[node, name] = report.value
         # Any other value comes from another history, or from a changed or second bug.
         values = set(new.values()) & set(old.values())
         if len(values) > 1:

@@ -23,6 +23,7 @@ from forkhunt.observers.symptoms import is_fork, list_symptoms
 from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.result import ClientFailure, Hit, RunResult
 from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage import tuning
 from forkhunt.triage.binding import Binding, bind_scenario
 from forkhunt.triage.failure_checks import is_failure_blocking
 from forkhunt.triage.faulty_outputs import UNKNOWN, OutputCheck, OutputChecker
@@ -118,7 +119,9 @@ class FixVerifier:
         self._lineage = self._succession.lineage
         # How the values differ in the finding's forms on the old builds.
         self._old_differences: set[Behavior] = set()
-        self._unrelated_scenarios: set[Scenario] = set()
+        # Another bug that diverges in one of these can mask the finding, whatever its symptom.
+        self._smallest_scenarios: set[Scenario] = set()
+        self._unrelated_count = 0
         self._diverging_seed: int | None = None
 
     def bind_cause(self, cause: Cause | None) -> list[Cause]:
@@ -148,7 +151,11 @@ class FixVerifier:
             chain(enumerate(parents), generate_neighbors(simulator, parents, seed))
         ):
             if position >= len(cases) and (
-                self._list_other_causes(builder) or reasons or builder.compute_cost() >= cost_limit
+                self._list_other_causes(builder)
+                or reasons
+                or builder.compute_cost() >= cost_limit
+                # Another bug blocks these builds, and all others would have to rerun each of its hits.
+                or self._unrelated_count >= tuning.MAX_UNRELATED_HIT_COUNT
             ):
                 break
             result, hit_cause = self._run_variant(builder, scenario, None if index is None else cases[index])
@@ -219,7 +226,12 @@ class FixVerifier:
         return [name for name in names if cause and name in cause.clients] or names
 
     def _list_other_causes(self, builder: UnitResultBuilder) -> list[FixReason]:
-        hits = (hit for hit in builder.new_hits if hit.scenario not in self._unrelated_scenarios)
+        hits = (
+            hit
+            for hit in builder.new_hits
+            if hit.scenario in self._smallest_scenarios
+            or not self._has_only_unrelated_divergences(hit.result)
+        )
         return [FixReason("other_cause", height=hit.divergence.height) for hit in islice(hits, 1)]
 
     def _check_outputs(
@@ -323,9 +335,11 @@ class FixVerifier:
             # The recorded values identify the finding better than any experiment.
             builder.add_duplicate(case.cause, Hit(scenario, result, divergence))
             return result, case.cause
-        if not (case and case.is_smallest) and self._has_only_unrelated_divergences(result):
+        if case and case.is_smallest:
+            self._smallest_scenarios.add(scenario)
+        elif self._has_only_unrelated_divergences(result):
             # The sink makes a candidate of this divergence, which is not the finding and does not mask it.
-            self._unrelated_scenarios.add(scenario)
+            self._unrelated_count += 1
             return result, None
         with builder.use_simulator(simulator):
             return result, next(filter(None, builder.add_run(scenario, result, is_unique=False)), None)
