@@ -207,14 +207,14 @@ class FakeEngine:
             count += 1
         time.sleep(count * self._behavior.scenario_seconds)
         defect = self._behavior.defect
-        reports = [_create_report("stall", scenarios[0])] if defect == "stalls" else []
+        reports = [_create_report("stall", scenario) for scenario in scenarios[:1] if defect == "stalls"]
         traps = [scenario for scenario in scenarios if scenario.decode("latin-1") in self._behavior.traps]
         return work.ExploreResult(
             create_statistics(count, 0 if defect == "never_finalizes" else 10),
             candidates=tuple(candidates),
             duplicates=tuple(_create_duplicate(bug, reproductions) for bug, reproductions in hits.items()),
             reports=(*reports, *(_create_report("client_failure", scenario) for scenario in traps[:1])),
-            audit_samples=(work.AuditSample(scenarios[0], "", b""),),
+            audit_samples=tuple(work.AuditSample(scenario, "", b"") for scenario in scenarios[:1]),
         )
 
 

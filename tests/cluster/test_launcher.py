@@ -24,7 +24,10 @@ def test_init_keeps_an_existing_authority_and_its_identities(tmp_path, call_comm
     for name in ("cluster.json", "tls/reader.pem"):
         (tmp_path / name).unlink()
     expected = read_files(tmp_path / "tls")
-    call_command("cluster", "init", "--cluster", tmp_path)
+    # An operator who replaces an exposed key must not get the old one without notice.
+    assert "ca.key" in call_command("cluster", "init", "--cluster", tmp_path, expected_code=2)["error"]
+    assert read_files(tmp_path / "tls") == expected
+    launcher.initialize_cluster(tmp_path)  # As `run` and `cluster up` resume an interrupted start.
     assert read_files(tmp_path / "tls").items() > expected.items()
 
 

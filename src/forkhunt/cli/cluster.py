@@ -35,6 +35,8 @@ def initialize_directory(
     as_json: output.JsonOption = False,
 ) -> None:
     """Create cluster.json, a certificate authority, and a certificate for each role."""
+    if (key_path := directory / "tls/ca.key").exists() and not (directory / CONFIG_NAME).exists():
+        raise InputError(f"{key_path} already exists; move {key_path.parent} away to create a new authority")
     cluster = initialize_cluster(
         directory, [*map(parse_address, storage or ())], [*map(parse_address, coordinator or ())]
     )
