@@ -30,6 +30,9 @@ variant also skews all clocks. The argument does not cover a change that moves t
 The first version had two false `inconclusive` results on correct builds. A shadow of a faulty proposer decided a block of its own, which counted as a
 disagreement (the history check found that). A vote that was only early counted as repeated when the fixed build cast it later.
 
-**Cost.** A recheck repeats each form with shadows, and an unknown outcome takes up to 300 core-seconds more.
+An independent model tester of this change found two gaps. A trap that became a wrong value passed, because nothing was compared in the step that had failed. A stall
+that a timer change hid needed no evidence. The first is now compared with the other builds, and the second gets timing variants.
+
+**Cost.** A recheck repeats each form with shadows, and an unknown outcome takes up to 900 core-seconds more.
 
 **Tests.** `tests/triage/test_fix_evidence.py`.

@@ -8,7 +8,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec import structs
 from test_causes import find_candidates, load_witness
-from test_reports import PATCHES, PLAIN, WRONG_PARENT, submit_scenarios
+from test_reports import PATCHES, PLAIN, WITH_TRANSACTION, WRONG_PARENT, submit_scenarios
 
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
 from forkhunt.engine.local import create_engine
@@ -24,7 +24,7 @@ from forkhunt.model.work import RecheckRequest, RerunRequest
 from forkhunt.observers.node_outputs import BuildOutputs, Output
 from forkhunt.protocols.nerova.plugin import Nerova
 from forkhunt.protocols.raft.genesis import RaftGenesis
-from forkhunt.triage import fix_verification
+from forkhunt.triage import fix_verification, tuning
 from forkhunt.triage.faulty_outputs import OutputChecker
 from forkhunt.triage.succession import NodeComparison
 
@@ -225,3 +225,36 @@ def test_fixed_proposer_may_decide_another_block_as_a_shadow(load_builds):
     scenario = decode_scenario(json.dumps(document).encode(), Nerova())
     result = recheck_scenario(load_builds(bugs=["transaction-trailing-bytes"]), load_builds(), scenario)
     assert (result.reproduction, result.inconclusive_reasons) == (None, ())
+
+
+def test_failure_that_became_a_wrong_value_is_a_doubt(load_builds):
+    old = load_builds("parent-id-trap")
+    report = submit_scenarios(create_engine("nerova", old), RARE_ID)[0]
+    [doubt] = list_doubts(report, old, load_builds("parent-id-reward", "longer-pause"))
+    assert "c fails or still disagrees" in doubt
+    assert list_doubts(report, old, load_builds("longer-pause")) == ()
+
+
+@pytest.mark.parametrize(
+    ("bug", "patches", "scenario", "doubt_count"),
+    [
+        ("one-recipient", ["one-recipient", "longer-pause"], RARE_ID, 1),
+        ("halt-on-transaction", ["longer-pause"], WITH_TRANSACTION, 0),
+    ],
+)
+def test_stall_needs_more_than_a_timing_shift(load_builds, monkeypatch, bug, patches, scenario, doubt_count):
+    monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 100)
+    old = load_builds(bug)
+    [report] = (
+        item for item in submit_scenarios(create_engine("nerova", old), scenario) if item.is_attributed
+    )
+    report = structs.replace(report, minimized_scenario=report.scenario)
+    assert len(list_doubts(report, old, load_builds(*patches))) == doubt_count
+
+
+@pytest.mark.xfail(strict=True, reason="neither the old inputs nor other timings reach the fixed code")
+def test_fix_of_a_bug_of_one_block_beside_a_change_to_every_block_is_fixed(load_builds, monkeypatch):
+    monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 100)
+    assert not recheck_scenario(
+        load_builds("parent-id-reward"), load_builds("later-timestamp")
+    ).inconclusive_reasons

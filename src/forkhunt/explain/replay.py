@@ -31,6 +31,7 @@ _REASONS: Final[dict[FixReasonKind, str]] = {
     "uncontested_output": "the builds that contradicted the suspect were removed instead of fixed",
     "rejected_transactions": "{clients} accepts none of the transactions that the old build did",
     "missed_events": "a rule waits for a log line that only the old builds write",
+    "stalled_variant": "with other timing, {clients} still stalls",
     "rare_timing": "other timings rarely show the bug on the old builds, so these can only have moved it",
     "unchanged_suspect": "the finding names {clients}, whose build is unchanged",
     "unchanged_reported_client": "the report names {clients}, whose build is unchanged",

@@ -8,7 +8,7 @@ from forkhunt.runtimes.compilation import compile_function
 from forkhunt.runtimes.pointers import load_int64, load_uint32
 from forkhunt.simulator.network import store_message
 from forkhunt.simulator.outputs import get_record_size, store_disk_record, store_finalization
-from forkhunt.simulator.state import RUNNING, KernelState, Node
+from forkhunt.simulator.state import FAILED, RUNNING, KernelState, Node
 
 _BYTE_MASK, _SYNC_MASK = (1 << 26) - 1, (1 << 40) - 1
 
@@ -39,7 +39,7 @@ def store_shadow_outputs(state: KernelState, shadow_index: int, node: Node, fina
         header = load_int64(address)
         kind = header & 0xFFFF
         progress = _advance_progress(progress, address, finalized_height)
-        is_applied = node.status == RUNNING or progress <= limit
+        is_applied = node.status in (RUNNING, FAILED) or progress <= limit
         if kind == abi.SEND and is_applied:
             store_message(state, shadow_index, address + 8, header >> 32)
         elif kind == abi.FINALIZE and is_applied:

@@ -16,6 +16,7 @@ from forkhunt.observers.symptoms import compare_values, is_fork
 from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.oracle import Finalization
 from forkhunt.simulator.result import ClientFailure, Hit
+from forkhunt.simulator.run import NEVER
 from forkhunt.triage.attribution.behaviors import list_needed_violations
 from forkhunt.triage.succession import NodeComparison, Succession
 
@@ -136,19 +137,35 @@ class OutputChecker:
     def check_failure(self, failure: ClientFailure) -> OutputCheck:
         """Check whether a build that can descend from the failed one fails as it did."""
         successors = self._lineage.list_successors(failure.client)
-        for _, old, new in self._compare_nodes([failure.node]).values():
-            if (actual := old[failure.client]).failure is None:
-                return UNKNOWN
-            if repetition := _create_repetition(
-                name for name in successors if new[name].failure == actual.failure
-            ):
-                return repetition
-            if all(
-                not new[name].failure and actual.outputs.keys() <= new[name].outputs.keys()
-                for name in successors
-            ):
-                return OutputCheck("corrected")
-        return UNKNOWN
+        if (comparison := self._compare_nodes([failure.node]).get(failure.node)) is None:
+            return UNKNOWN
+        _, old, new = comparison
+        if (actual := old[failure.client]).failure is None:
+            return UNKNOWN
+        if repetition := _create_repetition(
+            name for name in successors if new[name].failure == actual.failure
+        ):
+            return repetition
+        # Removing a check can turn the failure into a wrong value or vote.
+        expected = [
+            _list_votes(build, NEVER) for build in old.values() if not build.failure and self._is_comparable
+        ]
+        added = (
+            item
+            for name in successors
+            for key, item in new[name].outputs.items()
+            if key not in actual.outputs
+        )
+        heights = {item.height for item in added if item.kind == abi.FINALIZE}
+        if disputing := {name for height in heights for name in self._list_disputing(comparison, height)}:
+            return OutputCheck("disputed", tuple(sorted(disputing)))
+        is_corrected = all(
+            not build.failure
+            and actual.outputs.keys() <= build.outputs.keys()
+            and (not expected or _list_votes(build, NEVER) in expected)
+            for build in map(new.__getitem__, successors)
+        )
+        return OutputCheck("corrected") if is_corrected else UNKNOWN
 
     def _compare_nodes(self, nodes: Iterable[int]) -> dict[int, NodeComparison]:
         return self._succession.compare_nodes(self._encoded, self._inputs, sorted(set(nodes)))

@@ -27,7 +27,7 @@ from forkhunt.triage.reports import (
     run_report_scenario,
 )
 from forkhunt.triage.rerun import skip_rejected_scenario
-from forkhunt.triage.stalls import is_stalled
+from forkhunt.triage.stalls import Stall, attribute_stall, is_stalled
 from forkhunt.triage.succession import Succession
 from forkhunt.triage.timing_variants import MissedInputs, TimingVariants
 from forkhunt.triage.unit_result import UnitResultBuilder
@@ -35,7 +35,8 @@ from forkhunt.triage.unit_result import UnitResultBuilder
 # `explain/replay.py` has the meaning of each.
 ReportDoubt = Literal[
     "repeated_output", "disputed_output", "uncontested_output", "rare_timing", "removed_suspect",
-    "rejected_transactions", "missed_events", "missing_sanitizer", "unchanged_reported_client",
+    "stalled_variant", "rejected_transactions",
+    "missed_events", "missing_sanitizer", "unchanged_reported_client",
 ]  # fmt: skip
 
 
@@ -167,6 +168,8 @@ def _check_reported_output(
             check = checker.check_violations([violation])
         case ClientFailure() as failure:
             check = checker.check_failure(failure)
+        case Stall() if report.is_attributed and compares_timings:
+            return _compare_stalls(succession, report, simulator, scenario)
         case _:
             return None
     if clients := sorted(set(check.clients) - showing):
@@ -201,4 +204,28 @@ def _compare_timings(
         return Doubt("rejected_transactions", tuple(sorted(missed.rejecting_clients)))
     if missed.rules:
         return Doubt("missed_events")
+    return None if variants.is_conclusive else Doubt("rare_timing")
+
+
+def _compare_stalls(
+    succession: Succession, report: Report, old_simulator: Simulator, scenario: Scenario
+) -> Doubt | None:
+    """Correct builds can stall too, so a variant counts only if it stalls on the old builds alone."""
+    simulator = succession.simulator
+
+    def list_stalled_runs(variant: Scenario) -> list[tuple[Scenario, RunResult]]:
+        runs = (
+            (bound, simulator.run(bound)) for bound in succession.bind_scenario(variant, report.named_clients)
+        )
+        return [run for run in runs if is_stalled(run[1])]
+
+    if stalled := list_stalled_runs(scenario):
+        return None  # The rerun examines this stall.
+    variants = TimingVariants(
+        scenario, lambda variant: not stalled and is_stalled(old_simulator.run(variant)), 0
+    )
+    for variant in variants:
+        for run in (stalled := list_stalled_runs(variant)):
+            if suspects := attribute_stall(simulator, *run).suspects:
+                return Doubt("stalled_variant", suspects)
     return None if variants.is_conclusive else Doubt("rare_timing")
