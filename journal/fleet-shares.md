@@ -21,7 +21,10 @@ Within a share, a build set counts once for each open campaign. With equal parts
 of search in 15 minutes. With their own rechecks and reruns first, they got no unit in 6 minutes.
 
 The turns of the campaigns on one build set come from the log too. Each new scheduler used to begin with the oldest campaign, so under
-frequent failovers no later one ever got a unit.
+frequent failovers no later one ever got a unit. Only the first campaign on a build set waits for its rechecks.
+
+A model tester of this change suspected a new starvation, and a test showed it: with two machines, each campaign kept one, so a confirmation never reached
+the other. A task whose turn came on a machine that it avoids now precedes all others.
 
 **Cost.** Triage gets less than the whole fleet while other builds have work.
 

@@ -136,6 +136,26 @@ def test_campaigns_keep_their_turns_through_a_failover(cluster, worker):
     )
 
 
+def test_later_campaign_on_searched_builds_does_not_wait_for_their_rechecks(cluster, worker):
+    worker.run_clean_campaign()
+    worker.save_finding("bug")
+    cluster.start_campaign(seed=1)
+    assert list(map(tasks.get_kind, worker.poll_tasks(2))) == ["recheck", "explore"]
+
+
+def test_confirmation_gets_the_machine_that_another_campaign_keeps_busy(cluster, worker):
+    remote = ScriptedWorker(cluster, "remote/1")
+    cluster.start_campaign(Behavior(salt=1))
+    unit = worker.take_task(tasks.ExploreTask)
+    cluster.start_campaign()
+    remote_unit = remote.take_task(tasks.ExploreTask)
+    worker.complete_unit(unit, "bug")
+    worker.complete_analysis(worker.take_task(tasks.AnalyzeTask), "bug")
+    worker.take_task(tasks.ExploreTask)
+    remote.complete_unit(remote_unit)
+    assert list(map(tasks.get_kind, remote.poll_tasks())) == ["confirm"]
+
+
 def test_blocked_builds_divide_their_share_by_their_open_campaigns(tmp_path):
     state = CoordinatorState()
     for index, build_set in enumerate(["few", "many", "many", "many"]):

@@ -26,6 +26,7 @@ from forkhunt.cluster.tasks import (
     ResultLimits,
     ScenarioTask,
     Task,
+    get_kind,
 )
 
 _PLAIN_TASK_TYPES: Final = (ScenarioTask, MinimizeTask, ExploreTask, AuditTask)
@@ -150,7 +151,8 @@ class UnitPlanner:
         self._unreserved_count = limit and limit - campaign.explored_count - campaign.reserved_count
         builds = state.builds[campaign.build_set]
         # Rechecks come first, because they turn the earlier findings into known causes.
-        awaits_rechecks = campaign.next_part == 0 and bool(builds.get_tasks(RecheckTask))
+        is_first_unit = campaign.next_part == 0 and get_kind(ExploreTask) not in builds.cpu_seconds
+        awaits_rechecks = is_first_unit and bool(builds.get_tasks(RecheckTask))
         self._is_held_back = awaits_rechecks or _has_backlog(builds, fleet)
         self._candidate_count = len(builds.get_tasks(AnalyzeTask))
 

@@ -58,6 +58,8 @@ class Scheduler:
         self._clocks: dict[str, CampaignClock] = {}
         # By id: when this scheduler first saw another's unit without a lease, oldest first.
         self._foreign_units: dict[str, float] = {}
+        # Tasks whose turn came on a machine that they avoid. Other builds could keep the rest for ever.
+        self._deferred_ids: set[str] = set()
         # By campaign filter: the executors that the last pass left without a task.
         self._idle_counts: Counter[str | None] = Counter()
         self._last_pass_at = time.monotonic()
@@ -70,6 +72,7 @@ class Scheduler:
             # Another coordinator may have served the workers, and counted their work, in the meantime.
             self._clocks = {key: self._create_clock(self._state.campaigns[key]) for key in self._clocks}
             self._idle_counts.clear()
+            self._deferred_ids.clear()
             self._takeover_at = None
             self._last_pass_at = time.monotonic()
         self.fleet.register_poll(poll)
@@ -265,7 +268,8 @@ class Scheduler:
 
         def get_rank(key: Queue) -> tuple[float, ...]:
             head, order = heads[key], planner.TASK_ORDER
-            return *shares.get_usage(key), order.index(type(head)) if head else len(order)
+            has_waited = head is not None and head.id in self._deferred_ids
+            return not has_waited, *shares.get_usage(key), order.index(type(head)) if head else len(order)
 
         has_issued = False
         while idle and heads:
@@ -276,6 +280,9 @@ class Scheduler:
                 if waiter := next(suitable, None):
                     self._assign_task(task, waiter, idle)
                     shares.add_executors(key, count_parts(task))
+                    self._deferred_ids.discard(task.id)
+                elif task.avoided_workers or task.id in self._state.builds[task.build_set].failures:
+                    self._deferred_ids.add(task.id)
                 heads[key] = next(queues[key], None)
             elif key in units and (unit := next(units[key], None)):
                 shares.add_executors(key, unit.part_count)
