@@ -29,7 +29,7 @@ A check can still be skipped, but its scenario is then stored with the hits, and
 | Divergences of experiments beyond four in a task | One for each symptom and height, without a limit |
 | Scripts, if the builds had any hit, or their group had a reproducer | Each new script with a problem runs as a scenario. After a hit, or beyond a budget, it is kept and counted as untested. |
 | The runs that record the passing traces for triage | Kept by the analyses that precede the first known cause |
-| A stall in a burst that had a violation | Attributed as any other |
+| A stall in a burst that had a violation | Attributed at the end of the unit. Within the burst, that used up the budget: 1 fork in 15 units, against 5. |
 | Shadows of an exported script in which a node failed | They run |
 | A second build's contradiction in one run | Reported |
 | A halt of a build that also failed on another node | Only the failed nodes are replaced in a second test |

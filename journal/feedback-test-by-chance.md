@@ -1,6 +1,7 @@
 # The test of feedback passed by chance
 
-**Found by** a model audit of the journal. It then failed after a change that only shifted the units' random streams.
+**Found by** a model audit of the journal. It then failed once, which was taken for chance. Its replacement failed too, and the cause
+was real: the [attribution of stalls](evidence-behind-a-hit.md) used up the bursts' budget. The table is from that state.
 
 **How it showed.** `guided` had to have more hits than `unguided`, or twice as many, in 4 or 8 units. It had one or two, against none.
 

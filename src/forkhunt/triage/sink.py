@@ -105,6 +105,7 @@ class ObservationSink:
         self._claimed_symptoms: set[_Symptom] = set()
         self._has_diverging_run = False
         self._scripts: list[tuple[Scenario, set[KnownReport]]] = []
+        self._postponed_stalls: list[tuple[Simulator, Scenario, RunResult]] = []
         self._kept_scenarios: list[Scenario] = []
 
     def add_observation(self, observation: Observation) -> None:
@@ -151,7 +152,11 @@ class ObservationSink:
         # The stage also ran these with shadows, probes or a sanitizer, or for more heights.
         self._kept_scenarios += self._recent_scenarios.values()
         self.run_checks()
-        self.check_stall(simulator, scenario, result)
+        if result.violations and result.ending in reports.STALL_KINDS and not result.divergences:
+            # A burst has many of these, and their attribution would use up its unit before it forks.
+            self._postponed_stalls.append((simulator, scenario, result))
+        else:
+            self.check_stall(simulator, scenario, result)
         yield
         for divergence in result.divergences:
             self.claim_divergence(divergence)
@@ -177,6 +182,7 @@ class ObservationSink:
 
     def start_submitted_scenario(self) -> None:
         """Report what the next runs show even if earlier ones had the same symptom."""
+        self._check_postponed_stalls()
         self.run_checks()
         self.report_filter.close_reports()
 
@@ -212,6 +218,7 @@ class ObservationSink:
 
     def take_new_hits(self) -> Iterator[tuple[Simulator, Hit]]:
         """Yield and claim each divergence whose labels no claimed one has, as a run that a replay repeats."""
+        self._check_postponed_stalls()
         self._check_scripts()
         while True:
             self.run_checks()
@@ -234,6 +241,7 @@ class ObservationSink:
 
     def finish(self) -> None:
         """Report the differences that no hit or known cause shows."""
+        self._check_postponed_stalls()
         self._check_scripts()
         self.run_checks()
         causes = [_Symptom(_list_labels(cause.behavior), cause.clients, 0) for cause in self._known_causes]
@@ -245,6 +253,7 @@ class ObservationSink:
     def abandon_checks(self) -> list[Hit]:
         """After an exception, keep the scenarios that await a check. Return the hits that need no run."""
         self._kept_scenarios += (*self._unchecked_scenarios.values(), *self._recent_scenarios.values())
+        self._kept_scenarios += (scenario for _, scenario, _ in self._postponed_stalls)
         return [
             Hit(run.scenario, run.result, divergence)
             for run, divergence in self._divergences.values()
@@ -439,6 +448,11 @@ class ObservationSink:
             known for known in self.report_filter.list_identities() if known.kind in reports.STALL_KINDS
         )
         return any(client in (known.client, *known.suspects) for known in stalls)
+
+    def _check_postponed_stalls(self) -> None:
+        for run in self._postponed_stalls:
+            self.check_stall(*run)
+        self._postponed_stalls.clear()
 
     def _check_scripts(self) -> None:
         """The script stages follow up only some scripts. Do so for the others, until there is a hit."""
