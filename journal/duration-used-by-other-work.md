@@ -13,6 +13,9 @@ did less than 90% of that, and less than 81% of duration times peak fleet, the g
 campaign again runs the missing search. It does not reopen by itself, because an old 72-hour campaign would take half of the fleet.
 Other work that only another coordinator recorded is not seen.
 
+A model tester of this change found two ways to lose that deficit: a resume reset the peak fleet, and the rest of an open campaign's duration
+counted twice. The deficit now uses the stored peak, and only units of the old release or beyond the duration reduce it.
+
 **Cost.** Two concurrent campaigns of 72 hours take 144. Minimizing the reports of builds that are not blocked lengthens their campaign.
 
 **Tests.** `tests/cluster/test_fleet_shares.py`, and `test_early_close.py` for a log that b9eb912 wrote.

@@ -9,7 +9,11 @@ import zstandard
 from cluster_harness import COORDINATORS, STORAGE_NODES, ScriptedWorker, ThreadCluster, get_codes
 from fake_engine import Behavior
 
-from forkhunt.cluster import api, tasks
+from forkhunt.cluster import api, records, tasks
+from forkhunt.cluster.coordinator.fleet import Fleet
+from forkhunt.cluster.coordinator.planner import UnitPlanner
+from forkhunt.cluster.coordinator.reducer import apply_record
+from forkhunt.cluster.coordinator.state import CoordinatorState
 from forkhunt.cluster.storage.messages import ExchangeRequest
 from forkhunt.cluster.streams import Entry
 from forkhunt.model.work import ExploreResult
@@ -75,3 +79,29 @@ def test_campaigns_that_an_earlier_release_closed_too_early_are_completed(upgrad
         worker.submit_outcome(worker.take_task(tasks.ExploreTask), PASSED, work_seconds=0.4)
         worker.poll_tasks(0)
         assert get_reasons() == {1: set(), 2: expected, 3: set(), 4: set()}
+
+
+def add_unit(state: CoordinatorState, elapsed_s: float, work_s: float, *, is_legacy: bool = False) -> None:
+    """Issue and complete a unit. An earlier release had ten executors, and this one has one."""
+    campaign, fleet, stream = state.campaigns["campaign"], Fleet(), 1 if is_legacy else 2
+    fleet.register_poll(poll := tasks.PollRequest("host/1", 1, 1, []))
+    unit = UnitPlanner(state, fleet, campaign, stream).create_unit(poll)
+    peak_fleet = (0, 10) if is_legacy else (1, 1)
+    apply_record(state, (stream, 0), records.UnitIssued(unit, elapsed_s, 0, peak_fleet, not is_legacy))
+    apply_record(
+        state, (stream, 0), records.TaskCompleted("builds", unit.id, "host/1", 0.0, work_seconds=work_s)
+    )
+
+
+def test_neither_a_new_peak_nor_the_rest_of_the_duration_makes_up_missing_search():
+    state, spec = CoordinatorState(), api.CampaignSpec(api.BuildSet("fake", 1, {}), duration_s=100.0)
+    apply_record(state, (1, 0), records.CampaignStarted("campaign", "builds", spec, "admin", 0.0))
+    campaign = state.campaigns["campaign"]
+    add_unit(state, 0.0, 50.0, is_legacy=True)
+    apply_record(state, (1, 0), records.TaskCompleted("builds", "other", "host/1", 0.0, work_seconds=350.0))
+    add_unit(state, 50.0, 10.0, is_legacy=True)
+    assert campaign.compute_missing_work_s() == pytest.approx(300)
+    add_unit(state, 60.0, 400.0)
+    assert campaign.compute_missing_work_s() == pytest.approx(300)
+    add_unit(state, 100.0, 301.0)
+    assert not campaign.is_below_limit()

@@ -20,6 +20,8 @@ def apply_legacy_record(state: CoordinatorState, position: Position, record: rec
             state.unassigned_duplicates.setdefault(stream, []).append(record)
         case records.UnitIssued(counts_only_own_work=False):
             _add_counted_work(state, stream, record.task.campaign, record.elapsed_s)
+            campaign = state.campaigns[record.task.campaign]
+            campaign.legacy_peak_fleet = max(campaign.legacy_peak_fleet, record.peak_fleet)
             return False
         case records.CampaignClosed(counts_only_own_work=False, reason="duration"):
             _add_counted_work(state, stream, record.campaign, record.elapsed_s)
@@ -48,6 +50,7 @@ def _add_counted_work(state: CoordinatorState, stream: int, campaign_id: str, el
     """The clock that gave `elapsed_s` counted all work in `stream` since it last read 0."""
     campaign, end = state.campaigns[campaign_id], state.work_seconds.get(stream, 0.0)
     if campaign.spec.duration_s is not None:
+        campaign.legacy_elapsed_s = max(campaign.legacy_elapsed_s, elapsed_s)
         start, _ = campaign.counted_work.get(stream, (0.0, 0.0))
         campaign.counted_work[stream] = start if elapsed_s else end, end
 

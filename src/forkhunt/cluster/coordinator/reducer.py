@@ -290,6 +290,12 @@ def _count_unit(
     campaign.hit_count += sum(record.hits.values())
     if isinstance(task, ExploreTask):
         campaign.work_seconds += record.work_seconds
+        if (
+            not campaign.legacy_elapsed_s
+            < campaign.timeline.issue_times_s[task.id]
+            < (campaign.spec.duration_s or 0)
+        ):
+            campaign.legacy_search_seconds += record.work_seconds
         campaign.reserved_count -= (task.scenario_limit or 0) * task.part_count
         campaign.open_unit_count -= 1
         campaign.timeline.complete_unit(task.id, statistics)

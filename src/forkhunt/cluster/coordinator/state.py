@@ -96,6 +96,11 @@ class CampaignState(Struct):
     work_seconds: float = 0.0
     # By stream: the range of `CoordinatorState.work_seconds` that an earlier release counted as its own.
     counted_work: dict[int, tuple[float, float]] = {}
+    # The highest `elapsed_s` and `peak_fleet` that such a release saved.
+    legacy_elapsed_s: float = 0.0
+    legacy_peak_fleet: tuple[int, int] = (0, 0)
+    # The work of the units that were issued up to `legacy_elapsed_s`, or beyond the duration.
+    legacy_search_seconds: float = 0.0
 
     def get_start_order(self) -> tuple[int, float, str]:
         """Return a key that sorts campaigns oldest first. Only earlier releases need the wall clock."""
@@ -103,9 +108,9 @@ class CampaignState(Struct):
 
     def compute_missing_work_s(self) -> float:
         """Return the search that is missing because an earlier release counted other work instead."""
-        planned_s = (self.spec.duration_s or 0.0) * max(1, self.peak_fleet[1]) * tuning.FULL_RATE_SHARE
+        planned_s = (self.spec.duration_s or 0.0) * max(1, self.legacy_peak_fleet[1]) * tuning.FULL_RATE_SHARE
         counted_s = min(planned_s, math.fsum(end - start for start, end in self.counted_work.values()))
-        return max(0.0, tuning.FULL_RATE_SHARE * counted_s - self.work_seconds)
+        return max(0.0, tuning.FULL_RATE_SHARE * counted_s - self.legacy_search_seconds)
 
     def is_below_limit(self) -> bool:
         """Return whether the campaign has a duration or a scenario limit that it has yet to reach."""
