@@ -21,6 +21,7 @@ from test_storage_faults import damage_entries
 
 from forkhunt.cluster import records, tasks
 from forkhunt.cluster.admin import backup
+from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.storage.log_store import LogStore
 from forkhunt.cluster.storage.losses import TOMBSTONE_DATA
 from forkhunt.cluster.storage.node import StorageNode
@@ -262,8 +263,15 @@ def test_old_copies_of_all_storage_directories_forbid_clean(cluster, worker, cal
     assert_clean_after_one_waiver(call, campaign, reason.subject)
 
 
+@pytest.mark.parametrize(
+    "is_earlier_release",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="a backup omits orphan payloads")),
+    ],
+)
 def test_analysis_in_flight_during_a_restore_gives_a_finding_that_later_backups_hold(
-    cluster, worker, call, tmp_path
+    cluster, worker, call, tmp_path, monkeypatch, is_earlier_release
 ):
     cluster.start_campaign(scenario_limit=4)
     unit = worker.take_task(tasks.ExploreTask)
@@ -277,7 +285,10 @@ def test_analysis_in_flight_during_a_restore_gives_a_finding_that_later_backups_
     cluster.erase_disk("storage-0")
     call("cluster", "restore", tmp_path / "first")
     start_servers(cluster)
-    worker.complete_analysis(analysis, "bug")
+    with monkeypatch.context() as patch:
+        if is_earlier_release:  # It stored the position of the orphan.
+            patch.setattr(ReplicatedLog, "is_applied", lambda log, position: True)
+        worker.complete_analysis(analysis, "bug")
 
     call("cluster", "backup", tmp_path / "second")
     stored = {(item.stream, item.index): item for item in read_entries(tmp_path / "second")}

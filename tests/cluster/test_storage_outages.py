@@ -167,3 +167,18 @@ def test_cluster_serves_while_a_node_repairs_any_damaged_byte(cluster, worker):
         wait_until(lambda: get_states(cluster) == ["ready"] * 3)
         assert set(cluster.inspect_storage("storage-0").entries) >= entries
         assert {build: build.read_bytes() for build in builds} == builds
+
+
+@pytest.mark.xfail(strict=True, reason="coordinators do not report the storage nodes that they cannot reach")
+def test_node_that_no_coordinator_reaches_does_not_read_ready(cluster, monkeypatch):
+    post = peers.Peer.post
+
+    async def post_unless_cut_off(peer, path, *arguments):
+        if (peer._server_name, path) == ("storage-2", "/v1/exchange"):
+            raise UnavailableError("cut off")
+        return await post(peer, path, *arguments)
+
+    monkeypatch.setattr(peers.Peer, "post", post_unless_cut_off)
+    monkeypatch.setattr(node, "UNREACHABLE_AFTER_S", 0)
+    cluster.wait_until_ready()
+    assert get_states(cluster)[2] == "degraded"
