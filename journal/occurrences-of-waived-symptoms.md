@@ -23,4 +23,5 @@
 | Compare triggers or broken rules where there is no other evidence | Unrelated bugs share both. |
 | The limit on waivers, and the counted reason, for each symptom | `header-type-unset.patch` has five symptoms, and needed 16 waivers. |
 | Only the best repair as the mask | It can be the switch that two halts share, which hides the second in one scenario. |
+| Keeping every counted scenario of the search around a report | Three releases with one rare trap kept 18,000, and had not settled after 12 minutes. |
 | A report for every occurrence without evidence | A frequent one would never reach `clean`. The counted reason bounds the waivers, and names what they accept. |

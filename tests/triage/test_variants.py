@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 from msgspec import structs
 
+from forkhunt.files.loading import load_scenario
 from forkhunt.model.failures import get_backtrace, list_failure_frames
 from forkhunt.model.scenario import Match, Scenario, Submit
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
@@ -147,3 +148,14 @@ def test_second_halt_of_one_scenario_is_not_hidden_by_the_switch_that_both_share
 
 def test_caller_of_a_sanitizer_is_a_statement():
     assert get_backtrace("trap in copy\n  at __asan_loadN (asan.c)\n  at copy (a.c:3)")
+
+
+def test_trap_of_a_sanitized_build_is_minimized_without_variants(build_clients, load_engine):
+    engine = load_engine(build_clients(patches=[PATCH.with_name("trap-on-amount.patch")]))
+    scenario = structs.replace(load_scenario(PATCH.with_name("magic-1.toml")), sanitized=True)
+    reports = engine.run_scenarios([encode_scenario(scenario)], ()).reports
+    known = [report.identity for report in reports]
+    engine.take_observations()
+    report = next(report for report in reports if report.key.endswith("move_funds"))
+    assert engine.minimize_report(report, (), known).minimized_scenario != report.scenario
+    assert report.key not in [variant.key for variant in engine.take_observations().reports]

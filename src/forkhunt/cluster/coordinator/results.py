@@ -406,7 +406,9 @@ class _SubmissionWriter:
                     task.event_budget if isinstance(task, RerunTask) else not self._is_derived_from_rerun()
                 )
                 if report.is_blocking and has_space and is_new:
-                    self._keep_hits([report.scenario, *report.other_scenarios])
+                    # The search around a report has hundreds of its occurrences, on each build set.
+                    others = () if isinstance(task, RerunTask) else report.other_scenarios
+                    self._keep_hits([report.scenario, *others])
 
     def _add_minimized_report(self, task: MinimizeTask, report: Report) -> None:
         if (added := self._builds.reports.get(task.report_id)) and not self._is_repeated:

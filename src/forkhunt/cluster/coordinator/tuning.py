@@ -156,6 +156,6 @@ FEED_PAGE_SIZE: Final = 256 << 10
 # After this many waivers, occurrences without evidence are one reason. All symptoms' first ones count as one.
 MAX_SEPARATE_WAIVERS: Final = 3
 # Of a symptom that has evidence, the search stores this many occurrences that no stored cause explains.
-MAX_UNEXPLAINED_REPORTS: Final = 16
+MAX_UNEXPLAINED_REPORTS: Final = 8
 # The same for a symptom that blocks only through `blocking_reports`. Its reports cost no minimization.
 MAX_UNMINIMIZED_REPORTS: Final = 256

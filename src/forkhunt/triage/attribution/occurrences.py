@@ -67,13 +67,15 @@ class Occurrence:
             if part.difference is not first
         )
 
-    def has_repair(self) -> bool:
-        """Test whether rare code causes this failure, unlike one that has only a backtrace."""
+    def has_other_repair(self, forms: Sequence[ReportForm]) -> bool:
+        """Test whether rare code causes this failure, but none of `forms`, which have only a backtrace."""
+        evidence = (form.cause.evidence for form in forms if form.cause and form.cause.evidence)
+        known = [intervention for item in evidence for intervention in item.interventions]
         difference = self._find_difference(client := self._report.client or "")
         return (
             difference is not None
             and difference.get_digest(client) == FAILED
-            and get_inspectors(self._simulator)[client].has_other_repair(difference, ())
+            and get_inspectors(self._simulator)[client].has_other_repair(difference, known)
         )
 
     def is_removed_by(self, forms: Sequence[ReportForm]) -> bool:
@@ -95,7 +97,7 @@ class Occurrence:
         """Return one of `forms`, which have its identity and failure frames, if only their causes give it."""
         backtrace = get_backtrace(failure_message)
         similar = [form for form in forms if backtrace and form.backtrace == backtrace and not form.is_exact]
-        if similar and not self.has_repair():
+        if similar and not self.has_other_repair(similar):
             return similar[0]
         causes = [form.cause for form in known_forms if form.cause]
         # Concurrent tasks store many forms of one cause.

@@ -125,7 +125,9 @@ class ReportMinimizer:
     def _has_cause(self, occurrence: Occurrence, report: Report) -> bool:
         form = report.form
         return (
-            occurrence.has_cause(form, self._known_causes) if form.is_exact else not occurrence.has_repair()
+            occurrence.has_cause(form, self._known_causes)
+            if form.is_exact
+            else not occurrence.has_other_repair([form])
         )
 
     def _get_backtrace(self, scenario: Scenario) -> tuple[str, ...]:
