@@ -4,6 +4,8 @@ import pytest
 from described_programs import LOG_PATTERN, DescribedRun
 
 from forkhunt.cli.main import run_command
+from forkhunt.simulator.oracle import Finalization
+from forkhunt.simulator.summary import _fill_pruned_results
 
 QUERY = 'query = { port = 7000, path = "/$height", field = "result" }'
 
@@ -73,6 +75,12 @@ def test_decision_is_compared_if_only_its_results_are_pruned(tmp_path, second, e
     ).result
     assert [divergence.height for divergence in result.divergences] == expected_heights
     assert (result.ending, result.contradictions) == ("finished", ())
+
+
+def test_node_without_results_is_on_no_side_of_their_divergence():
+    values = [b"block with results 1", b"block with results 2", b"block with results "]
+    reports = [(node, Finalization(node, "a", 1, value, (), b"")) for node, value in enumerate(values)]
+    assert _fill_pruned_results(reports) == reports[:2]
 
 
 def test_response_with_an_impossible_length_is_no_answer(tmp_path):

@@ -30,6 +30,28 @@ def test_synced_ext4_operation_survives_a_power_loss(tmp_path, function):
     assert DescribedRun(tmp_path, function, format_crash(), source=SOURCE).logs[0] == ["done", "done"]
 
 
+@pytest.mark.parametrize(("function", "call"), [("grow_image_mapping", "mremap"), ("reopen_pipe", "open")])
+def test_call_that_would_differ_from_linux_blames_no_client(start_probe, function, call):
+    with pytest.raises(UnsupportedError, match=f"unsupported system call: {call}"):
+        start_probe(function, compile_c(SOURCE))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the call differs from Linux")
+@pytest.mark.parametrize(
+    "function",
+    [
+        "store_equal_byte",
+        "peek_with_timeout",
+        "write_to_closed_unix_peer",
+        "access_standard_error",
+        "get_dumpable",
+    ],
+)
+def test_rare_calls_behave_as_on_the_host_kernel(start_probe, tmp_path, function):
+    subprocess.run([compile_c(SOURCE), function], cwd=tmp_path, check=True)
+    assert start_probe(function, compile_c(SOURCE)).failure is None
+
+
 def test_hole_takes_no_memory_before_or_after_a_restart(tmp_path):
     run = DescribedRun(tmp_path, "check_sparse_file", format_crash(), source=SOURCE)
     assert run.logs[0] == ["done", "done"]

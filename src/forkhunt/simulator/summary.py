@@ -1,6 +1,7 @@
 """Turns the kernel state at the end of a run into a `RunResult`."""
 
 import ctypes
+from collections import defaultdict
 from collections.abc import Collection
 from itertools import compress
 from operator import itemgetter
@@ -45,15 +46,16 @@ def _list_finalizations(run: Run, conflict_height: int) -> list[tuple[int, Final
 
 
 def _fill_pruned_results(reports: list[tuple[int, Finalization]]) -> list[tuple[int, Finalization]]:
-    """Give a daemon's decision without execution results the results of another report of that decision."""
-    complete_values = {}
+    """Give a decision without execution results those of its other reports. If they differ, omit it."""
+    complete_values: defaultdict[tuple[int, bytes], set[bytes]] = defaultdict(set)
     for _, report in reports:
         decision, separator, results = report.value.rpartition(RESULTS_SEPARATOR)
         if separator and results:
-            complete_values[report.height, decision + separator] = report.value
+            complete_values[report.height, decision + separator].add(report.value)
     return [
-        (index, report._replace(value=complete_values.get((report.height, report.value), report.value)))
+        (index, report._replace(value=min(values)))
         for index, report in reports
+        if len(values := complete_values.get((report.height, report.value), {report.value})) == 1
     ]
 
 

@@ -130,7 +130,7 @@ static void finalize_and_fail(const char *failure, int index) {
 static void log_votes(const char *id, const char *other_id) {
     dprintf(1, "prevote 1 0 %s\nprevote 1 0 %s\n", id, getenv("BUILD") ? other_id : id), usleep(10000);
     dprintf(1, "precommit 1 0 %s\n", id), usleep(10000);
-    dprintf(1, "height=1 value=%s\n", id), pause();
+    dprintf(1, "height=1 value=%s\nprevote 2 0 short_id\n", id), pause();
 }
 
 static void log_source_address(void) {

@@ -122,6 +122,8 @@ static void check_listener_shutdown(void) {
     pthread_t thread;
     open_listener(), pthread_create(&thread, NULL, accept_connection, NULL), usleep(20000);
     CHECK(shutdown(listener, SHUT_RDWR) == 0 && pthread_join(thread, NULL) == 0);
+    CHECK(listen(listener, 1) == 0 && getsockname(listener, (void *)&address, &(socklen_t){16}) == 0);
+    CHECK(connect_client() == 0 && accept(listener, NULL, NULL) >= 0);
 }
 
 static void check_socket_options(void) {
@@ -182,6 +184,42 @@ static void check_private_mapping(void) {
     CHECK(copy[0] == 'p' && !copy[4095] && copy[4096] == 'y');
 }
 
+static void verify_snapshot(int flags) {
+    int file = open("mapped", O_RDWR | O_CREAT, 0600);
+    CHECK(write(file, "a", 1) == 1);
+    volatile char *copy = mmap(NULL, 4096, READ_WRITE, MAP_PRIVATE | flags, file, 0);
+    if (!flags) copy[0] = 'a';
+    CHECK(pwrite(file, "b", 1, 0) == 1 && copy[0] == 'a');
+}
+
+static void check_populated_mapping(void) { verify_snapshot(MAP_POPULATE); }
+
+static void store_equal_byte(void) { verify_snapshot(0); }
+
+static void peek_with_timeout(void) {
+    CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0 && write(ends[1], "abc", 3) == 3);
+    CHECK(setsockopt(ends[0], SOL_SOCKET, SO_RCVTIMEO, &TIMEOUT, sizeof TIMEOUT) == 0);
+    CHECK(recv(ends[0], received, 9, MSG_WAITALL | MSG_PEEK) == 3);
+}
+
+static void write_to_closed_unix_peer(void) {
+    CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0 && write(ends[1], "a", 1) == 1 && close(ends[0]) == 0);
+    FAILS(send(ends[1], "a", 1, MSG_NOSIGNAL), EPIPE);
+}
+
+static void access_standard_error(void) { CHECK(access("/dev/stderr", F_OK) == 0); }
+
+static void get_dumpable(void) { CHECK(prctl(PR_GET_DUMPABLE) >= 0); }
+
+static void grow_image_mapping(void) {
+    mremap(mmap(NULL, 4096, PROT_READ, MAP_PRIVATE, open("/client", O_RDONLY), 0), 4096, 8192, MREMAP_MAYMOVE);
+}
+
+static void reopen_pipe(void) {
+    CHECK(pipe(ends) == 0 && sprintf(sent, "/proc/self/fd/%d", ends[0]) > 0);
+    open(sent, O_RDONLY | O_NONBLOCK);
+}
+
 static void check_vector_flags(void) {
     int file = open("log", O_RDWR | O_CREAT, 0600);
     struct iovec source = {"ab", 2}, target = {received, 9};
@@ -189,6 +227,8 @@ static void check_vector_flags(void) {
     CHECK(syscall(SYS_pwritev2, file, &source, 1, 0L, 0L, 16 /* RWF_APPEND */) == 2);
     CHECK(syscall(SYS_preadv2, file, &target, 1, 1L, 0L, 0) == 3 && !strcmp(received, "bab"));
     CHECK(syscall(SYS_preadv2, file, &target, 1, -1L, 0L, 0) == 2 && lseek(file, 0, SEEK_CUR) == 4);
+    CHECK(pipe(ends) == 0 && syscall(SYS_preadv2, ends[0], &target, 1, -1L, 0L, 8 /* RWF_NOWAIT */) == -1);
+    CHECK(errno == EAGAIN || errno == EOPNOTSUPP);
 }
 
 static void check_standard_stream_paths(void) {
@@ -244,6 +284,8 @@ int main(int argument_count, char **arguments) {
     RUN(check_wait_all); RUN(check_loopback_close); RUN(check_listener_shutdown); RUN(check_socket_options);
     RUN(check_truncated_datagram); RUN(check_remapping); RUN(check_private_mapping); RUN(check_vector_flags);
     RUN(check_listeners_on_one_port); RUN(check_standard_stream_paths); RUN(check_sparse_file);
+    RUN(check_populated_mapping); RUN(store_equal_byte); RUN(grow_image_mapping); RUN(reopen_pipe);
+    RUN(peek_with_timeout); RUN(write_to_closed_unix_peer); RUN(access_standard_error); RUN(get_dumpable);
     RUN(check_thread_name); RUN(check_temporary_file); RUN(check_exchange); RUN(log_beside_large_mapping);
     while (access("/client", F_OK) == 0) pause();
 }

@@ -68,6 +68,8 @@ class HeightIndex:
     first_tally: Int32
     tally_count: Int32
     first_view: Int32
+    # A logged id can be the start of a longer text, which follows it. Every such text has this many bytes.
+    text_size: Int32
 
 
 class View:
@@ -112,8 +114,6 @@ class MonitorState:
     vote_size: int
     signer_offset: int
     value_size: int
-    # A logged id can be the start of a longer text, which follows it. Every such text has this many bytes.
-    text_size: int
     nil_value: int
     prevote_type: int
     precommit_type: int

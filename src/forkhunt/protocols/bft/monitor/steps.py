@@ -45,9 +45,10 @@ def _enter_next_height(monitor: MonitorState, node: int, report: StoredRecord) -
 def _check_report(monitor: MonitorState, node: int, report: StoredRecord) -> None:
     value_size = load_uint32(report.address + 8)
     detail_offset = abi.VALUE_OFFSET + value_size + 8 * load_uint32(report.address + 12)
+    text_size = int(monitor.heights[report.height].text_size)
     # A long logged value is compared by its hash, and only the detail has its text.
-    if 0 < monitor.text_size <= (report.header >> 32) - detail_offset:
-        check_finalization(monitor, node, report.height, report.address + detail_offset, monitor.text_size)
+    if 0 < text_size <= (report.header >> 32) - detail_offset:
+        check_finalization(monitor, node, report.height, report.address + detail_offset, text_size)
     elif value_size >= monitor.value_size:
         check_finalization(
             monitor, node, report.height, report.address + abi.VALUE_OFFSET, monitor.value_size
@@ -101,16 +102,16 @@ def _find_silent_nodes(state: KernelState, monitor: MonitorState, vote_type: int
 
 
 @compile_function
-def _find_text_size(state: KernelState, monitor: MonitorState) -> int:
-    """Return the size of the shortest text of a vote. Two builds can log different prefixes of one value."""
-    shortest_size = 0
+def _set_text_sizes(state: KernelState, monitor: MonitorState) -> None:
+    """Find the shortest text of a vote at each height. Builds can log different prefixes of one value."""
     for index in range(0 if monitor.vote_size else state.record_count):
         record = state.records[index]
-        if record.kind == abi.SEND and record.input_type != NONE:
-            size = get_text_size(state, monitor, record)
-            if size and (size < shortest_size or not shortest_size):
-                shortest_size = size
-    return shortest_size
+        is_sent = record.kind == abi.SEND and record.input_type != NONE
+        size = get_text_size(state, monitor, record) if is_sent else 0
+        if size:
+            height_index = monitor.heights[record.height]
+            if size < height_index.text_size or not height_index.text_size:
+                height_index.text_size = size
 
 
 @compile_function
@@ -119,11 +120,12 @@ def _reset_monitor(state: KernelState, monitor: MonitorState) -> None:
     for height in range(monitor.height_count + 1):
         height_index = monitor.heights[height]
         height_index.first_tally = height_index.tally_count = height_index.first_view = 0
+        height_index.text_size = 0
     for node in range(monitor.node_count):
         node_state = monitor.nodes[node]
         node_state.last_step = node_state.restart_step = node_state.check_step = NONE
         node_state.reports_weights = 0
-    monitor.text_size = _find_text_size(state, monitor)
+    _set_text_sizes(state, monitor)
     monitor.silent_prevoters = _find_silent_nodes(state, monitor, monitor.prevote_type)
     monitor.silent_precommitters = _find_silent_nodes(state, monitor, monitor.precommit_type)
     monitor.tally_count = monitor.view_count = monitor.check_count = 1

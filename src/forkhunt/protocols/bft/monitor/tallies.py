@@ -123,7 +123,7 @@ def _add_vote(
     round_number, value_address = load_uint32(address + state.round_offset), address + state.value_offset
     signature = load_int64(address + max(monitor.vote_size - _WORD_SIZE, 0))
     if has_text:
-        value = hash_memory(value_address + _WORD_SIZE, monitor.text_size)
+        value = hash_memory(value_address + _WORD_SIZE, int(monitor.heights[height].text_size))
     else:
         value = hash_memory(value_address, monitor.value_size)
     if origin == FORGED or signer == sender:

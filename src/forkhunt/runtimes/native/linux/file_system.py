@@ -82,10 +82,11 @@ class FileSystem:
     def sys_preadv2(
         self, number: int, address: int, count: int, offset: int, _: int, flags: int
     ) -> int | None:
-        # A file is always in the page cache, so only a read of a stream can wait.
-        is_file = isinstance(self._descriptors.get(number), OpenFile)
-        if to_int32(flags) & ~(_RWF_HIPRI | _RWF_NOWAIT * is_file):
+        if to_int32(flags) & ~(_RWF_HIPRI | _RWF_NOWAIT):
             raise DeniedCallError(f"flags {to_int32(flags):#x}")
+        # A file is always in the page cache. Callers fall back for streams, as before Linux 6.4.
+        if flags & _RWF_NOWAIT and not isinstance(self._descriptors.get(number), OpenFile):
+            return -errno.EOPNOTSUPP
         if offset == -1:
             return self._transfers.sys_readv(number, address, count)
         return self.sys_preadv(number, address, count, offset)

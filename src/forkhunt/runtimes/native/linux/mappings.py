@@ -3,7 +3,7 @@
 from typing import Final
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from forkhunt.runtimes.native.disk_file import DiskFile
 from forkhunt.runtimes.native.errors import UnsupportedError
@@ -27,16 +27,15 @@ class Mapping(Struct, eq=False):
     # Whether the file was opened for writing, and whether the range has ever been writable.
     may_write: bool
     is_writable: bool = False
+    # MAP_POPULATE has copied every page.
+    is_copied: bool = False
 
     def cut(self, start: int, end: int) -> "Mapping | None":
         """Return the part from `start` to before `end`, if that is not empty."""
         start, end = max(start, self.start), min(end, self.end)
         if start >= end:
             return None
-        offset = self.offset + start - self.start
-        return Mapping(
-            self.sandbox, start, end, self.file, offset, self.is_shared, self.may_write, self.is_writable
-        )
+        return structs.replace(self, start=start, end=end, offset=self.offset + start - self.start)
 
     def show_change(self, offset: int, data: bytes) -> None:
         """Copy the file's new `data` at `offset` to the memory."""
@@ -50,6 +49,8 @@ class Mapping(Struct, eq=False):
         """Show the `data` that the file is about to get, except in private pages that the client changed."""
         if self.is_shared or not self.is_writable:
             self.show_change(offset, data)
+            return
+        if self.is_copied:
             return
         self.sandbox.flush_host_calls()
         end_offset = min(offset + len(data), self.offset + self.end - self.start)

@@ -15,7 +15,7 @@ from forkhunt.runtimes.native.linux.arguments import limit_size, to_int32
 from forkhunt.runtimes.native.linux.descriptions import DescriptorTable
 from forkhunt.runtimes.native.linux.files import OpenFile
 from forkhunt.runtimes.native.linux.mappings import Mapping, Mappings
-from forkhunt.runtimes.native.pages import CHARGED
+from forkhunt.runtimes.native.pages import CHARGED, PageFlags
 from forkhunt.runtimes.native.processor import has_cpuid_faulting
 from forkhunt.runtimes.native.sandbox import Sandbox
 from forkhunt.runtimes.native.stub import CLIENT_END, CLIENT_START, PAGE_SIZE
@@ -49,6 +49,8 @@ class Memory:
         self._break = _HEAP_START
         self._traps_cpuid = False
         self.mappings = Mappings(sandbox)
+        # A mapped page has the flag 1 if it shows a file of the build.
+        self._image_pages = PageFlags()
 
     def _mark(self, start: int, end: int, is_mapped: bool) -> None:
         first, last = bisect_left(self._bounds, start), bisect_right(self._bounds, end)
@@ -81,6 +83,7 @@ class Memory:
             source = (MAP_FLAGS, IMAGE_DESCRIPTOR, image_offset)
         self._sandbox.queue_host_call(("mmap", start, end - start, protection & _PROTECTION_MASK, *source))
         self._mark(start, end, is_mapped=True)
+        self._image_pages.update(start, end, lambda _: int(image_offset is not None))
         self._sandbox.change_pages(start, end, lambda _: protection & _PROTECTION_MASK)
         if image_offset is None and protection & mmap.PROT_EXEC:
             self._trap_cpuid()
@@ -116,6 +119,7 @@ class Memory:
                 self._sandbox, address, address + size, file, offset, is_shared, may_write, is_writable
             )
             self.mappings.collect_stores()
+            mapping.is_copied = is_writable and not is_shared and bool(flags & mmap.MAP_POPULATE)
             mapping.load()
             self.mappings.add(mapping)
         elif file.image_offset is not None:
@@ -159,6 +163,8 @@ class Memory:
         if size <= old_size:
             self.sys_munmap(address + size, old_size - size)
             return address
+        if self._image_pages.get_flags(old_end - 1):
+            raise DeniedCallError("a larger mapping of a file of the build")
         start = address
         if self._is_uniform(old_end, address + size, is_mapped=False):
             self.map_range(old_end, address + size, protection)

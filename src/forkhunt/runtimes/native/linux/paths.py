@@ -151,6 +151,8 @@ class Paths:
             location = self._resolve_path(number, path, not (flags & os.O_NOFOLLOW or is_exclusive))
         elif isinstance(description := self._descriptors.get(descriptor), OpenFile):
             location = _Location(self._volume.root, "", description.file)
+        elif flags & os.O_ACCMODE != os.O_WRONLY and (flags ^ description.flags) & os.O_NONBLOCK:
+            raise DeniedCallError(f"{path} with another O_NONBLOCK than its descriptor")
         else:
             return self._descriptors.add(description)
         permissions = stat.S_IMODE(mode & 0o7777 & ~self._umask)

@@ -338,11 +338,12 @@ class Sockets:
         target = self._get(number)
         if isinstance(target, DatagramSocket) or target.remote_address is not None:
             return -errno.EOPNOTSUPP
-        if target.backlog is None:
+        if target.backlog is None or target.is_input_closed:
             if not target.local_address.port:
                 target.local_address = self.allocate_address(_UNSPECIFIED.host)
             self._check_address_is_free(target.local_address)
             target.backlog = deque()
+            target.is_input_closed = target.is_output_closed = False
             self._network.attach(target)
         return 0
 
