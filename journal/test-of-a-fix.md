@@ -35,4 +35,13 @@ that a timer change hid needed no evidence. The first is now compared with the o
 
 **Cost.** A recheck repeats each form with shadows, and an unknown outcome takes up to 900 core-seconds more.
 
+**True fixes,** one run each. b9eb912 saved the findings.
+
+| Bugs | Findings that read `fixed` | Verdict |
+|---|---|---|
+| The 46 seeded bugs, each alone, by a recheck of its witness and minimized form | 46 of 46: 45 by shadows, 1 by timing | No campaign |
+| raft 0.4.2, then 0.6.0 | 1 of 1 | `clean` |
+| The lock and quorum patches of Malachite and CometBFT | 13 of 13 | Three `clean`. One has a stored script on which unmodified CometBFT panics too. |
+| raftkv without `-no-sync` | 3 of 3, in 285 core-seconds | One report was `inconclusive` with a limit of 300 core-seconds, which is now 900. The campaign took 2,050 core-seconds. |
+
 **Tests.** `tests/triage/test_fix_evidence.py`.

@@ -258,3 +258,21 @@ def test_fix_of_a_bug_of_one_block_beside_a_change_to_every_block_is_fixed(load_
     assert not recheck_scenario(
         load_builds("parent-id-reward"), load_builds("later-timestamp")
     ).inconclusive_reasons
+
+
+@pytest.mark.parametrize("names", [("go", "rust"), ("new-go", "new-rust")])
+@pytest.mark.parametrize(
+    ("bug", "scenario"), [("parent-unchecked", WRONG_PARENT), ("one-recipient", RARE_ID)]
+)
+def test_report_on_an_unchanged_build_outlasts_the_replacement_of_the_others(
+    load_builds, rebuild_client, monkeypatch, bug, scenario, names
+):
+    monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 100)
+    old, correct = load_builds(bug), load_builds("other-pauses")
+    reports = submit_scenarios(create_engine("nerova", old), scenario)
+    report = next(item for item in reports if item.kind in ("deviation", "stall") and item.is_blocking)
+    report = structs.replace(report, minimized_scenario=report.scenario)
+    for others in (correct["go"], correct["rust"]), [rebuild_client(old["c"], name) for name in (b"x", b"y")]:
+        assert list_doubts(
+            report, old, {"c": old["c"], **dict(zip(names, others, strict=True))}, scenarios=()
+        )
