@@ -13,7 +13,7 @@
   A node that is incomplete beside another one records the loss before it votes, unless the cluster has no data or the third was just restored.
 - A coordinator records the loss if the log is shorter than what it has read, and has no new restore. For its next start, it writes down every second
   how far it has read. The first version recorded only at a start, and a tester got a stale `clean` from a second coordinator.
-  The same tester showed that a waived restore in old directories must not count as new.
+  The same tester showed that a waived restore in old directories must not count as new, and another tester showed that for a running coordinator.
 
 **Cost.** The nodes cannot know whether the third disk had everything, so the waiver is needed even then, for each set of builds.
 

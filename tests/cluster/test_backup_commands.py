@@ -17,10 +17,11 @@ from storage_harness import DirectCluster, flip_bits
 from test_commands import call_command  # noqa: F401
 from test_full_disk import small_disk  # noqa: F401
 from test_restore import stop_after_repair, store_entry
-from test_storage_faults import damage_entries
+from test_storage_faults import create_restore_entry, damage_entries
 
 from forkhunt.cluster import records, tasks
 from forkhunt.cluster.admin import backup
+from forkhunt.cluster.coordinator.health import get_node_statuses
 from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.storage.log_store import LogStore
 from forkhunt.cluster.storage.losses import TOMBSTONE_DATA
@@ -381,3 +382,22 @@ def test_waived_restore_in_old_directories_does_not_excuse_their_age(cluster, wo
         (tmp_path / f"first-restore-{name}").rename(cluster.directory / name)
     start_servers(cluster)
     assert get_codes(cluster.admin.get_verdict(campaign)) == {"restored"}
+
+
+def test_running_coordinator_records_a_loss_beside_an_old_restore(cluster, tmp_path):
+    stop_after_repair(cluster)
+    for name in STORAGE_NODES:
+        with closing(LogStore(shutil.copytree(cluster.directory / name, tmp_path / name))) as store:
+            store.append_entries([create_restore_entry(7, 0, {})])
+    cluster.start_nodes(*STORAGE_NODES, "coordinator-0")
+    cluster.wait_until_ready()
+    store_entry(cluster, create_restore_entry(8, 0, {}))
+    cluster.wait_until_ready()
+    cluster.stop_nodes(*STORAGE_NODES)
+    for name in STORAGE_NODES:
+        shutil.copytree(tmp_path / name, cluster.directory / name, dirs_exist_ok=True)
+    cluster.start_nodes(*STORAGE_NODES)
+    for _ in range(2):
+        wait_until(lambda: "lack records" in (get_node_statuses(cluster.config, "admin")[3].error or ""))
+    streams = {stream for name in STORAGE_NODES for stream in cluster.inspect_storage(name).lengths}
+    assert len(streams - {7}) == 1

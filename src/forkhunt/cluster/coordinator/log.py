@@ -77,6 +77,8 @@ class ReplicatedLog:
         self._abandoned: Lengths = {}
         self._tombstones: set[Position] = set()
         self._declared: Lengths = {}
+        # The streams of the restores that this process has applied since it last recorded a loss.
+        self._restore_lengths: Lengths = {}
         self._length = 0
         self._applied_count = 0
         # The saved records that the latest exchange left unapplied.
@@ -208,12 +210,15 @@ class ReplicatedLog:
             else:
                 seen, saved = unite_lengths(reply.lengths for reply in replies), get_saved_lengths(replies)
             if not covers_lengths(seen, self.applied):
-                if not is_read_only and not has_unread_restore(replies):
+                # In a log that predates an applied restore, an unread one can be old and waived.
+                is_recorded = covers_lengths(seen, self._restore_lengths) and has_unread_restore(replies)
+                if not is_read_only and not is_recorded:
                     # Otherwise a coordinator that never read those records would answer `clean`.
                     request = ExchangeRequest([create_loss_entry(seen, ())], seen)
                     await quorum.collect_majority(
                         [partial(link.exchange_entries, request) for link in self._links]
                     )
+                    self._restore_lengths = {}
                 raise UnavailableError(
                     "the storage nodes lack records that this coordinator has read; "
                     "after a restore from backup, restart the coordinators"
@@ -318,6 +323,8 @@ class ReplicatedLog:
                         break
                     self._apply_record((stream, index), envelope.record)
                     self.applied[stream] = index + 1
+                    if isinstance(envelope.record, BackupRestored):
+                        self._restore_lengths[stream] = index + 1
                     self._applied_count += 1
                     has_progressed = True
                     if stream == self.stream:
