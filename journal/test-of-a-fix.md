@@ -42,6 +42,6 @@ that a timer change hid needed no evidence. The first is now compared with the o
 | The 46 seeded bugs, each alone, by a recheck of its witness and minimized form | 46 of 46: 45 by shadows, 1 by timing | No campaign |
 | raft 0.4.2, then 0.6.0 | 1 of 1 | `clean` |
 | The lock and quorum patches of Malachite and CometBFT | 13 of 13 | Three `clean`. One has a stored script on which unmodified CometBFT panics too. |
-| raftkv without `-no-sync` | 3 of 3, in 285 core-seconds | One report was `inconclusive` with a limit of 300 core-seconds, which is now 900. The campaign took 2,050 core-seconds. |
+| raftkv without `-no-sync` | 3 of 3, in 285 core-seconds | One report was `inconclusive` with a limit of 300 core-seconds, in a campaign of 2,050. With the present limit of 900, `replay --builds` finds it fixed in 490. |
 
 **Tests.** `tests/triage/test_fix_evidence.py`.
