@@ -11,8 +11,9 @@ A script has no jitter, so all 20 trials agreed.
 
 **Fix.** A stall names no build if the cluster finishes with one more second for each round that it has reached, up to the time
 that the run has had. The first attempt doubled the run's time whatever the round. A model tester showed that this excused a build that
-ignored all messages for a minute after a long downtime.
+ignored all messages for a minute after a long downtime. Another showed the same in a late round. So the exception also
+requires that either all builds or none stall alone. Correct builds of which only some do can still be named.
 
 **Cost.** One more run for each stall after round 0.
 
-**Test.** `test_timeout_beyond_that_of_the_simulator_is_no_stall_in_a_late_round` in `tests/simulator/test_stall_blame.py`.
+**Test.** `tests/tendermint/test_late_round.py`, and `test_late_recovery_of_one_build_is_a_stall_in_any_round` in `tests/simulator/test_stall_blame.py`.

@@ -59,13 +59,11 @@ def test_halt_that_needs_a_transaction_blocks_only_if_the_validators_are_known_t
     assert report.is_blocking == expected
 
 
-@pytest.mark.parametrize(
-    ("down_ms", "round_number", "expected"), [(100, 50, [("a",)]), (600_000, 1, [("a",)]), (600_000, 50, [])]
-)
-def test_timeout_beyond_that_of_the_simulator_is_no_stall_in_a_late_round(down_ms, round_number, expected):
+@pytest.mark.parametrize(("down_ms", "round_number"), [(100, 50), (600_000, 1), (600_000, 50)])
+def test_late_recovery_of_one_build_is_a_stall_in_any_round(down_ms, round_number):
     scripts = {name: create_client(20_000 if name == "a" else 100, (), round_number) for name in "abc"}
     _, reports = report_stalls(scripts, ("a",) * 3, create_restart(0, 1, 2, down_ms=down_ms))
-    assert list_named_clients(reports) == expected
+    assert list_named_clients(reports) == [("a",)]
 
 
 def test_each_of_two_stalling_builds_gets_a_report():

@@ -325,17 +325,22 @@ def _find_missing_recovery(simulator: Simulator, scenario: Scenario) -> Stall | 
     return None
 
 
+def _is_waiting_for_timeouts(simulator: Simulator, scenario: Scenario, result: RunResult) -> bool:
+    """Clients' timeouts grow with each round, and so can exceed the simulator's, but not the time so far."""
+    start_ms = max(0, result.duration_ms - STALL_TIMEOUT_MS)
+    extension_ms = min(start_ms, result.last_round * tuning.ROUND_EXTENSION_MS)
+    test = _StallTest(simulator, scenario, simulator.client_names)
+    if not extension_ms or not test.is_finishing(_extend_timeout(scenario, start_ms + extension_ms)):
+        return False
+    # All builds have such timeouts, so they do not explain a stall that only some have alone.
+    return len(test.list_stalling_alone(scenario)) in (0, len(simulator.client_names))
+
+
 def attribute_stall(
     simulator: Simulator, scenario: Scenario, result: RunResult, names: Sequence[str] = ()
 ) -> Stall:
     """Return the reason for the stall or lag in `result`. `names`, if any, are the only builds to try."""
-    # Clients' timeouts grow with each round, and so can exceed the simulator's, but not the time so far.
-    start_ms = max(0, result.duration_ms - STALL_TIMEOUT_MS)
-    extension_ms = min(start_ms, result.last_round * tuning.ROUND_EXTENSION_MS)
-    if (
-        extension_ms
-        and simulator.run(_extend_timeout(scenario, start_ms + extension_ms)).ending == "finished"
-    ):
+    if _is_waiting_for_timeouts(simulator, scenario, result):
         return Stall("protocol", (), scenario, result)
     reached = _remove_unreached_rules(scenario, result)
     if stall := _find_incompatibility(simulator, reached):
