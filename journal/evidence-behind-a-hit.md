@@ -47,4 +47,4 @@ Storing all would make every later release repeat every analysis.
 ## Tests
 
 `tests/simulator/test_masked_evidence.py`, `test_rerun_of_a_hit_finds_the_other_value_of_a_shadow` in
-`tests/triage/test_second_bugs.py`, and the property test `tests/gate/test_added_bug.py`.
+`tests/triage/test_second_bugs.py`. The property test `tests/gate/test_added_bug.py` guards the rule through the gate, but its seeds also pass without these fixes.
