@@ -182,13 +182,14 @@ violation, or a refusal during a single fault. [fleet-shares.md](fleet-shares.md
 |---|---|---|---|---|---|
 | b9eb912 | 200 | 1 | 0 | 1.25 s | `correct`, `failing`, `hidden`, `stopped` |
 | beabade, before a rebase | 200 | 1 | 6,349 | 0.70 s | `hidden` |
-| c054a70 | 200 | 1 | 1507 | 0.73 s | `hidden` |
+| c054a70 | 200 | 1 | 1,507 | 0.73 s | `hidden` |
 | 9335c6b, before a rebase | 67 | Ended | | | A false `inconclusive` on the correct builds |
 | a8fa588, with a fix for that | 176 | Ended | | | Later campaigns on blocked builds waited for rechecks |
 | 4d60ec3, before a rebase | 200 | 1 | 3,247 | 1.88 s | None |
+| e6ec9e7 | 200 | 1 | 1,346 | 1.07 s | None |
 
 **The failovers above 1 s come in bursts.** In the first run, all six fell into the seven minutes in which four test processes used the same cores.
-In the last, all eight fell into 107 s; the other load on its cores was not measured. In both, direct queries to healthy coordinators were slow too, often before the fault
+In the sixth, all eight fell into 107 s; the other load on its cores was not measured. In both, direct queries to healthy coordinators were slow too, often before the fault
 began. That fits a lack of CPU, as do the nine that a model tester saw at a load average of 107. The check alone keeps its 6 cores about 90% busy.
 By the code, a delay also feeds itself: after 0.15 s a client asks the next coordinator too, and each request beyond 32 needs a new handshake.
-**Not fixed.**
+The last run had little other load on its cores, and one of its 112 single faults exceeded 1 s. **Not fixed.**
