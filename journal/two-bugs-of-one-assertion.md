@@ -6,7 +6,8 @@
 - **Cause:** disabling an assertion removes every bug that it detects, and their backtraces are equal. The test only asked whether the waived
   bug's switches work. Rust prints its panic message on a second line, which was not compared.
 - **Fix:** the test also tries every switch that the occurrence executes and at most 3 passing traces do. A further repair makes it another bug,
-  and the gate needs equal sets of switches. The second line is part of the backtrace.
+  and the gate needs equal sets of switches. All lines of a Rust panic are part of the backtrace: with only two, another model
+  tester showed that `assert_eq!` still hid a second error.
 - **Cost:** one replay for each such switch, up to 2 core-seconds for an occurrence.
 - **Still open:** two bugs without any branch, store or call of their own, or in a build without switches, look exactly like one bug whose
   trap has a condition. Counting all such occurrences as unexplained would make a waiver of any trap cover nothing later.

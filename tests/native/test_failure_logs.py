@@ -27,3 +27,8 @@ def test_rust_panics_at_one_position_differ_by_their_message():
         get_backtrace(header + text) for text in ("bad record 7", "bad record 8", "no snapshot")
     )
     assert first == again != other
+
+
+def test_rust_assertions_at_one_position_differ_by_their_operands():
+    header = "exit\nlog: thread 'main' panicked at main.rs:9:5:\nlog: assertion `left == right` failed\nlog: "
+    assert get_backtrace(f"{header}  left: Err(Corrupt)") != get_backtrace(f"{header}  left: Err(Missing)")

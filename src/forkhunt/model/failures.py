@@ -69,6 +69,6 @@ def get_backtrace(message: str) -> tuple[str, ...]:
     has_line = any(map(_SOURCE_POSITION.search, inner)) and not any(map(_FILE_WITHOUT_LINE.search, inner))
     if not (has_line or lines):
         return ()
-    # Since Rust 1.73, the message follows a line that ends with a colon.
-    line_count = 2 if lines and lines[0].endswith(":") else 1
+    # Since Rust 1.73, a message of any length follows a line that ends with a colon.
+    line_count = len(lines) if lines and lines[0].endswith(":") else 1
     return *map(mask_values, lines[:line_count]), *_SOURCE_POSITION.findall("\n".join(lines)), *frames
