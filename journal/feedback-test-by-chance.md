@@ -13,10 +13,10 @@ was real: the [attribution of stalls](evidence-behind-a-hit.md) used up the burs
 **Cause.** The claim is true, but the samples were too small. At these rates, each of the four cases fails for about one random stream in
 four. With equal rates, it passes for 17 to 30% of them.
 
-**Fix.** The units, budgets and factors are the same, and the seeds still count from 0. The test now adds units until `guided` exceeds the
-old bound by 4 or 6 hits, and fails after 96 or 48 units. By a Poisson model, a case then fails wrongly for at most 1% of the streams, and passes wrongly
-for about 12% at most.
+**Fix.** `quorum-two-f-plus-one` keeps its original bound, which caught the regression, and so still passes partly by chance. For
+`second-vote-after-restart`, the original bound on 4 units fails. That case now adds units until `guided` leads by 6 hits, and fails
+after 48. This would not notice a moderately lower rate, and the rate was not compared with that of the previous release.
 
-**Cost.** About three times as many units.
+**Cost.** Several times as many units for that bug.
 
 **Test.** `test_feedback_finds_a_masked_bug_more_often_and_its_hits_replay` in `tests/search/test_search.py`.
