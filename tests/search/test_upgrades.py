@@ -64,6 +64,12 @@ def test_experiments_with_other_clients_add_no_upgrade():
         (("c-2", "c-3"), True, {("c-2", "c-3")}),
         (("c-1", "c-2"), False, {("c-1", "c-2")}),
         (("x", "y"), False, set()),
+        pytest.param(
+            ("x", "y"),
+            False,
+            {("x", "y")},
+            marks=pytest.mark.xfail(strict=True, reason="the rerun silently omits the upgrade"),
+        ),
     ],
 )
 def test_rerun_upgrades_only_between_the_same_names_or_within_one_client(
