@@ -71,7 +71,8 @@ def test_build_that_never_finalizes_is_incomplete(
     silent = build_clients(patches=[PATCHES_DIRECTORY / "never-finalizes.patch"])
     verdict = wait_until_settled(client, start_campaign(client, silent)).verdict
     assert (verdict.verdict, get_reason_codes(verdict)) == ("incomplete", {"minimum", "report"})
-    assert wait_until_settled(client, start_campaign(client, clean_builds)).verdict.verdict == "clean"
+    verdict = wait_until_settled(client, start_campaign(client, clean_builds)).verdict
+    assert verdict.verdict == "clean", str(verdict.reasons)
 
 
 @pytest.mark.parametrize(

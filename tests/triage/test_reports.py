@@ -363,3 +363,11 @@ def test_stall_is_located_by_the_earliest_difference_between_the_builds(load_pat
     engine = load_patched("halt-on-transaction")
     cause = engine.minimize_report(*submit_scenarios(engine, WITH_TRANSACTION)).cause
     assert (cause.clients, cause.locations[0].function) == (("c",), "execute_transaction")
+
+
+def test_missing_recovery_of_one_build_names_only_that_build(build_clients, load_engine):
+    patch = Path(__file__).parents[2] / "tests/gate/inputs/halt-after-restart.patch"
+    simulator = load_engine(build_clients(patches=[patch])).simulator
+    crash = Crash(at=Match(1, type="finalize"), nodes=(0, 2, 3), down_ms=1)
+    scenario = structs.replace(PLAIN, clients=("rust", "c", "c", "go"), stakes=(1,) * 4, rules=(crash,))
+    assert stalls._find_missing_recovery(simulator, scenario)[:2] == ("specific", ("c",))

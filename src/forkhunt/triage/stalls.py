@@ -320,6 +320,10 @@ def _find_missing_recovery(simulator: Simulator, scenario: Scenario) -> Stall | 
                 and test.is_specific([reference], tuning.REQUIRED_DATA_LOSS_COUNT)
                 and test.list_stalling_alone(extended)
             ):
+                # The full scenario's other rules can have hidden that one build is at fault.
+                suspects = _StallTest(simulator, faulty, simulator.client_names).find_suspects()
+                if len(suspects) == 1:
+                    return Stall("specific", suspects, faulty, result)
                 # A build that finishes alone with one timing is not shown to be correct.
                 return Stall("unrecovered", simulator.client_names, faulty, result)
     return None

@@ -43,6 +43,12 @@ def get_view(monitor: MonitorState, height: int, node: int) -> View:
     view = monitor.views[height_index.first_view + node]
     if not view.weight_count and (height <= 1 or not monitor.nodes[node].reports_weights):
         view.weights_address, view.weight_count = monitor.initial_weights_address, monitor.node_count
+    if height > 1 and not view.first_step and not monitor.nodes[node].reports_weights:
+        # If any node reports weights, they can change. Without its own report, this node's are unknown.
+        for other_node in range(monitor.node_count):
+            if monitor.nodes[other_node].reports_weights:
+                view.weight_count = 0
+                break
     return view
 
 
