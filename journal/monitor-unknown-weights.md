@@ -11,4 +11,4 @@ vote, so their next campaign was `incomplete`.
 for a node that skips a later report. Taking another node's weights was not enough, because the node can be ahead of all others.
 
 **Cost.** The quorum and lock rules do not judge such a node until its first finalization. A build that never reports one is
-blocked by its stall.
+blocked by its stall. A cluster of only such nodes can still get the false violation, which is a known issue.

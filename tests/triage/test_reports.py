@@ -17,7 +17,7 @@ from forkhunt.model.build import Build
 from forkhunt.model.finding import KnownReport
 from forkhunt.model.scenario import Crash, Drop, Match, Scenario, Submit
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
-from forkhunt.model.work import RerunRequest
+from forkhunt.model.work import ExploreRequest, RerunRequest, SearchOptions
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.protocols.bft.forgery import BlockChoice
 from forkhunt.protocols.bft.forgery_generation import replace_proposal
@@ -371,3 +371,14 @@ def test_missing_recovery_of_one_build_names_only_that_build(build_clients, load
     crash = Crash(at=Match(1, type="finalize"), nodes=(0, 2, 3), down_ms=1)
     scenario = structs.replace(PLAIN, clients=("rust", "c", "c", "go"), stakes=(1,) * 4, rules=(crash,))
     assert stalls._find_missing_recovery(simulator, scenario)[:2] == ("specific", ("c",))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node reports that the weights have changed")
+def test_build_that_reports_no_finalization_has_no_violation(build_clients, load_engine):
+    engine = load_engine(
+        build_clients(patches=[PATCHES.parents[1] / "history/patches/never-finalizes.patch"])
+    )
+    options = SearchOptions(node_counts=(4,), node_count_weights=(1,))
+    for seed in range(4):
+        reports = engine.explore(ExploreRequest(seed, 1 << 40, 5, 1, options)).reports
+        assert [report.message for report in reports if report.kind == "violation"] == []
