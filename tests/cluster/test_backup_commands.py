@@ -13,6 +13,7 @@ from pathlib import Path
 import pytest
 from cluster_harness import COORDINATORS, STORAGE_NODES, TIMEOUT_S, get_codes, wait_until
 from create_fixtures import read_entries
+from msgspec import msgpack
 from storage_harness import DirectCluster, flip_bits
 from test_commands import call_command  # noqa: F401
 from test_full_disk import small_disk  # noqa: F401
@@ -21,8 +22,11 @@ from test_storage_faults import create_restore_entry, damage_entries
 
 from forkhunt.cluster import records, tasks
 from forkhunt.cluster.admin import backup
+from forkhunt.cluster.coordinator import checkpoint
 from forkhunt.cluster.coordinator.health import get_node_statuses
 from forkhunt.cluster.coordinator.log import ReplicatedLog
+from forkhunt.cluster.coordinator.reducer import apply_record
+from forkhunt.cluster.coordinator.state import CoordinatorState
 from forkhunt.cluster.storage.log_store import LogStore
 from forkhunt.cluster.storage.losses import TOMBSTONE_DATA
 from forkhunt.cluster.storage.node import StorageNode
@@ -384,20 +388,32 @@ def test_waived_restore_in_old_directories_does_not_excuse_their_age(cluster, wo
     assert get_codes(cluster.admin.get_verdict(campaign)) == {"restored"}
 
 
-def test_running_coordinator_records_a_loss_beside_an_old_restore(cluster, tmp_path):
+@pytest.mark.parametrize(("has_checkpoint", "loss_count"), [(False, 1), (True, 1), (False, 2)])
+def test_running_coordinator_records_a_loss_beside_an_old_restore(
+    cluster, tmp_path, has_checkpoint, loss_count
+):
     stop_after_repair(cluster)
     for name in STORAGE_NODES:
         with closing(LogStore(shutil.copytree(cluster.directory / name, tmp_path / name))) as store:
             store.append_entries([create_restore_entry(7, 0, {})])
     cluster.start_nodes(*STORAGE_NODES, "coordinator-0")
     cluster.wait_until_ready()
-    store_entry(cluster, create_restore_entry(8, 0, {}))
+    store_entry(cluster, entry := create_restore_entry(8, 0, {}))
+    if has_checkpoint:
+        cluster.stop_nodes("coordinator-0")
+        state = CoordinatorState({8: 1})
+        apply_record(state, (8, 0), records.decode_entry(entry).record)
+        data = checkpoint.compress_checkpoint(msgpack.encode(state))
+        for name in STORAGE_NODES:
+            cluster.send_request(name, "coordinator", "PUT", "/v1/checkpoint", data)
+        cluster.start_nodes("coordinator-0")
     cluster.wait_until_ready()
-    cluster.stop_nodes(*STORAGE_NODES)
-    for name in STORAGE_NODES:
-        shutil.copytree(tmp_path / name, cluster.directory / name, dirs_exist_ok=True)
-    cluster.start_nodes(*STORAGE_NODES)
-    for _ in range(2):
-        wait_until(lambda: "lack records" in (get_node_statuses(cluster.config, "admin")[3].error or ""))
-    streams = {stream for name in STORAGE_NODES for stream in cluster.inspect_storage(name).lengths}
-    assert len(streams - {7}) == 1
+    for _ in range(loss_count):
+        cluster.stop_nodes(*STORAGE_NODES)
+        for name in STORAGE_NODES:
+            shutil.copytree(tmp_path / name, cluster.directory / name, dirs_exist_ok=True)
+        cluster.start_nodes(*STORAGE_NODES)
+        for _ in range(2):
+            wait_until(lambda: "lack records" in (get_node_statuses(cluster.config, "admin")[3].error or ""))
+        streams = {stream for name in STORAGE_NODES for stream in cluster.inspect_storage(name).lengths}
+        assert len(streams - {7}) == 1

@@ -63,6 +63,7 @@ class ReplicatedLog:
         applied: Lengths,
         apply_record: Callable[[Position, LogRecord], None],
         recover_orphans: Callable[["ReplicatedLog", Lengths], Awaitable[None]],
+        get_restore_lengths: Callable[[], Lengths] = dict,
     ):
         self.stream = create_stream_id()
         self.applied = applied
@@ -77,8 +78,9 @@ class ReplicatedLog:
         self._abandoned: Lengths = {}
         self._tombstones: set[Position] = set()
         self._declared: Lengths = {}
-        # The streams of the restores that this process has applied since it last recorded a loss.
-        self._restore_lengths: Lengths = {}
+        self._get_restore_lengths = get_restore_lengths
+        # While the storage nodes lack applied records: the entry with which this process has recorded that.
+        self._loss_lengths: Lengths = {}
         self._length = 0
         self._applied_count = 0
         # The saved records that the latest exchange left unapplied.
@@ -210,19 +212,13 @@ class ReplicatedLog:
             else:
                 seen, saved = unite_lengths(reply.lengths for reply in replies), get_saved_lengths(replies)
             if not covers_lengths(seen, self.applied):
-                # In a log that predates an applied restore, an unread one can be old and waived.
-                is_recorded = covers_lengths(seen, self._restore_lengths) and has_unread_restore(replies)
-                if not is_read_only and not is_recorded:
-                    # Otherwise a coordinator that never read those records would answer `clean`.
-                    request = ExchangeRequest([create_loss_entry(seen, ())], seen)
-                    await quorum.collect_majority(
-                        [partial(link.exchange_entries, request) for link in self._links]
-                    )
-                    self._restore_lengths = {}
+                if not is_read_only:
+                    await self._record_loss(replies, seen)
                 raise UnavailableError(
                     "the storage nodes lack records that this coordinator has read; "
                     "after a restore from backup, restart the coordinators"
                 )
+            self._loss_lengths = {}
             returned = {item for item in self._tombstones for reply in replies if reply.has_original(item)}
             self._tombstones = (self._tombstones - returned).union(*(reply.tombstones for reply in replies))
             if returned or any(seen.get(stream, 0) > length for stream, length in self._abandoned.items()):
@@ -258,6 +254,17 @@ class ReplicatedLog:
                 request = ExchangeRequest([], cursors)
             else:
                 request = self._create_write_back(entries, cursors, saved, seen | {self.stream: self._length})
+
+    async def _record_loss(self, replies: Sequence[ExchangeReply], seen: Lengths) -> None:
+        """Keep a coordinator that never read the lost records from answering `clean`."""
+        # In a log that predates a known restore or loss, an unread restore can be old and waived.
+        if covers_lengths(seen, self._loss_lengths or self._get_restore_lengths()) and has_unread_restore(
+            replies
+        ):
+            return
+        request = ExchangeRequest([entry := create_loss_entry(seen, ())], seen)
+        await quorum.collect_majority([partial(link.exchange_entries, request) for link in self._links])
+        self._loss_lengths = {entry.stream: 1}
 
     def _get_cursors(self) -> Lengths:
         return unite_lengths([self.applied, self._abandoned])
@@ -323,8 +330,6 @@ class ReplicatedLog:
                         break
                     self._apply_record((stream, index), envelope.record)
                     self.applied[stream] = index + 1
-                    if isinstance(envelope.record, BackupRestored):
-                        self._restore_lengths[stream] = index + 1
                     self._applied_count += 1
                     has_progressed = True
                     if stream == self.stream:

@@ -109,6 +109,7 @@ def apply_record(state: CoordinatorState, position: Position, record: records.Lo
             apply_decision(state, decision)
         case records.BackupRestored():
             state.restores[record.id] = record
+            state.restore_lengths[stream] = position[1] + 1
 
 
 def _start_campaign(state: CoordinatorState, record: records.CampaignStarted) -> None:

@@ -94,7 +94,11 @@ class Coordinator:
     ):
         self.state = state
         self.log = ReplicatedLog(
-            nodes, state.applied, partial(apply_record, state), partial(recover_findings, state)
+            nodes,
+            state.applied,
+            partial(apply_record, state),
+            partial(recover_findings, state),
+            lambda: state.restore_lengths,
         )
         self.scheduler = Scheduler(self.log, state)
         self._recorder = ResultRecorder(self.log, state)

@@ -364,6 +364,8 @@ class CoordinatorState(Struct, dict=True):
     waivers: dict[str, dict[str, Decision]] = {}
     waiver_keys: dict[str, set[str]] = {}
     restores: dict[str, BackupRestored] = {}
+    # The shortest prefix of the log that holds their records.
+    restore_lengths: Lengths = field(default_factory=dict)
     # Tasks and occurrences that were ever added, other than units, audits and rechecks.
     added_ids: set[str] = set()
     # The stored ids of campaigns, by the id that this release derives from their specs.
