@@ -14,4 +14,5 @@ its tombstone on every node before its holder votes, and coordinators read the s
 Tests: `test_restore_after_records_lost_keeps_later_findings` and `test_lost_record_that_turns_up_replaces_its_tombstone`.
 
 The same tester suspected that **an analysis in flight during a restore** could save a finding whose scenario is an orphan, which later backups omit. It did.
-The coordinator now copies that payload. Test: `test_analysis_in_flight_during_a_restore_gives_a_finding_that_later_backups_hold`.
+The coordinator now copies that payload. That left the findings which an earlier release had saved in this way, so a backup now holds the orphans too.
+Its manifest counts them apart, because the record of a restore must not depend on them. An earlier release cannot restore a backup that has any. Test: `test_analysis_in_flight_during_a_restore_gives_a_finding_that_later_backups_hold`.

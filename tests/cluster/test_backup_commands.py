@@ -13,6 +13,7 @@ from pathlib import Path
 import pytest
 from cluster_harness import COORDINATORS, STORAGE_NODES, TIMEOUT_S, get_codes, wait_until
 from create_fixtures import read_entries
+from fake_engine import Behavior
 from msgspec import msgpack
 from storage_harness import DirectCluster, flip_bits
 from test_commands import call_command  # noqa: F401
@@ -268,13 +269,7 @@ def test_old_copies_of_all_storage_directories_forbid_clean(cluster, worker, cal
     assert_clean_after_one_waiver(call, campaign, reason.subject)
 
 
-@pytest.mark.parametrize(
-    "is_earlier_release",
-    [
-        False,
-        pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="a backup omits orphan payloads")),
-    ],
-)
+@pytest.mark.parametrize("is_earlier_release", [False, True])
 def test_analysis_in_flight_during_a_restore_gives_a_finding_that_later_backups_hold(
     cluster, worker, call, tmp_path, monkeypatch, is_earlier_release
 ):
@@ -300,6 +295,22 @@ def test_analysis_in_flight_during_a_restore_gives_a_finding_that_later_backups_
     decoded = [records.decode_entry(entry).record for entry in stored.values()]
     [added] = [record for record in decoded if isinstance(record, records.OccurrenceAdded)]
     assert {added.occurrence.original, added.occurrence.minimized} <= stored.keys()
+
+    while not cluster.list_finding_ids():
+        if isinstance(task := worker.take_task(tasks.BaseTask), tasks.ConfirmTask):
+            worker.complete_confirmation(task)
+    finding = cluster.admin.get_finding(added.occurrence.finding)
+    call("cluster", "backup", tmp_path / "third")
+    stop_after_repair(cluster)
+    for name in (*STORAGE_NODES, *COORDINATORS):
+        cluster.erase_disk(name)
+    subject = call("cluster", "restore", tmp_path / "third")["subject"]
+    start_servers(cluster)
+    assert cluster.admin.get_finding(added.occurrence.finding) == finding
+    assert subject in {
+        reason.subject
+        for reason in cluster.admin.get_verdict(cluster.start_campaign(Behavior(salt=1))).reasons
+    }
 
 
 def test_backup_names_a_lost_build_and_holds_the_rest(cluster, call, tmp_path):
@@ -366,7 +377,7 @@ def test_backup_copies_no_tombstone_from_a_node_that_has_yet_to_replace_it(tmp_p
         assert nodes.run_maintenance(0, 1, 2)
         nodes.write_entries([Entry(7, 0, TOMBSTONE_DATA)], 0)
         nodes.write_entries([create_payload(7, 0)], 1, 2)
-        nodes.run_step(backup._copy_entries(list(nodes.peers), store, {7: 1}))
+        nodes.run_step(backup._copy_entries(list(nodes.peers), store, {7: 1}, {7: 1}))
         assert store.read_page({}) == [create_payload(7, 0)]
 
 

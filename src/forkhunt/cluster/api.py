@@ -373,3 +373,5 @@ class Health(Struct):
     executor_count: int
     # By name. Only admins and coordinators get it, because every worker also requests this reply.
     workers: dict[str, WorkerStatus] = {}
+    # The stored lengths of the streams whose further records depend on ones that a restore has lost.
+    orphan_lengths: dict[int, int] = {}

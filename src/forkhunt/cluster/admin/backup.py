@@ -43,19 +43,26 @@ class Manifest(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
     builds: list[str]
     # Records name these, but no storage node held them.
     lost_builds: list[str] = []
+    # Streams that continue beyond `lengths`, with records that depend on ones that an earlier restore lost.
+    orphan_lengths: Lengths = {}
+
+    def get_stored_lengths(self) -> Lengths:
+        """Return the length of each stream that has an entry in the backup."""
+        return {key: length for key, length in (self.lengths | self.orphan_lengths).items() if length}
 
 
 def create_backup(cluster: Cluster, identity: str, directory: Path) -> Manifest:
     """Copy everything that is saved into the empty `directory` while the cluster runs, and verify it."""
     _require_empty_directory(directory)
-    # A coordinator's prefix is saved, and includes every record that one of its records refers to.
-    manifest = Manifest(1, time.time(), ClusterClient(cluster, identity).get_health().lengths, [])
+    created_at, health = time.time(), ClusterClient(cluster, identity).get_health()
+    # A coordinator's prefix is saved. Records of an earlier release can also refer to orphans beyond it.
+    manifest = Manifest(1, created_at, health.lengths, [], orphan_lengths=health.orphan_lengths)
 
     async def copy_data() -> None:
         async with create_session(cluster, identity) as session:
             nodes, store = connect_storage(session, cluster), BlobStore(directory / "builds")
             with closing(LogStore(directory)) as log:
-                digests = await _copy_entries(nodes, log, manifest.lengths)
+                digests = await _copy_entries(nodes, log, manifest.get_stored_lengths(), manifest.lengths)
                 log.flush_wal()
             for digest in sorted(digests):
                 try:
@@ -104,7 +111,7 @@ def _verify_data(directory: Path, manifest: Manifest) -> None:
                 referenced |= find_build_references(log.read_intact_entries(stream, 0))
         except UnavailableError as error:  # A record of a later release.
             raise InputError(str(error)) from None
-        if log.damaged or log.lengths != {key: length for key, length in manifest.lengths.items() if length}:
+        if log.damaged or log.lengths != manifest.get_stored_lengths():
             raise CorruptDatabaseError(f"the intact records are not those that {MANIFEST_NAME} counts")
     store = BlobStore(directory / "builds")
     asyncio.run(store.verify_all_blobs())
@@ -149,14 +156,15 @@ def _delete_directories(*paths: Path) -> None:
         shutil.rmtree(path, ignore_errors=True)
 
 
-async def _copy_entries(nodes: list[Peer], log: LogStore, lengths: Lengths) -> set[str]:
+async def _copy_entries(nodes: list[Peer], log: LogStore, lengths: Lengths, applied: Lengths) -> set[str]:
     """Copy the prefix `lengths`, and return the digests of the builds that it names."""
 
     async def read_page(node: Peer) -> list[Entry]:
         reply = await node.post("/v1/pull", PullRequest(cursors=log.lengths), PullReply)
         entries = [entry for entry in reply.entries if entry.index < lengths.get(entry.stream, 0)]
-        # A coordinator has applied these entries, so another node holds the original of a tombstone.
-        if entries and all(entry.data != TOMBSTONE_DATA for entry in entries):
+        # If a coordinator has applied an entry, another node holds the original of its tombstone.
+        tombstones = (entry for entry in entries if entry.data == TOMBSTONE_DATA)
+        if entries and all(entry.index >= applied.get(entry.stream, 0) for entry in tombstones):
             return entries
         raise UnavailableError(f"storage node {reply.node} lacks saved entries")
 

@@ -141,8 +141,12 @@ class ReplicatedLog:
             raise WriteRefusedError(self._write_error)
 
     def is_applied(self, position: Position) -> bool:
-        """Return whether the entry at `position` is applied. A backup holds only those."""
+        """Return whether the entry at `position` is applied."""
         return position[1] < self.applied.get(position[0], 0)
+
+    def get_orphan_lengths(self) -> Lengths:
+        """Return the stored lengths of the streams that end in orphans."""
+        return {key: length for key, length in self._abandoned.items() if length > self.applied.get(key, 0)}
 
     async def read_envelopes(self, positions: Sequence[Position]) -> list[Envelope]:
         """Return the entries at `positions`, applied or not."""

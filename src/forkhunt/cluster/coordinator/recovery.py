@@ -44,7 +44,7 @@ async def recover_findings(state: CoordinatorState, log: ReplicatedLog, stored: 
         if not all(payloads) or (builds is None and occurrence.build_set not in campaigns):
             _logger.warning("%s is lost: its scenario or its campaign was not restored", occurrence.finding)
             continue
-        # A later backup holds applied records only, so it would lack payloads that are orphans.
+        # Backups by earlier releases hold applied records only, so they would lack orphans.
         copies = [log.append_record(records.Payload(data)) for data in payloads]
         if builds is None:
             log.append_record(campaigns[occurrence.build_set])

@@ -151,6 +151,7 @@ class Coordinator:
         health = api.Health(self.state.applied, *self.scheduler.count_workers())
         if call.identity.role in (*ADMINS, "coordinator"):
             health.workers = self.scheduler.fleet.describe_workers()
+            health.orphan_lengths = self.log.get_orphan_lengths()
         return health
 
     async def _get_verdict(self, call: Call) -> api.Verdict:
