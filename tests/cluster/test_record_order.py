@@ -265,3 +265,28 @@ def test_unique_scenarios_of_a_long_campaign_are_exact_and_need_little_memory():
         total += unique.complete_unit("unit", range(3 * index, 3 * index + 3), 100)
     assert total == 2_000_000
     assert len(unique.blocks) < 2500
+
+
+@pytest.mark.parametrize("first_part", [0, 5_000, 1 << 20])
+@pytest.mark.parametrize("repeats_parts", [False, True])
+def test_alternating_schedulers_count_each_part_of_a_long_campaign_once(first_part, repeats_parts):
+    units = [(index % 2, range(first_part + 3 * index, first_part + 3 * index + 3)) for index in range(1000)]
+    units += [(2, parts) for _, parts in units[::7] if repeats_parts]
+    random.Random(0).shuffle(units)
+    counter, total = seeds.ScenarioCounter(), 0
+    for stream, parts in units:
+        counter.streams["unit"] = stream
+        total += counter.complete_unit("unit", parts, 30)
+    assert total == 30_000
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_repeated_parts_of_unequal_sizes_are_never_overcounted(seed):
+    generator, counter, total = random.Random(seed), seeds.ScenarioCounter(), 0
+    counts: dict[int, int] = {}
+    for stream in STREAMS:
+        for part in generator.sample(range(5_000, 5_200), 100):
+            counter.streams["unit"] = stream
+            total += counter.complete_unit("unit", range(part, part + 1), count := generator.randrange(50))
+            counts[part] = max(count, counts.get(part, 0))
+            assert total <= sum(counts.values())

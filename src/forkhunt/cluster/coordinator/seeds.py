@@ -9,39 +9,51 @@ from msgspec import Struct
 SIGNIFICANT_BIT_COUNT: Final = 9
 
 
-class PartRange(NamedTuple):
-    """The `scenario_count` scenarios of one scheduler's completed parts from `first` to `last`."""
+class PartSet(NamedTuple):
+    """The parts of a block that one scheduler has completed, with `scenario_count` scenarios in total."""
 
     scenario_count: int
-    first: int
-    last: int
+    max_part_size: int
+    # A little-endian bit mask of the other parts, which is empty once one scheduler has completed all.
+    missing_parts: bytes
 
 
 class ScenarioCounter(Struct):
-    """Of overlapping ranges in a block, only the largest counts, so the order of records does not matter."""
+    """Exact, unless a block has repeated parts and unequal sizes. The total can then be too low."""
 
     # By the id of each unfinished unit: the stream of its scheduler.
     streams: dict[str, int] = {}
     # By the first part number of the block, and by stream.
-    blocks: dict[int, dict[int, PartRange]] = {}
+    blocks: dict[int, dict[int, PartSet]] = {}
 
     def complete_unit(self, unit_id: str, parts: range, scenario_count: int) -> int:
         """Add the `scenario_count` scenarios of a unit. Return the change of the campaign's total."""
         stream, change = self.streams.pop(unit_id), 0
-        for index, part in enumerate(parts):
-            shift = max(0, part.bit_length() - SIGNIFICANT_BIT_COUNT)
-            block = self.blocks.setdefault(part >> shift << shift, {})
-            change -= _count_disjoint_scenarios(block.values())
-            count, first, last = block.get(stream, (0, part, part))
-            count += len(range(index, scenario_count, len(parts)))
-            block[stream] = PartRange(count, min(first, part), max(last, part))
-            change += _count_disjoint_scenarios(block.values())
+        sizes = [len(range(index, scenario_count, len(parts))) for index in range(len(parts))]
+        part = parts.start
+        while sizes:
+            block_length = 1 << max(0, part.bit_length() - SIGNIFICANT_BIT_COUNT)
+            offset, all_parts = part % block_length, (1 << block_length) - 1
+            added, sizes = sizes[: block_length - offset], sizes[block_length - offset :]
+            block = self.blocks.setdefault(part - offset, {})
+            change -= _count_distinct_scenarios(block.values(), all_parts)
+            count, max_size, mask = block.get(stream) or (0, 0, _encode_mask(all_parts))
+            missing = int.from_bytes(mask, "little") & ~(((1 << len(added)) - 1) << offset)
+            block[stream] = PartSet(count + sum(added), max(max_size, *added), _encode_mask(missing))
+            change += _count_distinct_scenarios(block.values(), all_parts)
+            part += len(added)
         return change
 
 
-def _count_disjoint_scenarios(ranges: Iterable[PartRange]) -> int:
-    counted: list[PartRange] = []
-    for item in sorted(ranges, reverse=True):
-        if all(item.last < other.first or other.last < item.first for other in counted):
-            counted.append(item)
-    return sum(item.scenario_count for item in counted)
+def _encode_mask(mask: int) -> bytes:
+    return mask.to_bytes((mask.bit_length() + 7) // 8, "little")
+
+
+def _count_distinct_scenarios(part_sets: Iterable[PartSet], all_parts: int) -> int:
+    total, uncounted = 0, all_parts
+    for count, max_part_size, mask in sorted(part_sets, reverse=True):
+        missing = int.from_bytes(mask, "little")
+        repeated_count = (all_parts & ~missing & ~uncounted).bit_count()
+        total += max(0, count - repeated_count * max_part_size)
+        uncounted &= missing
+    return total
