@@ -133,3 +133,18 @@ def test_wait_on_a_superset_outlasts_the_triage_of_the_subset(gate, workspace):
     wait_until(has_seen_the_divergence)
     assert gate.query_verdict(superset)["verdict"] != "clean"
     gate.assert_verdict(superset, "blocked")
+
+
+def test_submitted_upgrade_is_not_silently_omitted_on_renamed_builds(gate, workspace):
+    builds = workspace.build_clients()
+    previous = workspace.rebuild_client(builds["c"])
+    scenario = workspace.write_scenario('[[rules]]\naction = "crash"\nnodes = [2]\nclient = "c-2"\n')
+    path = workspace.write_campaign(builds | {"c-2": previous})
+    gate.assert_verdict(gate.complete_campaign(path, scenario), "clean")
+
+    older = workspace.rebuild_client(previous)
+    renamed = {"go": builds["go"], "rust": builds["rust"], "y": workspace.rebuild_client(older), "x": older}
+    verdict = gate.assert_verdict(gate.start_campaign(workspace.write_campaign(renamed)), "incomplete")
+    assert [reason["code"] for reason in verdict["reasons"]] == ["rejected"]
+    path = workspace.write_campaign(renamed, tables='release_of = "y"\n')
+    gate.assert_verdict(gate.start_campaign(path), "clean")

@@ -64,12 +64,6 @@ def test_experiments_with_other_clients_add_no_upgrade():
         (("c-2", "c-3"), True, {("c-2", "c-3")}),
         (("c-1", "c-2"), False, {("c-1", "c-2")}),
         (("x", "y"), False, set()),
-        pytest.param(
-            ("x", "y"),
-            False,
-            {("x", "y")},
-            marks=pytest.mark.xfail(strict=True, reason="the rerun silently omits the upgrade"),
-        ),
     ],
 )
 def test_rerun_upgrades_only_between_the_same_names_or_within_one_client(
@@ -87,3 +81,38 @@ def test_rerun_upgrades_only_between_the_same_names_or_within_one_client(
     digests = {"c-1": "1", "c-2": "2", "go": builds["go"].digest}
     engine.rerun(RerunRequest((encode_scenario(UPGRADING),), digests, event_budget=500_000))
     assert list_pairs(scenarios) == expected
+
+
+def create_release(build, directory, tag, release_of=None):
+    """Return `build` with a custom section named `tag`, which changes its digest and nothing else."""
+    path = directory / f"{build.digest}-{tag}.wasm"
+    path.write_bytes(build.path.read_bytes() + b"\0\2\1" + tag.encode())
+    return apply_settings(
+        Build(compute_file_digest(path), "wasm", path), BuildSettings(release_of=release_of)
+    )
+
+
+@pytest.mark.parametrize(
+    ("releases", "is_omitted"),
+    [
+        ({"x": ("c", None), "y": ("c", None)}, True),
+        ({"x": ("c", None), "y": ("c", None), "go-old": ("go", "go")}, True),
+        ({"x": ("c", "y"), "y": ("c", None)}, False),
+        ({"c-1": ("c", None), "c-2": ("c", None)}, False),
+        ({"x": ("c", None)}, False),
+    ],
+    ids=["renamed", "pair of another client", "release_of", "same names", "one release"],
+)
+def test_omitted_upgrade_forbids_clean_if_its_client_still_has_two_builds(
+    clean_simulator, tmp_path, releases, is_omitted
+):
+    clean = clean_simulator.builds
+    old_builds = {"c-1": create_release(clean["c"], tmp_path, "o"), "c-2": clean["c"], "go": clean["go"]}
+    builds = {
+        name: create_release(clean[client], tmp_path, str(index), release_of)
+        for index, (name, (client, release_of)) in enumerate(releases.items())
+    }
+    digests = {name: build.digest for name, build in old_builds.items()}
+    request = RerunRequest((encode_scenario(UPGRADING),), digests, old_builds=old_builds)
+    result = create_engine("nerova", builds | {"go": clean["go"]}).rerun(request)
+    assert result.statistics.rejected_scenario_count == is_omitted

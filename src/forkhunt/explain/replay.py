@@ -37,7 +37,7 @@ _REASONS: Final[dict[FixReasonKind, str]] = {
     "unchanged_reported_client": "the report names {clients}, whose build is unchanged",
     "removed_suspect": "one suspect is unchanged, and another was removed instead of fixed",
     "missing_sanitizer": "the report needs a sanitized variant, which the new build lacks",
-    "rejected": "the plug-in rejects a scenario of the report",
+    "rejected": "the plug-in rejects a scenario of the report, or its upgrade has no pair of builds",
 }
 
 

@@ -81,8 +81,9 @@ class Statistics(Record):
     `fired_counts` is by rule action. `compared_counts` gives, by client name, the heights at which
     its value was compared with that of another client. `over_budget_fork_count` counts the runs that
     forked after their Byzantine share had left the fault model. `rejected_scenario_count` counts the stored
-    scenarios that the installed plug-in rejects, and the truncated runs. The `small_` counters are for
-    clusters below the campaign's sizes, whose runs add only failures and deviations to the others.
+    scenarios that the installed plug-in rejects or whose upgrade was omitted, and the truncated runs.
+    The `small_` counters are for clusters below the campaign's sizes, whose runs add only failures and
+    deviations to the others.
     `script_count` counts the executions of the single-node stage. `build_work` is by client name: the work of
     1,000 events, summed over the units that were slow.
     """

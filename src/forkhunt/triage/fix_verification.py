@@ -195,7 +195,11 @@ class FixVerifier:
         simulator = self._simulator
         encoded = dict.fromkeys(filter(None, (report.minimized_scenario, report.scenario)))
         request = RerunRequest(
-            tuple(encoded), self._succession.old_digests, event_budget=event_budget, has_shadows=True
+            tuple(encoded),
+            self._succession.old_digests,
+            event_budget=event_budget,
+            has_shadows=True,
+            old_builds=dict(self._succession.old_simulator.builds),
         )
         rerun_scenarios(builder, request)
         doubt = None
@@ -289,7 +293,9 @@ class FixVerifier:
             return [FixReason("disputed_output", check.clients)]
         if is_uncontested:
             return [FixReason("uncontested_output")]
-        is_upgrading = any(list_upgrades(case.scenario) for case in cases if case.is_smallest)
+        variants = [case.scenario for case in cases if case.is_smallest]
+        is_omitted = self._lineage.has_omitted_upgrade(smallest.scenario, variants)
+        is_upgrading = any(map(list_upgrades, variants)) and not is_omitted
         return [FixReason("missed_upgrade")] if list_upgrades(smallest.scenario) and not is_upgrading else []
 
     def _is_old_hit(self, run: _OldRun, variant: Scenario) -> bool:

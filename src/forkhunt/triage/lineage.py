@@ -3,7 +3,7 @@
 import hashlib
 import re
 import zlib
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from functools import lru_cache
 from itertools import chain, product
 from typing import Final, NamedTuple
@@ -12,7 +12,9 @@ import msgspec
 import numpy as np
 
 from forkhunt.model.build import Build
+from forkhunt.model.scenario import Scenario
 from forkhunt.model.settings import ExecutionOptions, split_trailer
+from forkhunt.model.upgrades import list_upgrades
 from forkhunt.triage.binding import Binding, complete_binding, list_bindings
 
 _FRAGMENT: Final = re.compile(rb"[^\0]{8,}")
@@ -88,6 +90,15 @@ class Lineage:
             all(self._similarities[old_name, new] > self._similarities[other, new] for other in other_names)
             for new in self.list_successors(old_name)
         )
+
+    def has_omitted_upgrade(self, scenario: Scenario, variants: Iterable[Scenario]) -> bool:
+        """Test whether an upgrade of the old `scenario` has two successors, and none of `variants` a pair.
+
+        Content does not show which of them can read the other's files, so that pair cannot be run.
+        """
+        pairs = set().union(*map(list_upgrades, variants))
+        families = (set(chain(*map(self.list_successors, upgrade))) for upgrade in list_upgrades(scenario))
+        return any(len(family) > 1 and not any(map(family.issuperset, pairs)) for family in families)
 
     def list_bindings(self, suspects: Collection[str]) -> list[Binding]:
         """Return the likeliest binding, and others in which each successor of a suspect has its role."""

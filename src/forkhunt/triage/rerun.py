@@ -19,6 +19,7 @@ from forkhunt.simulator.releases import are_all_comparable
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
 from forkhunt.triage.binding import bind_scenario, list_bindings
+from forkhunt.triage.lineage import Lineage
 from forkhunt.triage.unit_result import UnitResultBuilder
 
 _logger = logging.getLogger(__name__)
@@ -91,6 +92,9 @@ def rerun_scenarios(builder: UnitResultBuilder, request: RerunRequest) -> None:
         with skip_rejected_scenario(builder):
             scenario = decode_scenario(encoded, simulator.protocol)
             variants = bind_scenario(simulator, request.digests, scenario, bindings)
+            if request.old_builds and list_upgrades(scenario):
+                lineage = Lineage(request.old_builds, simulator.builds)
+                builder.counts["rejected_scenario_count"] += lineage.has_omitted_upgrade(scenario, variants)
             for index, variant in enumerate([item for item in variants if item not in parents]):
                 # The shadows of the first variant have given each node's inputs to every build.
                 if index and are_all_comparable(simulator) and not request.has_shadows:

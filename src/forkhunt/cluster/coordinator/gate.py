@@ -170,7 +170,10 @@ def _find_unfinished_work(state: CoordinatorState, builds: BuildState) -> Iterat
             yield Reason("work", f"divergences that await confirmation: {count}")
     if builds.incomplete_reruns:
         subject = compute_id("rejected", builds.id, sorted(builds.incomplete_reruns))
-        message = "scenarios are unchecked: the plug-in rejects them, or they exceed the simulator's limits"
+        message = (
+            "scenarios are unchecked: the plug-in rejects them, they exceed the simulator's limits, "
+            "or no release_of says between which builds to run their upgrade"
+        )
         yield Reason("rejected", message, subject)
     for task_id in (key for key, item in builds.quarantined.items() if not reruns.is_regeneration(item)):
         failures = builds.failures[task_id]

@@ -228,8 +228,7 @@ class Agent:
         job = Job(task, build_set.protocol, builds, await self._link.fetch_payloads(task), part)
         if origin := assignment.origin:
             job.old_digests = {name: build.digest for name, build in origin.builds.items()}
-            if not isinstance(task, tasks.RerunTask) or task.batch_kind in tasks.REPORT_KINDS:
-                job.old_builds = await self._builds.fetch_builds(origin)
+            job.old_builds = await self._builds.fetch_builds(origin)
         regeneration_seconds = 0.0
         if origin and isinstance(task, tasks.RerunTask) and task.batch_kind == "unit":
             omitted = msgspec.msgpack.decode(job.payloads[0], type=tasks.OmittedHits)

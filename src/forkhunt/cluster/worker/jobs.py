@@ -32,7 +32,7 @@ class FeedUpdate(msgspec.Struct):
 
 
 class Job(msgspec.Struct):
-    """One engine call. A recheck needs the `old_builds` of its origin, and a rerun their `old_digests`."""
+    """One engine call. A recheck or a rerun needs the `old_builds` of its origin, and their `old_digests`."""
 
     task: Task
     protocol: str
