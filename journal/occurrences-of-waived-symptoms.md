@@ -11,8 +11,7 @@
 - **Cost:** each occurrence takes about three more runs, unless the builds already have a divergence. A frequent bug without evidence needs
   one waiver for each of its symptoms, and three more. Successive releases that keep one frequent trap inherit each other's occurrences:
   a model tester needed 2, 4 and then 5 waivers for each of six, where b9eb912 needed 1, 2 and 2.
-- **Still open:** a counted scenario is kept for later builds only below `MAX_KEPT_HITS`, and that of a stall which blocks only through
-  `blocking_reports` is not kept. Units would have to regenerate them, as they do omitted hits.
+- **Later builds** rerun the counted scenarios: see `counted-occurrences-not-rerun.md`.
 - **Tests:** `tests/triage/test_variants.py`, `tests/cluster/test_waiver_properties.py`, `tests/gate/test_waiver_orders.py`, and for logs that
   bd9548c and b9eb912 wrote, `tests/cluster/test_concurrent_reports.py`.
 

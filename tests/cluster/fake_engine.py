@@ -55,6 +55,8 @@ class Behavior(msgspec.Struct, omit_defaults=True):
     witnesses: dict[str, str] = {}
     # Scenarios in which alpha fails.
     traps: tuple[str, ...] = ()
+    # Every scenario gives a report of this kind.
+    constant_report: ReportKind | None = None
     # Scenarios that end the executor.
     exits: tuple[str, ...] = ()
 
@@ -208,6 +210,11 @@ class FakeEngine:
         time.sleep(count * self._behavior.scenario_seconds)
         defect = self._behavior.defect
         reports = [_create_report("stall", scenario) for scenario in scenarios[:1] if defect == "stalls"]
+        if kind := self._behavior.constant_report:
+            first, *others = scenarios
+            reports.append(
+                msgspec.structs.replace(_create_report(kind, first), other_scenarios=tuple(others))
+            )
         traps = [scenario for scenario in scenarios if scenario.decode("latin-1") in self._behavior.traps]
         return work.ExploreResult(
             create_statistics(count, 0 if defect == "never_finalizes" else 10),

@@ -213,18 +213,8 @@ def test_counted_occurrence_from_the_search_around_a_report_is_rerun_on_later_bu
     assert scenarios == {first.scenario, second.scenario}
 
 
-NOT_REGENERATED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="beyond the limit, only a count is stored"
-)
-
-
 @pytest.mark.parametrize(
-    ("kind", "limit"),
-    [
-        ("blocking_reports", None),
-        pytest.param("blocking_reports", "MAX_UNMINIMIZED_REPORTS", marks=NOT_REGENERATED),
-        pytest.param("none", "MAX_KEPT_HITS", marks=NOT_REGENERATED),
-    ],
+    ("kind", "limit"), [("blocking_reports", None), ("blocking_reports", "MAX_UNMINIMIZED_REPORTS")]
 )
 def test_every_occurrence_of_the_search_is_rerun_on_later_builds(cluster, worker, monkeypatch, kind, limit):
     if limit:

@@ -198,7 +198,8 @@ class DuplicateKept(BaseRecord):
 class HitsKept(BaseRecord):
     """A compressed batch of `hit_count` scenarios that diverged on `build_set`. Copies have one `id`.
 
-    `scenario_ids` are those of scenarios that a task ran besides its own.
+    `scenario_ids` are those of scenarios that a task ran besides its own. With a `report_kind`, they are
+    occurrences of a report that blocks only through `blocking_reports`.
     """
 
     build_set: str
@@ -206,12 +207,14 @@ class HitsKept(BaseRecord):
     hit_count: int
     id: str | None = None
     scenario_ids: tuple[str, ...] = ()
+    report_kind: ReportKind | None = None
 
 
 class HitsOmitted(BaseRecord):
-    """A unit stands for its `hits`. This record is its own payload."""
+    """A unit stands for its `hits`. This record is its own payload. `report_kind` is as in `HitsKept`."""
 
     hits: OmittedHits
+    report_kind: ReportKind | None = None
 
 
 class CauseAdded(BaseRecord, tag="TriggerLearned"):

@@ -38,7 +38,7 @@ BuildDigests = Annotated[
 CpuSeconds = Annotated[float, Meta(ge=0, le=1e12)]
 # The payload of a batch of kept scenarios: see `decode_batch`. That of a `unit` is `OmittedHits`.
 BatchKind = Literal["hits", "unit", "reproduction", "submitted", "report", "minimized_report"]
-HIT_KINDS: Final[tuple[BatchKind, ...]] = ("hits", "reproduction")
+HIT_KINDS: Final[tuple[BatchKind, ...]] = ("hits", "unit", "reproduction")
 REPORT_KINDS: Final[tuple[BatchKind, ...]] = ("report", "minimized_report")
 
 
@@ -80,11 +80,15 @@ class ExploreTask(BaseTask, tag="explore", kw_only=True):
 
 
 class OmittedHits(Record):
-    """`hit_count` hits that running `unit` again gives. `digests` has their `hash_hits` by part number."""
+    """`hit_count` hits that running `unit` again gives. `digests` has their `hash_hits` by part number.
+
+    The scenarios of the reports whose `hash_report` is in `report_digests` count as hits too.
+    """
 
     unit: ExploreTask
     digests: dict[int, bytes]
     hit_count: int
+    report_digests: tuple[bytes, ...] = ()
 
 
 class ScenarioTask(BaseTask, tag="submitted", kw_only=True):
@@ -379,6 +383,11 @@ def create_hit_batches(scenarios: Iterable[bytes]) -> tuple[HitBatch, ...]:
 def hash_hits(scenarios: Iterable[bytes]) -> bytes:
     """Return a digest that tells whether a search, run again, gave the same `scenarios`."""
     return hashlib.sha256(msgspec.msgpack.encode(sorted(scenarios))).digest()[:8]
+
+
+def hash_report(report: Report) -> bytes:
+    """Return the `hash_hits` of all occurrences in `report`."""
+    return hash_hits([report.scenario, *report.other_scenarios])
 
 
 def decode_batch(kind: BatchKind, payload: bytes) -> list[bytes]:

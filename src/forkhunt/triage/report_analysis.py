@@ -40,6 +40,8 @@ def analyze_report(
     others = [decode_scenario(scenario, simulator.protocol) for scenario in report.other_scenarios]
     if result.form.backtrace and not result.form.is_exact:
         others.append(minimizer.original.scenario)  # Its other nodes can have other backtraces.
+    # They can have other causes, and no test or count on these builds binds later ones.
+    report_filter.omitted_scenarios += minimized.variants
     for scenario in (*minimized.variants, *others):
         _add_occurrences(simulator, sink, report, scenario)
     report_filter.ignore_reductions(report.identity, frames)

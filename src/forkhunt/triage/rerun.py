@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from itertools import count
 from random import Random
+from typing import Final
 
 from msgspec import structs
 
@@ -21,6 +22,9 @@ from forkhunt.triage import tuning
 from forkhunt.triage.binding import bind_scenario, list_bindings
 from forkhunt.triage.lineage import Lineage
 from forkhunt.triage.unit_result import UnitResultBuilder
+
+# A report that has recurred this often is not fixed, and all other builds must rerun each occurrence.
+MAX_DEFERRED_NEIGHBOR_COUNT: Final = 32
 
 _logger = logging.getLogger(__name__)
 
@@ -79,6 +83,16 @@ def skip_rejected_scenario(builder: UnitResultBuilder) -> Iterator[None]:
         _logger.warning("skipped a stored scenario that the plug-in rejects: %s", error)
 
 
+def _count_deferred_occurrences(builder: UnitResultBuilder, request: RerunRequest) -> int:
+    """Return how many untested occurrences the reports of `request` have had, under any client names."""
+    symptoms = {(report.kind, report.key.partition(": ")[2]) for report in request.reports}
+    return sum(
+        len(report.other_scenarios)
+        for report, _ in builder.sink.reports
+        if (report.kind, report.key.partition(": ")[2]) in symptoms
+    )
+
+
 def rerun_scenarios(builder: UnitResultBuilder, request: RerunRequest) -> None:
     """Run the scenarios of `request` under each binding. One that the plug-in rejects is only counted."""
     simulator = builder.simulator
@@ -109,6 +123,7 @@ def rerun_scenarios(builder: UnitResultBuilder, request: RerunRequest) -> None:
         parents
         and builder.compute_cost() < cost_limit
         and not (builder.hits.candidates or builder.hits.duplicates)
+        and _count_deferred_occurrences(builder, request) < MAX_DEFERRED_NEIGHBOR_COUNT
     ):
         _, variant = next(neighbors)
         builder.add_rerun(variant, simulator.run(variant))

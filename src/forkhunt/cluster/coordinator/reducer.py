@@ -90,11 +90,9 @@ def apply_record(state: CoordinatorState, position: Position, record: records.Lo
         case records.HitsKept():
             if record.id:
                 state.hints.add_batch(record.id, record.scenario_ids, record.scenarios)
-            reruns.keep_batch(
-                state.builds[record.build_set], "hits", stream, record.scenarios, record.hit_count
-            )
-        case records.HitsOmitted(hits=hits):
-            reruns.keep_batch(state.builds[hits.unit.build_set], "unit", stream, position, hits.hit_count)
+            report_records.add_hits(state, position, record)
+        case records.HitsOmitted():
+            report_records.add_hits(state, position, record)
         case records.CandidateUnreproduced():
             messages = state.builds[record.build_set].unreproduced
             messages[record.task] = min(record.message, messages.get(record.task, record.message))

@@ -8,7 +8,7 @@ from forkhunt.cluster.api import compute_id
 from forkhunt.cluster.coordinator import reruns, tuning
 from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.state import BuildState, CoordinatorState
-from forkhunt.cluster.records import ReportAdded, ReportMinimized
+from forkhunt.cluster.records import HitsKept, HitsOmitted, ReportAdded, ReportMinimized
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import AnalyzeTask, MinimizeTask, RerunTask, ScenarioTask, Task
 from forkhunt.model.finding import KnownReport, Report
@@ -130,13 +130,27 @@ def add_report(state: CoordinatorState, position: Position, record: ReportAdded)
     state.report_cache.clear()
 
 
+def add_hits(state: CoordinatorState, position: Position, record: HitsKept | HitsOmitted) -> None:
+    """Keep the scenarios of `record`, which can be occurrences of reports, for other build sets."""
+    builds = state.builds[record.build_set if isinstance(record, HitsKept) else record.hits.unit.build_set]
+    inactive_count = len(builds.inactive_series)
+    if isinstance(record, HitsKept):
+        reruns.keep_batch(builds, "hits", position[0], record.scenarios, record.hit_count, record.report_kind)
+    else:
+        reruns.keep_batch(builds, "unit", position[0], position, record.hits.hit_count, record.report_kind)
+    if len(builds.inactive_series) > inactive_count:
+        keep_blocking_reports(state, builds)
+
+
 def keep_blocking_reports(state: CoordinatorState, builds: BuildState) -> None:
     """Have other builds rerun the reports of `builds` that block in any campaign of their protocol."""
-    specs = (campaign.spec for campaign in state.campaigns.values()) if builds.unkept_reports else ()
+    has_unkept = builds.unkept_reports or builds.inactive_series
+    specs = (campaign.spec for campaign in state.campaigns.values()) if has_unkept else ()
     protocol = builds.build_set.protocol
     kinds = {
         kind for spec in specs if spec.build_set.protocol == protocol for kind in spec.gate.blocking_reports
     }
+    reruns.activate_series(builds, kinds)
     for kind, is_blocking, payload in sorted(builds.unkept_reports):
         if is_blocking or kind in kinds:
             builds.unkept_reports.remove((kind, is_blocking, payload))

@@ -13,6 +13,7 @@ from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.state import BuildState, CoordinatorState, RerunCursor, Series
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import MAX_BATCH_LENGTH, REPORT_KINDS, BatchKind, RerunTask, Task
+from forkhunt.model.finding import ReportKind
 
 # The key of `BuildState.cpu_seconds` for reruns of omitted hits.
 REGENERATION_KIND: Final = "regenerate"
@@ -66,14 +67,22 @@ class _OpenChunks:
 
 
 def keep_batch(
-    origin: BuildState, kind: BatchKind, stream: int | str, payload: Position, length: int = 1
+    origin: BuildState,
+    kind: BatchKind,
+    stream: int | str,
+    payload: Position,
+    length: int = 1,
+    report_kind: ReportKind | None = None,
 ) -> None:
     """Add the `length` scenarios at `payload`, which a record of `stream` names.
 
-    A repeated record adds them again: which copy is the first differs between coordinators.
+    A repeated record adds them again: which copy is the first differs between coordinators. A series with a
+    `report_kind` is not rerun before `activate_series`.
     """
-    series_id = compute_id("series", origin.id, kind, stream, payload[0])
-    series = origin.series.setdefault(series_id, Series(kind, payload[0]))
+    series_id = compute_id("series", origin.id, kind, stream, payload[0], *filter(None, [report_kind]))
+    is_active = report_kind is None or series_id in origin.series
+    table = origin.series if is_active else origin.inactive_series
+    series = table.setdefault(series_id, Series(kind, payload[0], report_kind=report_kind))
     series.length += length
     if kind == "unit":
         series.unit_indexes.append_index(payload[1])
@@ -84,7 +93,22 @@ def keep_batch(
         series.last_chunk_weight = 0
     series.chunks[-1].append(payload[1])
     series.last_chunk_weight += weight
-    origin.kept_batch_count += 1
+    origin.kept_batch_count += is_active
+
+
+def activate_series(origin: BuildState, report_kinds: Container[ReportKind | None]) -> None:
+    """Have other build sets rerun the series of `origin` that have one of `report_kinds`."""
+    for series_id, series in list(origin.inactive_series.items()):
+        if series.report_kind in report_kinds:
+            origin.series[series_id] = origin.inactive_series.pop(series_id)
+            origin.kept_batch_count += sum(map(len, series.chunks))
+
+
+def has_space_for_hits(origin: BuildState, report_kind: ReportKind | None) -> bool:
+    """Test whether `origin` can store further scenarios of units. Inactive ones never displace others."""
+    inactive = origin.inactive_series.values() if report_kind else ()
+    inactive_count = sum(series.length for series in inactive if series.kind == "hits")
+    return origin.count_hits("hits") + inactive_count < tuning.MAX_KEPT_HITS
 
 
 def find_origins(state: CoordinatorState, builds: BuildState) -> Iterator[BuildState]:

@@ -41,10 +41,11 @@ from forkhunt.cluster.tasks import (
     Submission,
     create_hit_batches,
     get_kind,
+    hash_report,
 )
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.serving import TokenBucket
-from forkhunt.model.finding import Cause, Report, Reproduction
+from forkhunt.model.finding import Cause, Report, ReportKind, Reproduction
 from forkhunt.model.grouping import can_represent
 from forkhunt.model.work import (
     Analysis,
@@ -141,6 +142,8 @@ class _SubmissionWriter:
         self._hits: dict[str, int] = {}
         self._has_new_occurrence = False
         self._untested_counts: Counter[str] = Counter()
+        # By `HitsOmitted.report_kind`: the reports whose occurrences the unit stands for.
+        self._omitted_reports: dict[ReportKind | None, list[Report]] = {}
         self._is_final = not isinstance(submission.outcome, Explored) or submission.outcome.is_final
 
     def append_records(self, candidate: Reproduction | None, unreported_cpu_seconds: float) -> None:
@@ -260,10 +263,14 @@ class _SubmissionWriter:
         if self._rerun_of is None:
             self._keep_batches(outcome.hit_batches)
         if outcome.omitted_digests:
+            self._omitted_reports.setdefault(None, [])
+        for report_kind, reports in self._omitted_reports.items():
             if not isinstance(unit := self._submission.task, ExploreTask):
                 raise RequestError(400, f"a {get_kind(unit)} task cannot omit hits")
-            hits = OmittedHits(unit, outcome.omitted_digests, outcome.omitted_count)
-            self._log.append_record(records.HitsOmitted(hits))
+            digests, count = ({}, 0) if report_kind else (outcome.omitted_digests, outcome.omitted_count)
+            count += sum(1 + len(report.other_scenarios) for report in reports)
+            hits = OmittedHits(unit, digests, count, tuple(map(hash_report, reports)))
+            self._log.append_record(records.HitsOmitted(hits, report_kind))
 
     def _keep_hits(self, scenarios: Iterable[bytes]) -> None:
         self._keep_batches(create_hit_batches(scenarios))
@@ -277,13 +284,20 @@ class _SubmissionWriter:
             ids = tuple(new_ids[start : start + MAX_BATCH_LENGTH])
             self._keep_batches(create_hit_batches(by_id[key] for key in ids), ids)
 
-    def _keep_batches(self, batches: Iterable[HitBatch], scenario_ids: tuple[str, ...] = ()) -> None:
+    def _keep_batches(
+        self,
+        batches: Iterable[HitBatch],
+        scenario_ids: tuple[str, ...] = (),
+        report_kind: ReportKind | None = None,
+    ) -> None:
         for batch in batches:
-            batch_id = compute_id("batch", self._builds.id, batch.data)
+            batch_id = compute_id("batch", self._builds.id, batch.data, *filter(None, [report_kind]))
             if batch_id not in self._state.hints.recent_batches:
                 position = self._log.append_payload(batch.data)
                 self._log.append_record(
-                    records.HitsKept(self._builds.id, position, batch.hit_count, batch_id, scenario_ids)
+                    records.HitsKept(
+                        self._builds.id, position, batch.hit_count, batch_id, scenario_ids, report_kind
+                    )
                 )
 
     def _add_exploration(self, campaign: CampaignState, result: ExploreResult) -> None:
@@ -396,19 +410,25 @@ class _SubmissionWriter:
     def _add_reports(self, reports: Iterable[Report]) -> None:
         for report in dict.fromkeys(reports):
             # Only a completion has the counts.
-            if not report_records.append_report(
+            is_stored = report_records.append_report(
                 self._log, self._state, self._submission.task, report, can_omit=self._is_final
-            ):
-                self._untested_counts[report_records.get_symptom(report)] += 1 + len(report.other_scenarios)
-                has_space = self._builds.count_hits("hits") < tuning.MAX_KEPT_HITS
-                task = self._submission.task
-                is_new = (
-                    task.event_budget if isinstance(task, RerunTask) else not self._is_derived_from_rerun()
-                )
-                if report.is_blocking and has_space and is_new:
-                    # The search around a report has hundreds of its occurrences, on each build set.
-                    others = () if isinstance(task, RerunTask) else report.other_scenarios
-                    self._keep_hits([report.scenario, *others])
+            )
+            scenarios = report.other_scenarios if is_stored else (report.scenario, *report.other_scenarios)
+            if not is_stored:
+                self._untested_counts[report_records.get_symptom(report)] += len(scenarios)
+            if scenarios:
+                self._keep_occurrences(report, scenarios)
+
+    def _keep_occurrences(self, report: Report, scenarios: Sequence[bytes]) -> None:
+        """Have other builds rerun the `scenarios` of `report`, whatever its minimization or a waiver does."""
+        task, report_kind = self._submission.task, None if report.is_blocking else report.kind
+        if isinstance(task, RerunTask) and not task.event_budget:
+            return  # Its origin keeps them.
+        can_regenerate = isinstance(task, ExploreTask) and self._is_final
+        if can_regenerate and not reruns.has_space_for_hits(self._builds, report_kind):
+            self._omitted_reports.setdefault(report_kind, []).append(report)
+        else:
+            self._keep_batches(create_hit_batches(scenarios), report_kind=report_kind)
 
     def _add_minimized_report(self, task: MinimizeTask, report: Report) -> None:
         if (added := self._builds.reports.get(task.report_id)) and not self._is_repeated:

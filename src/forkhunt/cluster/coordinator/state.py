@@ -152,6 +152,8 @@ class Series(Struct):
     length: int = 0
     # Instead of `chunks` for the kind `unit`, which has millions of chunks with one index each.
     unit_indexes: PackedIndexes = field(default_factory=PackedIndexes)
+    # As in `HitsKept`.
+    report_kind: ReportKind | None = None
 
     def count_chunks(self) -> int:
         """Return the number of chunks."""
@@ -214,6 +216,8 @@ class BuildState(Struct):
     # By series id: the scenarios that this set keeps, and how far it has rerun those of other sets.
     series: dict[str, Series] = {}
     rerun_cursors: dict[str, RerunCursor] = {}
+    # These move to `series` once a campaign blocks on their `report_kind`.
+    inactive_series: dict[str, Series] = {}
     kept_batch_count: int = 0
     rerun_batch_count: int = 0
     completed_rerun_count: int = 0

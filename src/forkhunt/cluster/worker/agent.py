@@ -253,18 +253,24 @@ class Agent:
     ) -> tuple[list[bytes] | Failed, float]:
         """Run a unit again on its builds, `origin`. Return its hits, and the CPU seconds that this took."""
         unit, hits, total_seconds = omitted.unit, [], 0.0
-        for part, digest in omitted.digests.items():
+        missing_reports = set(omitted.report_digests)
+        changed = Failed(f"{unit.id} now gives other hits, as it does on another version of forkhunt")
+        for part in range(unit.part_count) if missing_reports else omitted.digests:
             outcome, cpu_seconds = await self._run_job(Assignment(unit, origin, unit.known), part)
             total_seconds += cpu_seconds
             if isinstance(outcome, Failed):
                 # `is_build_error` would blame the builds of the rerun.
                 return structs.replace(outcome, is_build_error=False), total_seconds
-            part_hits = list_hits(outcome) if isinstance(outcome, Explored) else []
-            if tasks.hash_hits(part_hits) != digest:
-                message = f"{unit.id} now gives other hits, as it does on another version of forkhunt"
-                return Failed(message), total_seconds
-            hits += part_hits
-        return hits, total_seconds
+            evidence = get_evidence(outcome)
+            if part in omitted.digests:
+                if tasks.hash_hits(part_hits := list_hits(evidence)) != omitted.digests[part]:
+                    return changed, total_seconds
+                hits += part_hits
+            for report in (*evidence.result.reports, *evidence.observations.reports):
+                if (digest := tasks.hash_report(report)) in missing_reports:
+                    missing_reports.remove(digest)
+                    hits += (report.scenario, *report.other_scenarios)
+        return changed if missing_reports else hits, total_seconds
 
     async def _submit_discoveries(self, assignment: Assignment, outcome: Explored) -> Outcome:
         """Save a part's candidates, corpus and bulky hits without waiting for its unit. Return the rest."""

@@ -1,0 +1,110 @@
+"""Later builds rerun every occurrence of a report that no experiment has tied to a stored cause."""
+
+from unittest.mock import Mock
+
+import pytest
+from cluster_harness import get_codes
+from fake_engine import VERSION_VARIABLE, Behavior
+from msgspec import structs
+from test_omitted_hits import list_records
+from test_waiver_properties import GATE, Driver, create_report, list_rerun_scenarios
+
+from forkhunt.cluster import records, tasks
+from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.worker.executor import _call_engine, derive_seed
+from forkhunt.cluster.worker.jobs import Job
+from forkhunt.model.campaign import GateOptions
+
+SCENARIO_COUNT = 300
+
+
+def run_frequent_report(cluster, monkeypatch, kind, part_count=1):
+    """Run a campaign in which every scenario gives a report, and return its last scenario."""
+    monkeypatch.setattr(tuning, "MAX_KEPT_HITS", 1)
+    monkeypatch.setattr(tuning, "MAX_UNMINIMIZED_REPORTS", 1)
+    monkeypatch.setattr(tuning, "EXECUTORS_PER_BASE_BUDGET", 2 // part_count)
+    cluster.start_worker("worker-0", 2)
+    campaign = cluster.start_campaign(Behavior(constant_report=kind), scenario_limit=SCENARIO_COUNT)
+    cluster.wait_until_settled(campaign)
+    units = [record.task for record in list_records(cluster, records.UnitIssued)]
+    unit = max(units, key=lambda item: item.first_part)
+    return f"{derive_seed(unit.seed, unit.first_part + unit.part_count - 1)}-1"
+
+
+def complete_campaign(cluster, behavior, **options):
+    campaign = cluster.start_campaign(behavior, seed=1, scenario_limit=4, **options)
+    return cluster.wait_until_settled(campaign).verdict
+
+
+@pytest.mark.parametrize("part_count", [1, 2])
+@pytest.mark.parametrize("kind", ["client_failure", "lag"])
+def test_bug_that_only_an_omitted_occurrence_shows_blocks_later_builds(
+    cluster, monkeypatch, kind, part_count
+):
+    last = run_frequent_report(cluster, monkeypatch, kind, part_count)
+    assert get_codes(complete_campaign(cluster, Behavior(traps=(last,)), gate=GATE)) == {"report"}
+    assert complete_campaign(cluster, Behavior(), gate=GATE).verdict == "clean"
+    assert sum(record.hit_count for record in list_records(cluster, records.HitsKept)) < SCENARIO_COUNT / 2
+
+
+def test_occurrences_that_cannot_be_regenerated_forbid_clean(cluster, monkeypatch):
+    run_frequent_report(cluster, monkeypatch, "client_failure")
+    monkeypatch.setattr(tuning, "MAX_FAILED_REGENERATIONS", 1)
+    monkeypatch.setattr(tuning, "MAX_ATTEMPTS", 1)
+    monkeypatch.setenv(VERSION_VARIABLE, "1")
+    cluster.stop_nodes("worker-0")
+    cluster.start_worker("worker-0")
+    assert get_codes(complete_campaign(cluster, Behavior())) == {"omitted_hits"}
+
+
+def test_counted_lags_are_rerun_only_once_a_campaign_blocks_on_them(cluster, worker, monkeypatch):
+    monkeypatch.setattr(tuning, "MAX_UNMINIMIZED_REPORTS", 1)
+    lenient = Driver(cluster, worker, gate=GateOptions())
+    reports = [create_report("blocking_reports", bug, 0) for bug in range(4)]
+    for report in reports:
+        lenient.submit_result(tasks.ExploreTask, report)
+    lenient.settle_campaign()
+    assert "rerun" not in cluster.admin.stop_campaign(cluster.start_campaign(Behavior(salt=1))).task_counts
+    strict = cluster.admin.stop_campaign(cluster.start_campaign(Behavior(salt=1), gate=GATE)).id
+    assert list_rerun_scenarios(cluster, worker, strict) == {report.scenario for report in reports}
+
+
+def test_occurrences_of_a_report_whose_minimization_fails_are_rerun(cluster, worker):
+    driver = Driver(cluster, worker)
+    report = structs.replace(create_report("none", 1, 0), other_scenarios=(b"2-0", b"3-0"))
+    driver.submit_result(tasks.ExploreTask, report)
+    cluster.admin.stop_campaign(driver.campaign)
+    for _ in range(tuning.MAX_ATTEMPTS):
+        worker.submit_outcome(worker.take_task(tasks.MinimizeTask), tasks.Failed("out of memory"))
+    later = cluster.admin.stop_campaign(cluster.start_campaign(Behavior(salt=1))).id
+    assert list_rerun_scenarios(cluster, worker, later) == {b"1-0", b"2-0", b"3-0"}
+
+
+def test_all_occurrences_from_the_search_around_a_report_are_rerun(cluster, worker, monkeypatch):
+    driver = Driver(cluster, worker)
+    driver.submit_result(tasks.ExploreTask, create_report("none", 1, 0))
+    driver.settle_campaign()
+    monkeypatch.setattr(tuning, "MAX_SEPARATE_WAIVERS", 0)
+    nearby = structs.replace(create_report("none", 1, 1), other_scenarios=(b"2-0",))
+    for salt, reports in ((1, (nearby,)), (2, ())):
+        campaign = cluster.admin.stop_campaign(cluster.start_campaign(Behavior(salt=salt))).id
+        scenarios = list_rerun_scenarios(cluster, worker, campaign, *reports)
+    assert scenarios == {b"1-0", b"1-1", b"2-0"}
+
+
+def test_regenerated_hits_are_not_rerun_as_submitted_scenarios():
+    """Only a submitted scenario counts a failure that needs a Byzantine quorum."""
+    task = tasks.RerunTask(
+        id="",
+        build_set="",
+        origin="",
+        batch_kind="unit",
+        series="",
+        chunk=0,
+        start=0,
+        batches=(),
+        event_budget=0,
+    )
+    engine = Mock()
+    _call_engine(engine, Job(task, "nerova", {}, []), (), ())
+    assert not engine.rerun.call_args.args[0].has_shadows
