@@ -14,8 +14,15 @@ was real: the [attribution of stalls](evidence-behind-a-hit.md) used up the burs
 four. With equal rates, it passes for 17 to 30% of them.
 
 **Fix.** `quorum-two-f-plus-one` keeps its original bound, which caught the regression, and so still passes partly by chance. For
-`second-vote-after-restart`, the original bound on 4 units fails. That case now adds units until `guided` leads by 6 hits, and fails
-after 48. This would not notice a moderately lower rate, and the rate was not compared with that of the previous release.
+`second-vote-after-restart`, the original bound on 4 units fails, because `unguided` now has a hit in its fourth unit. `guided` has one there, as before.
+That case still demands a hit of `guided` in 4 units. It then adds units until `guided` leads by 6 hits, and fails after 48.
+
+The search did not get worse per unit, but a unit with this bug takes more work. These are seeds 0 to 47, without a shared corpus, one run each:
+
+| Commit | `guided`: hits | Work | `unguided`: hits | Work |
+|---|---|---|---|---|
+| b9eb912 | 28 | 99 million | 8 | 87 million |
+| ba1e568 | 27 | 127 million | 9 | 88 million |
 
 **Cost.** Several times as many units for that bug.
 

@@ -92,14 +92,7 @@ def test_unit_is_independent_of_hash_seed_and_earlier_units(
 @pytest.mark.parametrize("shares_corpus", [False, True])
 @pytest.mark.parametrize(
     ("bug", "min_seed_count", "max_seed_count", "factor", "margin"),
-    [
-        ("quorum-two-f-plus-one", 8, 8, 2, 1),
-        ("second-vote-after-restart", 4, 48, 1, 6),
-        pytest.param(
-            *("second-vote-after-restart", 4, 4, 1, 1),
-            marks=pytest.mark.xfail(strict=True, reason="feedback has no lead within 4 units"),
-        ),
-    ],
+    [("quorum-two-f-plus-one", 8, 8, 2, 1), ("second-vote-after-restart", 4, 48, 1, 6)],
 )
 def test_feedback_finds_a_masked_bug_more_often_and_its_hits_replay(
     build_clients: Callable[..., Path],
@@ -111,7 +104,7 @@ def test_feedback_finds_a_masked_bug_more_often_and_its_hits_replay(
     margin: int,
     shares_corpus: bool,
 ) -> None:
-    """After `min_seed_count` units, it adds more until `guided` leads by `margin` hits."""
+    """`guided` must have a hit in `min_seed_count` units, and then lead by `margin` hits."""
     engine = load_engine(build_clients([bug]))
     hit_counts: Counter[str] = Counter()
     corpora = {"guided": (), "unguided": ()}
@@ -123,6 +116,7 @@ def test_feedback_finds_a_masked_bug_more_often_and_its_hits_replay(
             for candidate in result.candidates:
                 hit_counts[strategy] += 1
                 assert engine.confirm(candidate, 1).reproduced_count == 1
+        assert hit_counts["guided"] or seed + 1 < min_seed_count
         if seed + 1 >= min_seed_count and hit_counts["guided"] >= factor * hit_counts["unguided"] + margin:
             break
     assert hit_counts["guided"] >= factor * hit_counts["unguided"] + margin
