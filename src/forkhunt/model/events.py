@@ -14,8 +14,11 @@ from forkhunt.model.scenario import Match, Record
 
 FILE_OPERATIONS: Final = ("create", "write", "truncate", "before_sync", "sync", "rename", "remove")
 
-# The argument of an EVENT record. The last two have no text. ACCEPTANCE_EVENT follows a successful `submit`.
-LOG_EVENT, FILE_EVENT, TRIGGER_EVENT, ACCEPTANCE_EVENT = range(4)
+# The argument of an EVENT record. The first two have text. ACCEPTANCE_EVENT follows a successful `submit`.
+LOG_EVENT, FILE_EVENT, TRIGGER_EVENT, ACCEPTANCE_EVENT, QUERY_START_EVENT, QUERY_END_EVENT = range(6)
+# As a SUBMIT payload, it makes an instance with a QUERY_START_EVENT read all heights again, and then write a
+# QUERY_END_EVENT. It is not UTF-8, so no transaction equals it.
+FINAL_QUERY_INPUT: Final = b"\xfffinal query"
 # The trigger code, height and round. The text follows: a name, a space and a detail.
 EVENT_HEADER: Final = struct.Struct("<qqq")
 # As a height, it stands for the one after the node's last finalization.

@@ -1,7 +1,7 @@
 """Reads the events of described daemons from a run's records."""
 
 from forkhunt.model import abi
-from forkhunt.model.events import ACCEPTANCE_EVENT, EVENT_HEADER, FILE_EVENT, DaemonEvent
+from forkhunt.model.events import ACCEPTANCE_EVENT, EVENT_HEADER, FILE_EVENT, LOG_EVENT, DaemonEvent
 from forkhunt.simulator.memory import KernelMemory
 from forkhunt.simulator.state import NONE, START_RULE
 
@@ -15,7 +15,7 @@ def read_daemon_events(memory: KernelMemory) -> tuple[DaemonEvent, ...]:
     for header, address, time_ms, node, restart_count, *position in records[records["kind"] == abi.EVENT][
         _FIELDS
     ].tolist():
-        if header >> 16 & 0xFFFF == ACCEPTANCE_EVENT:
+        if header >> 16 & 0xFFFF not in (LOG_EVENT, FILE_EVENT):
             continue
         start = address - arena_address
         text = str(arena[start + EVENT_HEADER.size : start + (header >> 32)], errors="replace")

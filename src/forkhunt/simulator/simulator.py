@@ -3,6 +3,7 @@
 from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import closing
 from copy import copy
+from functools import partial
 from types import MappingProxyType
 from typing import Final, Self
 
@@ -15,6 +16,7 @@ from forkhunt.runtimes.loader import load_runtime
 from forkhunt.runtimes.work_clock import TICKS_ADDRESS, TICKS_PER_WORK, charge_work, read_work
 from forkhunt.simulator import entries, state
 from forkhunt.simulator.checkpoints import Checkpoint
+from forkhunt.simulator.final_query import run_final_queries
 from forkhunt.simulator.memory import KernelMemory
 from forkhunt.simulator.publication import PublishedRun, publish_observation
 from forkhunt.simulator.result import RunResult
@@ -106,7 +108,10 @@ class Simulator:
             memory["collects_features"] = collects_features
             memory["is_single_stepping"] = on_step is not None
             memory["stop_event_count"], memory["stop_height"] = min(stop_event_count, NEVER), NEVER
-            return _observe_run(run, self._advance(run, stop_ticks, on_step, traced_node), observers)
+            advance = partial(self._advance, run, stop_ticks, on_step, traced_node)
+            if (reason := advance()) in (state.FINISHED, state.TIMED_OUT) and self.protocol.has_connections:
+                reason = run_final_queries(run, reason, advance)
+            return _observe_run(run, reason, observers)
 
     def resume(
         self,

@@ -154,6 +154,22 @@ static void serve_response(const char *headers, const char *body) {
     }
 }
 
+// From 1.5 seconds on, node 0 answers height 1 with `mode`. Height 2 exists from 2 seconds on, and 20 never.
+static void rewrite_value(const char *mode, int index) {
+    if (!strcmp(mode, "restarted") && read_time_ms() < 10) mode = "first";
+    int listener = open_socket(bind, "0.0.0.0");
+    listen(listener, 1);
+    for (char request[4096];;) {
+        int connection = accept(listener, NULL, NULL);
+        read(connection, request, sizeof request);
+        const char *body = read_time_ms() >= 2000 && atoi(request + 5) == 2 ? "second" : "absent";
+        if (request[5] == '1') body = !index && read_time_ms() >= 1500 ? mode : "first";
+        if (!strcmp(body, "hang")) continue;
+        dprintf(connection, "HTTP/1.1 %d OK\r\n\r\n%s", strcmp(body, "absent") ? 200 : 404, body);
+        close(connection);
+    }
+}
+
 int main(int count, char **arguments) {
     const char *mode = arguments[1], *parameter = arguments[count - 1];
     if (!strcmp(mode, "request")) return send_request(parameter);
@@ -172,6 +188,8 @@ int main(int count, char **arguments) {
         log_votes(arguments[2], parameter);
     } else if (!strcmp(mode, "respond")) {
         serve_response(arguments[2], arguments[3 + atoi(parameter)]);
+    } else if (!strcmp(mode, "rewrite")) {
+        rewrite_value(arguments[2], atoi(parameter));
     } else if (!strcmp(mode, "poll_clock")) {
         while (read_time_ms() < atol(parameter)) continue;
     } else if (!strcmp(mode, "move")) {

@@ -3,6 +3,7 @@
 from typing import Final
 
 from forkhunt.model import segment
+from forkhunt.model.events import FINAL_QUERY_INPUT
 from forkhunt.model.formatter import Formatter
 
 _SHOWN_LENGTH: Final = 64
@@ -35,7 +36,7 @@ class DaemonFormatter(Formatter):
         return _FLAG_NAMES.get(flags, "data" if len(data) > segment.DATA_OFFSET else "ACK")
 
     def format_transaction(self, data: bytes) -> str:
-        return format_text(data)
+        return "a query of all heights" if data == FINAL_QUERY_INPUT else format_text(data)
 
     def format_value(self, value: bytes) -> str:
         return format_text(value)

@@ -4,6 +4,7 @@ import errno
 from typing import Final
 
 from forkhunt.model.daemon import Address, Launch
+from forkhunt.model.events import FINAL_QUERY_INPUT
 from forkhunt.model.segment import (
     BODY_OFFSET,
     DATA_OFFSET,
@@ -194,7 +195,9 @@ class Host:
         return [connection for connection in self._connections.values() if connection.peer == peer]
 
     def deliver(self, sender: int | None, message: bytes) -> None:
-        if sender is None:
+        if sender is None and message == FINAL_QUERY_INPUT:
+            self._rpc.start_final_query()
+        elif sender is None:
             self._rpc.submit_transaction(message)
         elif len(message) >= DATA_OFFSET and has_valid_checksum(message):
             self._handle_segment(sender, message)

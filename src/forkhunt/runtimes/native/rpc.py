@@ -8,6 +8,7 @@ import re
 from collections import deque
 from collections.abc import Callable
 from decimal import MAX_PREC, Context, Decimal, Inexact
+from hashlib import sha256
 from string import Template
 from typing import Any, Final
 
@@ -17,7 +18,14 @@ from forkhunt.model import abi
 from forkhunt.model.daemon import Launch
 from forkhunt.model.description import DaemonRequest, Query, ResultsQuery
 from forkhunt.model.errors import InputError
-from forkhunt.model.events import ACCEPTANCE_EVENT, CURRENT_HEIGHT, EVENT_HEADER, NO_TRIGGER
+from forkhunt.model.events import (
+    ACCEPTANCE_EVENT,
+    CURRENT_HEIGHT,
+    EVENT_HEADER,
+    NO_TRIGGER,
+    QUERY_END_EVENT,
+    QUERY_START_EVENT,
+)
 from forkhunt.runtimes.native.console import Console
 from forkhunt.runtimes.native.described import encode_finalization
 from forkhunt.runtimes.native.errors import ClientError
@@ -64,7 +72,7 @@ def _select_value(body: bytes, field: str | None) -> bytes | None:
 
 
 class RpcClient:
-    """Queries each height from 1, so that a restarted node's whole history is compared again."""
+    """Queries each height from 1 after each start, and again at the end of the run."""
 
     def __init__(
         self,
@@ -88,10 +96,15 @@ class RpcClient:
         # The value at `_height`, while its results are being queried.
         self._value: bytes | None = None
         self._has_applied = False
+        # By height, the hash of the payload that this instance has reported.
+        self._reported: dict[int, bytes] = {}
+        # Set by the final query: the highest height that had an answer before it.
+        self._answered_height: int | None = None
         if launch.rpc.query is not None:
             self._query: Query = launch.rpc.query
             self._deadlines[self._send_query] = 0
             console.on_applied = self._handle_applied
+            self._add_event(QUERY_START_EVENT)
         if self._submission is not None and self._submission.interval_ms is not None:
             self._workload_interval_ns = self._submission.interval_ms * MILLISECOND_NS
             self._deadlines[self._generate_transaction] = 0
@@ -112,18 +125,46 @@ class RpcClient:
         method = request.method or ("GET" if request.body is None else "POST")
         return HttpCall(listener, method, expand(request.path), expand(request.body).encode(), on_end)
 
-    def _send_query(self) -> None:
+    def _add_event(self, event: int) -> None:
+        self._outbox.add_events([(event, EVENT_HEADER.pack(NO_TRIGGER, CURRENT_HEIGHT, 0))])
+
+    def _cancel_query(self) -> None:
         if (call := self._call) is not None:
             self._call = None
             call.cancel()
+
+    def start_final_query(self) -> None:
+        """Ask once more for each answered height, and report those whose value has changed."""
+        if self._launch.rpc.query is not None:
+            self._cancel_query()
+            self._answered_height, self._height, self._value = self._height - 1, 1, None
+            self._deadlines[self._send_query] = 0
+
+    def _send_query(self) -> None:
+        if self._call is not None and self._answered_height is not None:
+            self._skip_height()
+        self._cancel_query()
         # A node that skips the last height must report a later one, which the others then need too.
-        if self._height > self._launch.heights and self._query.skip is None:
+        is_complete = self._height > self._launch.heights and self._query.skip is None
+        if self._answered_height is not None and self._height > self._answered_height:
+            self._add_event(QUERY_END_EVENT)
+            is_complete = True
+        if is_complete:
             del self._deadlines[self._send_query]
             return
         self._has_applied = False
         self._call = self._send(self._get_request(), self._finish_query, height=str(self._height))
+        if self._call is None and self._answered_height is not None:
+            self._skip_height()
         delay_ns = _QUERY_TIMEOUT_NS if self._call else self._query.interval_ms * MILLISECOND_NS
         self._deadlines[self._send_query] = self._get_time() + delay_ns
+
+    def _advance_height(self, payload: bytes | None) -> None:
+        """Report the FINALIZE `payload` of the current height if it is new, and go to the next height."""
+        if payload is not None and self._reported.get(self._height) != (digest := sha256(payload).digest()):
+            self._reported[self._height] = digest
+            self._outbox.add_record(abi.FINALIZE, 0, payload)
+        self._height, self._value = self._height + 1, None
 
     def _finish_query(self, call: Call) -> None:
         if call is not self._call:
@@ -139,10 +180,7 @@ class RpcClient:
         """Advance the query by a response. Return the delay of the next request in nanoseconds."""
         body, request = response.body, self._get_request()
         if self._query.skip is not None and re.search(self._query.skip.encode(), body):
-            if self._value is not None:
-                payload = encode_finalization(self._height, self._value, has_pruned_results=True)
-                self._outbox.add_record(abi.FINALIZE, 0, payload)
-            self._height, self._value = self._height + 1, None
+            self._skip_height()
             # A pattern that matches every response must not keep the step from ending.
             return MILLISECOND_NS
         # Many command-line clients print nothing for a missing key, and still succeed.
@@ -152,6 +190,9 @@ class RpcClient:
             value = match["value"] if (match := re.search(request.pattern.encode(), value)) else None
         if value is None:
             self._log_error("query", response.summary)
+            if self._answered_height is not None:
+                self._skip_height()
+                return 0
             return self._query.interval_ms * MILLISECOND_NS
         if self._value is None and not value.strip():
             raise InputError(f"daemon.query: the value is empty in the response {body[:LOGGED_BODY_SIZE]!r}")
@@ -159,9 +200,13 @@ class RpcClient:
             self._value = value
         else:
             parts = (value,) if self._value is None else (self._value, value)
-            self._outbox.add_record(abi.FINALIZE, 0, encode_finalization(self._height, *parts))
-            self._height, self._value = self._height + 1, None
+            self._advance_height(encode_finalization(self._height, *parts))
         return 0
+
+    def _skip_height(self) -> None:
+        """Go to the next height. A value without its results is still compared."""
+        value = self._value
+        self._advance_height(value and encode_finalization(self._height, value, has_pruned_results=True))
 
     def _log_error(self, key: str, error: str) -> None:
         """Add `error` to the node's log, unless it repeats the last one of the request `key`."""
@@ -173,7 +218,7 @@ class RpcClient:
         if not (response := call.read_response()).is_success:
             self._log_error("submit", response.summary)
         else:
-            self._outbox.add_events([(ACCEPTANCE_EVENT, EVENT_HEADER.pack(NO_TRIGGER, CURRENT_HEIGHT, 0))])
+            self._add_event(ACCEPTANCE_EVENT)
 
     def _handle_applied(self) -> None:
         self._has_applied = True

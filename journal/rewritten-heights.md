@@ -1,0 +1,17 @@
+# A daemon's `query` never read a rewritten height again
+
+**Found by** an independent model tester of the daemons and connectors, as a lead. A model developer reproduced it.
+
+**Symptom.** A daemon answered height 1, later changed that value, and went on. The run had no divergence, also if the change
+followed a restart.
+
+**Cause.** Each start of a node read each height once.
+
+**Fix.** A run without a divergence continues until every running node has been asked once more for each height that it had
+answered. Only a changed value is reported. Rereading during the run would have changed the schedule of every stored finding.
+
+A value that changes and is restored or pruned before the end is still not seen: no polling can rule that out.
+
+**Cost.** Twice the successful queries. Runs of daemons with a `query` and without a divergence get other trace digests.
+
+**Test.** `tests/native/test_final_query.py`.
