@@ -10,6 +10,8 @@ go list -m -f '{{if .Dir}}{{.Path}} {{.Version}}{{end}}' go.etcd.io/... | while 
     cp -R --no-preserve=mode "$cache/$path@$version" "upstream/$path"
     ln -s "$PWD/upstream/$path" "modules/$path@$version"
 done
+# Go ignores the requirements of these copies, so the build refuses a patch that changes them.
+find upstream -name go.mod | sort | xargs sha256sum >requirements.sum
 cd upstream
 for directory in api client/pkg pkg server; do
     ln -rs "go.etcd.io/etcd/$directory/v3" "$directory"

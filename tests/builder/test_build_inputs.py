@@ -44,3 +44,14 @@ def test_patch_of_a_file_that_is_read_before_patching_is_refused(tmp_path, name)
     )
     with pytest.raises(InputError, match=f"changes clients/{name}, which is read before patches apply"):
         build.build_clients(tmp_path, patches=[tmp_path / "patch"], clients=["go"])
+
+
+def test_patch_of_a_go_mod_that_go_ignores_is_refused(tmp_path):
+    (tmp_path / "patch").write_text(
+        "--- /dev/null\n+++ b/server/etcdmain/added.go\n@@ -0,0 +1,2 @@\n"
+        "+package etcdmain\n+func init() { print(1) }\n"
+        "--- a/server/go.mod\n+++ b/server/go.mod\n@@ -1,0 +2 @@\n+require go.etcd.io/bbolt v1.5.1\n"
+    )
+    options = {"protocol": "etcd", "runtime": "native", "clients": ["3.6.18"]}
+    with pytest.raises(InputError, match=r"changes an upstream go\.mod, which Go ignores"):
+        build.build_clients(tmp_path, patches=[f"3.6.18={tmp_path / 'patch'}"], **options)
