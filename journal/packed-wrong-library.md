@@ -13,4 +13,8 @@
 satisfy `libz.so.1`, a search path with `$LIB` was skipped, and two executables with different libraries of one name shared the
 first. The command prints the source of each library.
 
+A second tester got the same `clean` with a plug-in that also needs the library. The packer resolved the plug-in's needs before the
+executable's indirect ones, whereas the loader finishes the executable first. It now does so too. The order of two plug-ins is unknown, so
+they must agree on each name.
+
 **Test.** `tests/native/test_library_search.py`, which also runs the executables on the host.

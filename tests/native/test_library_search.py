@@ -101,3 +101,36 @@ def test_two_executables_with_different_libraries_of_one_name_are_refused(tmp_pa
     with pytest.raises(InputError, match=f"both have the path /lib/{NAME}"):
         pack_executable(program, data=data)
     assert read_packed_library(program, [library], data) == library.read_bytes()
+
+
+def compile_dependent(path, library, *options):
+    source = "int get_value(void); int get_state(void) { return get_value(); }"
+    return compile_source(path, source, "-shared", f"-Wl,-soname,{path.name}", library, *options)
+
+
+@pytest.mark.parametrize("is_data", [False, True])
+def test_indirect_dependency_of_the_executable_precedes_that_of_a_plugin(tmp_path, library, is_data):
+    state = compile_dependent(tmp_path / "lib/libstate.so", library, RUNPATH + "$ORIGIN")
+    other = compile_library(tmp_path / "other" / NAME, 8)
+    plugin = compile_dependent(tmp_path / "other/plugin.so", other, RUNPATH + "$ORIGIN")
+    source = f"""#include <dlfcn.h>
+        int get_state(void);
+        int main(void) {{
+            return 10 * get_state() + ((int (*)(void))dlsym(dlopen("{plugin}", RTLD_NOW), "get_state"))();
+        }}"""
+    program = compile_source(tmp_path / "bin/daemon", source, state, RUNPATH + "$ORIGIN/../lib")
+    assert subprocess.call(program) == 77
+    options = {"data": [(plugin, "/plugins/plugin.so")]} if is_data else {"extra_libraries": [plugin]}
+    assert read_packed_library(program, **options) == library.read_bytes()
+
+
+def test_two_plugins_with_different_libraries_of_one_name_are_refused(tmp_path, library):
+    other = compile_library(tmp_path / "other" / NAME, 8)
+    plugins = [
+        compile_dependent(item.with_name(f"plugin-{index}.so"), item, RUNPATH + "$ORIGIN")
+        for index, item in enumerate((other, library))
+    ]
+    program = compile_source(tmp_path / "daemon", "int main(void) { return 0; }")
+    with pytest.raises(InputError, match=f"both have the path /lib/{NAME}"):
+        pack_executable(program, plugins)
+    assert read_packed_library(program, [*plugins, library]) == library.read_bytes()

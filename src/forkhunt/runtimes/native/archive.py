@@ -51,36 +51,36 @@ def pack_executable(
         raise InputError(f"the files have {size} bytes, expected at most {_MAX_UNPACKED_SIZE}")
     # A library in a data directory is found there, by the run path of its dependent.
     provided = {Path(path).name for path in sources.keys() - programs} | {Path(interpreter or "").name}
-    pending = list(sources)
-    # By path: the executable that loads the file, and the DT_RPATH directories of its dependents.
-    origins: dict[str, tuple[str, list[str]]] = {}
-    main_origin = EXECUTABLE_PATH, list_rpaths(main_elf, executable, ())
-    output = io.BytesIO()
-    with zipfile.ZipFile(output, "w") as archive:
-        for path in pending:
+    # By library path: the first given file that needs it. The executable is the first of those.
+    roots: dict[str, str] = {}
+    main_rpaths = list_rpaths(main_elf, executable, ())
+    for root in list(sources):
+        # Each file comes with the executable that loads it, and the DT_RPATH directories of its dependents.
+        pending = [(root, EXECUTABLE_PATH, main_rpaths)]
+        for path, program, inherited_rpaths in pending:
             source = sources[path]
             content = _read_file(source)
-            archive.writestr(zipfile.ZipInfo(path.lstrip("/")), content, zipfile.ZIP_DEFLATED)
             if path not in programs and not content.startswith(ELF_MAGIC):
                 continue
             elf = parse_elf(content, str(source))
             if elf.interpreter and elf.interpreter not in sources and Path(elf.interpreter).is_file():
                 sources[elf.interpreter] = Path(elf.interpreter)
                 provided.add(Path(elf.interpreter).name)
-                pending.append(elf.interpreter)
-            program, inherited_rpaths = origins.get(path, (path, []) if elf.interpreter else main_origin)
+            if elf.interpreter and path == root:
+                program, inherited_rpaths = path, []
             rpaths = list_rpaths(elf, source, inherited_rpaths)
             for name in elf.libraries:
                 library_path = str(PurePosixPath(LIBRARY_DIRECTORY, name))
-                # One process loads each name once, but another executable can resolve it differently.
-                is_loaded = library_path in sources and origins.get(library_path, (program,))[0] == program
+                # A process loads each name once, and its executable's libraries before any plug-in.
+                # Another executable can resolve the name differently, and so can another plug-in.
+                is_loaded = library_path in sources and roots.get(library_path, root) in (root, program)
                 if is_loaded or name in provided:
                     continue
                 try:
                     library = overrides.get(name) or find_library(name, elf, source, rpaths)
                 except InputError:
                     # A data directory can have plug-ins that the client never loads.
-                    if path in programs:
+                    if path in programs and library_path not in sources:
                         raise
                     continue
                 if library_path in sources:
@@ -91,10 +91,14 @@ def pack_executable(
                         )
                     continue
                 report_progress(f"library: {name} from {library}")
-                sources[library_path], origins[library_path] = library, (program, rpaths)
-                pending.append(library_path)
+                sources[library_path], roots[library_path] = library, root
+                pending.append((library_path, program, rpaths))
                 if path in programs:
                     programs.add(library_path)
+    output = io.BytesIO()
+    with zipfile.ZipFile(output, "w") as archive:
+        for path, source in sources.items():
+            archive.writestr(zipfile.ZipInfo(path.lstrip("/")), _read_file(source), zipfile.ZIP_DEFLATED)
     return output.getvalue()
 
 
