@@ -11,3 +11,15 @@
 **Cost.** More tasks for submitted scenarios, and a second run of each failed chunk.
 
 **Test.** `tests/cluster/test_failing_reruns.py`.
+
+## A hit that ended its whole worker
+
+**Found by** the model that wrote the first fix, from its code.
+
+**How it showed.** No agent was left to run the hits alone. After three failures the chunk was quarantined, and its waiver skipped up to 31 valid hits. Tasks that shared the worker each time were quarantined with it.
+
+**Fix.** It replaces the agent's second run. After one failure of any kind, the next worker only returns the scenarios of the chunk, and each gets a stored task with its own failures and waiver. This includes regenerated hits. Among the tasks that were running on lost workers, a worker holds at most one. `CHECK_VERSION` is 2, so chunks that were quarantined earlier run again.
+
+**Cost.** A bad hit ends four more workers before its quarantine. After the upgrade, builds that are not blocked repeat their rechecks and reruns. Earlier releases cannot read the new tasks.
+
+**Test.** `tests/cluster/test_failing_reruns.py`, with a worker process that the hit kills.

@@ -59,6 +59,8 @@ class Behavior(msgspec.Struct, omit_defaults=True):
     constant_report: ReportKind | None = None
     # Scenarios that end the executor.
     exits: tuple[str, ...] = ()
+    # Scenarios that end the whole worker, which must be a process of its own.
+    worker_exits: tuple[str, ...] = ()
 
 
 def write_builds(directory: Path, behavior: Behavior) -> dict[str, Build]:
@@ -185,6 +187,9 @@ class FakeEngine:
 
     def _find_bug(self, scenario: bytes) -> str | None:
         if scenario.decode("latin-1") in self._behavior.exits:
+            os._exit(9)
+        if scenario.decode("latin-1") in self._behavior.worker_exits:
+            os.kill(os.getppid(), signal.SIGKILL)
             os._exit(9)
         if witness := self._behavior.witnesses.get(scenario.decode("latin-1")):
             return witness

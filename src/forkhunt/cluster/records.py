@@ -7,7 +7,15 @@ import zstandard
 
 from forkhunt.cluster.api import CampaignSpec, Decision
 from forkhunt.cluster.streams import Entry, Lengths, Position
-from forkhunt.cluster.tasks import AnalyzeTask, AuditTask, ExploreTask, Failed, OmittedHits, ScenarioTask
+from forkhunt.cluster.tasks import (
+    AnalyzeTask,
+    AuditTask,
+    ExploreTask,
+    Failed,
+    OmittedHits,
+    RerunTask,
+    ScenarioTask,
+)
 from forkhunt.files.migrations import decode_stored
 from forkhunt.model.coverage import Coverage
 from forkhunt.model.errors import UnavailableError
@@ -19,7 +27,7 @@ from forkhunt.model.work import CorpusEntry, Statistics
 RECORD_VERSION: Final = 1
 # Rises whenever a recheck, a rerun or the run of a submitted scenario can find more than it did. Those of an
 # earlier `check_version` then run again (coordinator/migrations.py).
-CHECK_VERSION: Final = 1
+CHECK_VERSION: Final = 2
 # A larger entry holds scenarios, and is stored as a Zstandard frame.
 MAX_PLAIN_ENTRY_SIZE: Final = 2048
 
@@ -107,7 +115,7 @@ class UnitIssued(BaseRecord):
 class TaskAdded(BaseRecord):
     """A task whose id is derived from its input, so that adding it again changes nothing."""
 
-    task: ScenarioTask | AnalyzeTask | AuditTask
+    task: ScenarioTask | AnalyzeTask | AuditTask | RerunTask
 
 
 class TaskCompleted(BaseRecord):

@@ -142,7 +142,11 @@ class AuditTask(BaseTask, tag="audit", kw_only=True):
 
 
 class RerunTask(BaseTask, tag="rerun", kw_only=True):
-    """Runs `batches` that the build set `origin` keeps: those from offset `start` of a chunk of `series`."""
+    """Runs `batches` that the build set `origin` keeps: those from offset `start` of a chunk of `series`.
+
+    With `needs_split`, the worker runs nothing and returns the scenarios as `split_scenarios`. Each then gets
+    a stored task of its own, which has no `series`.
+    """
 
     origin: str
     batch_kind: BatchKind
@@ -151,6 +155,7 @@ class RerunTask(BaseTask, tag="rerun", kw_only=True):
     start: int
     batches: tuple[Position, ...]
     event_budget: int
+    needs_split: bool = False
 
 
 class MinimizeTask(BaseTask, tag="minimize", kw_only=True):
@@ -288,6 +293,7 @@ class Explored(Completed):
 
     An agent moves the scenarios of hits to `hit_batches`, or omits them as in `OmittedHits`.
     `unsampled_counts` has, by signature, the hit counts of the duplicates that it removed from `result`.
+    `split_scenarios` are as in `RerunTask`.
     """
 
     result: ExploreResult
@@ -297,6 +303,7 @@ class Explored(Completed):
     omitted_digests: dict[int, bytes] = {}
     omitted_count: int = 0
     unsampled_counts: dict[str, int] = {}
+    split_scenarios: tuple[bytes, ...] = ()
 
 
 class Analyzed(Completed):
@@ -333,13 +340,14 @@ class Failed(Record, tag=True):
     """The engine raised an exception or its process died. `is_build_error`: it cannot load the builds.
 
     With `full_directory`, that directory's disk is full. Such a failure is never submitted.
-    `observations` are those of the task before it failed.
+    `observations` are those of the task before it failed. `is_worker_lost`: any task there can be at fault.
     """
 
     message: str
     is_build_error: bool = False
     full_directory: str | None = None
     observations: Observations = Observations()
+    is_worker_lost: bool = False
 
 
 Outcome = Explored | Analyzed | Confirmed | Rechecked | Audited | Minimized | Failed

@@ -3,7 +3,7 @@
 import math
 import random
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import islice
 from typing import Final
 
@@ -99,6 +99,11 @@ def can_run_task(state: CoordinatorState, fleet: Fleet, poll: PollRequest, task:
     def is_accepted(other: PollRequest) -> bool:
         return isinstance(task, TRIAGE_TASK_TYPES) or _is_served(state, other.campaign, builds)
 
+    # Otherwise a task that ends its worker would take the same others with it until all are quarantined.
+    if _has_lost_worker([builds], task.id) and any(
+        _has_lost_worker(state.builds.values(), task_id) for task_id in poll.held
+    ):
+        return False
     failed_workers = [failure.worker for failure in builds.failures.get(task.id, ())]
     avoided = [list(task.avoided_workers), failed_workers]
     if len(failed_workers) >= tuning.MAX_ATTEMPTS - 1:
@@ -207,6 +212,11 @@ def _is_served(state: CoordinatorState, campaign_filter: str | None, builds: Bui
         return True
     campaign = state.campaigns.get(campaign_filter)
     return campaign is not None and state.builds[campaign.build_set].digest_key == builds.digest_key
+
+
+def _has_lost_worker(all_builds: Iterable[BuildState], task_id: str) -> bool:
+    failures = (item for builds in all_builds for item in builds.failures.get(task_id, ()))
+    return any(item.failure.is_worker_lost for item in failures)
 
 
 def _is_large(fleet: Fleet) -> bool:

@@ -158,7 +158,7 @@ def _resume_campaign(state: CoordinatorState, record: records.CampaignResumed) -
         for task_id, failures in list(builds.failures.items()):
             failures[:] = [item for item in failures if item.attempt not in builds.retried_attempts]
             if len(failures) < tuning.MAX_ATTEMPTS and (task := builds.quarantined.pop(task_id, None)):
-                if not isinstance(task, RerunTask):
+                if not reruns.is_chunk_task(task):
                     builds.add_task(task)
                 if isinstance(task, ExploreTask):
                     state.campaigns[task.campaign].quarantined_unit_count -= 1
@@ -214,7 +214,7 @@ def _complete_task(state: CoordinatorState, record: records.TaskCompleted) -> No
     for symptom, count in record.untested_counts.items():
         builds.untested_counts[symptom] = builds.untested_counts.get(symptom, 0) + count
     task = reruns.find_task(state, builds, record.task)
-    if isinstance(task, RerunTask) and not reruns.complete_rerun(state, builds, task, record.rerun_end):
+    if reruns.is_chunk_task(task) and not reruns.complete_rerun(state, builds, task, record.rerun_end):
         task = None
     is_new_cause = any(finding not in builds.hits for finding in record.hits)
     _count_hits(state, builds, record, is_repeated=task is None)

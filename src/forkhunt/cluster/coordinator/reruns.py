@@ -2,6 +2,7 @@
 
 A series only grows, in the order of one stream, so all coordinators divide it into the same chunks. A
 chunk is one task on every other build set. Such tasks are derived from cursors, and never stored.
+A chunk that has failed is replaced by one stored task for each scenario, so that a bad one costs only itself.
 """
 
 from collections.abc import Collection, Container, Iterator
@@ -12,7 +13,7 @@ from forkhunt.cluster.api import Decision, compute_id
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.state import BuildState, CoordinatorState, RerunCursor, Series
 from forkhunt.cluster.streams import Position
-from forkhunt.cluster.tasks import MAX_BATCH_LENGTH, REPORT_KINDS, BatchKind, RerunTask, Task
+from forkhunt.cluster.tasks import HIT_KINDS, MAX_BATCH_LENGTH, REPORT_KINDS, BatchKind, RerunTask, Task
 from forkhunt.model.finding import ReportKind
 
 # The key of `BuildState.cpu_seconds` for reruns of omitted hits.
@@ -123,6 +124,8 @@ def find_reruns(
     state: CoordinatorState, builds: BuildState, leased_ids: Container[str] = ()
 ) -> Iterator[RerunTask | None]:
     """Yield the unquarantined reruns of stored scenarios that `builds` owes, or None for a leased one."""
+    for task_id, task in builds.get_tasks(RerunTask).items():
+        yield task if isinstance(task, RerunTask) and task_id not in leased_ids else None
     origins = list(find_origins(state, builds))
     # The scheduler asks in every pass, and most build sets owe nothing.
     for origin in (
@@ -180,6 +183,17 @@ def is_rerun_id(task_id: str) -> bool:
     return task_id.startswith("rerun-")
 
 
+def is_chunk_task(task: Task | None) -> TypeGuard[RerunTask]:
+    """Return whether `task` is a rerun that is derived from a cursor, and not stored."""
+    return isinstance(task, RerunTask) and bool(task.series)
+
+
+def compute_single_task_id(chunk_task: RerunTask, scenario: bytes) -> str:
+    """Return the id of the stored task for `scenario` of `chunk_task`."""
+    key = compute_id("scenario", chunk_task.origin, chunk_task.batch_kind == "submitted", scenario)
+    return f"rerun-{key}-{chunk_task.build_set}"
+
+
 def is_regeneration(task: Task) -> TypeGuard[RerunTask]:
     """Return whether `task` reruns omitted hits."""
     return isinstance(task, RerunTask) and task.batch_kind == "unit"
@@ -190,9 +204,9 @@ def count_tasks(state: CoordinatorState, builds: BuildState) -> dict[str, int]:
     origins = find_origins(state, builds)
     rerun_count = sum(count_open_chunks(builds, origin, _STORED_KINDS) for origin in origins)
     rerun_count -= sum(
-        isinstance(task, RerunTask) and task.batch_kind in _STORED_KINDS
-        for task in builds.quarantined.values()
+        is_chunk_task(task) and task.batch_kind in _STORED_KINDS for task in builds.quarantined.values()
     )
+    rerun_count += len(builds.get_tasks(RerunTask))
     regenerations = (item for item in list_regenerations(state, builds) if not item.is_abandoned)
     rerun_count += sum(item.open_count - len(item.failed_ids) for item in regenerations)
     counts = {kind: len(tasks) for kind, tasks in builds.tasks.items()} | {"rerun": rerun_count}
@@ -208,13 +222,24 @@ def count_open_chunks(builds: BuildState, origin: BuildState, kinds: Collection[
     )
 
 
+def has_open_hits(builds: BuildState, origin: BuildState) -> bool:
+    """Test whether a stored hit of `origin` is yet to run on `builds`, even if its task is quarantined."""
+    tasks = chain(builds.get_tasks(RerunTask).values(), builds.quarantined.values())
+    return bool(count_open_chunks(builds, origin, _STORED_KINDS.intersection(HIT_KINDS))) or any(
+        isinstance(task, RerunTask) and (task.origin, task.batch_kind) == (origin.id, "hits")
+        for task in tasks
+    )
+
+
 def find_task(state: CoordinatorState, builds: BuildState, task_id: str) -> Task | None:
     """Return the unfinished task `task_id` of any kind, even if it is quarantined."""
     if not (is_rerun_id(task_id) and task_id.endswith(builds.id)):
         return builds.find_task(task_id)
     index, _, series_id = task_id.removeprefix("rerun-").removesuffix(f"-{builds.id}").partition("-")
+    if not index.isdecimal():
+        return builds.find_task(task_id)
     for origin in find_origins(state, builds):
-        if (series := origin.series.get(series_id)) and index.isdecimal():
+        if series := origin.series.get(series_id):
             is_open = int(index) in _OpenChunks(builds, series_id, series)
             return _create_task(builds, origin, series_id, int(index)) if is_open else None
     return None
@@ -273,8 +298,11 @@ def _format_task_id(builds: BuildState, series_id: str, index: int) -> str:
 def _create_task(builds: BuildState, origin: BuildState, series_id: str, index: int) -> RerunTask:
     series = origin.series[series_id]
     start = (builds.rerun_cursors.get(series_id) or RerunCursor()).offsets.get(index, 0)
+    task_id = _format_task_id(builds, series_id, index)
+    # Builds that cannot be loaded would fail every scenario.
+    has_failed = any(not item.failure.is_build_error for item in builds.failures.get(task_id, ()))
     return RerunTask(
-        id=_format_task_id(builds, series_id, index),
+        id=task_id,
         build_set=builds.id,
         origin=origin.id,
         batch_kind=series.kind,
@@ -283,4 +311,5 @@ def _create_task(builds: BuildState, origin: BuildState, series_id: str, index: 
         start=start,
         batches=tuple((series.payload_stream, item) for item in series.get_chunk(index)[start:]),
         event_budget=_SEARCH_BUDGETS.get(series.kind, 0),
+        needs_split=has_failed and series.kind not in REPORT_KINDS,
     )

@@ -39,6 +39,7 @@ from forkhunt.cluster.tasks import (
     RerunTask,
     ScenarioTask,
     Submission,
+    compress_items,
     create_hit_batches,
     get_kind,
     hash_report,
@@ -177,6 +178,8 @@ class _SubmissionWriter:
                 self._add_duplicates(result.duplicates)
                 self._add_reports(result.reports)
                 statistics, candidates = result.statistics, result.candidates
+                for scenario in submission.outcome.split_scenarios:
+                    self._add_single_rerun(task, scenario)
                 details["rerun_end"] = task.start + len(task.batches)
                 details["inconclusive_reasons"] = submission.outcome.observations.inconclusive_reasons
             case MinimizeTask() as task, Minimized(report=report):
@@ -239,6 +242,23 @@ class _SubmissionWriter:
                     **details,
                 )
             )
+
+    def _add_single_rerun(self, task: RerunTask, scenario: bytes) -> None:
+        if (task_id := reruns.compute_single_task_id(task, scenario)) in self._state.added_ids:
+            return
+        is_submitted = task.batch_kind == "submitted"
+        single = RerunTask(
+            id=task_id,
+            build_set=task.build_set,
+            origin=task.origin,
+            batch_kind="submitted" if is_submitted else "hits",
+            series="",
+            chunk=0,
+            start=0,
+            batches=(self._log.append_payload([scenario] if is_submitted else compress_items([scenario])),),
+            event_budget=0,
+        )
+        self._log.append_record(records.TaskAdded(single))
 
     def _is_derived_from_rerun(self) -> bool:
         task = self._submission.task

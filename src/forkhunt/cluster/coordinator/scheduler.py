@@ -196,7 +196,8 @@ class Scheduler:
                 self._lost_leases[task_id] += 1
                 if self._lost_leases[task_id] % tuning.LOST_LEASES_PER_FAILURE == 0:
                     failure = Failed(
-                        f"{tuning.LOST_LEASES_PER_FAILURE} workers stopped responding while they ran it"
+                        f"{tuning.LOST_LEASES_PER_FAILURE} workers stopped responding while they ran it",
+                        is_worker_lost=True,
                     )
                     attempt = secrets.token_hex(8)
                     self._log.append_record(

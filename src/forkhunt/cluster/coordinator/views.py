@@ -24,7 +24,7 @@ from forkhunt.cluster.coordinator.grouping import get_merge_target, link_reports
 from forkhunt.cluster.coordinator.reports import find_reports
 from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState
 from forkhunt.cluster.records import OccurrenceSaved, ReportAdded
-from forkhunt.cluster.tasks import HIT_KINDS, TRIAGE_TASK_TYPES
+from forkhunt.cluster.tasks import TRIAGE_TASK_TYPES
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.model.campaign import CLIENT_NAME
 from forkhunt.model.finding import Cause
@@ -286,7 +286,7 @@ def get_finding_status(state: CoordinatorState, builds: BuildState, finding: str
     if _list_inconclusive_reasons(state, builds, finding):
         return "inconclusive"
     origins = _list_hit_origins(state, builds, finding)
-    has_reruns = any(reruns.count_open_chunks(builds, origin, {*HIT_KINDS} - {"unit"}) for origin in origins)
+    has_reruns = any(reruns.has_open_hits(builds, origin) for origin in origins)
     omitting_ids = {item.origin.id for item in reruns.list_regenerations(state, builds) if not item.waiver}
     has_reruns = has_reruns or any(origin.id in omitting_ids for origin in origins)
     return "pending" if has_reruns or _list_unexplained_reruns(builds, origins) else "fixed"

@@ -23,7 +23,7 @@ from forkhunt.cluster.transport.metrics import create_metric, create_metrics_rou
 from forkhunt.cluster.transport.peers import call_with_retries, connect_coordinators, create_session
 from forkhunt.cluster.transport.serving import serve_routes
 from forkhunt.cluster.worker.builds import WorkerBuilds
-from forkhunt.cluster.worker.jobs import Job, find_full_disk, split_rerun
+from forkhunt.cluster.worker.jobs import Job, find_full_disk
 from forkhunt.cluster.worker.link import CoordinatorLink, ObsoleteTaskError
 from forkhunt.cluster.worker.pool import ExecutorPool
 from forkhunt.cluster.worker.results import (
@@ -236,17 +236,22 @@ class Agent:
             if isinstance(hits, Failed):
                 return hits, regeneration_seconds
             job.payloads = [msgspec.msgpack.encode(tasks.compress_items(hits))]
+        if isinstance(task, tasks.RerunTask) and task.needs_split:
+            return await self._split_rerun(task, job.payloads), regeneration_seconds
         corpus = await self._link.fetch_feed(task.corpus) if isinstance(task, ExploreTask) else None
         needs_known = not isinstance(task, tasks.ConfirmTask | tasks.RecheckTask | tasks.AuditTask)
         known = await self._link.fetch_feed(assignment.known) if needs_known else None
         outcome, cpu_seconds = await self._pool.run_job(job, corpus, known)
-        if isinstance(outcome, Failed) and not (outcome.is_build_error or outcome.full_directory):
-            # A waiver of the task must skip only the scenarios that fail.
-            for single in split_rerun(job):
-                result, _ = await self._pool.run_job(single, corpus, known)
-                if isinstance(result, Explored):
-                    await self._submit(task, structs.replace(result, is_final=False))
         return outcome, regeneration_seconds + cpu_seconds
+
+    async def _split_rerun(self, task: tasks.RerunTask, payloads: list[bytes]) -> Outcome:
+        """Submit each scenario without running it, and return the outcome that ends `task`."""
+        empty = Explored(ExploreResult(tasks.add_statistics([])))
+        for scenario in (item for data in payloads for item in tasks.decode_batch(task.batch_kind, data)):
+            part = structs.replace(empty, is_final=False, split_scenarios=(scenario,))
+            if isinstance(submitted := await self._submit(task, part), Failed):
+                return submitted
+        return empty
 
     async def _regenerate_hits(
         self, omitted: tasks.OmittedHits, origin: BuildSet

@@ -8,15 +8,7 @@ from typing import Final
 
 import msgspec
 
-from forkhunt.cluster.tasks import (
-    REPORT_KINDS,
-    Failed,
-    FeedSnapshot,
-    RerunTask,
-    Task,
-    compress_items,
-    decode_batch,
-)
+from forkhunt.cluster.tasks import Failed, FeedSnapshot, Task
 from forkhunt.files.atomic_file import is_disk_full
 from forkhunt.model.build import Build
 
@@ -43,20 +35,6 @@ class Job(msgspec.Struct):
     known: FeedUpdate | None = None
     old_builds: dict[str, Build] = {}
     old_digests: dict[str, str] = {}
-
-
-def split_rerun(job: Job) -> list[Job]:
-    """Return one job for each scenario, if `job` reruns several hits or submitted scenarios."""
-    task = job.task
-    if not isinstance(task, RerunTask) or task.batch_kind in REPORT_KINDS:
-        return []
-    scenarios = dict.fromkeys(item for data in job.payloads for item in decode_batch(task.batch_kind, data))
-    is_submitted = task.batch_kind == "submitted"
-    task = task if is_submitted else msgspec.structs.replace(task, batch_kind="hits")
-    batches = ([item] if is_submitted else compress_items([item]) for item in scenarios if len(scenarios) > 1)
-    return [
-        msgspec.structs.replace(job, task=task, payloads=[msgspec.msgpack.encode(batch)]) for batch in batches
-    ]
 
 
 def find_full_disk(error: BaseException | None, get_directory: Callable[[], Path]) -> Failed | None:
