@@ -6,7 +6,7 @@ groups:
         expr: absent(forkhunt_majority == 1)
         for: 1m
       - alert: ForkhuntStorageDegraded
-        expr: (sum(forkhunt_storage_ready) or vector(0)) < 3
+        expr: (sum(forkhunt_storage_ready) or vector(0)) < 3 or max(forkhunt_unreachable_storage) > 0
         for: 5m
       - alert: ForkhuntCoordinatorDown
         expr: up{job="forkhunt-coordinator"} == 0

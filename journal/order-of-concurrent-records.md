@@ -16,7 +16,7 @@ of 40". The same review noted that the test of repeated records never had two di
 Keeping a count for every unit would need memory for millions of them, so parts beyond 512 share blocks of at most 0.4% of their number.
 Letting a completion's writer decide fails, because a result can go to two writers.
 
-**Cost.** An overlap in a shared block drops the smaller scheduler's unique scenarios in that block. CPU seconds still come from the
+**Cost.** A repeated part in a shared block [can count too little](undercount-with-two-schedulers.md). CPU seconds still come from the
 completion that a coordinator applies first.
 
 **Test.** `tests/cluster/test_record_order.py`: three schedulers write concurrently, and every order must give the same statuses.

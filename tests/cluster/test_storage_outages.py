@@ -169,7 +169,6 @@ def test_cluster_serves_while_a_node_repairs_any_damaged_byte(cluster, worker):
         assert {build: build.read_bytes() for build in builds} == builds
 
 
-@pytest.mark.xfail(strict=True, reason="coordinators do not report the storage nodes that they cannot reach")
 def test_node_that_no_coordinator_reaches_does_not_read_ready(cluster, monkeypatch):
     post = peers.Peer.post
 
@@ -178,7 +177,11 @@ def test_node_that_no_coordinator_reaches_does_not_read_ready(cluster, monkeypat
             raise UnavailableError("cut off")
         return await post(peer, path, *arguments)
 
-    monkeypatch.setattr(peers.Peer, "post", post_unless_cut_off)
-    monkeypatch.setattr(node, "UNREACHABLE_AFTER_S", 0)
-    cluster.wait_until_ready()
-    assert get_states(cluster)[2] == "degraded"
+    with monkeypatch.context() as patch:
+        patch.setattr(peers.Peer, "post", post_unless_cut_off)
+        cluster.wait_until_ready()
+        assert get_states(cluster)[2] == "degraded"
+        assert b"forkhunt_unreachable_storage 1" in cluster.send_request(
+            "coordinator-0", "admin", "GET", "/metrics"
+        )
+    assert get_states(cluster) == ["ready"] * 3

@@ -375,3 +375,5 @@ class Health(Struct):
     workers: dict[str, WorkerStatus] = {}
     # The stored lengths of the streams whose further records depend on ones that a restore has lost.
     orphan_lengths: dict[int, int] = {}
+    # With `probes_storage`: the indexes of the storage nodes that give this coordinator no vote in time.
+    unreachable_storage: list[int] = []

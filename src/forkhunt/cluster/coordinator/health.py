@@ -18,6 +18,8 @@ def get_node_statuses(cluster: Cluster, identity: str) -> list[NodeStatus]:
     """Return the storage nodes' states, then the coordinators'. `identity` is an admin or coordinator."""
     tls = cluster.create_tls_context(identity)
     registrations: list[tuple[str, WorkerStatus, NodeStatus]] = []
+    # By storage node: the coordinators that do not reach it.
+    broken_links: dict[int, list[str]] = {}
 
     def get_status(name: str, address: Endpoint) -> NodeStatus:
         status = NodeStatus(name, str(address))
@@ -33,12 +35,14 @@ def get_node_statuses(cluster: Cluster, identity: str) -> list[NodeStatus]:
                 status.record_count, status.build_count = sum(reply.lengths.values()), len(reply.builds)
             else:
                 content = ConnectionPool(tls, address, "coordinator").send_request(
-                    "GET", "/v1/health", None, TIMEOUT_S
+                    "GET", "/v1/health?probes_storage=true", None, TIMEOUT_S
                 )
                 health = msgspec.json.decode(content, type=Health)
                 status.state, status.record_count = "ready", sum(health.lengths.values())
                 status.worker_count, status.executor_count = health.worker_count, health.executor_count
                 registrations.extend([(*item, status) for item in health.workers.items()])
+                for index in health.unreachable_storage:
+                    broken_links.setdefault(index, []).append(name)
         except (UnavailableError, msgspec.DecodeError) as error:
             status.error = str(error)
         return status
@@ -47,6 +51,10 @@ def get_node_statuses(cluster: Cluster, identity: str) -> list[NodeStatus]:
     nodes |= {f"coordinator-{index}": address for index, address in enumerate(cluster.coordinators)}
     with ThreadPoolExecutor(len(nodes)) as pool:
         statuses = list(pool.map(get_status, nodes, nodes.values()))
+    for index, names in broken_links.items():
+        if (status := statuses[index]).state in ("ready", "degraded"):
+            problem = f"it does not answer {', '.join(sorted(names))}"
+            status.state, status.error = "degraded", "; ".join(filter(None, [status.error, problem]))
     _subtract_moved_workers(registrations)
     return statuses
 

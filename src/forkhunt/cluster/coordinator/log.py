@@ -140,6 +140,19 @@ class ReplicatedLog:
         if self.applied.get(self.stream, 0) < length:
             raise WriteRefusedError(self._write_error)
 
+    async def find_unreachable_nodes(self) -> list[int]:
+        """Return the indexes of the nodes that could not be part of a query's majority now."""
+
+        async def is_reachable(node: Peer) -> bool:
+            with suppress(UnavailableError, RequestError):
+                request = ExchangeRequest([], self._get_cursors())
+                await node.post("/v1/exchange", request, ExchangeReply, tuning.READ_TIMEOUT_S)
+                return True
+            return False
+
+        results = await asyncio.gather(*map(is_reachable, self._nodes))
+        return [index for index, result in enumerate(results) if not result]
+
     def is_applied(self, position: Position) -> bool:
         """Return whether the entry at `position` is applied."""
         return position[1] < self.applied.get(position[0], 0)

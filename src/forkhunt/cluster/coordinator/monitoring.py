@@ -72,6 +72,7 @@ class Monitor:
         return {"nodes": self._nodes}
 
     async def _collect_metrics(self) -> list[Metric]:
+        unreachable = await self._log.find_unreachable_nodes()
         started_at = time.monotonic()
         verdicts: list[api.Verdict] | None
         try:
@@ -84,6 +85,7 @@ class Monitor:
         worker_count, executor_count = self._scheduler.count_workers()
         return [
             create_metric("majority", "Whether two storage nodes answered.", verdicts is not None),
+            create_metric("unreachable_storage", "Storage nodes that gave no vote.", len(unreachable)),
             create_metric("read_seconds", "Time taken to read the verdicts.", time.monotonic() - started_at),
             create_metric("applied_records", "Records applied.", sum(self._state.applied.values())),
             create_metric("workers", "Workers that poll this coordinator.", worker_count),

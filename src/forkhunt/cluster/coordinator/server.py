@@ -58,6 +58,10 @@ class _FindingQuery(msgspec.Struct, forbid_unknown_fields=True):
     occurrence: str | None = None
 
 
+class _HealthQuery(msgspec.Struct, forbid_unknown_fields=True):
+    probes_storage: bool = False
+
+
 class _StartQuery(msgspec.Struct, forbid_unknown_fields=True):
     request_id: api.RequestId | None = None
 
@@ -147,8 +151,14 @@ class Coordinator:
         return add_progress(self.state, status)
 
     async def _get_health(self, call: Call) -> api.Health:
-        await self.log.synchronize()
-        health = api.Health(self.state.applied, *self.scheduler.count_workers())
+        unreachable: list[int] = []
+        if call.read_query(_HealthQuery).probes_storage:
+            unreachable, _ = await asyncio.gather(self.log.find_unreachable_nodes(), self.log.synchronize())
+        else:
+            await self.log.synchronize()
+        health = api.Health(
+            self.state.applied, *self.scheduler.count_workers(), unreachable_storage=unreachable
+        )
         if call.identity.role in (*ADMINS, "coordinator"):
             health.workers = self.scheduler.fleet.describe_workers()
             health.orphan_lengths = self.log.get_orphan_lengths()
