@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import msgspec
 import pytest
-from cluster_harness import ScriptedWorker
+from cluster_harness import TIMEOUT_S, ScriptedWorker, wait_until
 from fake_engine import Behavior
 
 from forkhunt.cluster import tasks
@@ -80,14 +80,30 @@ def test_second_scheduler_reserves_no_scenario_until_the_fleet_has_moved(cluster
     assert [item.task.campaign for item in assignments] == [unlimited]
 
 
-@pytest.mark.xfail(strict=True, reason="a scheduler knows only the workers that poll it")
 def test_finder_that_stays_with_another_coordinator_does_not_confirm_its_own_finding(
     cluster, worker, monkeypatch
 ):
     monkeypatch.setattr(tuning, "MISSED_POLL_LIMIT", 10_000)
-    ScriptedWorker(cluster, "remote/1", "coordinator-1").poll_tasks(0)
+    monkeypatch.setattr(tuning, "REMOTE_WORKERS_TIMEOUT_S", TIMEOUT_S, raising=False)
+    (remote := ScriptedWorker(cluster, "remote/1", "coordinator-1")).poll_tasks(0)
     add_confirmations(cluster, worker)
     assert worker.poll_tasks(2) == []
+    assert list(map(tasks.get_kind, wait_until(lambda: remote.poll_tasks(2)))) == ["confirm", "confirm"]
+
+
+@pytest.mark.parametrize("obstacle", ["paused_coordinator", "full_disk"])
+def test_finder_does_not_wait_for_an_unable_worker_of_another_coordinator(
+    cluster, worker, monkeypatch, obstacle
+):
+    monkeypatch.setattr(tuning, "MISSED_POLL_LIMIT", 10_000)
+    add_confirmations(cluster, worker)
+    [status] = cluster.admin.list_campaigns()
+    failed = [status.spec.build_set.get_id()] if obstacle == "full_disk" else []
+    poll = msgspec.json.encode(tasks.PollRequest("remote/1", 1, 0, [], failed_build_sets=failed))
+    cluster.send_request("coordinator-1", "worker", "POST", "/v1/work/poll", poll)
+    if obstacle == "paused_coordinator":
+        cluster.nodes["coordinator-1"].pause()
+    assert worker.take_task(tasks.ConfirmTask).avoided_workers
 
 
 def test_wall_clock_does_not_decide_which_builds_are_the_latest(cluster, worker, monkeypatch):

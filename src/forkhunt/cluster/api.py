@@ -347,6 +347,9 @@ class WorkerStatus(Struct):
 
     executor_count: int
     poll_age_s: float
+    # As in its latest poll.
+    campaign: str | None = None
+    failed_build_sets: list[str] = []
 
 
 class NodeStatus(Struct):

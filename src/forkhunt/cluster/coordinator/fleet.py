@@ -3,6 +3,7 @@
 import time
 from collections import Counter, OrderedDict
 from collections.abc import Callable, Collection, Sequence
+from itertools import chain
 
 from forkhunt.cluster.api import WorkerStatus
 from forkhunt.cluster.coordinator import tuning
@@ -21,6 +22,8 @@ class Fleet:
         self.campaign_filters: Counter[str | None] = Counter()
         # Until then, further workers may still be on their way from another coordinator.
         self.complete_at = 0.0
+        # The workers of other coordinators, which can confirm findings too (remote_workers.py).
+        self.remote_workers: list[PollRequest] = []
         self._poll_times: dict[str, float] = {}
         self._deadlines: dict[str, float] = {}
         # By worker: the sequence numbers of its first and latest polls.
@@ -64,7 +67,9 @@ class Fleet:
         """Return the status of each worker, by name."""
         now = time.monotonic()
         return {
-            worker: WorkerStatus(poll.executor_count, now - self._poll_times[worker])
+            worker: WorkerStatus(
+                poll.executor_count, now - self._poll_times[worker], poll.campaign, poll.failed_build_sets
+            )
             for worker, poll in self.workers.items()
         }
 
@@ -100,8 +105,16 @@ class Fleet:
 
         if all(get_host(worker) not in hosts for hosts, _ in groups):
             return True
-        farther = (poll for name, poll in self.workers.items() if get_distance(name) > get_distance(worker))
+        polls = chain(self.workers.values(), self.remote_workers)
+        farther = (poll for poll in polls if get_distance(poll.worker) > get_distance(worker))
         return time.monotonic() >= self.complete_at and not any(map(is_capable, farther))
+
+    def has_other_host(self, host: str, build_set: str) -> bool:
+        """Return whether a worker of this coordinator on another machine than `host` can run `build_set`."""
+        return any(
+            get_host(name) != host and build_set not in poll.failed_build_sets
+            for name, poll in self.workers.items()
+        )
 
     def _remove_worker(self, worker: str) -> PollRequest:
         poll = self.workers.pop(worker)

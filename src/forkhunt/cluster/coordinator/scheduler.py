@@ -15,6 +15,7 @@ from forkhunt.cluster.coordinator import planner, reruns, tuning
 from forkhunt.cluster.coordinator.clock import CampaignClock, get_work_seconds
 from forkhunt.cluster.coordinator.fleet import Fleet
 from forkhunt.cluster.coordinator.log import ReplicatedLog
+from forkhunt.cluster.coordinator.remote_workers import fetch_workers
 from forkhunt.cluster.coordinator.results import save_confirmed_occurrences
 from forkhunt.cluster.coordinator.shares import Shares
 from forkhunt.cluster.coordinator.state import CampaignState, CoordinatorState, Queue
@@ -32,7 +33,9 @@ from forkhunt.cluster.tasks import (
     RerunTask,
     Task,
     count_parts,
+    get_host,
 )
+from forkhunt.cluster.transport.peers import Peer
 from forkhunt.model.errors import UnavailableError
 
 
@@ -48,8 +51,10 @@ class _Waiter:
 class Scheduler:
     """One pass reads from a majority, assigns tasks, saves the new units, and only then replies."""
 
-    def __init__(self, log: ReplicatedLog, state: CoordinatorState):
+    def __init__(self, log: ReplicatedLog, state: CoordinatorState, coordinators: Sequence[Peer]):
         self.fleet = Fleet()
+        self._coordinators = coordinators
+        self._remote_workers_expire_at = 0.0
         self._log = log
         self._state = state
         self._waiters: dict[str, _Waiter] = {}
@@ -144,6 +149,7 @@ class Scheduler:
         await self._log.synchronize()
         # The coordinator that stored the last confirmation can have failed before it saved the finding.
         await save_confirmed_occurrences(self._log, self._state)
+        await self._update_remote_workers(waiters)
         # A pause of this process can outlast the lease of a waiting worker, which then gets no task.
         self._expire_workers()
         waiters = [waiter for waiter in waiters if self.fleet.workers.get(waiter.poll.worker) is waiter.poll]
@@ -159,6 +165,24 @@ class Scheduler:
         for waiter in waiters:
             if not waiter.reply.done() and (waiter.assignments or waiter.deadline <= time.monotonic()):
                 waiter.reply.set_result(waiter.assignments)
+
+    async def _update_remote_workers(self, waiters: list[_Waiter]) -> None:
+        """Before a finder's machine confirms its own finding, look for another among all coordinators."""
+        fleet = self.fleet
+        if time.monotonic() < self._remote_workers_expire_at:
+            return
+        fleet.remote_workers = []
+        idle_hosts = {get_host(waiter.poll.worker) for waiter in waiters if waiter.free_count}
+        if any(
+            host in idle_hosts and not fleet.has_other_host(host, builds.id)
+            for builds in self._state.builds.values()
+            for task in builds.get_tasks(ConfirmTask).values()
+            if task.id not in fleet.leases
+            for host in map(get_host, task.avoided_workers)
+        ):
+            polls = await fetch_workers(self._coordinators)
+            fleet.remote_workers = [poll for poll in polls if poll.worker not in fleet.workers]
+            self._remote_workers_expire_at = time.monotonic() + tuning.MIN_POLL_INTERVAL_S
 
     def _can_take_over(self) -> bool:
         """After a failover, wait until the workers have had time to report the tasks that they hold."""

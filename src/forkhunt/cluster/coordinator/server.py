@@ -42,7 +42,7 @@ from forkhunt.cluster.tasks import (
 )
 from forkhunt.cluster.transport.blobs import DIGEST_ROUTE
 from forkhunt.cluster.transport.errors import RequestError
-from forkhunt.cluster.transport.peers import Peer, connect_storage, create_session
+from forkhunt.cluster.transport.peers import Peer, connect_coordinators, connect_storage, create_session
 from forkhunt.cluster.transport.serving import Call, Route, serve_routes
 from forkhunt.model.finding import Report, Reproduction
 
@@ -74,7 +74,7 @@ async def serve_coordinator(
     async with create_session(cluster, "coordinator") as session:
         nodes = connect_storage(session, cluster)
         state = CoordinatorState()
-        coordinator = Coordinator(nodes, state, directory, len(cluster.coordinators))
+        coordinator = Coordinator(nodes, state, directory, connect_coordinators(session, cluster))
         monitor = Monitor(cluster, coordinator.log, state, coordinator.scheduler)
         routes = [*coordinator.get_routes(), *monitor.get_routes(), *page_routes]
         async with (
@@ -94,7 +94,7 @@ class Coordinator:
     """No handler answers from `state` before a majority read that began after its request."""
 
     def __init__(
-        self, nodes: Sequence[Peer], state: CoordinatorState, directory: Path, coordinator_count: int
+        self, nodes: Sequence[Peer], state: CoordinatorState, directory: Path, coordinators: Sequence[Peer]
     ):
         self.state = state
         self.log = ReplicatedLog(
@@ -104,10 +104,10 @@ class Coordinator:
             partial(recover_findings, state),
             lambda: state.restore_lengths,
         )
-        self.scheduler = Scheduler(self.log, state)
+        self.scheduler = Scheduler(self.log, state, coordinators)
         self._recorder = ResultRecorder(self.log, state)
         self._builds = BuildCache(directory / "builds", nodes)
-        self._tracker = BuildTracker(coordinator_count)
+        self._tracker = BuildTracker(len(coordinators))
         self._feeds = FeedServer(self.log, state)
         self._decision_lock = asyncio.Lock()
 

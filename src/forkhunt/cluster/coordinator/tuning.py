@@ -40,6 +40,8 @@ MIN_POLL_INTERVAL_S: Final = 1.0
 MISSED_POLL_LIMIT: Final = 5
 # After this many intervals, all workers have followed the first one to another coordinator.
 FAILOVER_POLL_COUNT: Final = 5
+# A paused coordinator delays a scheduling pass this long before the finder's machine gets a confirmation.
+REMOTE_WORKERS_TIMEOUT_S: Final = 0.5
 # A lease can expire for reasons unrelated to its task, so this many expiries count as one failure.
 LOST_LEASES_PER_FAILURE: Final = 4
 # In a large fleet, polls are collected for up to this long and served together.
