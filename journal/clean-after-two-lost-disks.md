@@ -20,6 +20,7 @@
 **Cost.** The nodes cannot know whether the third disk had everything, so the waiver is needed even then, for each set of builds.
 
 **What no fix can cover.** Old copies of all storage directories, with old or empty coordinator directories, are a valid earlier state of the cluster.
+Every server then has the bytes with which `clean` was once right, so no rule can tell the two apart. `test_backup_commands.py` has the expected failure.
 
 **Tests.** `test_two_lost_disks_are_recorded_before_either_node_is_ready` and `test_old_copies_of_all_storage_directories_forbid_clean`,
 and `test_running_coordinator_records_a_loss_beside_an_old_restore`. In the other

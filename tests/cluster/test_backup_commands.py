@@ -269,6 +269,20 @@ def test_old_copies_of_all_storage_directories_forbid_clean(cluster, worker, cal
     assert_clean_after_one_waiver(call, campaign, reason.subject)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are a valid earlier state of the cluster")
+def test_old_copies_of_all_storage_and_coordinator_directories_forbid_clean(cluster, worker, tmp_path):
+    campaign = worker.run_clean_campaign()
+    stop_after_repair(cluster)
+    shutil.copytree(cluster.directory, tmp_path / "copy")
+    start_servers(cluster)
+    cluster.admin.submit_scenarios(campaign, [b"scenario"])
+    stop_after_repair(cluster)
+    shutil.rmtree(cluster.directory)
+    shutil.copytree(tmp_path / "copy", cluster.directory)
+    start_servers(cluster)
+    assert cluster.admin.get_verdict(campaign).verdict != "clean"
+
+
 @pytest.mark.parametrize("is_earlier_release", [False, True])
 def test_analysis_in_flight_during_a_restore_gives_a_finding_that_later_backups_hold(
     cluster, worker, call, tmp_path, monkeypatch, is_earlier_release
