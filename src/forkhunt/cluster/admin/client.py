@@ -1,10 +1,8 @@
 """A blocking client for readers and admins. It avoids asyncio and aiohttp, which are slow to import."""
 
-import queue
 import secrets
-import threading
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Final, TypeVar
 from urllib.parse import quote, urlencode
@@ -12,11 +10,12 @@ from urllib.parse import quote, urlencode
 import msgspec
 
 from forkhunt.cluster import api
+from forkhunt.cluster.admin.hedging import HedgedCaller
 from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.pool import ConnectionPool
 from forkhunt.model.build import Build
-from forkhunt.model.errors import InputError, UnavailableError
+from forkhunt.model.errors import InputError
 
 T = TypeVar("T")
 
@@ -45,6 +44,7 @@ class ClusterClient:
     def __init__(self, cluster: Cluster, identity: str):
         tls = cluster.create_tls_context(identity)
         self._coordinators = [ConnectionPool(tls, address, "coordinator") for address in cluster.coordinators]
+        self._caller = HedgedCaller(self._coordinators)
 
     def get_verdict(self, campaign: str) -> api.Verdict:
         """Return the verdict of a campaign."""
@@ -141,7 +141,7 @@ class ClusterClient:
         timeout_s, hedge_delay_s = timing
         # The first coordinator schedules: writes wake it at once, and reads stay clear of its load.
         pools = self._coordinators[::-1] if method == "GET" else self._coordinators
-        return _call_hedged(
+        return self._caller.call_servers(
             pools, lambda pool: pool.send_request(method, path, body, timeout_s), hedge_delay_s
         )
 
@@ -153,33 +153,6 @@ def _decode_reply(data: bytes, reply_type: type[T]) -> T:
         raise InputError(
             f"the cluster runs another release of forkhunt; install that release here: {error}"
         ) from None
-
-
-def _call_hedged(servers: Sequence[T], call: Callable[[T], bytes], delay_s: float) -> bytes:
-    replies: queue.SimpleQueue[bytes | Exception] = queue.SimpleQueue()
-
-    def call_server(server: T) -> None:
-        try:
-            replies.put(call(server))
-        except Exception as error:
-            replies.put(error)
-
-    remaining = list(servers)
-    errors: list[str] = []
-    while len(errors) < len(servers):
-        if remaining:
-            # A daemon thread that waits for a paused coordinator does not delay the exit.
-            threading.Thread(target=call_server, args=[remaining.pop(0)], daemon=True).start()
-        try:
-            reply = replies.get(timeout=delay_s if remaining else None)
-        except queue.Empty:
-            continue
-        if isinstance(reply, bytes):
-            return reply
-        if not isinstance(reply, UnavailableError):
-            raise reply
-        errors.append(str(reply))
-    raise UnavailableError("; ".join(errors))
 
 
 def _quote(text: str) -> str:

@@ -1,0 +1,73 @@
+"""During a fault, a busy client does not pile up requests whose handshakes would delay the recovery."""
+
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from cluster_harness import TIMEOUT_S, wait_until
+
+from forkhunt.cluster.admin import client
+from forkhunt.cluster.transport.pool import MAX_IDLE_CONNECTIONS, ConnectionPool
+from forkhunt.model.errors import UnavailableError
+
+HEDGE_DELAY_S = 0.01
+REQUEST_COUNT = 6 * MAX_IDLE_CONNECTIONS
+
+
+class FakeCoordinators:
+    """`requests` has the index of each request's coordinator, which replies once it is in `is_running`."""
+
+    def __init__(self, cluster):
+        self.requests: list[int] = []
+        self.is_running = [threading.Event() for _ in range(3)]
+        self.refusing: set[int] = set()
+        self._addresses = cluster.config.coordinators
+
+    def send_request(self, pool: ConnectionPool) -> bytes:
+        self.requests.append(index := self._addresses.index(pool._address))
+        assert self.is_running[index].wait(TIMEOUT_S)
+        if index in self.refusing:
+            raise UnavailableError(f"coordinator {index} has no majority")
+        return b'{"lengths": {}, "worker_count": %d, "executor_count": 0}' % index
+
+    def resume_all(self) -> None:
+        for event in self.is_running:
+            event.set()
+
+
+@pytest.fixture
+def coordinators(stopped_cluster, monkeypatch):
+    fake = FakeCoordinators(stopped_cluster)
+    monkeypatch.setattr(ConnectionPool, "send_request", lambda pool, *_: fake.send_request(pool))
+    monkeypatch.setattr(client, "READ_TIMING", (TIMEOUT_S, HEDGE_DELAY_S))
+    yield fake
+    fake.resume_all()
+
+
+def test_reads_avoid_a_paused_coordinator_until_it_replies(stopped_cluster, coordinators, monkeypatch):
+    coordinators.is_running[1].set()
+    coordinators.is_running[0].set()
+    stopped_cluster.admin.get_health()
+    monkeypatch.setattr(client, "READ_TIMING", (TIMEOUT_S, 1.0))
+    assert stopped_cluster.admin.get_health().worker_count != 2
+    assert wait_until(lambda: coordinators.requests.count(2)) == 1
+    coordinators.resume_all()
+    wait_until(lambda: stopped_cluster.admin.get_health().worker_count == 2)
+
+
+@pytest.mark.parametrize("outcome", ["recovery", "one_recovery", "refusal"])
+def test_storage_outage_does_not_multiply_the_requests(stopped_cluster, coordinators, outcome):
+    with ThreadPoolExecutor(REQUEST_COUNT) as pool:
+        replies = [pool.submit(stopped_cluster.admin.get_health) for _ in range(REQUEST_COUNT)]
+        wait_until(lambda: len(coordinators.requests) >= REQUEST_COUNT)
+        time.sleep(50 * HEDGE_DELAY_S)
+        request_count = len(coordinators.requests)
+        if outcome == "one_recovery":
+            coordinators.is_running[0].set()
+            assert {reply.result().worker_count for reply in replies} == {0}
+        coordinators.refusing = {0, 1, 2} if outcome == "refusal" else set()
+        coordinators.resume_all()
+    assert request_count <= REQUEST_COUNT + 3 * MAX_IDLE_CONNECTIONS
+    expected_count = 3 if outcome == "refusal" else 0
+    assert {str(reply.exception()).count("no majority") for reply in replies} == {expected_count}
