@@ -225,3 +225,39 @@ def test_every_occurrence_of_the_search_is_rerun_on_later_builds(cluster, worker
     driver.settle_campaign()
     campaign = cluster.admin.stop_campaign(cluster.start_campaign(Behavior(salt=1))).id
     assert list_rerun_scenarios(cluster, worker, campaign) == {report.scenario for report in reports}
+
+
+@pytest.mark.parametrize("is_concurrent", [True, False])
+def test_waiver_of_an_inconclusive_rerun_covers_only_reports_of_its_cause(cluster, worker, is_concurrent):
+    driver = Driver(cluster, worker)
+    later = cluster.admin.stop_campaign(cluster.start_campaign(Behavior(salt=1))).id
+    complete_task = driver._complete_task
+    doubt = tasks.Explored(
+        ExploreResult(Statistics()), observations=Observations(inconclusive_reasons=("alpha still traps",))
+    )
+
+    def submit_reports(*reports):
+        cluster.admin.submit_scenarios(driver.campaign, [repr(reports).encode()])
+        while any(cluster.admin.get_campaign(key).task_counts for key in (driver.campaign, later)):
+            for task in worker.poll_tasks():
+                if getattr(task, "batch_kind", None) in tasks.REPORT_KINDS:
+                    worker.submit_outcome(task, doubt)
+                else:
+                    complete_task(task, *reports * isinstance(task, tasks.ScenarioTask))
+
+    def waive_doubts():
+        reasons = [item for item in cluster.admin.get_verdict(later).reasons if item.code == "inconclusive"]
+        for reason in reasons:
+            cluster.admin.make_decision(
+                api.DecisionRequest(reason.subject, "waive", reason.subject, "fixed", later)
+            )
+        return len(reasons)
+
+    cluster.admin.stop_campaign(driver.campaign)
+    first, again, second = (create_report("switches", bug, index) for index, bug in enumerate((1, 1, 2)))
+    submit_reports(first)
+    counts = [] if is_concurrent else [waive_doubts()]
+    submit_reports(again)
+    submit_reports(second)
+    counts += waive_doubts(), waive_doubts()
+    assert counts == ([2, 0] if is_concurrent else [1, 1, 0])

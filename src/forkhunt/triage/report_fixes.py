@@ -47,6 +47,18 @@ class Doubt(NamedTuple):
     clients: tuple[str, ...] = ()
 
 
+class _OutputResult(NamedTuple):
+    """The test of a report stops at the `affected` builds, which show it or are named in `doubt`."""
+
+    doubt: Doubt | None = None
+    affected: frozenset[str] = frozenset()
+
+
+def _create_doubt(kind: ReportDoubt, clients: Iterable[str] = ()) -> _OutputResult:
+    names = frozenset(clients)
+    return _OutputResult(Doubt(kind, tuple(sorted(names))), names)
+
+
 def has_reported_files(succession: Succession, report: Report) -> bool:
     """As `is_report_inherited`, but by the content of the builds, which a coordinator does not read."""
     lineage, names = succession.lineage, {name: name for name in succession.old_digests}
@@ -60,13 +72,16 @@ def has_reported_files(succession: Succession, report: Report) -> bool:
 
 
 def find_report_doubt(
-    succession: Succession,
-    report: Report,
-    rerun_scenarios: Collection[bytes],
-    *,
-    compares_timings: bool = True,
+    succession: Succession, report: Report, rerun_scenarios: Collection[bytes]
 ) -> Doubt | None:
-    """Return why a current build can have the bug of `report`, although no run of it shows that.
+    """Return the first reason why a current build can have the bug of `report`."""
+    return next(_generate_doubts(succession, report, rerun_scenarios, compares_timings=True), None)
+
+
+def _generate_doubts(
+    succession: Succession, report: Report, rerun_scenarios: Collection[bytes], *, compares_timings: bool
+) -> Iterator[Doubt]:
+    """Yield every reason why a current build can have the bug of `report`, although no run of it shows that.
 
     The caller must observe the runs: one that shows the report is stored instead of a doubt.
     """
@@ -83,7 +98,7 @@ def find_report_doubt(
         if _has_sanitizer(succession.old_simulator.runtimes[report.client]) and not all(
             _has_sanitizer(simulator.runtimes[name]) for name in successors
         ):
-            return Doubt("missing_sanitizer")
+            yield Doubt("missing_sanitizer")
     # Without the other suspect, nothing would contradict the one that remains.
     unchanged = list(filter(lineage.list_copies, report.suspects))
     if unchanged and not all(lineage.is_represented(name, unchanged) for name in report.suspects):
@@ -91,7 +106,7 @@ def find_report_doubt(
         if (report.needs_shadows and not showing) or any(
             is_stalled(simulator.run(item)) for item in variants
         ):
-            return Doubt("removed_suspect")
+            yield Doubt("removed_suspect")
     copies = {copy for name in report.named_clients for copy in lineage.list_copies(name)}
     if (
         copies - showing
@@ -100,8 +115,31 @@ def find_report_doubt(
             report.kind, report.named_clients, succession.old_digests, simulator.digests
         )
     ):
-        return Doubt("unchanged_reported_client", report.named_clients)
-    return _check_reported_output(succession, report, showing, compares_timings)
+        yield Doubt("unchanged_reported_client", report.named_clients)
+        showing |= copies
+    # The report or the doubt on one successor can be waived, so each of the others needs its own evidence.
+    remaining: Succession | None = succession
+    while remaining:
+        doubt, affected = _check_reported_output(remaining, report, showing, compares_timings)
+        if doubt:
+            yield doubt
+        remaining, showing = _remove_builds(remaining, report, showing | affected), set()
+
+
+def _remove_builds(succession: Succession, report: Report, names: set[str]) -> Succession | None:
+    """Return `succession` without the current builds `names`, if a changed successor remains to be tested."""
+    simulator, lineage = succession.simulator, succession.lineage
+    changed = {
+        name
+        for old in report.named_clients
+        for name in lineage.list_successors(old)
+        if name not in lineage.list_copies(old)
+    }
+    if not names or changed <= names:
+        return None
+    builds = {name: build for name, build in simulator.builds.items() if name not in names}
+    reduced = Simulator(simulator.protocol, {name: simulator.runtimes[name] for name in builds}, builds)
+    return Succession(reduced, succession.old_simulator.builds)
 
 
 def list_report_doubts(builder: UnitResultBuilder, request: RerunRequest) -> Iterator[tuple[Report, Doubt]]:
@@ -113,10 +151,8 @@ def list_report_doubts(builder: UnitResultBuilder, request: RerunRequest) -> Ite
         with skip_rejected_scenario(builder):
             # The minimized form of its cause has a rerun too, and far more of that one's variants show it.
             is_minimized = report.minimized_scenario is not None
-            if doubt := find_report_doubt(
-                succession, report, request.scenarios, compares_timings=is_minimized
-            ):
-                yield report, doubt
+            doubts = _generate_doubts(succession, report, request.scenarios, compares_timings=is_minimized)
+            yield from ((report, doubt) for doubt in doubts)
 
 
 def _has_sanitizer(runtime: Runtime) -> bool:
@@ -154,7 +190,7 @@ def _list_showing_clients(
 
 def _check_reported_output(
     succession: Succession, report: Report, showing: set[str], compares_timings: bool
-) -> Doubt | None:
+) -> _OutputResult:
     encoded, inputs = report.scenario, report.inputs
     if report.minimized_scenario:
         encoded, inputs = report.minimized_scenario, report.minimized_inputs
@@ -168,22 +204,22 @@ def _check_reported_output(
             check = checker.check_violations([violation])
         case ClientFailure() as failure:
             check = checker.check_failure(failure)
-        case Stall() if report.is_attributed and compares_timings:
-            return _compare_stalls(succession, report, simulator, scenario)
+        case Stall() if report.is_attributed and compares_timings and not showing:
+            return _compare_stalls(succession, report, simulator, scenario, result)
         case _:
-            return None
-    if clients := sorted(set(check.clients) - showing):
-        return Doubt("repeated_output" if check.outcome == "repeated" else "disputed_output", tuple(clients))
+            return _OutputResult()
+    if clients := set(check.clients) - showing:
+        return _create_doubt("repeated_output" if check.outcome == "repeated" else "disputed_output", clients)
     if check.outcome == "uncontested":
-        return Doubt("uncontested_output")
+        return _create_doubt("uncontested_output")
     if check.outcome != "unknown" or showing or not compares_timings:
-        return None
+        return _OutputResult()
     return _compare_timings(succession, report, simulator, scenario, result)
 
 
 def _compare_timings(
     succession: Succession, report: Report, old_simulator: Simulator, scenario: Scenario, result: RunResult
-) -> Doubt | None:
+) -> _OutputResult:
     missed = MissedInputs(scenario, result, succession.lineage.list_bindings(report.named_clients))
     current_kinds: set[str] = set()
 
@@ -198,34 +234,39 @@ def _compare_timings(
         return report.kind in kinds - current_kinds or is_report_shown(variant, result, report)
 
     variants = TimingVariants(scenario, is_old_hit, 0)
-    if any(_list_showing_clients(succession, report, [variant], add_run) for variant in variants):
-        return None
+    for variant in variants:
+        if showing := _list_showing_clients(succession, report, [variant], add_run):
+            return _OutputResult(affected=frozenset(showing))
     if missed.rejecting_clients:
-        return Doubt("rejected_transactions", tuple(sorted(missed.rejecting_clients)))
+        return _create_doubt("rejected_transactions", missed.rejecting_clients)
     if missed.rules:
-        return Doubt("missed_events")
-    return None if variants.is_conclusive else Doubt("rare_timing")
+        return _create_doubt("missed_events")
+    return _OutputResult() if variants.is_conclusive else _create_doubt("rare_timing")
 
 
 def _compare_stalls(
-    succession: Succession, report: Report, old_simulator: Simulator, scenario: Scenario
-) -> Doubt | None:
+    succession: Succession, report: Report, old_simulator: Simulator, scenario: Scenario, result: RunResult
+) -> _OutputResult:
     """Correct builds can stall too, so a variant counts only if it stalls on the old builds alone."""
     simulator = succession.simulator
 
-    def list_stalled_runs(variant: Scenario) -> list[tuple[Scenario, RunResult]]:
+    def list_stalls(variant: Scenario) -> list[Stall]:
         runs = (
             (bound, simulator.run(bound)) for bound in succession.bind_scenario(variant, report.named_clients)
         )
-        return [run for run in runs if is_stalled(run[1])]
+        return [attribute_stall(simulator, *run) for run in runs if is_stalled(run[1])]
 
-    if stalled := list_stalled_runs(scenario):
-        return None  # The rerun examines this stall.
+    stalls = list_stalls(scenario)
+    if blocking := [stall for stall in stalls if stall.reason != "protocol"]:
+        # The rerun has the same bindings, and reports these.
+        return _OutputResult(affected=frozenset(name for stall in blocking for name in stall.suspects))
+    if stalls and attribute_stall(old_simulator, scenario, result).reason == "protocol":
+        return _OutputResult()  # Only an earlier release of forkhunt blamed the old builds.
     variants = TimingVariants(
-        scenario, lambda variant: not stalled and is_stalled(old_simulator.run(variant)), 0
+        scenario, lambda variant: not stalls and is_stalled(old_simulator.run(variant)), 0
     )
     for variant in variants:
-        for run in (stalled := list_stalled_runs(variant)):
-            if suspects := attribute_stall(simulator, *run).suspects:
-                return Doubt("stalled_variant", suspects)
-    return None if variants.is_conclusive else Doubt("rare_timing")
+        for stall in (stalls := list_stalls(variant)):
+            if stall.reason != "protocol":
+                return _create_doubt("stalled_variant", stall.suspects or simulator.client_names)
+    return _OutputResult() if variants.is_conclusive else _create_doubt("rare_timing")

@@ -97,6 +97,11 @@ def rerun_scenarios(builder: UnitResultBuilder, request: RerunRequest) -> None:
     """Run the scenarios of `request` under each binding. One that the plug-in rejects is only counted."""
     simulator = builder.simulator
     bindings = list_bindings(request.digests, simulator.digests)
+    lineage = Lineage(request.old_builds, simulator.builds) if request.old_builds else None
+    if lineage:
+        # After a renaming and a rebuild, only the content shows which build had which role.
+        suspects = sorted({name for report in request.reports for name in report.named_clients})
+        bindings += [item for item in lineage.list_bindings(suspects) if item not in bindings]
     builder.sink.has_submitted_scenarios = request.has_shadows and not request.event_budget
     # A dictionary for its order.
     parents: dict[Scenario, None] = {}
@@ -106,8 +111,7 @@ def rerun_scenarios(builder: UnitResultBuilder, request: RerunRequest) -> None:
         with skip_rejected_scenario(builder):
             scenario = decode_scenario(encoded, simulator.protocol)
             variants = bind_scenario(simulator, request.digests, scenario, bindings)
-            if request.old_builds and list_upgrades(scenario):
-                lineage = Lineage(request.old_builds, simulator.builds)
+            if lineage and list_upgrades(scenario):
                 builder.counts["rejected_scenario_count"] += lineage.has_omitted_upgrade(scenario, variants)
             for index, variant in enumerate([item for item in variants if item not in parents]):
                 # The shadows of the first variant have given each node's inputs to every build.

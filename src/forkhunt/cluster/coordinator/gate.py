@@ -12,6 +12,8 @@ from forkhunt.cluster.coordinator import reruns
 from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.reports import count_reports, find_reports, find_unexplained_occurrences
 from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState
+from forkhunt.cluster.coordinator.waivers import classify_report
+from forkhunt.cluster.records import ReportAdded
 from forkhunt.cluster.tasks import AnalyzeTask, ConfirmTask, RecheckTask, RerunTask
 
 MAX_LISTED_ITEMS: Final = 100
@@ -106,6 +108,7 @@ def find_blocking_reasons(state: CoordinatorState, campaign: CampaignState) -> I
         yield from _find_dropped_hits(state, builds)
         yield from _find_unresolved_divergences(builds)
         yield from _find_inconclusive_rechecks(builds)
+        yield from _find_inconclusive_reruns(state, builds)
     yield from _find_unsaved_divergences(state, state.builds[campaign.build_set])
     for report, client, is_blocking, message in find_reports(state, campaign):
         if is_blocking:
@@ -142,9 +145,24 @@ def _find_inconclusive_rechecks(builds: BuildState) -> Iterator[Reason]:
             reasons = sorted(recheck.inconclusive_reasons)
             message = f"the recheck of {finding} is inconclusive: {'; '.join(reasons)}"
             yield Reason("inconclusive", message, compute_id("inconclusive", builds.id, finding, reasons))
-    for reason in sorted(builds.inconclusive_reruns):
-        message = f"the rerun of an earlier report is inconclusive: {reason}"
-        yield Reason("inconclusive", message, compute_id("inconclusive", builds.id, reason))
+
+
+def _find_inconclusive_reruns(state: CoordinatorState, builds: BuildState) -> Iterator[Reason]:
+    """Reports share a subject only if they are shown to have one cause."""
+    waivers = state.waivers.get(builds.digest_key, {})
+    for reason, task_ids in builds.inconclusive_reruns.items():
+        reports = {}
+        for task_id in task_ids:
+            report = reruns.find_rerun_report(state, builds, task_id)
+            reports[compute_id("inconclusive", builds.id, reason, report.id if report else task_id)] = report
+        listed: list[ReportAdded] = []
+        for subject in sorted(reports, key=lambda item: (item not in waivers, item)):
+            if report := reports[subject]:
+                if subject not in waivers and classify_report(state, report, listed) == "covered":
+                    continue
+                listed.append(report)
+            message = f"the rerun of {report.id if report else 'an earlier report'} is inconclusive: {reason}"
+            yield Reason("inconclusive", message, subject)
 
 
 def _find_unmet_minimums(campaign: CampaignState) -> Iterator[Reason]:

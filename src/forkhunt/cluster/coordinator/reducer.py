@@ -208,8 +208,8 @@ def _complete_task(state: CoordinatorState, record: records.TaskCompleted) -> No
         return
     if record.statistics.rejected_scenario_count:
         builds.incomplete_reruns.add((record.task, record.rerun_end))
-    if record.rerun_end:
-        builds.inconclusive_reruns.update(record.inconclusive_reasons or ())
+    for reason in record.inconclusive_reasons or () if record.rerun_end else ():
+        builds.inconclusive_reruns.setdefault(reason, set()).add(record.task)
     # Another attempt at the task can have tested other occurrences.
     for symptom, count in record.untested_counts.items():
         builds.untested_counts[symptom] = builds.untested_counts.get(symptom, 0) + count

@@ -117,6 +117,8 @@ def add_report(state: CoordinatorState, position: Position, record: ReportAdded)
         # Earlier releases also cleared `is_kept` for scenarios that no other build set has.
         builds.unkept_reports.add((record.kind, record.is_blocking, record.report))
         keep_blocking_reports(state, builds)
+    if record.fingerprint:
+        builds.report_ids[record.report] = record.id
     listed = builds.reports.get(record.id)
     if listed is None:
         _list_report(builds, record)
@@ -177,6 +179,8 @@ def add_minimized_report(state: CoordinatorState, position: Position, record: Re
     """Store the minimized form of a report. Of concurrent ones, that at the lowest position counts."""
     builds = state.builds[record.build_set]
     added = builds.reports[record.id]
+    if added.fingerprint:
+        builds.report_ids[record.report] = record.id
     if record.report <= builds.minimized_reports.get(record.id, record.report):
         builds.minimized_reports[record.id], builds.report_forms[record.id] = record.report, record.form
         builds.minimized_messages[record.id] = record.minimized_message

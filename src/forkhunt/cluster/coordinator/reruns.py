@@ -12,6 +12,7 @@ from typing import Final, NamedTuple, TypeGuard, get_args
 from forkhunt.cluster.api import Decision, compute_id
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.state import BuildState, CoordinatorState, RerunCursor, Series
+from forkhunt.cluster.records import ReportAdded
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import HIT_KINDS, MAX_BATCH_LENGTH, REPORT_KINDS, BatchKind, RerunTask, Task
 from forkhunt.model.finding import ReportKind
@@ -235,13 +236,23 @@ def find_task(state: CoordinatorState, builds: BuildState, task_id: str) -> Task
     """Return the unfinished task `task_id` of any kind, even if it is quarantined."""
     if not (is_rerun_id(task_id) and task_id.endswith(builds.id)):
         return builds.find_task(task_id)
-    index, _, series_id = task_id.removeprefix("rerun-").removesuffix(f"-{builds.id}").partition("-")
+    index, series_id = _parse_task_id(builds, task_id)
     if not index.isdecimal():
         return builds.find_task(task_id)
     for origin in find_origins(state, builds):
         if series := origin.series.get(series_id):
             is_open = int(index) in _OpenChunks(builds, series_id, series)
             return _create_task(builds, origin, series_id, int(index)) if is_open else None
+    return None
+
+
+def find_rerun_report(state: CoordinatorState, builds: BuildState, task_id: str) -> ReportAdded | None:
+    """Return the report that the rerun `task_id` tested, unless an earlier release stored it."""
+    index, series_id = _parse_task_id(builds, task_id)
+    for origin in find_origins(state, builds):
+        if series := origin.series.get(series_id):
+            payload = series.payload_stream, series.get_chunk(int(index))[0]
+            return origin.reports.get(origin.report_ids.get(payload, ""))
     return None
 
 
@@ -293,6 +304,11 @@ def _find_open_tasks(
 def _format_task_id(builds: BuildState, series_id: str, index: int) -> str:
     """The id is constant, so the lease of a running rerun also covers batches appended later."""
     return f"rerun-{index}-{series_id}-{builds.id}"
+
+
+def _parse_task_id(builds: BuildState, task_id: str) -> tuple[str, str]:
+    index, _, series_id = task_id.removeprefix("rerun-").removesuffix(f"-{builds.id}").partition("-")
+    return index, series_id
 
 
 def _create_task(builds: BuildState, origin: BuildState, series_id: str, index: int) -> RerunTask:

@@ -210,6 +210,8 @@ class BuildState(Struct):
     # By report id: the payload that replaces the first.
     minimized_reports: dict[str, Position] = {}
     report_forms: dict[str, ReportForm] = {}
+    # By the position of each payload of a report, minimized or not: its id.
+    report_ids: dict[Position, str] = {}
     minimized_messages: dict[str, str] = {}
     # Without those of variants.
     report_causes: dict[str, Cause] = {}
@@ -226,8 +228,9 @@ class BuildState(Struct):
     unexplained_reruns: dict[str, str] = {}
     # The id and end of each rerun that skipped scenarios which the plug-in rejects.
     incomplete_reruns: set[tuple[str, int]] = set()
-    # Why reports of other sets are not fixed on this one, although their reruns did not show them.
-    inconclusive_reruns: set[str] = set()
+    # Why reports of other sets are not fixed on this one, although their reruns did not show them: the ids
+    # of those reruns, by reason.
+    inconclusive_reruns: dict[str, set[str]] = {}
     retried_attempts: set[str] = set()
     over_budget_fork_count: int = 0
     dropped_hit_count: int = 0

@@ -1,0 +1,62 @@
+"""Each successor of a reported build needs its own evidence of a fix, under any client names."""
+
+from itertools import permutations
+
+import pytest
+from msgspec import structs
+from test_fix_evidence import RARE_ID, list_doubts, load_builds, rebuild_client  # noqa: F401
+from test_reports import submit_scenarios
+
+from forkhunt.engine.local import create_engine
+from forkhunt.files.build_settings import apply_settings
+from forkhunt.model.settings import BuildSettings
+from forkhunt.model.work import RerunRequest
+from forkhunt.triage import tuning
+
+# ruff: noqa: F811
+
+
+def find_report(builds):
+    reports = submit_scenarios(create_engine("nerova", builds), RARE_ID)
+    [report] = (item for item in reports if item.is_blocking)
+    return structs.replace(report, minimized_scenario=report.scenario)
+
+
+@pytest.mark.parametrize(
+    ("bug", "patches", "expected"),
+    [
+        ("parent-id-trap", ["parent-id-trap", "longer-pause"], "run, c still does"),
+        ("parent-id-trap", ["parent-id-trap", "later-timestamp"], "other timings rarely"),
+        ("one-recipient", ["one-recipient", "longer-pause"], "other timings rarely"),
+        ("parent-id-trap", [], None),
+    ],
+)
+@pytest.mark.parametrize("other_patches", [[], ["other-pauses"]], ids=["shown", "unchanged"])
+def test_previous_release_hides_no_doubt_on_the_new_build(
+    load_builds, monkeypatch, bug, patches, expected, other_patches
+):
+    monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 20)
+    old = load_builds(bug)
+    previous = apply_settings(old["c"], BuildSettings(release_of="c"))
+    new = load_builds(*other_patches) | {"c": load_builds(*patches)["c"], "c-previous": previous}
+    doubts = [item for item in list_doubts(find_report(old), old, new) if "is unchanged" not in item]
+    assert [expected in item for item in doubts] == [True] * bool(expected)
+
+
+@pytest.mark.parametrize("is_report", [True, False])
+def test_stall_is_rerun_on_renamed_rebuilds_in_any_order_of_their_digests(
+    load_builds, rebuild_client, is_report
+):
+    old = load_builds("one-recipient")
+    report, digests = find_report(old), {name: build.digest for name, build in old.items()}
+    request = RerunRequest(
+        (report.scenario,), digests, has_shadows=True, reports=(report,) * is_report, old_builds=old
+    )
+    by_order = {}
+    for letter in range(ord("A"), ord("z")):
+        new = {f"{name}-2": rebuild_client(build, bytes([letter])) for name, build in old.items()}
+        by_order.setdefault(tuple(sorted(new, key=lambda name: new[name].digest)), new)
+    # The rotations of each give all orders.
+    for order in list(permutations(sorted(new)))[:2]:
+        reports = create_engine("nerova", by_order[order]).rerun(request).reports
+        assert any("c-2" in item.named_clients for item in reports if item.is_blocking)
