@@ -2,6 +2,7 @@
 
 import hashlib
 from collections.abc import Iterable, Sequence
+from importlib.metadata import version
 from typing import Annotated, Any, Final, Literal
 
 import msgspec
@@ -23,6 +24,8 @@ from forkhunt.model.work import (
     Statistics,
 )
 
+# A worker and its coordinator must agree on it. It is read at once, because an upgrade replaces the files.
+RELEASE: Final = version("forkhunt")
 MAX_EXECUTORS: Final = 4096
 MAX_LISTED_BUILDS: Final = 64
 MAX_SOURCE_WAIT_S: Final = 10.0
@@ -197,6 +200,7 @@ class PollRequest(Struct):
     failed_build_sets: list[str] = []
     # The worker prefers another coordinator, which may still serve the rest of the fleet.
     is_fallback: bool = False
+    release: str = RELEASE
 
 
 class ResultLimits(Record):
@@ -366,6 +370,7 @@ class Submission(Struct):
     cpu_seconds: CpuSeconds = 0.0
     unreported_cpu_seconds: CpuSeconds = 0.0
     work_seconds: CpuSeconds = 0.0
+    release: str = RELEASE
 
 
 def compress_items(items: Iterable[bytes]) -> bytes:

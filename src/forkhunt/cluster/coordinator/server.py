@@ -29,6 +29,7 @@ from forkhunt.cluster.coordinator.state import CampaignState, CoordinatorState
 from forkhunt.cluster.coordinator.tracker import BuildTracker
 from forkhunt.cluster.tasks import (
     MAX_SUBMISSION_SIZE,
+    RELEASE,
     FeedPage,
     FeedRequest,
     PayloadRequest,
@@ -44,6 +45,7 @@ from forkhunt.cluster.transport.blobs import DIGEST_ROUTE
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.peers import Peer, connect_coordinators, connect_storage, create_session
 from forkhunt.cluster.transport.serving import Call, Route, serve_routes
+from forkhunt.model.errors import UnavailableError
 from forkhunt.model.finding import Report, Reproduction
 
 ADMINS: Final[tuple[Role, ...]] = ("admin",)
@@ -60,6 +62,10 @@ class _FindingQuery(msgspec.Struct, forbid_unknown_fields=True):
 
 class _HealthQuery(msgspec.Struct, forbid_unknown_fields=True):
     probes_storage: bool = False
+
+
+class _Sender(msgspec.Struct):
+    release: str = "an earlier release"
 
 
 class _StartQuery(msgspec.Struct, forbid_unknown_fields=True):
@@ -88,6 +94,14 @@ async def serve_coordinator(
             group.create_task(mark.write_periodically())
             group.create_task(coordinator.scheduler.run_passes())
             group.create_task(checkpoint.write_checkpoints(nodes, state))
+
+
+async def _require_same_release(call: Call) -> None:
+    """Another release can miss what this one finds. Its worker waits, because an upgrade may be under way."""
+    if (release := (await call.read_body(_Sender)).release) != RELEASE:
+        raise UnavailableError(
+            f"the worker runs {release}, and this coordinator forkhunt {RELEASE}; install that release"
+        )
 
 
 class Coordinator:
@@ -334,13 +348,15 @@ class Coordinator:
         self.scheduler.request_pass()
 
     async def _serve_poll(self, call: Call) -> object:
+        await _require_same_release(call)
         poll = await call.read_body(PollRequest)
         poll.campaign = poll.campaign and self.state.resolve_campaign_id(poll.campaign)
         return await self.scheduler.serve_poll(poll)
 
     async def _record_submission(self, call: Call) -> None:
-        request = call.request.clone(client_max_size=MAX_SUBMISSION_SIZE)
-        submission = await call._replace(request=request).read_body(Submission)
+        call = call._replace(request=call.request.clone(client_max_size=MAX_SUBMISSION_SIZE))
+        await _require_same_release(call)
+        submission = await call.read_body(Submission)
         fleet = self.scheduler.fleet
         fleet.update_cpu_seconds(submission.worker, submission.unreported_cpu_seconds)
         await self._recorder.record_submission(submission, max(0.0, fleet.unreported_cpu_seconds))
