@@ -3,7 +3,7 @@
 from functools import partial
 
 import pytest
-from scripted_runtime import encode_finalization, run_script, run_steps
+from scripted_runtime import create_step_simulation, encode_finalization, run_script, run_steps
 
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
 from forkhunt.files.loading import load_scenario
@@ -191,6 +191,11 @@ log_prevotes, log_precommits = (
 )
 LOGGED_LOCK = [*log_prevotes(0, A, 0, 1, 2, 3), *log_precommits(0, A, 0)]
 IDLE_STEP = 0, b""
+EARLY_PRECOMMIT = [*log_prevotes(0, A, 0, 1), *log_precommits(0, A, 0)]
+NIL_ROUND = log_prevotes(0, b"", 0, 1, 2, 3)
+LATE_PRECOMMIT = [*log_prevotes(1, A, 0, 1), *log_precommits(1, A, 0)]
+SEGMENT = send_message(2, segment.encode_message(segment.SEGMENT_TYPE, 1, 0, b""))
+CRASH_OF_PEER = Crash(nodes=(2,), down_ms=1)
 
 
 @pytest.mark.parametrize(
@@ -208,12 +213,23 @@ IDLE_STEP = 0, b""
         ),
         ([*log_votes(segment.LEADER_TYPE, 2, b"", 1), *log_votes(segment.LEADER_TYPE, 3, b"", 0, 0)], []),
         (log_votes(segment.LEADER_TYPE, 2, b"", 1, 0), ["single_leader"]),
-        pytest.param(
-            [*log_prevotes(0, A, 0, 1), *log_precommits(0, A, 0), *log_prevotes(0, A, 2, 3)],
-            [],
-            marks=pytest.mark.xfail(strict=True, reason="a peer's vote counts only from its log line"),
-        ),
+        ([*EARLY_PRECOMMIT, *log_prevotes(0, A, 2, 3)], []),
+        ([*EARLY_PRECOMMIT, *log_prevotes(0, B, 2, 3)], ["precommit_quorum"]),
+        ([*LOGGED_LOCK, *log_precommits(0, b"", 3), FINALIZE_A, *log_precommits(0, A, 1, 2)], []),
+        # Node 2 can have sent its prevote, and crashed before the log line.
+        ([*NIL_ROUND, SEGMENT, CRASH_OF_PEER, *LATE_PRECOMMIT], []),
+        ([*NIL_ROUND, CRASH_OF_PEER, *LATE_PRECOMMIT], ["precommit_quorum"]),
+        ([*NIL_ROUND, SEGMENT, CRASH_OF_PEER, *LATE_PRECOMMIT, *log_prevotes(1, B, 2)], ["precommit_quorum"]),
+        ([*NIL_ROUND, SEGMENT, *LATE_PRECOMMIT, *log_prevotes(2, B, 2)], ["precommit_quorum"]),
     ],
 )
 def test_rules_on_logged_votes(steps, expected):
     assert list_violations(*steps, protocol="bft-daemon") == expected
+
+
+@pytest.mark.parametrize(("idle_count", "expected"), [(1, []), (60, ["precommit_quorum"])])
+def test_vote_of_the_last_second_can_be_missing_from_the_log(idle_count, expected):
+    steps = *NIL_ROUND, SEGMENT, *LATE_PRECOMMIT, *[(2, b"")] * idle_count
+    simulator, scenario = create_step_simulation(steps, protocol="bft-daemon", node_count=4)
+    result = simulator.run(scenario, stop_event_count=simulator.run(scenario).event_count)
+    assert [violation.rule for violation in result.violations] == expected

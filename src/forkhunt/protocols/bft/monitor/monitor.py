@@ -118,7 +118,7 @@ def check_logged_votes(
     type_codes: Mapping[str, int],
     format_value: Callable[[bytes], str],
 ) -> list[Violation]:
-    """Return the violations in `log`, whose deliveries are opaque, so a node may know every earlier vote.
+    """Return the violations in `log`, whose deliveries are opaque, so a node may know any vote of a peer.
 
     A vote is a sent message of the header layout's `vote_types`, which `type_codes` names. `format_value`
     gets such a message. A node that logs no vote of a type counts as a signer of all of them.

@@ -4,6 +4,7 @@ import numba
 import numpy as np
 
 from forkhunt.model import abi
+from forkhunt.protocols.bft.monitor.late_logs import MAX_LOG_DELAY_MS, count_later_votes, count_lost_votes
 from forkhunt.protocols.bft.monitor.rules import cast_vote, check_finalization, check_votes, get_view
 from forkhunt.protocols.bft.monitor.state import FORGED, MONITOR_STATE, MonitorState, MonitorStates
 from forkhunt.protocols.bft.monitor.tallies import (
@@ -12,18 +13,13 @@ from forkhunt.protocols.bft.monitor.tallies import (
     get_vote,
     index_records,
     is_single_vote,
+    receive_votes,
 )
 from forkhunt.runtimes.compilation import compile_entry, compile_function
 from forkhunt.runtimes.pointers import load_uint32
 from forkhunt.simulator.hashing import hash_memory
 from forkhunt.simulator.memory import STATES_TYPE
 from forkhunt.simulator.state import HEIGHT_CAPACITY, NONE, KernelState, KernelStates, Step, StoredRecord
-
-
-@compile_function
-def _receive_votes(monitor: MonitorState, node: int, record_index: int) -> None:
-    for group in range(monitor.first_groups[record_index], monitor.first_groups[record_index + 1]):
-        get_vote(monitor, monitor.group_tallies[group], node).signers |= monitor.group_signers[group]
 
 
 @compile_function
@@ -138,8 +134,16 @@ def check_steps(states: KernelStates, monitors: MonitorStates, nil_address: int)
     state, monitor = states[0], monitors[0]
     _reset_monitor(state, monitor)
     monitor.nil_value = hash_memory(nil_address, monitor.value_size)
-    first_input = 0
-    for step_index in range(state.logged_step_count):
+    first_input, step_count = 0, int(state.logged_step_count)
+    # From this time on, a log that the end of the run cuts can lack a vote that was sent.
+    late_time = state.now + 1
+    if not monitor.vote_size:
+        step_count, late_time = (
+            count_later_votes(state, monitor),
+            state.now - MAX_LOG_DELAY_MS // state.time_scale,
+        )
+        count_lost_votes(state, monitor, step_count, late_time)
+    for step_index in range(step_count):
         step = state.steps[step_index]
         node, monitor.step_index, monitor.has_step_crashed = int(step.node), step_index, step.has_crashed
         index_records(state, monitor, step.record_end)
@@ -147,14 +151,16 @@ def check_steps(states: KernelStates, monitors: MonitorStates, nil_address: int)
             break
         if not monitor.vote_size:
             for record_index in range(step.first_record, step.record_end):
-                for receiver in range(monitor.node_count):
-                    _receive_votes(monitor, receiver, record_index)
+                receive_votes(monitor, state.nodes[node].identity, record_index)
+            if step.time >= late_time:
+                count_lost_votes(state, monitor, step_count, state.now)
+                late_time = state.now + 1
         if node < monitor.node_count and monitor.honest_nodes >> node & 1:
             node_state = monitor.nodes[node]
             for position in range(first_input, step.input_end):
                 # The first record is the genesis, which a node gets at each start.
                 if state.inputs[position]:
-                    _receive_votes(monitor, node, state.inputs[position])
+                    receive_votes(monitor, node, state.inputs[position])
                 elif node_state.last_step != NONE:
                     node_state.restart_step = step_index
                     _retract_logged_votes(state, monitor, node)

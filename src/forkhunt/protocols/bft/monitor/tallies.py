@@ -35,6 +35,13 @@ def get_vote(monitor: MonitorState, tally_index: int, node: int) -> NodeVote:
 
 
 @compile_function
+def receive_votes(monitor: MonitorState, node: int, record_index: int) -> None:
+    """Count the votes of an indexed record for `node`."""
+    for group in range(monitor.first_groups[record_index], monitor.first_groups[record_index + 1]):
+        get_vote(monitor, monitor.group_tallies[group], node).signers |= monitor.group_signers[group]
+
+
+@compile_function
 def intern_tally(
     monitor: MonitorState, vote_type: int, height: int, round_number: int, value_address: int, value: int
 ) -> int:

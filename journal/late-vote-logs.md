@@ -1,0 +1,20 @@
+# A vote that was logged after its send accused a correct peer
+
+**Found by** an independent model tester of the daemons and connectors.
+
+**Symptom.** A daemon sent its prevote and logged it in a later step. A peer that precommitted in between got a
+`precommit_quorum` violation.
+
+**Cause.** The monitor cannot read a daemon's traffic, and counted a vote only from its log line.
+
+**Fix.** A logged vote counts for the other nodes during the whole run. A line can also be lost, at a crash or at the end of the
+run. The node then counts for the votes after its last logged one, up to the next height, unless it logs another vote in that
+position. At the end of a run that applies only to the checks of the last second.
+
+A fixed delay of the log was rejected: a pause can separate the send from the line for any time.
+
+**Cost.** A vote that precedes its quorum is no longer reported if that quorum is logged later: the records of such a run equal
+those of a correct daemon with a late log. The search has to find a run in which the quorum never forms.
+
+**Test.** `test_rules_on_logged_votes` and `test_vote_of_the_last_second_can_be_missing_from_the_log` in
+`tests/simulator/test_rule_monitor.py`.
