@@ -30,13 +30,15 @@ def test_synced_ext4_operation_survives_a_power_loss(tmp_path, function):
     assert DescribedRun(tmp_path, function, format_crash(), source=SOURCE).logs[0] == ["done", "done"]
 
 
-@pytest.mark.parametrize(("function", "call"), [("grow_image_mapping", "mremap"), ("reopen_pipe", "open")])
+@pytest.mark.parametrize(
+    ("function", "call"),
+    [("grow_image_mapping", "mremap"), ("reopen_pipe", "open"), ("get_counter_mode", "prctl")],
+)
 def test_call_that_would_differ_from_linux_blames_no_client(start_probe, function, call):
     with pytest.raises(UnsupportedError, match=f"unsupported system call: {call}"):
         start_probe(function, compile_c(SOURCE))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the call differs from Linux")
 @pytest.mark.parametrize(
     "function",
     [
@@ -125,3 +127,10 @@ def test_process_that_the_host_kills_within_a_call_is_no_client_failure(start_pr
     process_sandbox._child.wait()
     with pytest.raises(SandboxError, match="the host killed client process"):
         process_sandbox.read_unchecked(process_sandbox.registers[sandbox.stub.RIP], 1)
+
+
+@pytest.mark.parametrize("kind", ["pair", "unix", "tcp"])
+def test_ends_of_local_connections_behave_as_on_the_host_kernel(tmp_path, kind):
+    source = PROGRAMS / "socket_ends.c"
+    expected = subprocess.check_output([compile_c(source), kind], cwd=tmp_path, text=True).splitlines()
+    assert DescribedRun(tmp_path, kind, source=source).logs[0] == expected

@@ -12,6 +12,7 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 #include <sys/uio.h>
@@ -211,6 +212,67 @@ static void access_standard_error(void) { CHECK(access("/dev/stderr", F_OK) == 0
 
 static void get_dumpable(void) { CHECK(prctl(PR_GET_DUMPABLE) >= 0); }
 
+static void get_counter_mode(void) { prctl(PR_GET_TSC, received); }
+
+static void *change_settings(void *argument) {
+    CHECK(prctl(PR_GET_TIMERSLACK) == 7 && prctl(PR_SET_TIMERSLACK, 9L) == 0 && prctl(PR_SET_DUMPABLE, 0L) == 0);
+    return NULL;
+}
+
+static void check_process_settings(void) {
+    pthread_t thread;
+    int value = 1;
+    CHECK(prctl(PR_GET_DUMPABLE) == 1 && prctl(PR_SET_TIMERSLACK, 7L) == 0);
+    CHECK(pthread_create(&thread, NULL, change_settings, NULL) == 0 && pthread_join(thread, NULL) == 0);
+    CHECK(prctl(PR_GET_DUMPABLE) == 0 && prctl(PR_GET_TIMERSLACK) == 7);
+    FAILS(prctl(PR_SET_DUMPABLE, 2L), EINVAL);
+    CHECK(prctl(PR_GET_PDEATHSIG, &value) == 0 && !value && prctl(PR_SET_PDEATHSIG, 9L) == 0);
+    CHECK(prctl(PR_GET_PDEATHSIG, &value) == 0 && value == 9 && prctl(PR_SET_CHILD_SUBREAPER, 5L) == 0);
+    CHECK(prctl(PR_GET_CHILD_SUBREAPER, &value) == 0 && value == 1);
+    CHECK(prctl(PR_GET_KEEPCAPS) == 0 && prctl(PR_SET_KEEPCAPS, 1L) == 0 && prctl(PR_GET_SECUREBITS) & 0x10);
+    CHECK(prctl(PR_SET_NO_NEW_PRIVS, 1L, 0L, 0L, 0L) == 0 && prctl(PR_GET_NO_NEW_PRIVS, 0L, 0L, 0L, 0L) == 1);
+    CHECK(prctl(PR_SET_THP_DISABLE, 1L, 0L, 0L, 0L) == 0 && prctl(PR_GET_THP_DISABLE, 0L, 0L, 0L, 0L) == 1);
+    CHECK(prctl(PR_CAPBSET_READ, 0L) >= 0 && prctl(PR_CAP_AMBIENT, 1L, 0L, 0L, 0L) >= 0 && prctl(PR_GET_SECCOMP) >= 0);
+    FAILS(prctl(PR_CAPBSET_READ, 99L), EINVAL);
+    FAILS(prctl(9999), EINVAL);
+}
+
+static void check_descriptor_paths(void) {
+    struct stat status;
+    CHECK(stat("/dev/stdout", &status) == 0 && S_ISFIFO(status.st_mode) && access("/dev/fd/1", W_OK) == 0);
+    CHECK(lstat("/dev/stdout", &status) == 0 && S_ISLNK(status.st_mode));
+    CHECK(readlink("/proc/self/fd/1", received, 99) > 6 && !memcmp(received, "pipe:[", 6));
+    CHECK(readlink("/dev/stderr", received, 99) == 15 && !memcmp(received, "/proc/self/fd/2", 15));
+    CHECK(symlink("/dev/stdout", "log") == 0 && dup2(open("log", O_WRONLY | O_CREAT | O_APPEND, 0600), 1) == 1);
+    CHECK(dup2(creat("file", 0600), 77) == 77 && write(77, "ab", 2) == 2);
+    CHECK(stat("/proc/self/fd/77", &status) == 0 && status.st_size == 2);
+    long size = readlink("/proc/self/fd/77", received, 4096);
+    CHECK(size >= 5 && !memcmp(received + size - 5, "/file", 5));
+    FAILS(stat("/proc/self/fd/78", &status), ENOENT);
+    FAILS(open("/dev/fd/78", O_WRONLY | O_CREAT, 0600), ENOENT);
+    FAILS(mkdir("/dev/stdout", 0700), EEXIST);
+    FAILS(open("/dev/stdout", O_RDONLY | O_DIRECTORY), ENOTDIR);
+}
+
+/* Each page gets its own byte with another kind of store, except the last. */
+static void check_copied_pages(void) {
+    int file = open("mapped", O_RDWR | O_CREAT, 0600), stream = (connect_ends(), ends[0]);
+    CHECK(write(file, memset(sent, 'a', 20480), 20480) == 20480 && write(ends[1], "a", 1) == 1);
+    char *view = mmap(NULL, 20480, PROT_READ, MAP_PRIVATE, file, 0);
+    CHECK(mprotect(view, 20480, READ_WRITE) == 0 && pread(file, view + 4096, 1, 0) == 1 && read(stream, view + 8192, 1) == 1);
+    *(volatile char *)view = 'a';
+    for (int size = 16384, value = 'b'; value < 'e'; value++) {
+        CHECK(pwrite(file, memset(sent, value, 32768), 32768, 0) == 32768);
+        CHECK(view[1] == 'a' && view[4097] == 'a' && view[8193] == 'a' && view[size - 1] == value);
+        CHECK((view = mremap(view, size, size + 4096, MREMAP_MAYMOVE)) != MAP_FAILED);
+        size += 4096;
+        CHECK(view[size - 1] == value);
+    }
+    CHECK(madvise(view, 4096, MADV_DONTNEED) == 0 && view[1] == 'd' && pwrite(file, "e", 1, 1) == 1 && view[1] == 'e');
+    CHECK(mmap(view, 8192, READ_WRITE, MAP_PRIVATE | MAP_FIXED, open("short", O_RDWR | O_CREAT, 0600), 0) == view);
+    CHECK(truncate("short", 8192) == 0 && !view[1] && !view[4097] && view[8193] == 'a' && view[12288] == 'd');
+}
+
 static void grow_image_mapping(void) {
     mremap(mmap(NULL, 4096, PROT_READ, MAP_PRIVATE, open("/client", O_RDONLY), 0), 4096, 8192, MREMAP_MAYMOVE);
 }
@@ -287,5 +349,6 @@ int main(int argument_count, char **arguments) {
     RUN(check_populated_mapping); RUN(store_equal_byte); RUN(grow_image_mapping); RUN(reopen_pipe);
     RUN(peek_with_timeout); RUN(write_to_closed_unix_peer); RUN(access_standard_error); RUN(get_dumpable);
     RUN(check_thread_name); RUN(check_temporary_file); RUN(check_exchange); RUN(log_beside_large_mapping);
+    RUN(get_counter_mode); RUN(check_process_settings); RUN(check_descriptor_paths); RUN(check_copied_pages);
     while (access("/client", F_OK) == 0) pause();
 }

@@ -14,6 +14,7 @@ from forkhunt.runtimes.native.call_names import CALL_NUMBERS
 HostCall = tuple[str, *tuple[int, ...]]
 
 # The process starts with the shared memory, a socket to the supervisor and the image as 0, 1 and 2.
+SHARED_DESCRIPTOR: Final = 0
 SOCKET_DESCRIPTOR: Final = 1
 IMAGE_DESCRIPTOR: Final = 2
 _LISTENER_DESCRIPTOR: Final = 3
@@ -110,7 +111,7 @@ def _encode_setup() -> tuple[list[HostCall], bytes]:
         ("munmap", stub.CLIENT_START, _ADDRESS_SPACE_END - stub.CLIENT_START),
         ("seccomp", 1, 8, store_words(len(program) // 8, store(program))),  # a filter with a listener
         ("sendmsg", SOCKET_DESCRIPTOR, message),
-        *(("close", descriptor) for descriptor in (0, SOCKET_DESCRIPTOR, _LISTENER_DESCRIPTOR)),
+        *(("close", descriptor) for descriptor in (SOCKET_DESCRIPTOR, _LISTENER_DESCRIPTOR)),
     ]
     return calls, bytes(data)
 

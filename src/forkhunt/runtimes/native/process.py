@@ -22,6 +22,7 @@ from forkhunt.runtimes.native.linux.locks import Locks
 from forkhunt.runtimes.native.linux.memory import Memory
 from forkhunt.runtimes.native.linux.paths import Paths
 from forkhunt.runtimes.native.linux.polling import Polling
+from forkhunt.runtimes.native.linux.process_control import ProcessControl
 from forkhunt.runtimes.native.linux.program import load_program
 from forkhunt.runtimes.native.linux.signals import Signals
 from forkhunt.runtimes.native.linux.sockets import SocketNetwork, Sockets
@@ -150,6 +151,7 @@ class Process:
             else UnixSockets(sandbox, descriptors, self._transfers, network, paths, unix_bindings),
             System(sandbox, self._random),
             Threads(sandbox, scheduler),
+            ProcessControl(sandbox, scheduler),
         )
         self._handlers = _CONSTANT_HANDLERS | {
             number: getattr(component, name)

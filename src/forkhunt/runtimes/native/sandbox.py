@@ -21,6 +21,7 @@ from forkhunt.runtimes.native.confinement import (
     MEMORY_LIMIT,
     SETUP_CALLS,
     SETUP_DATA,
+    SHARED_DESCRIPTOR,
     HostCall,
 )
 from forkhunt.runtimes.native.errors import ClientError, SandboxError, SystemCallError
@@ -52,7 +53,8 @@ class Sandbox:
             except (OSError, ClientError) as error:
                 raise SandboxError(f"cannot start a native sandbox: {error}") from error
             # Also runs if an exception makes the owner drop this object without `close`.
-            self._release = weakref.finalize(self, resources.pop_all().close)
+            self._resources = resources.pop_all()
+            self._release = weakref.finalize(self, self._resources.close)
         # The kernel builds every signal frame at the same address.
         frame_offset = self.words[stub.FRAME_ADDRESS] - stub.SHARED_ADDRESS
         self.frame = memoryview(self.shared)[frame_offset : stub.SIGNAL_STACK_OFFSET + stub.SIGNAL_STACK_SIZE]
@@ -97,6 +99,12 @@ class Sandbox:
                 "the sysctl kernel.yama.ptrace_scope must be 0 or 1"
             ) from error
         resources.callback(os.close, self._memory)
+
+    def open_shared_file(self) -> int:
+        """Return a descriptor of the file behind `shared`, which stays open until `close`."""
+        descriptor = os.open(f"/proc/{self._child.pid}/fd/{SHARED_DESCRIPTOR}", os.O_RDWR)
+        self._resources.callback(os.close, descriptor)
+        return descriptor
 
     def resume(self) -> None:
         """Run the process until it traps. Raise ClientError if it dies or stays in a busy loop."""
@@ -213,9 +221,13 @@ class Sandbox:
 
     def write_charged(self, address: int, data: bytes) -> None:
         """Overwrite mapped memory, and count it toward the memory limit even if it is not writable."""
-        start, end = address & -stub.PAGE_SIZE, address + len(data) + stub.PAGE_SIZE - 1 & -stub.PAGE_SIZE
-        self.change_pages(start, end, lambda flags: flags | CHARGED)
+        self.charge_range(address, len(data))
         self.write_unchecked(address, data)
+
+    def charge_range(self, address: int, size: int) -> None:
+        """Count the pages of `size` bytes toward the memory limit."""
+        start, end = address & -stub.PAGE_SIZE, address + size + stub.PAGE_SIZE - 1 & -stub.PAGE_SIZE
+        self.change_pages(start, end, lambda flags: flags | CHARGED)
 
     def write_unchecked(self, address: int, data: bytes | bytearray) -> None:
         """Overwrite mapped memory, whatever its protection is."""

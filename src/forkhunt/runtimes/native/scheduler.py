@@ -1,7 +1,7 @@
 """A client's threads and clock. All its threads take turns on the sandbox's one kernel thread."""
 
 import errno
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from random import Random
 from typing import Final
 
@@ -69,6 +69,8 @@ class Thread:
         self.clear_id_address = 0
         self.robust_list_address = 0
         self.name = b"client"
+        # What prctl has set, by option. New threads share the mapping, so it is replaced, never changed.
+        self.settings: Mapping[int, int] = {}
         self.cpu_time_ns = 0
         self.signal_mask = 0
         self.pending_signals = 0

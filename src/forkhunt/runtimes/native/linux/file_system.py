@@ -10,7 +10,7 @@ from typing import Final
 from forkhunt.runtimes.native.disk_file import DiskFile
 from forkhunt.runtimes.native.errors import DeniedCallError, SystemCallError
 from forkhunt.runtimes.native.linux.arguments import gather, limit_size, read_vectors, scatter, to_int32
-from forkhunt.runtimes.native.linux.descriptions import DescriptorTable
+from forkhunt.runtimes.native.linux.descriptions import DescriptorTable, FileDescription
 from forkhunt.runtimes.native.linux.files import Directory, File, OpenFile, encode_path
 from forkhunt.runtimes.native.linux.sockets import Socket
 from forkhunt.runtimes.native.linux.system import USER_ID
@@ -233,11 +233,7 @@ class FileSystem:
         return 0
 
     def sys_fstat(self, number: int, address: int, *_: int) -> int:
-        description = self._descriptors.get(number)
-        if isinstance(description, OpenFile):
-            return self.store_status(address, description.file)
-        file_type = stat.S_IFSOCK if isinstance(description, Socket) else stat.S_IFIFO
-        return self.store_status(address, File(mode=file_type | 0o600))
+        return self.store_status(address, get_described_file(self._descriptors.get(number)))
 
     def store_volume_status(self, address: int) -> int:
         """Write a struct statfs."""
@@ -269,6 +265,13 @@ class FileSystem:
             entries += (header + encoded_name).ljust(length, b"\0")
         self._sandbox.write(address, entries)
         return len(entries)
+
+
+def get_described_file(description: FileDescription) -> File:
+    """Return the file of `description`, or else a file with its type."""
+    if isinstance(description, OpenFile):
+        return description.file
+    return File(mode=(stat.S_IFSOCK if isinstance(description, Socket) else stat.S_IFIFO) | 0o600)
 
 
 def _check_offset(offset: int) -> int:

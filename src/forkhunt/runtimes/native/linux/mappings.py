@@ -5,6 +5,7 @@ from typing import Final
 import numpy as np
 from msgspec import Struct, structs
 
+from forkhunt.runtimes.native.backing import BackingFile
 from forkhunt.runtimes.native.disk_file import DiskFile
 from forkhunt.runtimes.native.errors import UnsupportedError
 from forkhunt.runtimes.native.sandbox import Sandbox
@@ -23,12 +24,16 @@ class Mapping(Struct, eq=False):
     end: int
     file: DiskFile
     offset: int
-    is_shared: bool
+    # None for a shared mapping.
+    backing: BackingFile | None
     # Whether the file was opened for writing, and whether the range has ever been writable.
     may_write: bool
     is_writable: bool = False
-    # MAP_POPULATE has copied every page.
-    is_copied: bool = False
+
+    @property
+    def is_shared(self) -> bool:
+        """Whether stores change the file."""
+        return self.backing is None
 
     def cut(self, start: int, end: int) -> "Mapping | None":
         """Return the part from `start` to before `end`, if that is not empty."""
@@ -38,32 +43,28 @@ class Mapping(Struct, eq=False):
         return structs.replace(self, start=start, end=end, offset=self.offset + start - self.start)
 
     def show_change(self, offset: int, data: bytes) -> None:
-        """Copy the file's new `data` at `offset` to the memory."""
+        """Copy the file's new `data` at `offset` to the memory, except to private pages with a store."""
         address = self.start + offset - self.offset
         start, end = max(address, self.start), min(address + len(data), self.end)
         if start < end:
             self.sandbox.flush_host_calls()
-            self.sandbox.write_charged(start, data[start - address : end - address])
-
-    def follow_file(self, offset: int, data: bytes) -> None:
-        """Show the `data` that the file is about to get, except in private pages that the client changed."""
-        if self.is_shared or not self.is_writable:
-            self.show_change(offset, data)
-            return
-        if self.is_copied:
-            return
-        self.sandbox.flush_host_calls()
-        end_offset = min(offset + len(data), self.offset + self.end - self.start)
-        for page_offset in range(max(offset & -PAGE_SIZE, self.offset), end_offset, PAGE_SIZE):
-            page = self.sandbox.read_unchecked(self.start + page_offset - self.offset, PAGE_SIZE)
-            if page == self.file.read(page_offset, PAGE_SIZE).ljust(PAGE_SIZE, b"\0"):
-                start = max(offset, page_offset)
-                self.show_change(start, data[start - offset : page_offset + PAGE_SIZE - offset])
+            self.sandbox.charge_range(start, end - start)
+            write = self.sandbox.write_unchecked if self.backing is None else self.backing.write
+            write(start, data[start - address : end - address])
 
     def load(self) -> None:
         """Fill memory that holds zeros."""
         for offset, data in self.file.content.list_extents(self.offset, self.offset + self.end - self.start):
             self.show_change(offset, bytes(data))
+
+    def copy_pages(self) -> None:
+        """Detach each page within the file from its later changes, as MAP_POPULATE does."""
+        self.sandbox.flush_host_calls()
+        end = self.start + self.get_file_size()
+        for start in range(self.start, end, _CHUNK_SIZE):
+            self.sandbox.write_unchecked(
+                start, self.sandbox.read_unchecked(start, min(_CHUNK_SIZE, end - start))
+            )
 
     def get_file_size(self) -> int:
         """Return how many bytes of the range are within the file."""
@@ -102,7 +103,7 @@ class Mappings:
     def add(self, mapping: Mapping) -> None:
         """Start to keep `mapping` and its file equal."""
         self._mappings.append(mapping)
-        mapping.file.observers.append(mapping.follow_file)
+        mapping.file.observers.append(mapping.show_change)
         if mapping.is_shared and mapping.is_writable:
             self.writable.append(mapping)
 
@@ -118,8 +119,10 @@ class Mappings:
             if mapping in self.writable:
                 self.collect_stores()
                 self.writable.remove(mapping)
+            if mapping.backing is not None:
+                mapping.backing.clear_range(max(start, mapping.start), min(end, mapping.end))
             self._mappings.remove(mapping)
-            mapping.file.observers.remove(mapping.follow_file)
+            mapping.file.observers.remove(mapping.show_change)
             for part in filter(None, (mapping.cut(0, start), mapping.cut(end, mapping.end))):
                 self.add(part)
 

@@ -4,10 +4,12 @@ import errno
 import mmap
 import os
 from bisect import bisect_left, bisect_right
+from functools import cached_property
 from typing import Final
 
 from msgspec.structs import replace
 
+from forkhunt.runtimes.native.backing import BackingFile
 from forkhunt.runtimes.native.confinement import ARCH_SET_CPUID, IMAGE_DESCRIPTOR, MAP_FLAGS
 from forkhunt.runtimes.native.disk_file import DiskFile
 from forkhunt.runtimes.native.errors import ClientError, DeniedCallError
@@ -51,6 +53,10 @@ class Memory:
         self.mappings = Mappings(sandbox)
         # A mapped page has the flag 1 if it shows a file of the build.
         self._image_pages = PageFlags()
+
+    @cached_property
+    def _backing(self) -> BackingFile:
+        return BackingFile(self._sandbox)
 
     def _mark(self, start: int, end: int, is_mapped: bool) -> None:
         first, last = bisect_left(self._bounds, start), bisect_right(self._bounds, end)
@@ -115,12 +121,16 @@ class Memory:
         if isinstance(file, DiskFile):
             self.map_range(address, address + size, protection)
             may_write = not is_shared or access_mode == os.O_RDWR
+            backing = None if is_shared else self._backing
             mapping = Mapping(
-                self._sandbox, address, address + size, file, offset, is_shared, may_write, is_writable
+                self._sandbox, address, address + size, file, offset, backing, may_write, is_writable
             )
             self.mappings.collect_stores()
-            mapping.is_copied = is_writable and not is_shared and bool(flags & mmap.MAP_POPULATE)
+            if backing is not None:
+                backing.map_range(address, address + size, protection & _PROTECTION_MASK)
             mapping.load()
+            if is_writable and not is_shared and flags & mmap.MAP_POPULATE:
+                mapping.copy_pages()
             self.mappings.add(mapping)
         elif file.image_offset is not None:
             self.map_range(
@@ -177,14 +187,26 @@ class Memory:
         parts = [
             mapping.cut(address, old_end) for mapping in self.mappings.find_overlapping(address, old_end)
         ]
+        copied_pages = [
+            page
+            for part in filter(None, parts)
+            if part.backing is not None and part.is_writable
+            for page in part.backing.take_copied_pages(part.start, part.end)
+        ]
         self.mappings.remove_range(address, old_end)
         if start != address:
             self.sys_munmap(address, old_size)
         for part in filter(None, parts):
             end = start + (size if part.end == old_end else part.end - address)
             self.mappings.add(moved := replace(part, start=start + part.start - address, end=end))
-            if added := moved.cut(start + old_size, end):
+            if moved.backing is not None:
+                moved.backing.map_range(moved.start, end, protection)
+                moved.load()
+            elif added := moved.cut(start + old_size, end):
                 added.load()
+        for page_address, page in copied_pages:
+            self._sandbox.flush_host_calls()
+            self._sandbox.write_charged(start + page_address - address, page)
         return start
 
     def _copy_range(self, source: int, target: int, size: int) -> None:

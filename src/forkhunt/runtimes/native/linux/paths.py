@@ -9,8 +9,8 @@ from typing import Final, NamedTuple
 from forkhunt.runtimes.native.disk_file import DiskFile
 from forkhunt.runtimes.native.errors import DeniedCallError, SystemCallError
 from forkhunt.runtimes.native.linux.arguments import limit_size, to_int32
-from forkhunt.runtimes.native.linux.descriptions import DescriptorTable
-from forkhunt.runtimes.native.linux.file_system import FileSystem
+from forkhunt.runtimes.native.linux.descriptions import DescriptorTable, FileDescription
+from forkhunt.runtimes.native.linux.file_system import FileSystem, get_described_file
 from forkhunt.runtimes.native.linux.files import (
     Directory,
     File,
@@ -40,6 +40,8 @@ class _Location(NamedTuple):
     name: str
     file: File | None
     has_trailing_slash: bool = False
+    # Set if the path names a descriptor that has no file.
+    description: FileDescription | None = None
 
     def get_file(self) -> File:
         if self.file is None:
@@ -92,6 +94,10 @@ class Paths:
             directory, name = location.get_file(), names.pop()
             if not isinstance(directory, Directory):
                 raise SystemCallError(errno.ENOTDIR)
+            if directory is root and name in ("dev", "proc"):
+                remaining_path = "/".join(("", name, *reversed(names)))
+                if (descriptor := _parse_descriptor_path(remaining_path)) is not None:
+                    return self._resolve_descriptor(descriptor, remaining_path, follows_symlink)
             if len(encode_path(name)) > _MAX_NAME_SIZE:
                 raise SystemCallError(errno.ENAMETOOLONG)
             file: File | None = {".": directory, "..": directory.get_parent()}.get(name)
@@ -107,6 +113,23 @@ class Paths:
         if location.has_trailing_slash and not isinstance(location.file, Directory | None):
             raise SystemCallError(errno.ENOTDIR)
         return location
+
+    def _resolve_descriptor(self, number: int, path: str, follows_symlink: bool) -> _Location:
+        root, description = self._volume.root, self._descriptors.entries.get(number)
+        if not follows_symlink and path.startswith("/dev/std"):
+            return _Location(root, "", Symlink(f"/proc/self/fd/{number}".encode()))
+        if description is None:
+            raise SystemCallError(errno.ENOENT)
+        file = get_described_file(description)
+        if follows_symlink:
+            return _Location(
+                root, "", file, description=None if isinstance(description, OpenFile) else description
+            )
+        if isinstance(description, OpenFile):
+            target = "/" if file is root else file.get_path() or "/ (deleted)"
+        else:
+            target = f"{'socket' if stat.S_ISSOCK(file.mode) else 'pipe'}:[{file.inode}]"
+        return _Location(root, "", Symlink(encode_path(target)))
 
     def _find(self, number: int, address: int, flags: int = 0) -> File:
         if flags & _AT_EMPTY_PATH and not self._sandbox.read_string(address):
@@ -147,13 +170,10 @@ class Paths:
             bool(flags & os.O_CREAT and flags & os.O_EXCL),
             self._sandbox.read_string(address),
         )
-        if (descriptor := _parse_descriptor_path(path)) is None:
-            location = self._resolve_path(number, path, not (flags & os.O_NOFOLLOW or is_exclusive))
-        elif isinstance(description := self._descriptors.get(descriptor), OpenFile):
-            location = _Location(self._volume.root, "", description.file)
-        elif flags & os.O_ACCMODE != os.O_WRONLY and (flags ^ description.flags) & os.O_NONBLOCK:
-            raise DeniedCallError(f"{path} with another O_NONBLOCK than its descriptor")
-        else:
+        location = self._resolve_path(number, path, not (flags & os.O_NOFOLLOW or is_exclusive))
+        if (description := location.description) is not None and not flags & os.O_DIRECTORY:
+            if flags & os.O_ACCMODE != os.O_WRONLY and (flags ^ description.flags) & os.O_NONBLOCK:
+                raise DeniedCallError(f"{path} with another O_NONBLOCK than its descriptor")
             return self._descriptors.add(description)
         permissions = stat.S_IMODE(mode & 0o7777 & ~self._umask)
         if flags & os.O_TMPFILE == os.O_TMPFILE:
@@ -203,17 +223,14 @@ class Paths:
     def sys_linkat(
         self, old_number: int, old_address: int, number: int, address: int, flags: int, _: int
     ) -> int:
-        # open(2) links a file of O_TMPFILE through this path.
-        if (descriptor := _parse_descriptor_path(self._sandbox.read_string(old_address))) is not None:
-            file = self._get_start(descriptor)
-        else:
-            file = self._find(
-                old_number, old_address, flags | (0 if flags & _AT_SYMLINK_FOLLOW else _AT_SYMLINK_NOFOLLOW)
-            )
+        file = self._find(
+            old_number, old_address, flags | (0 if flags & _AT_SYMLINK_FOLLOW else _AT_SYMLINK_NOFOLLOW)
+        )
         location = self._resolve(number, address)
         if location.file is not None:
             return -errno.EEXIST
-        if not isinstance(file, DiskFile | Symlink) or file.disk != location.directory.disk:
+        is_stored = isinstance(file, DiskFile) or (isinstance(file, Symlink) and file.links)
+        if not is_stored or file.disk != location.directory.disk:
             return -errno.EPERM if isinstance(file, Directory) else -errno.EXDEV
         self._check_new_entry(location, file)
         self._volume.add_link(location.directory, location.name, file)
@@ -304,6 +321,8 @@ class Paths:
         return self.sys_faccessat(number, address) if address else self._file_system.sys_fchown(number)
 
     def _set_permissions(self, file: File, mode: int) -> int:
+        if stat.S_ISFIFO(file.mode):
+            return 0
         _check_changeable(file)
         self._volume.set_permissions(file, mode & 0o7777)
         return 0

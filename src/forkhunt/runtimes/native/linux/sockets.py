@@ -1,4 +1,4 @@
-"""TCP and UDP sockets over IPv4. Their far ends are objects of the supervisor, never host sockets."""
+"""TCP and UDP over IPv4, and socket pairs. Their far ends are the supervisor's objects, not the host's."""
 
 import errno
 import os
@@ -23,6 +23,7 @@ from forkhunt.runtimes.native.stub import LOG_CAPACITY, LOGS_SOCKET_OPTIONS
 _UNSPECIFIED: Final = Address("0.0.0.0", 0)
 _FIRST_EPHEMERAL_PORT: Final = 32768
 TYPE_MASK: Final = 0xF
+UNIX_FAMILY: Final = socket.AF_UNIX.to_bytes(2, "little")
 _MAX_DATAGRAM_SIZE: Final = 65507
 # How many bytes a connection takes before its reader has read any.
 BUFFER_SIZE: Final = 1 << 20
@@ -102,7 +103,6 @@ class Socket(Stream):
     __slots__ = (
         "backlog",
         "error",
-        "is_closed",
         "is_connecting",
         "link",
         "local_address",
@@ -117,7 +117,7 @@ class Socket(Stream):
         self.remote_address: Address | None = None
         self.backlog: deque[Socket] | None = None
         self.link: Link | None = None
-        self.is_connecting = self.is_closed = False
+        self.is_connecting = False
         self.error = 0
         self.options = _DEFAULT_OPTIONS
 
@@ -167,7 +167,8 @@ class Socket(Stream):
         return POLLIN if self.backlog else 0
 
     def peek(self, size: int) -> bytes | None:
-        if self.error and not self.unread:
+        # EPIPE stands for a reset that followed the end of the stream.
+        if self.error not in (0, errno.EPIPE) and not self.unread:
             raise SystemCallError(self.take_error())
         return Stream.peek(self, size)
 
@@ -180,8 +181,11 @@ class Socket(Stream):
     def write(self, data: bytes) -> int | None:
         if self.error:
             raise SystemCallError(self.take_error())
-        if (peer := self._get_loopback_peer()) and peer.is_closed and not self.is_output_closed:
-            self.fail(0)  # The closed peer answers with a reset.
+        peer = self._get_loopback_peer()
+        if peer and peer.is_input_closed and peer.is_output_closed and data and not self.is_output_closed:
+            # A peer that has closed both directions answers with a reset.
+            self.fail(errno.EPIPE)
+            peer.fail(errno.ECONNRESET)
             return len(data)
         if self.link is None or self.is_output_closed:
             return Stream.write(self, data)
@@ -195,6 +199,11 @@ class Socket(Stream):
         """Return the other end of a TCP connection within the node."""
         return self.peer if self.remote_address is not None and isinstance(self.peer, Socket) else None
 
+    def has_ended(self) -> bool:
+        """Test whether a TCP connection within the node was reset, or has ended in both directions."""
+        peer = self._get_loopback_peer()
+        return peer is not None and peer.is_output_closed and self.is_output_closed
+
     def shut_down(self, closes_input: bool, closes_output: bool) -> None:
         while closes_input and self.backlog:
             self.backlog.popleft().close(is_accepted=False)
@@ -207,11 +216,12 @@ class Socket(Stream):
         Stream.shut_down(self, closes_input, closes_output)
 
     def close(self, is_accepted: bool = True) -> None:
-        self.is_closed = True
         if self.link is not None:
             self.link.close()
         elif isinstance(self.peer, Socket) and (self.resets_on_close() or self.unread or not is_accepted):
-            self.peer.fail(errno.ECONNRESET)
+            has_sent_fin = self.is_output_closed and self._get_loopback_peer()
+            if not self.has_ended():
+                self.peer.fail(errno.EPIPE if has_sent_fin else errno.ECONNRESET)
         Stream.close(self)
 
     def resets_on_close(self) -> bool:
@@ -225,11 +235,29 @@ class Socket(Stream):
 
     def encode_remote_address(self) -> bytes | None:
         """Return the struct sockaddr of the other end, or None without a connection."""
-        return None if self.is_connecting else _encode_address(self.remote_address)
+        return None if self.is_connecting or self.has_ended() else _encode_address(self.remote_address)
 
     def get_source(self) -> Address | None:
         """Return the address that recvfrom reports for the next read."""
         return None
+
+
+class UnixSocket(Socket):
+    """`name` is empty, a path with its terminator, or a null byte and an abstract name."""
+
+    name = b""
+
+    def write(self, data: bytes) -> int | None:
+        return Stream.write(self, data)  # Only a read takes the pending error.
+
+    def resets_on_close(self) -> bool:
+        return False
+
+    def encode_local_address(self) -> bytes:
+        return UNIX_FAMILY + self.name
+
+    def encode_remote_address(self) -> bytes | None:
+        return self.peer.encode_local_address() if isinstance(self.peer, UnixSocket) else None
 
 
 class DatagramSocket(Socket):
@@ -318,7 +346,7 @@ class Sockets:
     def sys_socketpair(self, family: int, socket_type: int, _protocol: int, address: int, *_: int) -> int:
         if family != socket.AF_UNIX or socket_type & TYPE_MASK != socket.SOCK_STREAM:
             return -errno.EOPNOTSUPP
-        return self._transfers.add_pair(address, Socket(socket_type), Socket(socket_type))
+        return self._transfers.add_pair(address, UnixSocket(socket_type), UnixSocket(socket_type))
 
     def _check_address_is_free(self, address: Address) -> None:
         if not self._network.has_weak_model and self._network.is_listening(address):
@@ -391,7 +419,9 @@ class Sockets:
         )
 
     def sys_shutdown(self, number: int, direction: int, *_: int) -> int:
-        self._get(number).shut_down(direction != socket.SHUT_WR, direction != socket.SHUT_RD)
+        if (target := self._get(number)).has_ended():
+            return -errno.ENOTCONN
+        target.shut_down(direction != socket.SHUT_WR, direction != socket.SHUT_RD)
         return 0
 
     def sys_getsockname(self, number: int, address: int, length_address: int, *_: int) -> int:
@@ -463,21 +493,28 @@ class Sockets:
         size, received_size = sum([size for _, size in vectors]), 0
         is_datagram, may_block = isinstance(target, DatagramSocket), not flags & socket.MSG_DONTWAIT
         is_blocking = may_block and not target.flags & os.O_NONBLOCK
-        waits_for_all = flags & socket.MSG_WAITALL and is_blocking and not is_datagram
-        read = target.peek if flags & socket.MSG_PEEK else target.read
+        is_unix, is_peek = isinstance(target, UnixSocket), flags & socket.MSG_PEEK
+        waits_for_all = (
+            flags & socket.MSG_WAITALL and is_blocking and not (is_datagram or (is_unix and is_peek))
+        )
+        read = target.peek if is_peek else target.read
 
         def attempt() -> int | None:
             nonlocal received_size
-            if received_size and target.is_input_closed and not target.unread:
-                return received_size  # A pending error is for the next call.
-            source = target.get_source()
-            if (data := read(_MAX_DATAGRAM_SIZE if is_datagram else size - received_size)) is None:
+            offset, source = 0 if is_peek else received_size, target.get_source()
+            # After a part of the bytes, a pending error does not fail this call.
+            is_at_end = received_size and target.is_input_closed and not target.unread
+            data = b"" if is_at_end else read(_MAX_DATAGRAM_SIZE if is_datagram else size - offset)
+            if data is None:
                 return None
-            scatter(self._sandbox, vectors, data, received_size)
-            total_size = received_size + len(data)
-            if waits_for_all and total_size < size and not target.is_input_closed:
-                received_size = 0 if flags & socket.MSG_PEEK else total_size
-                return None
+            scatter(self._sandbox, vectors, data, offset)
+            total_size = offset + len(data)
+            if waits_for_all and total_size < size:
+                if not target.is_input_closed:
+                    received_size = total_size
+                    return None
+                if is_unix:
+                    target.take_error()  # Linux drops it here. TCP keeps it for the next call.
             self._store_address(_encode_address(source), name_address, length_address)
             if flags_address and total_size > size:
                 self._sandbox.write_uint32(flags_address, socket.MSG_TRUNC)

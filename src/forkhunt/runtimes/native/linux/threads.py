@@ -7,7 +7,6 @@ from typing import Final
 
 from forkhunt.runtimes.native.errors import ClientError, DeniedCallError, ExitError, SystemCallError
 from forkhunt.runtimes.native.linux.arguments import read_timespec, to_int32
-from forkhunt.runtimes.native.linux.files import encode_path
 from forkhunt.runtimes.native.sandbox import Sandbox
 from forkhunt.runtimes.native.scheduler import PROCESS_ID, Thread, ThreadScheduler, WaitQueue
 from forkhunt.runtimes.native.stub import CLIENT_END, FS_BASE, RAX, RSP
@@ -20,10 +19,6 @@ _CLONE_PARENT_SETTID: Final = 0x100000
 _CLONE_CHILD_CLEARTID: Final = 0x200000
 _CLONE_CHILD_SETTID: Final = 0x1000000
 _ARCH_SET_FS, _ARCH_GET_FS = 0x1002, 0x1003
-_PR_SET_NAME, _PR_GET_NAME = 15, 16
-_NAME_SIZE: Final = 16
-# PR_SET_ PDEATHSIG, DUMPABLE, KEEPCAPS, TIMERSLACK, NO_NEW_PRIVS and THP_DISABLE have no effect here.
-_IGNORED_PRCTL_OPTIONS: Final = frozenset({1, 4, 8, 29, 38, 41})
 
 _WAIT, _WAKE, _REQUEUE, _COMPARE_REQUEUE, _WAIT_BITSET, _WAKE_BITSET = 0, 1, 3, 4, 9, 10
 _FUTEX_CLOCK_REALTIME: Final = 0x100
@@ -63,6 +58,7 @@ class Threads:
         fs_base = tls if flags & _CLONE_SETTLS else sandbox.words[FS_BASE]
         thread = Thread(scheduler, self._last_id, bytes(sandbox.frame), fs_base)
         thread.name = scheduler.current.name
+        thread.settings = scheduler.current.settings
         sandbox.registers[RSP] = parent_stack
         thread.signal_mask = scheduler.current.signal_mask
         thread.clear_id_address = child_address if flags & _CLONE_CHILD_CLEARTID else 0
@@ -118,16 +114,6 @@ class Threads:
 
     def sys_gettid(self, *_: int) -> int:
         return self._scheduler.current.id
-
-    def sys_prctl(self, option: int, address: int, *_: int) -> int:
-        thread, option = self._scheduler.current, to_int32(option)
-        if option == _PR_SET_NAME:
-            thread.name = encode_path(self._sandbox.read_string(address))[: _NAME_SIZE - 1]
-        elif option == _PR_GET_NAME:
-            self._sandbox.write(address, thread.name.ljust(_NAME_SIZE, b"\0"))
-        elif option not in _IGNORED_PRCTL_OPTIONS:
-            return -errno.EINVAL  # Language runtimes probe for options that depend on the kernel's build.
-        return 0
 
     def sys_arch_prctl(self, operation: int, address: int, *_: int) -> int:
         if operation == _ARCH_GET_FS:

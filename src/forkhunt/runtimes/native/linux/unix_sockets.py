@@ -9,25 +9,12 @@ from forkhunt.runtimes.native.errors import SystemCallError
 from forkhunt.runtimes.native.linux.descriptions import DescriptorTable
 from forkhunt.runtimes.native.linux.files import File, decode_path
 from forkhunt.runtimes.native.linux.paths import Paths
-from forkhunt.runtimes.native.linux.sockets import TYPE_MASK, Socket, SocketNetwork, Sockets
+from forkhunt.runtimes.native.linux.sockets import TYPE_MASK, UNIX_FAMILY, SocketNetwork, Sockets, UnixSocket
 from forkhunt.runtimes.native.linux.streams import connect_streams
 from forkhunt.runtimes.native.linux.transfers import Transfers
 from forkhunt.runtimes.native.sandbox import Sandbox
 
-_FAMILY: Final = socket.AF_UNIX.to_bytes(2, "little")
 _MAX_ADDRESS_SIZE: Final = 110
-
-
-class UnixSocket(Socket):
-    """`name` is empty, a path with its terminator, or a null byte and an abstract name."""
-
-    name = b""
-
-    def encode_local_address(self) -> bytes:
-        return _FAMILY + self.name
-
-    def encode_remote_address(self) -> bytes | None:
-        return self.peer.encode_local_address() if isinstance(self.peer, UnixSocket) else None
 
 
 # A node's bound sockets, by socket file or abstract name.
@@ -50,9 +37,9 @@ class UnixSockets(Sockets):
         self._paths, self._bindings = paths, bindings
 
     def _read_name(self, address: int, size: int) -> bytes:
-        if not len(_FAMILY) < (size := size & 0xFFFFFFFF) <= _MAX_ADDRESS_SIZE:
+        if not len(UNIX_FAMILY) < (size := size & 0xFFFFFFFF) <= _MAX_ADDRESS_SIZE:
             raise SystemCallError(errno.EINVAL)
-        name = self._sandbox.read(address, size)[len(_FAMILY) :]
+        name = self._sandbox.read(address, size)[len(UNIX_FAMILY) :]
         return name.partition(b"\0")[0] + b"\0" if name[0] else name
 
     def _find_bound(self, key: File | bytes) -> UnixSocket | None:
