@@ -14,3 +14,7 @@ their encoding, and so do the values in stored bundles. The impossible length is
 
 **Test.** `test_json_numbers_are_compared_without_rounding` and `test_response_with_an_impossible_length_is_no_answer` in
 `tests/native/test_compared_values.py`.
+
+**Second fault.** An independent model tester of the daemons got a false divergence from `1001` and `1001.0`: only numbers with a
+fraction or exponent were normalized. Whole numbers of up to 309 digits now have the form of an integer. A stored finding whose
+value has such a number as `1.0` replays with another value. The same test covers it.

@@ -39,6 +39,11 @@ def test_divergence_in_the_step_of_a_failure_is_saved_and_explained(tmp_path, ca
         ("1e-400", "0.0", False),
         ("1000000000.000000010", "1.00000000000000001e9", True),
         ("1.50", "15e-1", True),
+        ("1001", "1001.0", True),
+        ("1001", "1.001e3", True),
+        ("0", "-0.0", True),
+        (f"1{'0' * 30}", "1e30", True),
+        (f"1{'0' * 308}", "1e308", True),
     ],
 )
 def test_json_numbers_are_compared_without_rounding(tmp_path, first, second, is_equal):

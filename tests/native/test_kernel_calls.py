@@ -6,7 +6,7 @@ import tracemalloc
 from random import Random
 
 import pytest
-from described_programs import DescribedRun, format_crash
+from described_programs import LOG_PATTERN, DescribedRun, format_crash
 from program_builds import PROGRAMS, compile_c
 
 from forkhunt.cli.main import run_command
@@ -32,7 +32,13 @@ def test_synced_ext4_operation_survives_a_power_loss(tmp_path, function):
 
 @pytest.mark.parametrize(
     ("function", "call"),
-    [("grow_image_mapping", "mremap"), ("reopen_pipe", "open"), ("get_counter_mode", "prctl")],
+    [
+        ("grow_image_mapping", "mremap"),
+        ("reopen_pipe", "open"),
+        ("reopen_pipe_for_writing", "open"),
+        ("remove_mapped_range", "madvise"),
+        ("get_counter_mode", "prctl"),
+    ],
 )
 def test_call_that_would_differ_from_linux_blames_no_client(start_probe, function, call):
     with pytest.raises(UnsupportedError, match=f"unsupported system call: {call}"):
@@ -134,3 +140,8 @@ def test_ends_of_local_connections_behave_as_on_the_host_kernel(tmp_path, kind):
     source = PROGRAMS / "socket_ends.c"
     expected = subprocess.check_output([compile_c(source), kind], cwd=tmp_path, text=True).splitlines()
     assert DescribedRun(tmp_path, kind, source=source).logs[0] == expected
+
+
+def test_mapping_ends_with_its_command(tmp_path):
+    daemon = f'{LOG_PATTERN}\nsetup = [["/bin/tool", "exit_with_mapping"]]'
+    assert DescribedRun(tmp_path, "write_mapped_file", daemon=daemon, source=SOURCE).logs[0] == ["done"]

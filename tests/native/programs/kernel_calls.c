@@ -273,6 +273,67 @@ static void check_copied_pages(void) {
     CHECK(truncate("short", 8192) == 0 && !view[1] && !view[4097] && view[8193] == 'a' && view[12288] == 'd');
 }
 
+static int create_file(int size) {
+    int file = open("mapped", O_RDWR | O_CREAT | O_TRUNC, 0600);
+    CHECK(write(file, memset(sent, 'a', size), size) == size);
+    return file;
+}
+
+static void check_pages_that_are_not_copies(void) {
+    int file = create_file(8192);
+    volatile char *copy = mmap(NULL, 12288, READ_WRITE, MAP_PRIVATE | MAP_POPULATE, file, 0);
+    volatile char *lazy = mmap(NULL, 4096, READ_WRITE, MAP_PRIVATE | MAP_POPULATE | MAP_NONBLOCK, file, 0);
+    CHECK(pwrite(file, "b", 1, 8192) == 1 && copy[8192] == 'b' && pwrite(file, "c", 1, 0) == 1 && lazy[0] == 'c');
+    CHECK(ftruncate(file, 1) == 0 && pwrite(file, "d", 1, 4096) == 1 && copy[4096] == 'd' && copy[1] == 'a');
+    volatile char *shared = mmap(NULL, 4096, READ_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    shared[0] = 7;
+    CHECK(madvise((void *)shared, 4096, MADV_DONTNEED) == 0 && shared[0] == 7);
+}
+
+static void check_overlapping_mappings(void) {
+    for (int round = 0; round < 2; round++) {
+        int file = create_file(16384);
+        volatile char *first = mmap(NULL, 8192, READ_WRITE, MAP_SHARED, file, 0);
+        first[4096] = 'e';
+        volatile char *reader = mmap(NULL, 4096, PROT_READ, MAP_SHARED, file, 4096);
+        volatile char *second = mmap(NULL, 8192, READ_WRITE, MAP_SHARED, file, 4096);
+        first[4098] = 'b', second[1] = second[3] = 'c';
+        CHECK(reader[0] == 'e' && reader[2] == 'b' && reader[3] == 'c' && first[4097] == 'c' && reader[4] == 'a');
+        CHECK(pread(file, received, 5, 4096) == 5 && !memcmp(received, "ecbca", 5));
+        CHECK(pwrite(file, "d", 1, 4100) == 1 && reader[4] == 'd' && munmap((void *)reader, 4096) == 0);
+        CHECK((first = mremap((void *)first, 8192, 16384, MREMAP_MAYMOVE)) != MAP_FAILED);
+        first[8192] = 'f', second[5] = 'g';
+        CHECK(second[4096] == 'f' && first[4101] == 'g' && first[12288] == 'a' && munmap((void *)second, 8192) == 0);
+        CHECK((first = mremap((void *)first, 16384, 32768, MREMAP_MAYMOVE)) != MAP_FAILED && first[8192] == 'f');
+        first[0] = 'h';
+        CHECK(munmap((void *)first, 32768) == 0 && pread(file, received, 1, 0) == 1 && received[0] == 'h');
+    }
+}
+
+static void check_reads_that_never_wait(void) {
+    struct iovec target = {received, 9};
+    CHECK(pipe(ends) == 0 && read(ends[0], received, 0) == 0);
+    connect_ends();
+    CHECK(read(ends[0], received, 0) == 0);
+    FAILS(syscall(SYS_preadv2, ends[0], &target, 1, -1L, 0L, 8 /* RWF_NOWAIT */), EAGAIN);
+    CHECK(write(ends[1], "ab", 2) == 2 && wait_for_events(ends[0], POLLIN));
+    CHECK(syscall(SYS_preadv2, ends[0], &target, 1, -1L, 0L, 8) == 2);
+    CHECK(create_file(9) >= 0 && lseek(open("mapped", O_RDONLY | O_TRUNC), 0, SEEK_END) == 0);
+}
+
+static void reopen_pipe_for_writing(void) {
+    CHECK(pipe(ends) == 0 && sprintf(sent, "/proc/self/fd/%d", ends[1]) > 0);
+    open(sent, O_WRONLY | O_NONBLOCK);
+}
+
+static void remove_mapped_range(void) {
+    madvise(mmap(NULL, 4096, READ_WRITE, MAP_SHARED, create_file(4096), 0), 4096, MADV_REMOVE);
+}
+
+static void exit_with_mapping(void) { mmap(NULL, 4096, PROT_READ, MAP_SHARED, create_file(4096), 0), exit(0); }
+
+static void write_mapped_file(void) { CHECK(write(open("mapped", O_WRONLY), "b", 1) == 1); }
+
 static void grow_image_mapping(void) {
     mremap(mmap(NULL, 4096, PROT_READ, MAP_PRIVATE, open("/client", O_RDONLY), 0), 4096, 8192, MREMAP_MAYMOVE);
 }
@@ -350,5 +411,7 @@ int main(int argument_count, char **arguments) {
     RUN(peek_with_timeout); RUN(write_to_closed_unix_peer); RUN(access_standard_error); RUN(get_dumpable);
     RUN(check_thread_name); RUN(check_temporary_file); RUN(check_exchange); RUN(log_beside_large_mapping);
     RUN(get_counter_mode); RUN(check_process_settings); RUN(check_descriptor_paths); RUN(check_copied_pages);
+    RUN(check_pages_that_are_not_copies); RUN(check_overlapping_mappings); RUN(check_reads_that_never_wait);
+    RUN(reopen_pipe_for_writing); RUN(remove_mapped_range); RUN(exit_with_mapping); RUN(write_mapped_file);
     while (access("/client", F_OK) == 0) pause();
 }

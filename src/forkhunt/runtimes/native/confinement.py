@@ -22,6 +22,8 @@ _LISTENER_DESCRIPTOR: Final = 3
 MEMORY_LIMIT: Final = 2 << 30
 # MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE. RLIMIT_DATA does not count shared mappings.
 MAP_FLAGS: Final = 0x4012
+# With MAP_SHARED instead, and only for SHARED_DESCRIPTOR.
+SHARED_MAP_FLAGS: Final = 0x4011
 ARCH_SET_CPUID: Final = 0x1012
 
 _HANDLED_SIGNALS: Final = (
@@ -57,6 +59,9 @@ def _encode_filter() -> bytes:
         check += return_if(_JUMP_EQUAL, value, _ALLOW) + emit(_RETURN, _KILL)
         return emit(_JUMP_EQUAL, CALL_NUMBERS[name], 0, len(check) // 8) + check
 
+    shared_check = emit(_LOAD, _ARGUMENTS + 8 * 3) + emit(_JUMP_EQUAL, SHARED_MAP_FLAGS, 0, 3)
+    shared_check += emit(_LOAD, _ARGUMENTS + 8 * 4) + return_if(_JUMP_EQUAL, SHARED_DESCRIPTOR, _ALLOW)
+    shared_check += emit(_LOAD, _NUMBER)
     # sendmsg has no socket left to act on once the setup has closed SOCKET_DESCRIPTOR.
     allowed_names = ("rt_sigreturn", "munmap", "mprotect", "sendmsg", "close")
     return b"".join(
@@ -67,6 +72,7 @@ def _encode_filter() -> bytes:
             return_if(_JUMP_AT_LEAST, stub.STUB_ADDRESS + stub.VDSO_OFFSET, _TRAP),
             emit(_LOAD, _NUMBER) + return_if(_JUMP_EQUAL, stub.NOTIFY_CALL, _NOTIFY),
             *(return_if(_JUMP_EQUAL, CALL_NUMBERS[name], _ALLOW) for name in allowed_names),
+            emit(_JUMP_EQUAL, CALL_NUMBERS["mmap"], 0, len(shared_check) // 8) + shared_check,
             allow_with_argument("mmap", 3, 0xFFFFFFFF ^ mmap.MAP_ANONYMOUS, MAP_FLAGS),
             allow_with_argument("madvise", 2, 0xFFFFFFFF, mmap.MADV_DONTNEED),
             allow_with_argument("arch_prctl", 0, 0xFFFFFFFF, ARCH_SET_CPUID),

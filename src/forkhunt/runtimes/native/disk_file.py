@@ -2,8 +2,7 @@
 
 import stat
 from abc import ABC, abstractmethod
-from collections.abc import Callable
-from typing import Final
+from typing import Final, Protocol
 
 from forkhunt.model import abi
 from forkhunt.runtimes.native.errors import ClientError
@@ -12,6 +11,16 @@ from forkhunt.runtimes.native.outbox import Outbox
 from forkhunt.runtimes.native.sparse_bytes import SparseBytes
 
 _ZERO_BLOCK: Final = bytes(1 << 14)
+
+
+class FileObserver(Protocol):
+    """Is called before each change of a file."""
+
+    def show_change(self, offset: int, data: bytes) -> None:
+        """Take the new `data` at `offset`."""
+
+    def discard_copies(self, length: int) -> None:
+        """Take a truncation to `length`."""
 
 
 class DiskFile(File, ABC):
@@ -27,8 +36,7 @@ class DiskFile(File, ABC):
         super().__init__(SparseBytes(content), stat.S_IFREG | permissions)
         self._outbox = outbox
         self.minimum_size = 0
-        # Called with the offset and the new bytes before each change.
-        self.observers: list[Callable[[int, bytes], None]] = []
+        self.observers: list[FileObserver] = []
 
     @abstractmethod
     def _prepare_change(self) -> None:
@@ -74,7 +82,7 @@ class DiskFile(File, ABC):
         if data:
             self._extend_content(offset + len(data))
             for observer in self.observers:
-                observer(offset, data)
+                observer.show_change(offset, data)
             self.content.write(offset, data)
             self._store_write(offset, data)
         if end > self.get_size():
@@ -83,10 +91,12 @@ class DiskFile(File, ABC):
 
     def truncate(self, length: int) -> None:
         self._prepare_change()
+        for observer in self.observers if length < self.get_size() else ():
+            observer.discard_copies(length)
         self._store_size(length)
         if length < len(self.content):
             for observer in self.observers:
-                observer(length, bytes(len(self.content) - length))
+                observer.show_change(length, bytes(len(self.content) - length))
             self.content.resize(length)
         self._outbox.add_file_event("truncate", self.get_path())
 

@@ -3,6 +3,7 @@
 import mmap
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable
+from itertools import pairwise
 from typing import Final
 
 # Beside the PROT_ bits: the page is or was writable, so it can be resident. RLIMIT_DATA forgets the latter.
@@ -31,6 +32,15 @@ class PageFlags:
                 return True
             index += 1
         return not size
+
+    def list_ranges(self, start: int, end: int) -> list[tuple[int, int, int]]:
+        """Return the address, size and flags, without CHARGED, of each uniform part of a range."""
+        bounds = [
+            start,
+            *self._starts[bisect_right(self._starts, start) : bisect_left(self._starts, end)],
+            end,
+        ]
+        return [(first, last - first, self.get_flags(first) & ~CHARGED) for first, last in pairwise(bounds)]
 
     def _split(self, address: int) -> int:
         index = bisect_left(self._starts, address)

@@ -205,6 +205,7 @@ class Process:
 
     def close(self) -> None:
         """Kill the process."""
+        self._memory.mappings.close()
         self._sandbox.close()
 
     def _run_thread(self, thread: Thread) -> None:

@@ -40,12 +40,16 @@ _QUERY_TIMEOUT_NS: Final = 5 * SECOND_NS
 _RETRY_INTERVAL_NS: Final = 100 * MILLISECOND_NS
 # After a `log.applied` line, the daemon gets this long to finish its syncs. It is within the same step.
 _APPLY_DELAY_NS: Final = MILLISECOND_NS // 2
+# Enough for any double. It bounds how much an exponent can expand a response.
+_MAX_INTEGER_DIGITS: Final = 309
 _EXACT_CONTEXT: Final = Context(prec=MAX_PREC, traps=[Inexact])
 
 
 def _decode_fraction(text: str) -> float | msgspec.Raw:
     """Return the JSON number `text` in a form that is equal exactly for equal numbers."""
     number = _EXACT_CONTEXT.create_decimal(text)
+    if number == number.to_integral_value() and (not number or number.adjusted() < _MAX_INTEGER_DIGITS):
+        return int(number)
     if Decimal(repr(float(text))) == number:
         return float(text)
     return msgspec.Raw(str(number.normalize(_EXACT_CONTEXT)).encode())

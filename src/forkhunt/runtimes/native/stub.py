@@ -169,6 +169,8 @@ check_socket_call:
 read_slot:
     cmp byte ptr [rbx], 0
     je notify
+    test rcx, rcx
+    jz notify
     movzx esi, word ptr [rbx + 4]
     movzx edx, word ptr [rbx + 6]
     mov rax, -11                    # EAGAIN

@@ -84,11 +84,12 @@ class FileSystem:
     ) -> int | None:
         if to_int32(flags) & ~(_RWF_HIPRI | _RWF_NOWAIT):
             raise DeniedCallError(f"flags {to_int32(flags):#x}")
-        # A file is always in the page cache. Callers fall back for streams, as before Linux 6.4.
-        if flags & _RWF_NOWAIT and not isinstance(self._descriptors.get(number), OpenFile):
+        # A file is always in the page cache. Callers fall back for pipes, as before Linux 6.4.
+        if flags & _RWF_NOWAIT and not isinstance(self._descriptors.get(number), OpenFile | Socket):
             return -errno.EOPNOTSUPP
         if offset == -1:
-            return self._transfers.sys_readv(number, address, count)
+            vectors = read_vectors(self._sandbox, address, count)
+            return self._transfers.receive(number, vectors, not flags & _RWF_NOWAIT)
         return self.sys_preadv(number, address, count, offset)
 
     def sys_pwritev2(

@@ -1,13 +1,15 @@
 """Mappings of data files: copies in the process's memory, which the supervisor keeps equal to the files."""
 
+import mmap
+from functools import cached_property
 from typing import Final
 
 import numpy as np
 from msgspec import Struct, structs
 
-from forkhunt.runtimes.native.backing import BackingFile
+from forkhunt.runtimes.native.backing import REGION_SIZE, REGION_STARTS, BackingFile
 from forkhunt.runtimes.native.disk_file import DiskFile
-from forkhunt.runtimes.native.errors import UnsupportedError
+from forkhunt.runtimes.native.errors import DeniedCallError, UnsupportedError
 from forkhunt.runtimes.native.sandbox import Sandbox
 from forkhunt.runtimes.native.stub import PAGE_SIZE
 
@@ -24,16 +26,13 @@ class Mapping(Struct, eq=False):
     end: int
     file: DiskFile
     offset: int
-    # None for a shared mapping.
-    backing: BackingFile | None
+    is_shared: bool
     # Whether the file was opened for writing, and whether the range has ever been writable.
     may_write: bool
     is_writable: bool = False
-
-    @property
-    def is_shared(self) -> bool:
-        """Whether stores change the file."""
-        return self.backing is None
+    # Unless the memory is a copy: what it maps, and the offset there of the file's first byte.
+    backing: BackingFile | None = None
+    backing_offset: int = 0
 
     def cut(self, start: int, end: int) -> "Mapping | None":
         """Return the part from `start` to before `end`, if that is not empty."""
@@ -49,8 +48,34 @@ class Mapping(Struct, eq=False):
         if start < end:
             self.sandbox.flush_host_calls()
             self.sandbox.charge_range(start, end - start)
-            write = self.sandbox.write_unchecked if self.backing is None else self.backing.write
-            write(start, data[start - address : end - address])
+            part = data[start - address : end - address]
+            if self.backing is None:
+                self.sandbox.write_unchecked(start, part)
+            else:
+                self.backing.write(self.backing_offset + offset + start - address, part)
+
+    def discard_copies(self, length: int) -> None:
+        """Drop the private pages beyond the file's new `length`."""
+        part = self.cut(self.start + (length + PAGE_SIZE - 1 & -PAGE_SIZE) - self.offset, self.end)
+        if part is not None and not self.is_shared and self.is_writable:
+            self.sandbox.queue_host_call(("madvise", part.start, part.end - part.start, mmap.MADV_DONTNEED))
+
+    def is_alias(self, other: "Mapping") -> bool:
+        """Test whether a store through one of the two mappings can show in the other."""
+        return (
+            other.file is self.file
+            and self.is_shared
+            and other.is_shared
+            and (self.may_write or other.may_write)
+            and -(self.end - self.start) < self.offset - other.offset < other.end - other.start
+        )
+
+    def use_backing(self, backing: BackingFile, backing_offset: int) -> None:
+        """Replace the memory with a mapping of `backing`. All stores must have been collected."""
+        self.backing, self.backing_offset = backing, backing_offset
+        backing.clear_range(backing_offset + self.offset, self.end - self.start)
+        backing.map_range(self.start, self.end, backing_offset + self.offset, self.is_shared)
+        self.load()
 
     def load(self) -> None:
         """Fill memory that holds zeros."""
@@ -100,10 +125,43 @@ class Mappings:
         """Return the mappings that have an address in the range."""
         return [mapping for mapping in self._mappings if mapping.start < end and start < mapping.end]
 
-    def add(self, mapping: Mapping) -> None:
-        """Start to keep `mapping` and its file equal."""
+    @cached_property
+    def _backing(self) -> BackingFile:
+        return BackingFile(self._sandbox)
+
+    def _find_region(self, file: DiskFile) -> int:
+        """Return the region of the backing file that the shared mappings of `file` use, or a free one."""
+        regions = {
+            item.file: item.backing_offset for item in self._mappings if item.is_shared and item.backing
+        }
+        used = set(regions.values())
+        region = regions.get(file) or next((start for start in REGION_STARTS if start not in used), None)
+        if region is None:
+            raise DeniedCallError(f"more than {len(REGION_STARTS)} files with overlapping shared mappings")
+        return region
+
+    def add(self, mapping: Mapping, loaded_size: int = 0) -> None:
+        """Fill `mapping`, and keep it equal to its file. Its first `loaded_size` bytes are current."""
+        aliases = [item for item in self._mappings if item.is_alias(mapping)]
+        if not mapping.is_shared:
+            mapping.use_backing(self._backing, mapping.start - mapping.offset)
+        elif aliases:
+            self.collect_stores()
+            region = self._find_region(mapping.file)
+            for item in mapping, *(alias for alias in aliases if alias.backing is None):
+                if item.offset + item.end - item.start > REGION_SIZE:
+                    raise DeniedCallError(f"overlapping shared mappings beyond offset {REGION_SIZE}")
+                item.use_backing(self._backing, region)
+        elif mapping.backing is not None:
+            # A moved part of a former alias, whose memory is partly a copy now.
+            mapping.use_backing(self._backing, self._find_region(mapping.file))
+        elif added := mapping.cut(mapping.start + loaded_size, mapping.end):
+            added.load()
+        self._track(mapping)
+
+    def _track(self, mapping: Mapping) -> None:
         self._mappings.append(mapping)
-        mapping.file.observers.append(mapping.show_change)
+        mapping.file.observers.append(mapping)
         if mapping.is_shared and mapping.is_writable:
             self.writable.append(mapping)
 
@@ -119,12 +177,28 @@ class Mappings:
             if mapping in self.writable:
                 self.collect_stores()
                 self.writable.remove(mapping)
-            if mapping.backing is not None:
-                mapping.backing.clear_range(max(start, mapping.start), min(end, mapping.end))
             self._mappings.remove(mapping)
-            mapping.file.observers.remove(mapping.show_change)
+            mapping.file.observers.remove(mapping)
             for part in filter(None, (mapping.cut(0, start), mapping.cut(end, mapping.end))):
-                self.add(part)
+                self._track(part)
+            self._free_backing(mapping, start, end)
+
+    def _free_backing(self, mapping: Mapping, start: int, end: int) -> None:
+        if mapping.backing is None:
+            return
+        if not mapping.is_shared:
+            first = max(start, mapping.start)
+            mapping.backing.clear_range(first, min(end, mapping.end) - first)
+        elif not any(
+            item.file is mapping.file and item.is_shared and item.backing for item in self._mappings
+        ):
+            mapping.backing.clear_range(mapping.backing_offset, REGION_SIZE)
+
+    def close(self) -> None:
+        """Stop following the files, which outlive the process."""
+        while self._mappings:
+            mapping = self._mappings.pop()
+            mapping.file.observers.remove(mapping)
 
     def collect_stores(self) -> None:
         """Turn the client's stores into writes, which also shows them in the files' other mappings."""
@@ -135,8 +209,8 @@ class Mappings:
                 f"one step needs over {MAX_COMPARED_SIZE} bytes of comparisons to find the stores to "
                 "writable shared mappings (mmap); make the daemon map smaller files"
             )
-        with self._sandbox.exclude_cpu_time():
-            changes = [(mapping, mapping.list_stores()) for mapping in self.writable]
-        for mapping, stores in changes:
+        for mapping in self.writable:
+            with self._sandbox.exclude_cpu_time():
+                stores = mapping.list_stores()
             for offset, data in stores:
                 mapping.file.write(offset, data)

@@ -4,12 +4,10 @@ import errno
 import mmap
 import os
 from bisect import bisect_left, bisect_right
-from functools import cached_property
 from typing import Final
 
 from msgspec.structs import replace
 
-from forkhunt.runtimes.native.backing import BackingFile
 from forkhunt.runtimes.native.confinement import ARCH_SET_CPUID, IMAGE_DESCRIPTOR, MAP_FLAGS
 from forkhunt.runtimes.native.disk_file import DiskFile
 from forkhunt.runtimes.native.errors import ClientError, DeniedCallError
@@ -25,6 +23,9 @@ from forkhunt.runtimes.native.stub import CLIENT_END, CLIENT_START, PAGE_SIZE
 READ_WRITE: Final = mmap.PROT_READ | mmap.PROT_WRITE
 _PROTECTION_MASK: Final = 7
 _MAP_FIXED, _MAP_32BIT, _MAP_FIXED_NOREPLACE = 0x10, 0x40, 0x100000
+_MAP_NONBLOCK: Final = 0x10000
+# Neither is PROT_WRITE, which `PageFlags` treats specially.
+_IMAGE_PAGE, _SHARED_ANONYMOUS_PAGE = 1, 4
 _MS_SYNC: Final = 4
 _MREMAP_MAYMOVE: Final = 1
 _COPY_SIZE: Final = 1 << 18
@@ -51,12 +52,8 @@ class Memory:
         self._break = _HEAP_START
         self._traps_cpuid = False
         self.mappings = Mappings(sandbox)
-        # A mapped page has the flag 1 if it shows a file of the build.
-        self._image_pages = PageFlags()
-
-    @cached_property
-    def _backing(self) -> BackingFile:
-        return BackingFile(self._sandbox)
+        # A mapped page has _IMAGE_PAGE if it shows a file of the build, or _SHARED_ANONYMOUS_PAGE.
+        self._page_kinds = PageFlags()
 
     def _mark(self, start: int, end: int, is_mapped: bool) -> None:
         first, last = bisect_left(self._bounds, start), bisect_right(self._bounds, end)
@@ -89,7 +86,7 @@ class Memory:
             source = (MAP_FLAGS, IMAGE_DESCRIPTOR, image_offset)
         self._sandbox.queue_host_call(("mmap", start, end - start, protection & _PROTECTION_MASK, *source))
         self._mark(start, end, is_mapped=True)
-        self._image_pages.update(start, end, lambda _: int(image_offset is not None))
+        self._page_kinds.update(start, end, lambda _: _IMAGE_PAGE * (image_offset is not None))
         self._sandbox.change_pages(start, end, lambda _: protection & _PROTECTION_MASK)
         if image_offset is None and protection & mmap.PROT_EXEC:
             self._trap_cpuid()
@@ -112,6 +109,8 @@ class Memory:
             address = self.find_free_range(size)
         if flags & mmap.MAP_ANONYMOUS:
             self.map_range(address, address + size, protection)
+            if flags & mmap.MAP_SHARED:
+                self._page_kinds.update(address, address + size, lambda _: _SHARED_ANONYMOUS_PAGE)
             return address
         description = self._descriptors.get_typed(number, OpenFile, errno.ENODEV)
         file, access_mode = description.file, description.flags & os.O_ACCMODE
@@ -121,17 +120,17 @@ class Memory:
         if isinstance(file, DiskFile):
             self.map_range(address, address + size, protection)
             may_write = not is_shared or access_mode == os.O_RDWR
-            backing = None if is_shared else self._backing
             mapping = Mapping(
-                self._sandbox, address, address + size, file, offset, backing, may_write, is_writable
+                self._sandbox, address, address + size, file, offset, is_shared, may_write, is_writable
             )
             self.mappings.collect_stores()
-            if backing is not None:
-                backing.map_range(address, address + size, protection & _PROTECTION_MASK)
-            mapping.load()
-            if is_writable and not is_shared and flags & mmap.MAP_POPULATE:
-                mapping.copy_pages()
             self.mappings.add(mapping)
+            if (
+                is_writable
+                and not is_shared
+                and flags & (mmap.MAP_POPULATE | _MAP_NONBLOCK) == mmap.MAP_POPULATE
+            ):
+                mapping.copy_pages()
         elif file.image_offset is not None:
             self.map_range(
                 address, address + size, protection, file.image_offset + min(offset, CLIENT_END + PAGE_SIZE)
@@ -173,8 +172,8 @@ class Memory:
         if size <= old_size:
             self.sys_munmap(address + size, old_size - size)
             return address
-        if self._image_pages.get_flags(old_end - 1):
-            raise DeniedCallError("a larger mapping of a file of the build")
+        if self._page_kinds.get_flags(old_end - 1):
+            raise DeniedCallError("a larger mapping of a file of the build, or of shared anonymous memory")
         start = address
         if self._is_uniform(old_end, address + size, is_mapped=False):
             self.map_range(old_end, address + size, protection)
@@ -190,7 +189,7 @@ class Memory:
         copied_pages = [
             page
             for part in filter(None, parts)
-            if part.backing is not None and part.is_writable
+            if part.backing is not None and part.is_writable and not part.is_shared
             for page in part.backing.take_copied_pages(part.start, part.end)
         ]
         self.mappings.remove_range(address, old_end)
@@ -198,12 +197,8 @@ class Memory:
             self.sys_munmap(address, old_size)
         for part in filter(None, parts):
             end = start + (size if part.end == old_end else part.end - address)
-            self.mappings.add(moved := replace(part, start=start + part.start - address, end=end))
-            if moved.backing is not None:
-                moved.backing.map_range(moved.start, end, protection)
-                moved.load()
-            elif added := moved.cut(start + old_size, end):
-                added.load()
+            moved = replace(part, start=start + part.start - address, end=end)
+            self.mappings.add(moved, part.end - part.start)
         for page_address, page in copied_pages:
             self._sandbox.flush_host_calls()
             self._sandbox.write_charged(start + page_address - address, page)
@@ -243,6 +238,8 @@ class Memory:
         return 0
 
     def sys_madvise(self, address: int, size: int, advice: int, *_: int) -> int:
+        if advice == mmap.MADV_REMOVE:
+            raise DeniedCallError("MADV_REMOVE")
         # Ignoring MADV_FREE keeps the content independent of the host's memory pressure.
         if advice == mmap.MADV_DONTNEED and size:
             if not self._is_uniform(address, address + round_up(size), is_mapped=True):
@@ -250,8 +247,10 @@ class Memory:
             mappings = self.mappings.find_overlapping(address, address + size)
             if mappings:
                 self.mappings.collect_stores()
-            self._sandbox.queue_host_call(("madvise", address, size, advice))
-            self._sandbox.change_pages(address, address + round_up(size), lambda flags: flags & ~CHARGED)
+            for start, length, kind in self._page_kinds.list_ranges(address, address + round_up(size)):
+                if kind != _SHARED_ANONYMOUS_PAGE:  # That keeps its content.
+                    self._sandbox.queue_host_call(("madvise", start, length, advice))
+                    self._sandbox.change_pages(start, start + length, lambda flags: flags & ~CHARGED)
             for part in filter(
                 None, [mapping.cut(address, address + round_up(size)) for mapping in mappings]
             ):

@@ -20,6 +20,7 @@ from forkhunt.runtimes.native.linux.files import (
     decode_path,
     encode_path,
 )
+from forkhunt.runtimes.native.linux.streams import Stream
 from forkhunt.runtimes.native.sandbox import Sandbox
 from forkhunt.runtimes.native.volume import Volume
 
@@ -172,7 +173,9 @@ class Paths:
         )
         location = self._resolve_path(number, path, not (flags & os.O_NOFOLLOW or is_exclusive))
         if (description := location.description) is not None and not flags & os.O_DIRECTORY:
-            if flags & os.O_ACCMODE != os.O_WRONLY and (flags ^ description.flags) & os.O_NONBLOCK:
+            never_blocks = isinstance(description, Stream) and description.peer is None
+            is_write_only = flags & os.O_ACCMODE == os.O_WRONLY
+            if not (is_write_only and never_blocks) and (flags ^ description.flags) & os.O_NONBLOCK:
                 raise DeniedCallError(f"{path} with another O_NONBLOCK than its descriptor")
             return self._descriptors.add(description)
         permissions = stat.S_IMODE(mode & 0o7777 & ~self._umask)
@@ -191,7 +194,7 @@ class Paths:
             return -errno.ENOTDIR
         if isinstance(file, Symlink):
             return -errno.ELOOP
-        if flags & os.O_ACCMODE != os.O_RDONLY:
+        if flags & (os.O_ACCMODE | os.O_TRUNC):
             if not file.is_writable:
                 return -errno.EISDIR if isinstance(file, Directory) else -errno.EROFS
             if flags & os.O_TRUNC and file.get_size():

@@ -105,25 +105,29 @@ class Transfers:
             description, attempt, description.send_timeout_ns, may_block, lambda: written_size
         )
 
-    def _receive(self, number: int, vectors: Vectors) -> int | None:
+    def receive(self, number: int, vectors: Vectors, may_block: bool = True) -> int | None:
+        """Read into `vectors`."""
         description = self._descriptors.get(number)
         if description.flags & os.O_ACCMODE == os.O_WRONLY:
             return -errno.EBADF
+        size = sum([length for _, length in vectors])
+        if not size and (isinstance(description, Stream)):
+            return 0
 
         def attempt() -> int | None:
-            data = description.read(sum([size for _, size in vectors]))
+            data = description.read(size)
             if data is None:
                 return None
             scatter(self._sandbox, vectors, data)
             return len(data)
 
-        return self.complete(description, attempt, description.receive_timeout_ns)
+        return self.complete(description, attempt, description.receive_timeout_ns, may_block)
 
     def sys_read(self, number: int, address: int, size: int, *_: int) -> int | None:
-        return self._receive(number, [(address, limit_size(size))])
+        return self.receive(number, [(address, limit_size(size))])
 
     def sys_readv(self, number: int, address: int, count: int, *_: int) -> int | None:
-        return self._receive(number, read_vectors(self._sandbox, address, count))
+        return self.receive(number, read_vectors(self._sandbox, address, count))
 
     def sys_write(self, number: int, address: int, size: int, *_: int) -> int | None:
         return self.send(self._descriptors.get(number), self._sandbox.read(address, limit_size(size)))
