@@ -144,12 +144,50 @@ def test_wasmtime_variable_changes_neither_a_run_nor_the_cache(tmp_path, values)
     assert [b"unreachable" in output for output in outputs] == [True]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the host's frame sizes decide the depth")
-def test_recursion_within_the_portable_stack_limit_succeeds(tmp_path):
+def run_wide_recursion(tmp_path):
     # 400 frames are charged 1.7 of 2 MiB, but each keeps 4,000 operands live across its call.
     loads = " ".join(f"(i64.load (i32.const {8 * index}))" for index in range(4000))
     function = f"""(func $recurse (param $depth i32) (result i64)
         (if (i32.eqz (local.get $depth)) (then (return (i64.const 0))))
         {loads} (call $recurse (i32.sub (local.get $depth) (i32.const 1))) {"(i64.rotl) " * 4000})"""
     build = write_build(tmp_path, assemble_client("(drop (call $recurse (i32.const 400)))", function))
-    assert run_with_limit("-s 8192", RECURSION, build.path).stdout == "\n"
+    return run_with_limit("-s 8192", RECURSION, build.path)
+
+
+def test_stack_limit_of_the_host_is_no_client_failure(tmp_path):
+    result = run_wide_recursion(tmp_path)
+    assert result.stdout == ""
+    assert "InputError: a WebAssembly build has frames" in result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the host's frame sizes decide the depth")
+def test_recursion_within_the_portable_stack_limit_succeeds(tmp_path):
+    assert run_wide_recursion(tmp_path).stdout == "\n"
+
+
+COMPILATION = """
+import resource, sys
+from pathlib import Path
+from wasm_harness import load_file
+for path in sys.argv[1:]:
+    load_file(Path(path))
+    print(resource.getrusage(resource.RUSAGE_SELF).ru_maxrss)
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing limits the memory of a compilation")
+def test_compilation_takes_at_most_200_mib_for_a_megabyte(tmp_path):
+    # About 50 kB. Cranelift's memory grows with the product of the locals and the blocks.
+    blocks = "(block (br_if 0 (i32.load (i32.const 0))))" * 3500
+    reads = " ".join(f"(drop (local.get {index}))" for index in range(4000))
+    paths = []
+    for name, function in (
+        ("small", "(func $run)"),
+        ("large", f"(func $run (local {'i32 ' * 4000}) {blocks} {reads})"),
+    ):
+        (directory := tmp_path / name).mkdir()
+        # The random custom section defeats the cache.
+        module = assemble_client("(call $run)", function) + b"\0\x21\x20" + secrets.token_hex(16).encode()
+        paths.append(write_build(directory, module).path)
+    first_kib, second_kib = map(int, run_with_limit("-s 8192", COMPILATION, *paths).stdout.split())
+    assert second_kib - first_kib <= 200 << 10

@@ -1,10 +1,12 @@
 """Replays a bundle, on its own builds or on others, and defines when it has reproduced."""
 
 from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 from typing import NamedTuple
 
 from forkhunt.model.build import Build
 from forkhunt.model.work import RECHECK_EVENT_BUDGET
+from forkhunt.runtimes.cpu_limit import CPU_LIMIT
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.run import NEVER
 from forkhunt.simulator.simulator import Simulator, create_simulator
@@ -50,10 +52,13 @@ def replay_bundle(
     """Run the scenario of `opened` on `builds`. `on_step` gets the steps of the first replay."""
     bundle, simulator = opened.bundle, create_simulator(opened.protocol, builds)
     is_own_builds = simulator.digests == {name: build.digest for name, build in bundle.builds.items()}
+    run = partial(simulator.run, opened.scenario, stop_event_count=stop_event_count or NEVER)
+
+    def accepts_timeout(result: RunResult) -> bool:
+        return not is_own_builds or opened.reproduction is None or is_reproduced(result, opened.reproduction)
+
     results = [
-        simulator.run(
-            opened.scenario, on_step=None if index else on_step, stop_event_count=stop_event_count or NEVER
-        )
+        CPU_LIMIT.run_with_margin(partial(run, on_step=None if index else on_step), accepts_timeout)
         for index in range(replay_count)
     ]
     reproduced_count = _count_reproduced(simulator, opened, results, is_own_builds)

@@ -1,10 +1,13 @@
 """Records a divergence so that it can be replayed, and checks replays against the record."""
 
+from functools import partial
+
 from msgspec import structs
 
 from forkhunt.model.finding import Report, Reproduction
 from forkhunt.model.scenario import Scenario, count_atoms
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
+from forkhunt.runtimes.cpu_limit import CPU_LIMIT
 from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator
@@ -70,6 +73,17 @@ def is_reproduced(result: RunResult, reproduction: Reproduction) -> bool:
     is_comparable = reproduction.simulator_version == SIMULATOR_VERSION
     has_equal_trace = not is_comparable or result.trace_digest == reproduction.trace_digest
     return has_equal_trace and find_divergence(result, reproduction) is not None
+
+
+def count_confirmed_replays(
+    simulator: Simulator, scenario: Scenario, reproduction: Reproduction, replay_count: int
+) -> int:
+    """Return how many replays reproduce. The first does not if a faster host would avoid its busy loop."""
+    run, is_equal = partial(simulator.run, scenario), partial(is_reproduced, reproduction=reproduction)
+    return sum(
+        is_equal(CPU_LIMIT.run_with_margin(run, is_equal if index else lambda _: False))
+        for index in range(replay_count)
+    )
 
 
 def find_nondeterministic_step(

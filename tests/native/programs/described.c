@@ -188,6 +188,9 @@ int main(int count, char **arguments) {
         log_votes(arguments[2], parameter);
     } else if (!strcmp(mode, "respond")) {
         serve_response(arguments[2], arguments[3 + atoi(parameter)]);
+    } else if (!strcmp(mode, "finalize_and_call")) {
+        finalize_and_fail("", getenv("BUILD") != NULL);
+        for (int index = 0; getenv("BUILD") && index < atoi(parameter); index++) access("/", F_OK);
     } else if (!strcmp(mode, "rewrite")) {
         rewrite_value(arguments[2], atoi(parameter));
     } else if (!strcmp(mode, "poll_clock")) {

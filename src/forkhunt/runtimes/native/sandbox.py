@@ -13,6 +13,7 @@ import weakref
 from collections.abc import Callable, Iterator
 from typing import Final
 
+from forkhunt.runtimes.cpu_limit import CPU_LIMIT
 from forkhunt.runtimes.memory_files import create_memory_file
 from forkhunt.runtimes.native import stub
 from forkhunt.runtimes.native.call_names import CALL_NUMBERS
@@ -139,8 +140,9 @@ class Sandbox:
         if self._cpu_deadline is None:
             # Reading the CPU time takes two system calls, and nearly every step ends before it matters.
             if time.monotonic() - self._interval_start > _UNMETERED_SECONDS:
-                self._cpu_deadline = self._read_cpu_time() + STEP_CPU_SECONDS
+                self._cpu_deadline = self._read_cpu_time() + STEP_CPU_SECONDS * CPU_LIMIT.factor
         elif self._read_cpu_time() > self._cpu_deadline:
+            CPU_LIMIT.timeout_count += 1
             charge_work(STEP_CPU_SECONDS * WORK_PER_SECOND)
             raise ClientError(BUSY_LOOP_MESSAGE)
 

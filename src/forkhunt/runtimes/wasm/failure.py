@@ -9,6 +9,7 @@ import wasmtime
 from wasmtime import _ffi as ffi
 
 from forkhunt.model.abi import OUTBOX_CAPACITY
+from forkhunt.model.errors import InputError
 from forkhunt.runtimes.wasm import layout
 from forkhunt.runtimes.wasm.compiler import describe_error
 from forkhunt.runtimes.wasm.locations import SourceMap
@@ -32,10 +33,6 @@ _FIXED_LINES: Final = {
     layout.STACK_EXHAUSTED: "call stack exhausted",
     layout.INVALID_OUTBOX: f"invalid outbox: it is outside the memory or exceeds {OUTBOX_CAPACITY} bytes",
     layout.INVALID_INBOX: "invalid inbox: its {inbox_size} bytes are not inside the memory",
-}
-_LIMIT_TRAPS: Final[dict[wasmtime.TrapCode | None, int]] = {
-    wasmtime.TrapCode.OUT_OF_FUEL: layout.OUT_OF_FUEL,
-    wasmtime.TrapCode.STACK_OVERFLOW: layout.STACK_EXHAUSTED,
 }
 
 
@@ -82,7 +79,15 @@ def _format_frame(frame: _Frame, source_map: SourceMap | None) -> list[str]:
 
 
 def _describe_cause(slot: Slot, trap_code: wasmtime.TrapCode | None, frames: list[_Frame]) -> str:
-    failure = _LIMIT_TRAPS.get(trap_code, slot.get_field(layout.FAILURE))
+    if trap_code == wasmtime.TrapCode.STACK_OVERFLOW:
+        # Another host could have smaller frames, and so another result.
+        raise InputError(
+            f"a WebAssembly build has frames that exceed the host's {layout.NATIVE_STACK_LIMIT} bytes of "
+            f"stack before the portable limit, in {frames[0].name if frames else 'an unknown function'}; "
+            "keep fewer operands live across its recursive calls"
+        )
+    is_out_of_fuel = trap_code == wasmtime.TrapCode.OUT_OF_FUEL
+    failure = layout.OUT_OF_FUEL if is_out_of_fuel else slot.get_field(layout.FAILURE)
     if failure == layout.HOST_OUT_OF_MEMORY:
         raise MemoryError("the operating system refused to grow a client's memory")
     if failure in _FIXED_LINES:

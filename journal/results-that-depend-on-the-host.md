@@ -1,0 +1,47 @@
+# Limits of the host that could decide a result
+
+**Found by** a model audit of the code and the journal.
+
+## CPU time of a native step
+
+**Symptom.** A finding with a step of under 5 CPU seconds did not replay on a slower host, where that step was a `busy loop`. A
+finding whose node had been stopped by that limit was saved, and did not replay on a faster host.
+
+**Fix.** A confirmation repeats a run that met the limit with 10 times the limit, and the finding is saved only if that run is equal.
+Otherwise it stays `unconfirmed`, which forbids `clean`. A replay that meets the limit and differs gets the higher limit too. Every
+saved finding therefore replays on hosts that are up to 10 times slower or faster.
+
+**Not fixable.** The report itself still depends on the host. Unmodified code can be stopped portably only by counting its
+instructions, and virtual machines and containers often have no performance counters. Without a limit, an endless loop never ends.
+That report forbids `clean`, and a host that completes the step has the result that any host would reach.
+
+**Cost.** 50 more CPU seconds for each endless loop in a confirmation.
+
+**Test.** `tests/native/test_cpu_limit.py`. The report is an expected failure in `tests/native/test_kernel_calls.py`.
+
+## WebAssembly stack
+
+**Symptom.** A recursion with 4,000 live operands reached wasmtime's limit before the portable one, and was a client failure at a
+depth that depends on the host's code generator.
+
+**Fix.** wasmtime's limit is now an error that blames no client. Two hosts never give different results, but one can give none.
+
+**Not fixed.** The run cannot succeed: its frames need 12.8 MB, and a stack has 8 MiB. A portable bound on a frame would have to
+count every value of the function, because Cranelift also keeps common subexpressions across calls. That would lower the depth of
+existing builds, and change stored runs.
+
+**Test.** `test_stack_limit_of_the_host_is_no_client_failure` in `tests/runtimes/test_hosts.py`, beside the expected failure.
+
+## Recorded inputs over 4 MiB
+
+**Not fixed.** Such a finding replays on any host, but needs a plug-in that encodes the same bytes. A recording travels inside work
+results, log records and manifests, so a higher limit only moves the bound. Removing it needs recordings that are stored like
+builds, in a new version of three formats. That was not attempted.
+
+## Memory of a compilation
+
+**Not fixed.** Cranelift's memory grows with the product of a function's locals and blocks: a module of 29 kB added 214 MiB, and
+one of 65 kB 779 MiB. wasmtime has no setting that limits it, and ending the compilation would leave the build without a verdict.
+An executor that the host kills fails its task, which forbids `clean`.
+
+**Test.** `test_compilation_takes_at_most_200_mib_for_a_megabyte` in `tests/runtimes/test_hosts.py`, an expected failure.

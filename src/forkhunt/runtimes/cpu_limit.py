@@ -1,0 +1,30 @@
+"""Keeps the native runtime's limit of CPU time, which depends on the host, from deciding a finding."""
+
+from collections.abc import Callable
+from typing import Final, TypeVar
+
+# A finding replays on hosts whose speeds differ by up to this factor.
+MARGIN_FACTOR: Final = 10
+
+Result = TypeVar("Result")
+
+
+class CpuLimit:
+    """The runtime multiplies its limit by `factor`, and counts its timeouts in `timeout_count`."""
+
+    factor = 1
+    timeout_count = 0
+
+    def run_with_margin(self, run: Callable[[], Result], accepts_timeout: Callable[[Result], bool]) -> Result:
+        """Return the result of `run`. After a timeout that is not accepted, use a higher limit."""
+        timeout_count, result = self.timeout_count, run()
+        if self.timeout_count == timeout_count or accepts_timeout(result):
+            return result
+        self.factor = MARGIN_FACTOR
+        try:
+            return run()
+        finally:
+            self.factor = 1
+
+
+CPU_LIMIT: Final = CpuLimit()

@@ -1,0 +1,52 @@
+"""A step near the limit of CPU time neither makes a finding nor prevents its replay."""
+
+import itertools
+
+import pytest
+from described_programs import DescribedRun
+
+from forkhunt.cli.main import run_command
+from forkhunt.engine.local import LocalEngine
+from forkhunt.runtimes.native import process, sandbox
+from forkhunt.triage.reproduction import create_reproduction
+
+
+@pytest.fixture
+def slow_down_host(monkeypatch):
+    """Return a function after which each check of the CPU time finds that much more of it used."""
+
+    def set_duration(seconds):
+        times = itertools.count(step=seconds)
+        monkeypatch.setattr(sandbox.Sandbox, "_read_cpu_time", lambda _: next(times))
+
+    monkeypatch.setattr(sandbox, "_UNMETERED_SECONDS", -1)
+    set_duration(0)
+    return set_duration
+
+
+def confirm_run(run):
+    reproduction = create_reproduction(run.scenario, run.result, run.result.divergences[0])
+    return LocalEngine(run.simulator).confirm(reproduction, 2).reproduced_count
+
+
+def run_daemon(directory, call_count):
+    return DescribedRun(directory, f"finalize_and_call {call_count}")
+
+
+def test_finding_replays_on_a_slower_host(tmp_path, slow_down_host):
+    run, bundle = run_daemon(tmp_path, 20 * process._CHECK_INTERVAL), str(tmp_path / "bundle")
+    assert run_command(["simulate", str(run.campaign_path), str(run.scenario_path), "--output", bundle]) == 0
+    slow_down_host(1)
+    assert (run.result.failures, bool(run.simulator.run(run.scenario).failures)) == ((), True)
+    assert run_command(["replay", bundle]) == 0
+    assert confirm_run(run) == 2
+
+
+@pytest.mark.parametrize(("check_count", "expected"), [(20, 1), (100, 2)])
+def test_finding_is_confirmed_only_if_its_busy_loop_is_far_beyond_the_limit(
+    tmp_path, slow_down_host, check_count, expected
+):
+    slow_down_host(1)
+    run = run_daemon(tmp_path, check_count * process._CHECK_INTERVAL)
+    assert [failure.message.splitlines()[0] for failure in run.result.failures] == [sandbox.BUSY_LOOP_MESSAGE]
+    assert confirm_run(run) == expected
