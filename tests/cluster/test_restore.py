@@ -1,21 +1,24 @@
 """A restore beside a surviving disk, whose records and checkpoint depend on lost records."""
 
 import sqlite3
-from contextlib import closing
+from contextlib import closing, suppress
 from typing import NamedTuple
 
 import msgspec
 import pytest
 from cluster_harness import COORDINATORS, STORAGE_NODES, ScriptedWorker, get_codes, wait_until
 from create_fixtures import read_entries, replay_entries
+from fake_engine import Behavior
 
 from forkhunt.cluster import api, records, tasks
 from forkhunt.cluster.admin.backup import create_backup, restore_backup
-from forkhunt.cluster.coordinator import checkpoint
+from forkhunt.cluster.coordinator import checkpoint, results
 from forkhunt.cluster.storage.messages import ExchangeRequest
 from forkhunt.cluster.streams import Entry
+from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.model.errors import UnavailableError
-from forkhunt.model.work import RecheckResult, Statistics
+from forkhunt.model.finding import Report
+from forkhunt.model.work import ExploreResult, RecheckResult, Statistics
 
 LOST_STREAM = 7
 LOST_ENTRY = Entry(LOST_STREAM, 0, records.encode_entry(records.Payload(b""), {}))
@@ -133,3 +136,60 @@ def test_finding_whose_scenario_is_lost_is_not_listed(cluster, worker, tmp_path)
     cluster.wait_until_ready()
     store_entry(cluster, Entry(8, 0, orphan))
     assert cluster.list_finding_ids() == [restore.finding.finding.id]
+
+
+def restore_alone(cluster, backup):
+    stop_after_repair(cluster)
+    for name in (*STORAGE_NODES, *COORDINATORS):
+        cluster.erase_disk(name)
+    restore_backup(backup, cluster.directory / "storage-0")
+    cluster.start_nodes(*STORAGE_NODES, *COORDINATORS)
+    cluster.wait_until_ready()
+
+
+def test_rerun_of_builds_that_a_restore_has_lost_is_rejected(cluster, worker, tmp_path):
+    worker.run_clean_campaign()
+    create_backup(cluster.config, "admin", tmp_path / "backup")
+    cluster.admin.stop_campaign(later := cluster.start_campaign(Behavior(salt=1)))
+    cluster.admin.submit_scenarios(later, [b"scenario"])
+    [rerun] = [task for task in worker.poll_tasks(8) if isinstance(task, tasks.RerunTask)]
+    restore_alone(cluster, tmp_path / "backup")
+    worker.retries_refusals = False
+    report = Report("client_failure", "alpha", "alpha", "a trap", b"scenario")
+    with pytest.raises(RequestError, match="does not exist"):
+        worker.submit_outcome(rerun, tasks.Explored(ExploreResult(Statistics(), reports=(report,))))
+
+
+def test_rerun_does_not_complete_the_part_of_its_chunk_whose_result_a_restore_has_lost(
+    cluster, worker, tmp_path
+):
+    campaign = worker.run_clean_campaign()
+    cluster.start_campaign(Behavior(salt=1), scenario_limit=1)
+    unit, empty = worker.take_task(tasks.ExploreTask), tasks.Explored(ExploreResult(Statistics()))
+
+    def keep_hit(scenario):
+        batches = tasks.create_hit_batches([scenario])
+        outcome = msgspec.structs.replace(empty, is_final=False, hit_batches=batches)
+        ScriptedWorker(cluster).submit_outcome(unit, outcome)
+
+    keep_hit(b"first")
+    first = worker.take_task(tasks.RerunTask)
+    keep_hit(b"second")
+    create_backup(cluster.config, "admin", tmp_path / "backup")
+    worker.submit_outcome(first, empty)
+    second = worker.take_task(tasks.RerunTask)
+    assert second.start == 1
+    restore_alone(cluster, tmp_path / "backup")
+    with suppress(RequestError):
+        worker.submit_outcome(second, empty)
+    assert cluster.admin.get_campaign(campaign).task_counts == {"rerun": 1}
+
+
+def test_result_that_a_coordinator_cannot_record_does_not_occupy_its_executor(cluster, monkeypatch):
+    def fail(*_):
+        raise KeyError("a bug")
+
+    monkeypatch.setattr(results._SubmissionWriter, "_add_exploration", fail)
+    cluster.start_worker("worker-0")
+    campaign = cluster.start_campaign(scenario_limit=1)
+    assert "quarantined" in get_codes(cluster.wait_until_settled(campaign).verdict)

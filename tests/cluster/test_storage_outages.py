@@ -6,6 +6,7 @@ import hashlib
 import json
 import random
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager
 from types import SimpleNamespace
 
@@ -22,7 +23,7 @@ from test_storage_verification import get_states
 
 from forkhunt.cluster import api, records
 from forkhunt.cluster.admin.backup import create_backup
-from forkhunt.cluster.coordinator import log
+from forkhunt.cluster.coordinator import log, tuning
 from forkhunt.cluster.storage import node, server
 from forkhunt.cluster.storage.messages import PullReply, PullRequest
 from forkhunt.cluster.streams import Entry
@@ -185,3 +186,23 @@ def test_node_that_no_coordinator_reaches_does_not_read_ready(cluster, monkeypat
             "coordinator-0", "admin", "GET", "/metrics"
         )
     assert get_states(cluster) == ["ready"] * 3
+
+
+def test_outage_leaves_a_bounded_backlog_of_queries(cluster, monkeypatch):
+    campaign, max_count = cluster.start_campaign(), 4
+    monkeypatch.setattr(tuning, "MAX_STALLED_QUERIES", max_count, raising=False)
+    monkeypatch.setattr(tuning, "MAX_QUERY_STALL_S", 0.01, raising=False)
+    monkeypatch.setattr(log.ReplicatedLog.synchronize, "__defaults__", (TIMEOUT_S,))
+    for name in STORAGE_NODES[:2]:
+        cluster.nodes[name].pause()
+    arguments = "coordinator-0", "reader", "GET", f"/v1/gate/{campaign}"
+    with ThreadPoolExecutor(5 * max_count) as pool:
+        replies = [pool.submit(cluster.send_request, *arguments) for _ in range(5 * max_count)]
+        try:
+            wait_until(lambda: sum(not reply.done() for reply in replies) == max_count)
+        finally:
+            for name in STORAGE_NODES[:2]:
+                cluster.nodes[name].resume()
+    errors = [str(error) for reply in replies if (error := reply.exception())]
+    assert len(errors) == 4 * max_count
+    assert all("no majority" in error for error in errors)

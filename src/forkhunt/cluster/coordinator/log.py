@@ -91,6 +91,8 @@ class ReplicatedLog:
         self._write_error: str | None = None
         self._waiters: set[asyncio.Future[None]] = set()
         self._has_waiters = asyncio.Event()
+        # Since when no majority has answered, or None while no exchange is due.
+        self._waiting_since: float | None = time.monotonic()
 
     def append_record(self, record: LogRecord) -> Position:
         """Queue `record`. It is saved, never before an earlier one, by the next `save_records`."""
@@ -152,6 +154,10 @@ class ReplicatedLog:
 
         results = await asyncio.gather(*map(is_reachable, self._nodes))
         return [index for index, result in enumerate(results) if not result]
+
+    def get_stall_s(self) -> float:
+        """Return how long the current exchange has waited for a majority."""
+        return time.monotonic() - self._waiting_since if self._waiting_since else 0.0
 
     def is_applied(self, position: Position) -> bool:
         """Return whether the entry at `position` is applied."""
@@ -223,7 +229,9 @@ class ReplicatedLog:
         pending: dict[Position, Entry] = {}
         while True:
             calls = [partial(link.exchange_entries, request) for link in self._links]
+            self._waiting_since = self._waiting_since or time.monotonic()
             replies = await collect_replies(calls)
+            self._waiting_since = None
             if is_read_only:
                 seen = saved = unite_lengths(map(get_saved_lengths, combinations(replies, 2)))
             else:

@@ -25,6 +25,7 @@ from forkhunt.cluster.coordinator.recovery import recover_findings
 from forkhunt.cluster.coordinator.reducer import apply_record
 from forkhunt.cluster.coordinator.results import ResultRecorder
 from forkhunt.cluster.coordinator.scheduler import Scheduler
+from forkhunt.cluster.coordinator.shedding import QueryShedder
 from forkhunt.cluster.coordinator.state import CampaignState, CoordinatorState
 from forkhunt.cluster.coordinator.tracker import BuildTracker
 from forkhunt.cluster.tasks import (
@@ -45,7 +46,7 @@ from forkhunt.cluster.transport.blobs import DIGEST_ROUTE
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.peers import Peer, connect_coordinators, connect_storage, create_session
 from forkhunt.cluster.transport.serving import Call, Route, serve_routes
-from forkhunt.model.errors import UnavailableError
+from forkhunt.model.errors import InputError, UnavailableError
 from forkhunt.model.finding import Report, Reproduction
 
 ADMINS: Final[tuple[Role, ...]] = ("admin",)
@@ -127,7 +128,7 @@ class Coordinator:
 
     def get_routes(self) -> list[Route]:
         """Return the API."""
-        return [
+        routes = [
             Route("GET", "/v1/health", (*READERS, *WORKERS, "coordinator"), self._get_health),
             Route("GET", "/v1/gate/{campaign}", READERS, self._get_verdict),
             Route("GET", "/v1/campaigns", READERS, self._list_campaigns),
@@ -149,6 +150,11 @@ class Coordinator:
             Route("POST", "/v1/work/payloads", WORKERS, self._read_payloads),
             Route("POST", "/v1/work/feeds", WORKERS, self._read_feed),
             Route("POST", "/v1/work/sources", WORKERS, self._lease_source),
+        ]
+        serve_query = QueryShedder(self.log).serve_query
+        return [
+            route._replace(handler=partial(serve_query, route.handler)) if route.roles == READERS else route
+            for route in routes
         ]
 
     async def _read_campaign(self, call: Call) -> CampaignState:
@@ -359,7 +365,14 @@ class Coordinator:
         submission = await call.read_body(Submission)
         fleet = self.scheduler.fleet
         fleet.update_cpu_seconds(submission.worker, submission.unreported_cpu_seconds)
-        await self._recorder.record_submission(submission, max(0.0, fleet.unreported_cpu_seconds))
+        try:
+            await self._recorder.record_submission(submission, max(0.0, fleet.unreported_cpu_seconds))
+        except (InputError, UnavailableError, OSError):
+            raise
+        except Exception as error:
+            # After status 500, the worker would repeat the request for ever. Now it reports a failure.
+            _logger.exception("result not recorded", extra={"task": submission.task.id})
+            raise RequestError(422, f"the coordinator cannot record it: {error!r}") from None
         self.scheduler.request_pass()
 
     async def _read_payloads(self, call: Call) -> bytes:

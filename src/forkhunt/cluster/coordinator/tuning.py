@@ -4,6 +4,9 @@ from typing import Final
 
 # A query is refused after this long without a majority, before a client's 5 s timeout.
 READ_TIMEOUT_S: Final = 2.0
+# Beyond this many, a query is refused once it and the log have waited half of the failover target.
+MAX_STALLED_QUERIES: Final = 16
+MAX_QUERY_STALL_S: Final = 0.5
 # Allows for a slow fsync, and ends before a client's 15 s timeout.
 WRITE_TIMEOUT_S: Final = 10.0
 # An idle coordinator reads this often, so that a query after a failover has little to apply.
