@@ -2,8 +2,10 @@
 
 import pytest
 from described_programs import LOG_PATTERN, DescribedRun
+from msgspec import structs
 
 from forkhunt.cli.main import run_command
+from forkhunt.model.errors import InputError
 from forkhunt.simulator.oracle import Finalization
 from forkhunt.simulator.summary import _fill_pruned_results
 
@@ -20,6 +22,14 @@ def test_value_in_the_step_of_a_failure_is_compared(tmp_path, monkeypatch, failu
     [divergence] = run.result.divergences
     assert [(side.value, side.nodes) for side in divergence.sides] == [(b"build0", (0,)), (b"build1", (1,))]
     assert run.finalized_values[1] == [b"build1"]
+
+
+@pytest.mark.parametrize("error", ["fork", "empty"])
+def test_error_ends_a_run_only_after_a_divergence(tmp_path, error):
+    run = DescribedRun(tmp_path, f"finalize_and_fail {error}", daemon=LOG_PATTERN.replace("w+", "w*"))
+    assert ([divergence.height for divergence in run.result.divergences], run.result.failures) == ([1], ())
+    with pytest.raises(InputError, match=error):
+        run.simulator.run(structs.replace(run.scenario, clients=("b", "b")))
 
 
 def test_divergence_in_the_step_of_a_failure_is_saved_and_explained(tmp_path, capsys):

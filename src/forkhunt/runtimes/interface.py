@@ -4,9 +4,16 @@ import typing
 from collections.abc import Callable
 from typing import Final
 
+from forkhunt.model.errors import InputError
 from forkhunt.model.settings import ExecutionOptions
 
 STEP_FAILED: Final = -1
+
+
+class StepError(InputError):
+    """A step cannot continue, and no client is to blame. If `is_portable`, every host stops at that point."""
+
+    is_portable = True
 
 
 class Instance(typing.Protocol):

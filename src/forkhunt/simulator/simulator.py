@@ -11,7 +11,7 @@ from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario
-from forkhunt.runtimes.interface import Runtime
+from forkhunt.runtimes.interface import Runtime, StepError
 from forkhunt.runtimes.loader import load_runtime
 from forkhunt.runtimes.work_clock import TICKS_ADDRESS, TICKS_PER_WORK, charge_work, read_work
 from forkhunt.simulator import entries, state
@@ -21,7 +21,7 @@ from forkhunt.simulator.memory import KernelMemory
 from forkhunt.simulator.publication import PublishedRun, publish_observation
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.run import NEVER, AdversaryCall, Run
-from forkhunt.simulator.summary import has_honest_fork, summarize_run
+from forkhunt.simulator.summary import has_honest_fork, judge_run, summarize_run
 from forkhunt.simulator.trace import TraceStep, read_step
 
 # Rises whenever an existing scenario could run differently (docs/formats.md).
@@ -109,8 +109,15 @@ class Simulator:
             memory["is_single_stepping"] = on_step is not None
             memory["stop_event_count"], memory["stop_height"] = min(stop_event_count, NEVER), NEVER
             advance = partial(self._advance, run, stop_ticks, on_step, traced_node)
-            if (reason := advance()) in (state.FINISHED, state.TIMED_OUT) and self.protocol.has_connections:
-                reason = run_final_queries(run, reason, advance)
+            try:
+                reason = advance()
+                if reason in (state.FINISHED, state.TIMED_OUT) and self.protocol.has_connections:
+                    reason = run_final_queries(run, reason, advance)
+            except StepError as error:
+                # The error must not discard a divergence that precedes it.
+                if shadows or not error.is_portable or not judge_run(run).divergences:
+                    raise
+                reason = state.TIMED_OUT
             return _observe_run(run, reason, observers)
 
     def resume(

@@ -121,6 +121,8 @@ static void finalize_and_fail(const char *failure, int index) {
     dprintf(1, "height=1 value=build%d\n", index);
     if (!index) return;
     if (!strcmp(failure, "exit")) exit(2);
+    if (!strcmp(failure, "fork")) fork();
+    if (!strcmp(failure, "empty")) usleep(10000), dprintf(1, "height=2 value=\n");
     if (!strcmp(failure, "abort")) abort();
     if (!strcmp(failure, "log")) dprintf(2, "FATAL\n");
     for (volatile int is_looping = !strcmp(failure, "loop"); is_looping;) continue;

@@ -11,6 +11,7 @@ from forkhunt.model import abi, segment
 from forkhunt.model.daemon import Address, Daemon, Launch, RpcPlan
 from forkhunt.model.description import Description, create_variables, read_position, validate_variables
 from forkhunt.model.errors import InputError
+from forkhunt.runtimes.interface import StepError
 
 # A longer value is compared by its hash.
 _MAX_VALUE_SIZE: Final = 64
@@ -96,7 +97,7 @@ class DescribedDaemon(Daemon):
             if not height:
                 return None
             if not match["value"]:
-                raise InputError(
+                raise StepError(
                     f"daemon.log.finalized: the value is empty in the line {line[:_SHOWN_SIZE]!r}"
                 )
             return abi.FINALIZE, encode_finalization(height, match["value"])

@@ -1,6 +1,6 @@
 """Exception types that say who is at fault."""
 
-from forkhunt.model.errors import InputError
+from forkhunt.runtimes.interface import StepError
 
 
 class ClientError(Exception):
@@ -19,8 +19,14 @@ class DeniedCallError(Exception):
     """The current system call is unsupported with these arguments, which the message names."""
 
 
-class UnsupportedError(InputError):
-    """The build needs what the runtime or the host lacks. The run has no result, and no client has failed."""
+class UnsupportedError(StepError):
+    """The build needs what the runtime or the host lacks. No client has failed."""
+
+
+class MissingInstructionError(UnsupportedError):
+    """The build ran an instruction that another host can have."""
+
+    is_portable = False
 
 
 class SystemCallError(Exception):

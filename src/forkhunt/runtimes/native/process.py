@@ -12,7 +12,13 @@ from random import Random
 from typing import Final, NamedTuple
 
 from forkhunt.runtimes.native.call_names import CALL_NAMES, CALL_NUMBERS
-from forkhunt.runtimes.native.errors import ClientError, DeniedCallError, SystemCallError, UnsupportedError
+from forkhunt.runtimes.native.errors import (
+    ClientError,
+    DeniedCallError,
+    MissingInstructionError,
+    SystemCallError,
+    UnsupportedError,
+)
 from forkhunt.runtimes.native.image import ExecutableImage
 from forkhunt.runtimes.native.linux.clocks import Clocks
 from forkhunt.runtimes.native.linux.descriptions import DescriptorTable
@@ -303,7 +309,7 @@ class Process:
         elif signal_number == signal.SIGILL and (
             name := get_missing_instruction(self._read_code(MAX_INSTRUCTION_SIZE))
         ):
-            raise UnsupportedError(
+            raise MissingInstructionError(
                 f"{self._image.name} ran the instruction {name}, which this processor lacks; "
                 "build it for x86-64-v2"
             )

@@ -17,7 +17,6 @@ import msgspec
 from forkhunt.model import abi
 from forkhunt.model.daemon import Launch
 from forkhunt.model.description import DaemonRequest, Query, ResultsQuery
-from forkhunt.model.errors import InputError
 from forkhunt.model.events import (
     ACCEPTANCE_EVENT,
     CURRENT_HEIGHT,
@@ -26,6 +25,7 @@ from forkhunt.model.events import (
     QUERY_END_EVENT,
     QUERY_START_EVENT,
 )
+from forkhunt.runtimes.interface import StepError
 from forkhunt.runtimes.native.console import Console
 from forkhunt.runtimes.native.described import encode_finalization
 from forkhunt.runtimes.native.errors import ClientError
@@ -199,7 +199,7 @@ class RpcClient:
                 return 0
             return self._query.interval_ms * MILLISECOND_NS
         if self._value is None and not value.strip():
-            raise InputError(f"daemon.query: the value is empty in the response {body[:LOGGED_BODY_SIZE]!r}")
+            raise StepError(f"daemon.query: the value is empty in the response {body[:LOGGED_BODY_SIZE]!r}")
         if self._value is None and self._query.results is not None:
             self._value = value
         else:

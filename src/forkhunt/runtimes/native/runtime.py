@@ -13,7 +13,7 @@ from forkhunt.model.build import Build
 from forkhunt.model.daemon import Daemon
 from forkhunt.model.errors import InputError
 from forkhunt.model.settings import split_trailer
-from forkhunt.runtimes.interface import STEP_FAILED
+from forkhunt.runtimes.interface import STEP_FAILED, StepError
 from forkhunt.runtimes.native.described import DescribedDaemon
 from forkhunt.runtimes.native.errors import ClientError
 from forkhunt.runtimes.native.image import ExecutableImage
@@ -56,7 +56,9 @@ class NativeInstance:
             return STEP_FAILED
         try:
             records = self._node.step(self._inbox[:length], monotonic_ns, wall_ns)
-        except ClientError as error:
+        except (ClientError, StepError) as error:
+            if isinstance(error, StepError):
+                self._error = error
             self._failure = self._node.console.describe_failure(str(error))
             records = self._node.get_failed_outbox()
             self._node.stop()
