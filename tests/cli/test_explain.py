@@ -441,3 +441,18 @@ def test_value_difference_of_a_shadow_starts_with_that_build(run_text, simulate,
     text = run_text("explain", simulate(scenario, builds / "campaign.toml"))
     assert text.startswith("Report (value_difference): c differs from go and rust at height")
     assert re.search(r"First difference.*\n.*\n +go, rust +.*finalizes.*\n +c +.*finalizes", text), text
+
+
+def test_omission_of_a_shadow_does_not_accuse_the_majority(run_text, simulate, build_clients):
+    builds = build_clients(["second-vote-after-restart"])
+    scenario = """version = 1
+        protocol = "nerova"
+        seed = 3543266781593237056
+        heights = 6
+        clients = ["rust", "rust", "rust", "rust", "rust"]
+        stakes = [2, 5, 7, 7, 1]
+        genesis = { proposers = [{ height = 6, round = 1, nodes = [4] }] }
+        rules = [{ action = "crash", at = { time_ms = 1321 }, nodes = [0], down_ms = 1 }]"""
+    text = run_text("explain", simulate(scenario, builds / "campaign.toml"))
+    assert "go differs from c and rust at height 6: on the same inputs, it omits their finalization" in text
+    assert "without evidence" not in text

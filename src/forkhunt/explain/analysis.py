@@ -23,6 +23,7 @@ from forkhunt.explain.wording import (
     convert_deviation,
     format_behavior,
     format_evidence,
+    format_minority_behavior,
     format_violation,
 )
 from forkhunt.model.formatter import format_nodes
@@ -273,6 +274,8 @@ def _format_difference(difference: DecodedDeviation) -> TextSection:
     ]
     clients, other_clients = ", ".join(deviation.clients), ", ".join(deviation.other_clients)
     summary = f"{clients} {format_behavior(deviation.behavior)}; {other_clients} would not."
+    if len(deviation.clients) > len(deviation.other_clients):
+        summary = f"unlike {clients}, {other_clients} {format_minority_behavior(deviation.behavior)}."
     title = (
         f"First difference, with the inputs of node {deviation.node} ({deviation.client}) fed to each build:"
     )

@@ -51,6 +51,20 @@ def format_behavior(behavior: Behavior) -> str:
     return f"{predicate} after a restart" if behavior.is_after_restart else predicate
 
 
+def format_minority_behavior(behavior: Behavior) -> str:
+    """Describe, as a predicate, a client that lacks the output which `behavior` classifies."""
+    match behavior.kind:
+        case "different_value" if behavior.expected_label:
+            return f"finalizes {behavior.expected_label} instead of {behavior.label}"
+        case "unjustified_value":
+            return f"omits their finalization on {behavior.label}"
+        case "unjustified_message":
+            return f"omits their {behavior.label}"
+        case "different_message":
+            return f"sends another message than their {behavior.label}"
+    return format_behavior(behavior)
+
+
 def format_trigger(trigger: Trigger) -> list[str]:
     """Describe each header feature and each rule of `trigger`."""
     return sorted([*(f"genesis: {feature}" for feature in trigger.header), *map(" & ".join, trigger.rules)])
@@ -156,7 +170,7 @@ def add_report_message(observed: ObservedReport) -> Report:
         case Deviation(clients=clients, other_clients=(suspect,)) if len(clients) > 1:
             # The report names the minority, so its message starts with that.
             message = f"{suspect} differs from {' and '.join(clients)} at height {evidence.height}: "
-            message += f"on the same inputs, {evidence.client} {format_behavior(evidence.behavior)}"
+            message += f"on the same inputs, it {format_minority_behavior(evidence.behavior)}"
         case Deviation(client=client, behavior=behavior, height=height, other_clients=other_clients):
             message = f"{client} {format_behavior(behavior)} at height {height}; "
             message += f"on the same inputs, {' and '.join(other_clients)} would not"
