@@ -5,16 +5,19 @@ from random import Random
 
 import pytest
 
-from forkhunt.files.build_settings import read_settings
+from forkhunt.files.build_settings import apply_settings, read_settings
 from forkhunt.files.bundle import Bundle, read_bundle, write_bundle
 from forkhunt.files.loading import load_campaign
 from forkhunt.files.plugins import load_protocol
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.model.errors import InputError
 from forkhunt.model.finding import Report
+from forkhunt.model.settings import BuildSettings, ExecutionOptions
 from forkhunt.model.work import SearchOptions
+from forkhunt.runtimes.loader import load_runtime
 from forkhunt.simulator.releases import group_releases, list_comparable_groups
 from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage.lineage import Lineage
 
 
 @pytest.fixture
@@ -62,3 +65,14 @@ def test_bundle_opens_on_the_machine_that_loaded_the_campaign(load_releases, tmp
         tmp_path / "a.bundle", Bundle(protocol="raft", protocol_version=1, builds=builds, report=report)
     )
     assert read_settings(read_bundle(tmp_path / "a.bundle").builds["old"]).release_of == "go"
+
+
+@pytest.mark.parametrize("load", [read_settings, load_runtime, lambda build: Lineage({"c": build}, {})])
+@pytest.mark.parametrize("damage", [lambda data: data[: len(data) // 2], lambda data: data[:-1] + b"t"])
+def test_damaged_copy_of_a_compiled_build_is_refused(clean_simulator, tmp_path, load, damage):
+    """The machine code is cached by digest, so nothing else reads the file."""
+    build = apply_settings(clean_simulator.builds["c"], BuildSettings(ExecutionOptions(fuel=30_000_000)))
+    assert load_runtime(build).execution.fuel == 30_000_000
+    (tmp_path / "copy").write_bytes(damage(build.path.read_bytes()))
+    with pytest.raises(InputError, match=f"SHA-256 is .*, expected {build.digest}"):
+        load(build._replace(path=tmp_path / "copy"))

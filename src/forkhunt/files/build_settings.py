@@ -1,19 +1,21 @@
 """Makes the settings of a campaign file part of a build."""
 
 import hashlib
+from functools import lru_cache
 
 from forkhunt.files.atomic_file import write_atomically
 from forkhunt.files.cache import get_cache_directory, trim_cache
 from forkhunt.model.build import Build, RuntimeName, compute_file_digest
+from forkhunt.model.campaign import MAX_BUILD_SIZE
 from forkhunt.model.errors import InputError
-from forkhunt.model.settings import TRAILER_NAME, BuildSettings, encode_trailer, split_trailer
+from forkhunt.model.settings import BuildSettings, encode_trailer, split_trailer
 
 
 def apply_settings(build: Build, settings: BuildSettings) -> Build:
     """Return a cached copy of `build` with `settings` instead of its own, or for default ones, `build`."""
     if not (trailer := encode_trailer(settings)):
         return build
-    content = split_trailer(build.path.read_bytes(), f"build {build.path}")[0] + trailer
+    content = split_build(build)[0] + trailer
     # Errors name a build by its path, so the copy keeps the file name.
     return cache_derived_build(content, build.runtime, build.path.name)
 
@@ -28,12 +30,30 @@ def cache_derived_build(content: bytes, runtime: RuntimeName, file_name: str) ->
     return Build(digest, runtime, path)
 
 
-def read_settings(build: Build) -> BuildSettings:
-    """Return the settings in `build`. Without any, it reads only the end of the file."""
+def read_verified_content(build: Build) -> bytes:
+    """Return the content of `build`, or raise InputError. A cached file can be damaged at any time."""
     try:
         with build.path.open("rb") as file:
-            file.seek(max(0, build.path.stat().st_size - len(TRAILER_NAME)))
-            content = build.path.read_bytes() if file.read() == TRAILER_NAME else b""
+            content = file.read(MAX_BUILD_SIZE + 1)
     except OSError as error:
         raise InputError(f"it cannot be read: {error.strerror}") from error
-    return split_trailer(content, "it")[1]
+    if len(content) > MAX_BUILD_SIZE:
+        raise InputError(f"it exceeds the limit of {MAX_BUILD_SIZE} bytes")
+    if (digest := hashlib.sha256(content).hexdigest()) != build.digest:
+        raise InputError(f"its SHA-256 is {digest}, expected {build.digest}")
+    return content
+
+
+def split_build(build: Build) -> tuple[bytes, BuildSettings]:
+    """Return the verified content of `build` without its settings, and those."""
+    try:
+        content = read_verified_content(build)
+    except InputError as error:
+        raise InputError(f"cannot load build {build.path}: {error}") from None
+    return split_trailer(content, f"build {build.path}")
+
+
+@lru_cache(maxsize=256)
+def read_settings(build: Build) -> BuildSettings:
+    """Return the settings in `build`."""
+    return split_build(build)[1]

@@ -11,9 +11,10 @@ from typing import Final, NamedTuple
 import msgspec
 import numpy as np
 
+from forkhunt.files.build_settings import split_build
 from forkhunt.model.build import Build
 from forkhunt.model.scenario import Scenario
-from forkhunt.model.settings import ExecutionOptions, split_trailer
+from forkhunt.model.settings import ExecutionOptions
 from forkhunt.model.upgrades import list_upgrades
 from forkhunt.triage.binding import Binding, complete_binding, list_bindings
 
@@ -33,7 +34,7 @@ class _Content(NamedTuple):
 
 @lru_cache(maxsize=64)
 def _read_content(build: Build) -> _Content:
-    content, settings = split_trailer(build.path.read_bytes(), f"build {build.path}")
+    content, settings = split_build(build)
     digest = hashlib.sha256(content)
     digest.update(msgspec.json.encode(settings.daemon, order="deterministic"))
     hashes = np.fromiter((zlib.crc32(match[0]) for match in _FRAGMENT.finditer(content)), np.uint32)

@@ -1,6 +1,5 @@
 """The native runtime behind the event kernel's interface."""
 
-import hashlib
 import platform
 import resource
 from pathlib import Path
@@ -9,10 +8,10 @@ from typing import Any, Final
 import cffi
 import numpy as np
 
+from forkhunt.files.build_settings import split_build
 from forkhunt.model.build import Build
 from forkhunt.model.daemon import Daemon
 from forkhunt.model.errors import InputError
-from forkhunt.model.settings import split_trailer
 from forkhunt.runtimes.interface import STEP_FAILED, StepError
 from forkhunt.runtimes.native.described import DescribedDaemon
 from forkhunt.runtimes.native.errors import ClientError
@@ -98,13 +97,7 @@ class NativeRuntime:
     def __init__(self, build: Build, daemon: Daemon | None) -> None:
         _check_host(build)
         self.build = build
-        try:
-            content = build.path.read_bytes()
-        except OSError as error:
-            raise InputError(f"build {build.path} cannot be read: {error.strerror}") from error
-        if (digest := hashlib.sha256(content).hexdigest()) != build.digest:
-            raise InputError(f"build {build.path} has SHA-256 {digest}, expected {build.digest}")
-        content, settings = split_trailer(content, f"build {build.path}")
+        content, settings = split_build(build)
         self.execution = settings.execution
         if settings.daemon is not None:
             daemon = DescribedDaemon(settings.daemon)

@@ -16,6 +16,7 @@ from filelock import FileLock
 from llvmlite import binding as llvm
 
 from forkhunt.files.atomic_file import write_atomically
+from forkhunt.files.build_settings import read_verified_content
 from forkhunt.files.cache import (
     get_cache_directory,
     get_executable_cache_directory,
@@ -26,7 +27,6 @@ from forkhunt.files.cache import (
 )
 from forkhunt.files.host import check_resource_limits
 from forkhunt.model.build import Build
-from forkhunt.model.campaign import MAX_BUILD_SIZE
 from forkhunt.model.errors import InputError
 from forkhunt.runtimes.source_digest import compute_source_digest
 from forkhunt.runtimes.wasm import layout
@@ -116,15 +116,7 @@ def _refuse_invalid_module() -> Iterator[None]:
 
 def read_build(build: Build) -> bytes:
     """Return the validated content of `build`, or raise InputError."""
-    try:
-        with build.path.open("rb") as file:
-            content = file.read(MAX_BUILD_SIZE + 1)
-    except OSError as error:
-        raise InputError(f"it cannot be read: {error.strerror}") from error
-    if len(content) > MAX_BUILD_SIZE:
-        raise InputError(f"it exceeds the limit of {MAX_BUILD_SIZE} bytes")
-    if (digest := hashlib.sha256(content).hexdigest()) != build.digest:
-        raise InputError(f"its SHA-256 is {digest}, expected {build.digest}")
+    content = read_verified_content(build)
     if not content.startswith(HEADER):
         raise InputError("it does not start with the header of a WebAssembly core module")
     with _refuse_invalid_module():

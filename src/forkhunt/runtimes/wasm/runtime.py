@@ -119,9 +119,9 @@ class WasmRuntime:
     def __init__(self, build: Build, *, fuel_factor: int = 1, module: Build | None = None) -> None:
         """Each step gets `fuel_factor` times the fuel of `build`. `module` replaces its code."""
         self.build, self._module = build, module or build
+        execution = read_settings(build).execution
+        self.execution = structs.replace(execution, fuel=fuel_factor * execution.fuel)
         try:
-            execution = read_settings(build).execution
-            self.execution = structs.replace(execution, fuel=fuel_factor * execution.fuel)
             self._compiled = self._load_module()
             booted_slot, initial_slot = self._create_slot(), Slot(self._compiled, self.execution)
         except InputError as error:
