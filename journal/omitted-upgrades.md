@@ -3,17 +3,16 @@
 **Found by** the developers, as a cost of [an earlier fix](restarts-into-other-clients.md).
 
 **How it showed.** A submitted scenario restarted a node from `c` into `c-2`. The next release had two new builds of that client, named `x` and `y`.
-The rerun restarted the node into its own build, and the verdict was `clean`. A `release_of` pair of another client also passed for the upgrade.
+The rerun restarted the node into its own build, and the verdict was `clean`. A pair of another client also passed for the upgrade.
 
 **Cause.** A restart without a known pair of builds became a plain one, and nothing recorded that.
 
 **Options.** Running both directions, or any two successors, would restart a build on files that it need not read, and accuse correct builds again.
-The campaign's `upgrades` are not part of the digests, so a rerun for a set of builds cannot depend on them.
 
 **Fix.** If two current builds are successors of the old pair by content, and no variant upgrades between them, the scenario counts as unchecked. That forbids
-`clean` until `release_of` gives the direction or the reason is waived. A finding is not `fixed` by another client's upgrade. A client with one build has no upgrade to run.
+`clean` until [`upgrades`](invented-downgrade.md) gives the direction or the reason is waived. A finding is not `fixed` by another client's upgrade. A client with one build has no upgrade to run.
 
-**Cost.** Every rerun now fetches the old builds. A release with two renamed builds of one client needs `release_of` or one waiver, if an earlier scenario had an upgrade.
+**Cost.** Every rerun now fetches the old builds. A release with two renamed builds of one client needs `upgrades` or one waiver, if an earlier scenario had an upgrade.
 
 **Test.** `test_omitted_upgrade_forbids_clean_if_its_client_still_has_two_builds` in `tests/search/test_upgrades.py`, and
 `test_submitted_upgrade_is_not_silently_omitted_on_renamed_builds` in `tests/gate/test_divergences.py`.

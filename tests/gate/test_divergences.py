@@ -146,5 +146,5 @@ def test_submitted_upgrade_is_not_silently_omitted_on_renamed_builds(gate, works
     renamed = {"go": builds["go"], "rust": builds["rust"], "y": workspace.rebuild_client(older), "x": older}
     verdict = gate.assert_verdict(gate.start_campaign(workspace.write_campaign(renamed)), "incomplete")
     assert [reason["code"] for reason in verdict["reasons"]] == ["rejected"]
-    path = workspace.write_campaign(renamed, tables='release_of = "y"\n')
+    path = workspace.write_campaign(renamed, tables='[search]\nupgrades = [["x", "y"]]\n')
     gate.assert_verdict(gate.start_campaign(path), "clean")

@@ -59,21 +59,30 @@ def test_experiments_with_other_clients_add_no_upgrade():
 
 
 @pytest.mark.parametrize(
-    ("names", "has_release", "expected"),
+    ("names", "is_declared", "expected"),
     [
         (("c-2", "c-3"), True, {("c-2", "c-3")}),
         (("c-1", "c-2"), False, {("c-1", "c-2")}),
+        (("c-2", "c-3"), False, set()),
         (("x", "y"), False, set()),
     ],
 )
-def test_rerun_upgrades_only_between_the_same_names_or_within_one_client(
-    clean_simulator, tmp_path, monkeypatch, names, has_release, expected
+@pytest.mark.parametrize("main_index", [0, 1])
+def test_rerun_upgrades_only_between_the_same_names_or_as_declared(
+    clean_simulator, tmp_path, monkeypatch, names, is_declared, expected, main_index
 ):
-    builds, path = clean_simulator.builds, tmp_path / "previous.wasm"
-    path.write_bytes(builds["c"].path.read_bytes() + b"\0\2\1x")
-    settings = BuildSettings(release_of=names[1] if has_release else None)
-    previous = apply_settings(Build(compute_file_digest(path), "wasm", path), settings)
-    engine = create_engine("nerova", {names[0]: previous, names[1]: builds["c"], "go": builds["go"]})
+    builds = clean_simulator.builds
+    releases = {
+        name: create_release(
+            builds["c"],
+            tmp_path,
+            str(index),
+            release_of=None if index == main_index else names[main_index],
+            upgrades_from=names[: index * is_declared],
+        )
+        for index, name in enumerate(names)
+    }
+    engine = create_engine("nerova", releases | {"go": builds["go"]})
     scenarios, create_run = [], Simulator.create_run
     monkeypatch.setattr(
         Simulator, "create_run", lambda self, item: scenarios.append(item) or create_run(self, item)
@@ -83,25 +92,23 @@ def test_rerun_upgrades_only_between_the_same_names_or_within_one_client(
     assert list_pairs(scenarios) == expected
 
 
-def create_release(build, directory, tag, release_of=None):
+def create_release(build, directory, tag, **settings):
     """Return `build` with a custom section named `tag`, which changes its digest and nothing else."""
     path = directory / f"{build.digest}-{tag}.wasm"
     path.write_bytes(build.path.read_bytes() + b"\0\2\1" + tag.encode())
-    return apply_settings(
-        Build(compute_file_digest(path), "wasm", path), BuildSettings(release_of=release_of)
-    )
+    return apply_settings(Build(compute_file_digest(path), "wasm", path), BuildSettings(**settings))
 
 
 @pytest.mark.parametrize(
     ("releases", "is_omitted"),
     [
         ({"x": ("c", None), "y": ("c", None)}, True),
-        ({"x": ("c", None), "y": ("c", None), "go-old": ("go", "go")}, True),
-        ({"x": ("c", "y"), "y": ("c", None)}, False),
+        ({"x": ("c", None), "y": ("c", None), "go-new": ("go", "go")}, True),
+        ({"x": ("c", None), "y": ("c", "x")}, False),
         ({"c-1": ("c", None), "c-2": ("c", None)}, False),
         ({"x": ("c", None)}, False),
     ],
-    ids=["renamed", "pair of another client", "release_of", "same names", "one release"],
+    ids=["renamed", "pair of another client", "declared", "same names", "one release"],
 )
 def test_omitted_upgrade_forbids_clean_if_its_client_still_has_two_builds(
     clean_simulator, tmp_path, releases, is_omitted
@@ -109,8 +116,8 @@ def test_omitted_upgrade_forbids_clean_if_its_client_still_has_two_builds(
     clean = clean_simulator.builds
     old_builds = {"c-1": create_release(clean["c"], tmp_path, "o"), "c-2": clean["c"], "go": clean["go"]}
     builds = {
-        name: create_release(clean[client], tmp_path, str(index), release_of)
-        for index, (name, (client, release_of)) in enumerate(releases.items())
+        name: create_release(clean[client], tmp_path, str(index), upgrades_from=(source,) if source else ())
+        for index, (name, (client, source)) in enumerate(releases.items())
     }
     digests = {name: build.digest for name, build in old_builds.items()}
     request = RerunRequest((encode_scenario(UPGRADING),), digests, old_builds=old_builds)

@@ -42,7 +42,10 @@ def load_campaign(
         for name, build_file in campaign.builds.items():
             try:
                 build = load_build(path.parent / build_file.path, build_file.runtime)
-                settings = BuildSettings(campaign.execution, build_file.daemon, build_file.release_of)
+                sources = tuple(sorted({old for old, new in campaign.search.upgrades if new == name != old}))
+                settings = BuildSettings(
+                    campaign.execution, build_file.daemon, build_file.release_of, sources
+                )
                 builds[name] = apply_settings(build, settings)
             except InputError as error:
                 raise FieldError(("builds", name, "path"), str(error)) from None

@@ -29,11 +29,15 @@ class ExecutionOptions(Record):
 
 
 class BuildSettings(Record):
-    """`daemon` replaces the plug-in's daemon interface. `release_of` names another build of the client."""
+    """`daemon` replaces the plug-in's daemon interface. `release_of` names another build of the client.
+
+    `upgrades_from` names the builds whose nodes may restart into this one.
+    """
 
     execution: ExecutionOptions = ExecutionOptions()
     daemon: Description | None = None
     release_of: str | None = None
+    upgrades_from: tuple[str, ...] = ()
 
 
 def encode_trailer(settings: BuildSettings) -> bytes:

@@ -1,27 +1,31 @@
 """Which builds are releases of one client, and which must act alike on equal inputs."""
 
 from collections.abc import Collection
-from functools import lru_cache
 
 from forkhunt.files.build_settings import read_settings
-from forkhunt.model.build import Build
+from forkhunt.model.upgrades import Upgrade
 from forkhunt.simulator.simulator import Simulator
-
-
-@lru_cache(maxsize=256)
-def _read_main_name(build: Build) -> str | None:
-    return read_settings(build).release_of
 
 
 def group_releases(simulator: Simulator) -> dict[str, tuple[str, ...]]:
     """Return, by the name of each client's main build, the builds that are a `release_of` it."""
-    main_names = {name: _read_main_name(build) for name, build in simulator.builds.items()}
+    main_names = {name: read_settings(build).release_of for name, build in simulator.builds.items()}
     names = simulator.client_names
     return {
         name: tuple(other for other in names if main_names.get(other) == name != other)
         for name in names
         if main_names.get(name) == name or main_names.get(name) not in names
     }
+
+
+def list_declared_upgrades(simulator: Simulator) -> list[Upgrade]:
+    """Return the `upgrades` of the campaign file. `release_of` does not say which build reads whose files."""
+    return [
+        (source, target)
+        for target, build in sorted(simulator.builds.items())
+        for source in read_settings(build).upgrades_from
+        if source in simulator.builds
+    ]
 
 
 def count_clients(simulator: Simulator, names: Collection[str]) -> int:

@@ -13,7 +13,7 @@ from forkhunt.model.description import MAX_VARIANTS
 from forkhunt.model.scenario import Crash, Scenario
 from forkhunt.model.scenario_validation import validate_clients
 from forkhunt.model.upgrades import Upgrade, list_upgrades, restrict_upgrades
-from forkhunt.simulator.releases import group_releases
+from forkhunt.simulator.releases import list_declared_upgrades
 from forkhunt.simulator.simulator import Simulator
 
 # From an earlier client name, which is a role in a scenario, to a current one.
@@ -110,7 +110,7 @@ def _list_configurations(simulator: Simulator, scenario: Scenario) -> list[Scena
 def _list_counterparts(
     simulator: Simulator, old_digests: Mapping[str, str], upgrade: Upgrade
 ) -> list[Upgrade]:
-    """Return the current pairs with the digests or the names of `upgrade`, and those of one client."""
+    """Return the current pairs with the digests or the names of `upgrade`, and those that are declared."""
     digests, (source, target) = simulator.digests, upgrade
     names_by_digest = {digest: name for name, digest in digests.items()}
     pairs = []
@@ -124,5 +124,4 @@ def _list_counterparts(
         and digests[target] not in others
     ):
         pairs.append(upgrade)
-    releases = [(other, main) for main, group in group_releases(simulator).items() for other in group]
-    return pairs + [pair for pair in releases if pair[::-1] not in pairs]
+    return pairs + list_declared_upgrades(simulator)

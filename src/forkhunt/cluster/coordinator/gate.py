@@ -190,7 +190,7 @@ def _find_unfinished_work(state: CoordinatorState, builds: BuildState) -> Iterat
         subject = compute_id("rejected", builds.id, sorted(builds.incomplete_reruns))
         message = (
             "scenarios are unchecked: the plug-in rejects them, they exceed the simulator's limits, "
-            "or no release_of says between which builds to run their upgrade"
+            "or `upgrades` does not say between which builds to run their upgrade"
         )
         yield Reason("rejected", message, subject)
     for task_id in (key for key, item in builds.quarantined.items() if not reruns.is_regeneration(item)):
