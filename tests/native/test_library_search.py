@@ -134,3 +134,10 @@ def test_two_plugins_with_different_libraries_of_one_name_are_refused(tmp_path, 
     with pytest.raises(InputError, match=f"both have the path /lib/{NAME}"):
         pack_executable(program, plugins)
     assert read_packed_library(program, [*plugins, library]) == library.read_bytes()
+
+
+def test_extra_library_that_a_data_directory_would_hide_is_refused(tmp_path, library):
+    program = compile_program(tmp_path / "daemon", library, RPATH + "$ORIGIN/private:$ORIGIN/lib")
+    replacement = compile_library(tmp_path / "other" / f"{NAME}.3.1", 8)
+    with pytest.raises(InputError, match=f"cannot replace .*/lib/{NAME} of --data"):
+        pack_executable(program, [replacement], [(library.parent, "/private")])

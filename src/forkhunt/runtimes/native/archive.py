@@ -47,6 +47,12 @@ def pack_executable(
     for path, source in chain.from_iterable(_list_data_files(*item) for item in data):
         if sources.setdefault(path, source) != source:
             raise InputError(f"{source} and {sources[path]} both have the path {path} in the build")
+        # A run path can lead the loader to this file instead.
+        override = overrides.get(PurePosixPath(path).name)
+        if override and _read_file(override) != _read_file(source):
+            raise InputError(
+                f"--library {override} cannot replace {source} of --data; replace that file itself"
+            )
     if (size := sum(source.stat().st_size for source in sources.values())) > _MAX_UNPACKED_SIZE:
         raise InputError(f"the files have {size} bytes, expected at most {_MAX_UNPACKED_SIZE}")
     # A library in a data directory is found there, by the run path of its dependent.
