@@ -11,6 +11,8 @@
 - A disk is `incomplete` from when it is created, rebuilt or found older than its node's last incarnation until it has caught up.
   A rebuild by a running node does not count if it keeps the length of every stream.
   A node that is incomplete beside another one records the loss before it votes, unless the cluster has no data or the third was just restored.
+  A model tester of the operator's tools suspected that a disk stays `restored` after a rollback, and a test showed that this hid two lost disks at the next upgrade.
+  That state now names the crash vector, which an earlier release changes when it starts.
 - A coordinator records the loss if the log is shorter than what it has read, and has no new restore. For its next start, it writes down every second
   how far it has read. The first version recorded only at a start, and a tester got a stale `clean` from a second coordinator.
   The same tester showed that a waived restore in old directories must not count as new, and another tester showed that for a running coordinator.

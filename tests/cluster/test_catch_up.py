@@ -4,6 +4,7 @@ import errno
 import hashlib
 import os
 import shutil
+import struct
 from contextlib import closing
 from types import SimpleNamespace
 
@@ -154,6 +155,19 @@ def test_two_lost_disks_are_recorded_before_either_node_is_ready(nodes, tmp_path
         restart_node(nodes, index)
         assert nodes.run_maintenance(index)
         assert len(list_loss_subjects(nodes, index)) == 1
+
+
+def test_restore_that_an_earlier_release_has_served_does_not_excuse_two_lost_disks(nodes, tmp_path):
+    lose_disks(nodes, tmp_path, "empty", [0, 1])
+    nodes.stop_nodes(2)
+    with closing(LogStore(nodes.directories[2])) as store:
+        store.set_disk_state("restored")
+        # As after a rollback: an earlier release stores its incarnation, and leaves the state alone.
+        vector = (*store.crash_vector[:2], store.crash_vector[2] + 1)
+        store._write_entries([Entry(-1, 0, struct.pack("<3Q", *vector))])
+    nodes.start_nodes(2)
+    assert nodes.run_maintenance(0, 1, 2)
+    assert len(list_loss_subjects(nodes, 0)) == 1
 
 
 @pytest.mark.parametrize("fault", ["empty", "old", "corrupt"])

@@ -247,7 +247,11 @@ class LogStore:
         if metadata := self._read_metadata():
             self.crash_vector = _VECTOR.unpack(metadata[0])
             # Earlier releases stored no state.
-            self.disk_state = cast(DiskState, metadata[1].decode()) if metadata[1:] else "complete"
+            disk_state, _, vector = (metadata[1] if metadata[1:] else b"complete").partition(b" ")
+            # After a rollback, such a release has run on the restored disk, and changed only the vector.
+            self.disk_state = (
+                cast(DiskState, disk_state.decode()) if vector in (b"", metadata[0]) else "complete"
+            )
 
     def _read_metadata(self) -> list[bytes]:
         contents = list(self._select_contents(_METADATA_STREAM, 0, 2))
@@ -259,7 +263,8 @@ class LogStore:
 
     def _write_metadata(self, crash_vector: CrashVector, disk_state: DiskState) -> None:
         if (crash_vector, disk_state) != (self.crash_vector, self.disk_state):
-            contents = (_VECTOR.pack(*crash_vector), disk_state.encode())
+            vector = _VECTOR.pack(*crash_vector)
+            contents = (vector, b"restored " + vector if disk_state == "restored" else disk_state.encode())
             self._write_entries([Entry(_METADATA_STREAM, *item) for item in enumerate(contents)])
             self.crash_vector, self.disk_state = crash_vector, disk_state
 
