@@ -210,8 +210,13 @@ def compute_unit_id(campaign_id: str, stream: int, first_part: int) -> str:
 def _is_served(state: CoordinatorState, campaign_filter: str | None, builds: BuildState) -> bool:
     if campaign_filter is None:
         return True
-    campaign = state.campaigns.get(campaign_filter)
-    return campaign is not None and state.builds[campaign.build_set].digest_key == builds.digest_key
+    if (campaign := state.campaigns.get(campaign_filter)) is None:
+        return False
+    # All tasks of such builds are served, because their rechecks precede their reruns.
+    return state.builds[campaign.build_set].digest_key == builds.digest_key or any(
+        reruns.delays_settlement(state, builds, origin)
+        for origin in state.get_equivalent_builds(campaign.build_set)
+    )
 
 
 def _has_lost_worker(all_builds: Iterable[BuildState], task_id: str) -> bool:

@@ -223,6 +223,22 @@ def count_open_chunks(builds: BuildState, origin: BuildState, kinds: Collection[
     )
 
 
+def delays_settlement(state: CoordinatorState, builds: BuildState, origin: BuildState) -> bool:
+    """Test whether `builds` has yet to rerun a stored scenario of `origin`, and neither is blocked.
+
+    What such a rerun finds is then tested on `origin`, and can change its verdict.
+    """
+    if builds is origin or builds.build_set.protocol != origin.build_set.protocol:
+        return False
+    single_tasks = builds.get_tasks(RerunTask).values()
+    has_rerun = any(isinstance(task, RerunTask) and task.origin == origin.id for task in single_tasks) or any(
+        any(_find_open_tasks(builds, origin, series_id, ()))
+        for series_id, series in origin.series.items()
+        if series.kind in _STORED_KINDS
+    )
+    return has_rerun and not _is_blocked(state, builds) and not _is_blocked(state, origin)
+
+
 def has_open_hits(builds: BuildState, origin: BuildState) -> bool:
     """Test whether a stored hit of `origin` is yet to run on `builds`, even if its task is quarantined."""
     tasks = chain(builds.get_tasks(RerunTask).values(), builds.quarantined.values())

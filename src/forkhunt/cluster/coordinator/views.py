@@ -71,6 +71,13 @@ def describe_campaign(
         any(other.get_tasks(item) for item in TRIAGE_TASK_TYPES) or other.find_confirmed_occurrences()
         for other in state.builds.values()
     )
+    is_settled = campaign.close_reason is not None and not kinds and not has_triage
+    is_settled = is_settled and not any(
+        reruns.delays_settlement(state, other, origin)
+        for origin in state.get_equivalent_builds(builds.id)
+        if origin.kept_batch_count
+        for other in state.builds.values()
+    )
     failures = [builds.failures[task_id][-1].failure for task_id in builds.quarantined]
     build_error = next((failure.message for failure in failures if failure.is_build_error), None)
     return CampaignStatus(
@@ -79,7 +86,7 @@ def describe_campaign(
         started_at=campaign.started_at,
         elapsed_s=campaign.elapsed_s,
         close_reason=campaign.close_reason,
-        is_settled=campaign.close_reason is not None and not kinds and not has_triage,
+        is_settled=is_settled,
         statistics=campaign.statistics,
         task_counts=reruns.count_tasks(state, builds),
         cpu_seconds=builds.cpu_seconds,

@@ -1,0 +1,43 @@
+"""A campaign settles only after other builds have rerun its scenarios, since a finding there can block it."""
+
+import msgspec
+import pytest
+from cluster_harness import ScriptedWorker, wait_until
+from fake_engine import Behavior
+from test_reruns import PASSED
+
+from forkhunt.cluster import tasks
+from forkhunt.cluster.coordinator import tuning
+
+
+def submit_to_second_release(cluster, worker) -> tuple[str, tasks.RerunTask]:
+    """Return the `clean` campaign, and the rerun of its scenario on the first release."""
+    worker.run_clean_campaign()
+    campaign = cluster.start_campaign(Behavior(salt=1), scenario_limit=4)
+    worker.complete_unit(worker.take_task(tasks.ExploreTask))
+    cluster.admin.submit_scenarios(campaign, [b"scenario"])
+    by_kind = {tasks.get_kind(task): task for task in worker.poll_tasks(2)}
+    worker.complete_unit(by_kind["submitted"])
+    assert cluster.admin.get_verdict(campaign).verdict == "clean"
+    return campaign, by_kind["rerun"]
+
+
+@pytest.mark.parametrize("outcome", [PASSED, tasks.Failed("cannot load", is_build_error=True)])
+def test_campaign_settles_after_the_reruns_of_its_scenarios(cluster, worker, outcome):
+    campaign, rerun = submit_to_second_release(cluster, worker)
+    for _ in range(1 if outcome is PASSED else tuning.MAX_ATTEMPTS):
+        assert not cluster.admin.get_campaign(campaign).is_settled
+        worker.submit_outcome(rerun, outcome)
+    assert cluster.admin.get_campaign(campaign).is_settled
+
+
+def test_worker_of_one_campaign_runs_the_reruns_that_it_waits_for(cluster, worker):
+    campaign, rerun = submit_to_second_release(cluster, worker)
+    ScriptedWorker(cluster).poll_tasks(0)  # This releases the lease.
+    poll = msgspec.json.encode(tasks.PollRequest("machine/1", 1, 1, [], campaign=campaign, interval_s=0))
+
+    def poll_tasks():
+        reply = cluster.send_request("coordinator-0", "worker", "POST", "/v1/work/poll", poll)
+        return [item.task for item in msgspec.json.decode(reply, type=tasks.PollReply).assignments]
+
+    assert wait_until(poll_tasks) == [rerun]
