@@ -27,7 +27,8 @@ def run_frequent_report(cluster, monkeypatch, kind, part_count=1):
     campaign = cluster.start_campaign(Behavior(constant_report=kind), scenario_limit=SCENARIO_COUNT)
     cluster.wait_until_settled(campaign)
     units = [record.task for record in list_records(cluster, records.UnitIssued)]
-    unit = max(units, key=lambda item: item.first_part)
+    # Depending on the order of the results, the last unit has no second scenario.
+    unit = max((item for item in units if item.scenario_limit > 1), key=lambda item: item.first_part)
     return f"{derive_seed(unit.seed, unit.first_part + unit.part_count - 1)}-1"
 
 
