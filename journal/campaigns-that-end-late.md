@@ -13,4 +13,7 @@ reports were then minimized, with up to 46 s between results, and six audits fol
 
 One wait was removed: a running minimization no longer holds back the last units of builds that are not blocked.
 
+Minimizations also precede the new units of their builds, so a campaign on daemons can run no scenario for minutes. Another order would not settle it sooner, because the
+verdict needs all of these tasks.
+
 **Test.** `tests/cluster/test_fleet_shares.py` has a test of that, and the expected failure.

@@ -129,9 +129,6 @@ comparison of commit 76119f5, all three such forms are conclusive.
   Run 11 had no `clean` reply after its first 3 minutes, so it tests `clean` less than run 7 did with 3,600.
 - The search around a blocking report multiplies hits. In run 10, it gave 5,766 of the 6,312 kept hits, against 470
   from campaigns, because most variants of a scenario diverge on builds with the hot bug. Every other set reruns them.
-- Queries that queue during an outage of the majority take seconds to drain, so a single fault that follows at once
-  exceeds the 1-second bound. Run 5's two slow failovers began 2 and 5 s after such an outage. Whether the load
-  generator or the coordinator limits the draining was not measured.
 - Each kept duplicate restarts a finding's whole recheck, on every set of builds where it does not reproduce. Run 3 had
   up to 11 rechecks of one finding on the correct builds. Rechecks precede exploration, so run 2's three executors ran
   almost nothing else. A recheck of only the new reproductions needs a change to the stored state.
@@ -192,4 +189,5 @@ violation, or a refusal during a single fault. [fleet-shares.md](fleet-shares.md
 In the sixth, all eight fell into 107 s; the other load on its cores was not measured. In both, direct queries to healthy coordinators were slow too, often before the fault
 began. That fits a lack of CPU, as do the nine that a model tester saw at a load average of 107. The check alone keeps its 6 cores about 90% busy.
 By the code, a delay also feeds itself: after 0.15 s a client asks the next coordinator too, and each request beyond 32 needs a new handshake.
-The last run had little other load on its cores, and one of its 112 single faults exceeded 1 s. **Not fixed.**
+The last run had little other load on its cores, and one of its 112 single faults exceeded 1 s.
+[slow-recovery-from-a-stall.md](slow-recovery-from-a-stall.md) has the cause, the fix and three further runs, of which the last exited with 0.
