@@ -5,10 +5,27 @@
   Also, two errors at one `unwrap()` of a native Rust daemon shared a waiver.
 - **Cause:** disabling an assertion removes every bug that it detects, and their backtraces are equal. The test only asked whether the waived
   bug's switches work. Rust prints its panic message on a second line, which was not compared.
-- **Fix:** the test also tries every switch that the occurrence executes and at most 3 passing traces do. A further repair makes it another bug,
+- **First fix:** the test also tries every switch that the occurrence executes and at most 3 passing traces do. A further repair makes it another bug,
   and the gate needs equal sets of switches. All lines of a Rust panic are part of the backtrace: with only two, another model
-  tester showed that `assert_eq!` still hid a second error.
-- **Cost:** one replay for each such switch, up to 2 core-seconds for an occurrence.
-- **Still open:** two bugs without any branch, store or call of their own, or in a build without switches, look exactly like one bug whose
-  trap has a condition. Counting all such occurrences as unexplained would make a waiver of any trap cover nothing later.
-- **Tests:** `tests/triage/test_shared_assertions.py`, with an expected failure for the open case, and `tests/native/test_failure_logs.py`.
+  tester showed that `assert_eq!` still hid a second error. That left bugs without a switch of their own, and builds without switches.
+- **Second fix:** the minimized form of a failure has its *code path*, and a waiver covers only occurrences that run the same code.
+  - An occurrence without one of the form's functions is another report.
+  - One that also runs other code is counted as `unexplained`, and later builds rerun it. As reports, these would use up the limit of 8.
+  - Without switches, a backtrace shows nothing, so every occurrence is counted.
+  - Minimization had turned the faulty bond into a faulty transfer. It now stops before a reduction that needs a new function.
+- **Cost:** one more run for each occurrence. Most occurrences of the search run other code, so a frequent failure needs a waiver of
+  `unexplained` too, and the next release reruns all its occurrences. Forms that were stored without a code path cover nothing.
+- **Tests:** `tests/triage/test_shared_assertions.py`, `tests/cluster/test_waiver_properties.py`, `tests/native/test_failure_logs.py`.
+
+| Option | Why not |
+|---|---|
+| Compare the triggers of the scenarios | Both are "a transaction". |
+| Require equal sets of sites | One bug's nodes differed in 2 to 29 sites, by their role and by the growth of buffers. So any branch may run in a function that a cluster without rules calls. |
+| Disable the form's code, and see whether the failure stays | A harmless transfer that is made to fail also ends the faulty bond of its batch. |
+
+## What has no fix
+
+Two faults in the same straight-line code give one path, one backtrace and one switch. The build is then also that of a single bug whose
+condition is the union of the two, so no experiment on it can tell them apart. Only a waiver that covers no other scenario at all would be safe.
+The test has an expected failure for this. Faults in different branches of functions that every cluster runs are not told apart either,
+unless one has a switch of its own.

@@ -11,12 +11,13 @@ from msgspec import structs
 from forkhunt.cluster import api, tasks
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.model.campaign import GateOptions
+from forkhunt.model.code_path import CodePath
 from forkhunt.model.evidence import Evidence, Intervention
 from forkhunt.model.finding import Cause, Report
 from forkhunt.model.work import ExploreResult, Observations, Statistics
 
 GATE = GateOptions(blocking_reports=("lag",))
-EVIDENCE_KINDS = ("switches", "backtrace", "none", "blocking_reports")
+EVIDENCE_KINDS = ("switches", "backtrace", "none", "blocking_reports", "code_path", "native")
 
 
 def create_report(evidence_kind, bug, index):
@@ -26,6 +27,8 @@ def create_report(evidence_kind, bug, index):
         return Report("lag", "protocol", None, "a node lags", scenario)
     frames = "".join(f"\n  at {name} (a.c:1)" for name in ("check", "mix", "hash", f"caller_{bug}"))
     message = "trap in check" + frames * (evidence_kind == "backtrace")
+    if evidence_kind in ("code_path", "native"):
+        message += "\n  at check (a.c:1)"
     return Report("client_failure", evidence_kind, "alpha", message, scenario)
 
 
@@ -86,13 +89,17 @@ class Driver:
             repairs = tuple(Intervention("alpha", (switch,), 0) for switch in (100, get_bug(report)))
             evidence = Evidence("builds", "alpha", "consensus", repairs)
             report = structs.replace(report, cause=Cause("", "", ("alpha",), evidence=evidence))
+        if report.key in ("switches", "backtrace"):
+            report = structs.replace(report, code_path=CodePath(b"\1", ("check",), ("check",)))
+        if report.key == "code_path":
+            report = structs.replace(report, code_path=CodePath(bytes([1 << get_bug(report)]), (), ()))
         self._worker.submit_outcome(task, tasks.Minimized(report))
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", range(18))
 def test_no_order_of_results_and_waivers_of_other_bugs_gives_clean(cluster, worker, seed):
     random, driver = Random(seed), Driver(cluster, worker)
-    kind = EVIDENCE_KINDS[seed % len(EVIDENCE_KINDS)]
+    kind = EVIDENCE_KINDS[seed % 4 if seed < 12 else 4 + seed % 2]
     accepted = [create_report(kind, random.choice((1, 2)), index) for index in range(random.randint(1, 8))]
     unrelated = Report("deviation", "another symptom", "beta", "a vote differs", b"3-0")
     reports = [hidden := create_report(kind, 0, 0), *accepted, unrelated]
@@ -118,7 +125,7 @@ def test_frequent_bug_needs_few_waivers(cluster, worker, kind, task_type):
     driver.settle_campaign()
     assert driver.waive_reasons({1}, waives_unexplained=True).verdict == "clean"
     assert driver.waiver_count == (
-        1 if kind in ("switches", "backtrace") else tuning.MAX_SEPARATE_WAIVERS + 1
+        1 if kind in ("switches", "backtrace", "code_path") else tuning.MAX_SEPARATE_WAIVERS + 1
     )
 
 

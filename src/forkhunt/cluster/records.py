@@ -17,6 +17,7 @@ from forkhunt.cluster.tasks import (
     ScenarioTask,
 )
 from forkhunt.files.migrations import decode_stored
+from forkhunt.model.code_path import CodePath
 from forkhunt.model.coverage import Coverage
 from forkhunt.model.errors import UnavailableError
 from forkhunt.model.finding import Cause, ReportForm, ReportKind
@@ -280,11 +281,18 @@ class ReportMinimized(BaseRecord):
     backtrace: tuple[str, ...] = ()
     is_exact: bool = False
     is_unexplained: bool = False
+    code_path: CodePath | None = None
 
     @property
     def form(self) -> ReportForm:
         return ReportForm(
-            self.trigger, self.cause, self.failure_frames, self.backtrace, self.is_exact, self.is_unexplained
+            self.trigger,
+            self.cause,
+            self.failure_frames,
+            self.backtrace,
+            self.is_exact,
+            self.is_unexplained,
+            self.code_path,
         )
 
 

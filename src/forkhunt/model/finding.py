@@ -6,6 +6,7 @@ from typing import Literal, Self
 from msgspec import field, structs
 
 from forkhunt.model.behavior import Behavior
+from forkhunt.model.code_path import CodePath
 from forkhunt.model.evidence import BrokenRule, CauseLocation, Evidence, Intervention
 from forkhunt.model.failures import get_backtrace, list_failure_frames
 from forkhunt.model.scenario import Record
@@ -111,7 +112,7 @@ class ReportForm(Record):
 
     `failure_frames` and `backtrace` are as in model/failures.py. With `is_exact`, the exact interventions of
     `cause` are shown to remove the report from its original scenario too. With `is_unexplained`, earlier
-    forms were tested on that scenario.
+    forms were tested on that scenario. Only a client failure of a build with switches has a `code_path`.
     """
 
     trigger: Trigger
@@ -120,6 +121,7 @@ class ReportForm(Record):
     backtrace: tuple[str, ...] = ()
     is_exact: bool = False
     is_unexplained: bool = False
+    code_path: CodePath | None = None
 
     @property
     def evidence(self) -> Evidence | None:
@@ -152,7 +154,7 @@ class Report(Record):
     None and `suspects` has them all. One that `is_variant` was stored after another of its symptom.
     `other_scenarios` have the symptom too, and the minimization tests them for its cause. `trigger` and
     `minimized_message` describe `minimized_scenario`. With `is_cause_incidental`, the interventions of
-    `cause` are not shown to remove the report. `is_unexplained` is as in `ReportForm`.
+    `cause` are not shown to remove the report. `is_unexplained` and `code_path` are as in `ReportForm`.
     One that `is_shadow_only` did not recur without shadows, or with its build on the node.
     """
 
@@ -175,6 +177,7 @@ class Report(Record):
     other_scenarios: tuple[bytes, ...] = ()
     is_cause_incidental: bool = False
     is_unexplained: bool = False
+    code_path: CodePath | None = None
 
     @property
     def form(self) -> ReportForm:
@@ -186,6 +189,7 @@ class Report(Record):
             get_backtrace(self.message),
             self.cause is not None and self.cause.is_exact and not self.is_cause_incidental,
             self.is_unexplained,
+            self.code_path,
         )
 
     @property

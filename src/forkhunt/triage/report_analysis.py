@@ -26,10 +26,18 @@ def analyze_report(
     forms = [form for form in report_filter.list_forms(report.identity) if form.failure_frames == frames]
     minimizer = ReportMinimizer(simulator, structs.replace(report, other_scenarios=()), known_causes)
     known = minimizer.original.find_explanation(forms, known_forms, report.message)
-    if known and report.is_variant:
+    report_filter.reported_scenario = minimizer.original.scenario
+    if known and report.is_variant and (covering := minimizer.original.find_covering_form(known, forms)):
         # It is listed only in place of the report of that form, so it needs no minimization.
-        fields = {"cause": known.cause, "is_cause_incidental": not known.is_exact, "other_scenarios": ()}
-        minimized = MinimizedReport(structs.replace(report, minimized_scenario=report.scenario, **fields), [])
+        explained = structs.replace(
+            report,
+            minimized_scenario=report.scenario,
+            cause=covering.cause,
+            is_cause_incidental=not covering.is_exact,
+            code_path=covering.code_path,
+            other_scenarios=(),
+        )
+        minimized = MinimizedReport(explained, [])
     else:
         minimized = minimizer.minimize()
     is_unexplained = known is None and any(form.is_testable for form in forms)

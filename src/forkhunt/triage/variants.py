@@ -28,8 +28,10 @@ class ReportFilter:
         self._minimized: tuple[KnownReport, tuple[str, ...]] | None = None
         self.reports: list[ObservedReport] = []
         self.untested_counts: Counter[KnownReport] = Counter()
-        # Those of blocking reports beyond the size limit, which later builds must rerun.
+        # Those of counted occurrences, which later builds must rerun.
         self.omitted_scenarios: list[Scenario] = []
+        # That of the report which the task minimizes. The waiver of that report covers it.
+        self.reported_scenario: Scenario | None = None
         # A dictionary for its order.
         self._forms: defaultdict[KnownReport, dict[ReportForm, None]] = defaultdict(dict)
         for known in known_reports:
@@ -89,9 +91,12 @@ class ReportFilter:
             self._minimized == (identity, frames) or not any(form.is_exact for form in similar)
         ):
             return True
-        if similar and Occurrence(simulator, report, scenario).find_explanation(
-            similar, self.list_forms(), failure_message
-        ):
+        occurrence = Occurrence(simulator, report, scenario)
+        if similar and (form := occurrence.find_explanation(similar, self.list_forms(), failure_message)):
+            # Most occurrences of a known bug run further code. As reports, they would displace other bugs.
+            if not (scenario == self.reported_scenario or occurrence.find_covering_form(form, similar)):
+                self.count_untested(identity)
+                self.omitted_scenarios.append(scenario)
             return True
         if (index := self._open_indexes.get((identity, frames))) is not None:
             max_size = tuning.MAX_UNEXPLAINED_SIZE if similar else tuning.MAX_DEFERRED_SIZE

@@ -8,6 +8,7 @@ from forkhunt.cluster.api import compute_id
 from forkhunt.cluster.coordinator import reruns, tuning
 from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.state import BuildState, CoordinatorState
+from forkhunt.cluster.coordinator.waivers import has_equal_code
 from forkhunt.cluster.records import HitsKept, HitsOmitted, ReportAdded, ReportMinimized
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import AnalyzeTask, MinimizeTask, RerunTask, ScenarioTask, Task
@@ -89,8 +90,13 @@ def append_minimized_report(
     # Later builds search around each kept form, and one for each cause is enough.
     causes = (*builds.causes.values(), *(form.cause for form in builds.report_forms.values()))
     relations = (compare_causes(report.cause, cause) for cause in causes if report.cause and cause)
-    is_new = report.is_unexplained or "same" not in relations
     form = report.form
+    forms = builds.report_forms.values()
+    is_new = (
+        report.is_unexplained
+        or "same" not in relations
+        or (form.code_path is not None and not any(has_equal_code(form, other) for other in forms))
+    )
     log.append_record(
         ReportMinimized(
             added.id,
@@ -104,6 +110,7 @@ def append_minimized_report(
             backtrace=form.backtrace,
             is_exact=form.is_exact,
             is_unexplained=form.is_unexplained,
+            code_path=form.code_path,
         )
     )
 

@@ -17,6 +17,11 @@ def classify_report(state: CoordinatorState, report: ReportAdded, waived: Sequen
     return "covered" if "covered" in relations else "unknown" if "unknown" in relations else "different"
 
 
+def has_equal_code(form: ReportForm, waived_form: ReportForm) -> bool:
+    """Test whether `form` is shown to fail after the code of `waived_form`, and no other."""
+    return bool(form.code_path and waived_form.code_path and waived_form.code_path.covers(form.code_path))
+
+
 def _compare_reports(state: CoordinatorState, report: ReportAdded, waived: ReportAdded) -> Coverage:
     if report.fingerprint and (report.fingerprint, report.message) == (waived.fingerprint, waived.message):
         return "covered"
@@ -27,6 +32,19 @@ def _compare_reports(state: CoordinatorState, report: ReportAdded, waived: Repor
         return "unknown"
     if waived_form is None or not waived_form.is_testable or form.is_exact > waived_form.is_exact:
         return "different"
+    coverage = _compare_evidence(state, report, form, waived, waived_form)
+    # Every bug that one assertion detects has its backtrace and its switch.
+    is_doubtful = report.kind == "client_failure" and not has_equal_code(form, waived_form)
+    return "unknown" if coverage == "covered" and is_doubtful else coverage
+
+
+def _compare_evidence(
+    state: CoordinatorState,
+    report: ReportAdded,
+    form: ReportForm,
+    waived: ReportAdded,
+    waived_form: ReportForm,
+) -> Coverage:
     if not form.is_exact:
         return (
             "covered" if form.backtrace == waived_form.backtrace and not waived_form.is_exact else "unknown"

@@ -5,6 +5,7 @@ from functools import cached_property
 
 from msgspec import structs
 
+from forkhunt.model.code_path import CodePath
 from forkhunt.model.evidence import Mask
 from forkhunt.model.failures import get_backtrace
 from forkhunt.model.finding import Cause, Report, ReportForm
@@ -12,6 +13,7 @@ from forkhunt.model.scenario import Scenario
 from forkhunt.observers.input_traces.replay import FAILED
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage.attribution.code_paths import create_path_recorder
 from forkhunt.triage.attribution.reports import find_client_difference
 from forkhunt.triage.causes.differences import Difference
 from forkhunt.triage.causes.inspector import Inspector, get_inspectors
@@ -43,6 +45,10 @@ def _list_masks(form: ReportForm) -> list[Mask]:
     return masks
 
 
+def _get_evidence_key(form: ReportForm) -> object:
+    return form.list_switches() if form.is_exact else form.backtrace
+
+
 class Occurrence:
     """What a run of `scenario` shows of `report`."""
 
@@ -50,6 +56,8 @@ class Occurrence:
         self._simulator, self._report = simulator, report
         self.scenario = scenario
         self._differences: dict[str, Difference | None] = {}
+        # By failure frames.
+        self._node_paths: dict[tuple[str, ...], list[CodePath]] = {}
 
     @cached_property
     def result(self) -> RunResult:
@@ -59,13 +67,32 @@ class Occurrence:
         """Test whether each switch of `form` removes a difference. Those of `known_causes` can be first."""
         if (inspector := self._get_inspector(form)) is None or form.evidence is None:
             return False
-        if (first := self._find_difference(form.evidence.client)) is None:
+        if not self.reaches_code(form) or (first := self._find_difference(form.evidence.client)) is None:
             return False
         return _has_equal_switches(inspector, form, first) or any(
             _has_equal_switches(inspector, form, part.difference)
             for part in Matcher(inspector, known_causes).split_difference(first)
             if part.difference is not first
         )
+
+    def reaches_code(self, form: ReportForm) -> bool:
+        """Return False if a node fails without a function that the failure of `form` needs."""
+        path = form.code_path
+        return path is None or all(map(path.is_reached_by, self._get_node_paths(form)))
+
+    def find_covering_form(self, explanation: ReportForm, forms: Sequence[ReportForm]) -> ReportForm | None:
+        """Return one of `forms` that has the evidence of `explanation` and, for a failure, all of its code.
+
+        An assertion has one backtrace and one switch for every bug that it detects.
+        """
+        if self._report.kind != "client_failure":
+            return explanation
+        for form in forms:
+            if (path := form.code_path) and _get_evidence_key(form) == _get_evidence_key(explanation):
+                node_paths = self._get_node_paths(form)
+                if node_paths and all(map(path.covers, node_paths)):
+                    return form
+        return None
 
     def has_other_repair(self, forms: Sequence[ReportForm]) -> bool:
         """Test whether rare code causes this failure, but none of `forms`, which have only a backtrace."""
@@ -95,7 +122,7 @@ class Occurrence:
         self, forms: Sequence[ReportForm], known_forms: Sequence[ReportForm], failure_message: str = ""
     ) -> ReportForm | None:
         """Return one of `forms`, which have its identity and failure frames, if only their causes give it."""
-        backtrace = get_backtrace(failure_message)
+        backtrace, forms = get_backtrace(failure_message), list(filter(self.reaches_code, forms))
         similar = [form for form in forms if backtrace and form.backtrace == backtrace and not form.is_exact]
         if similar and not self.has_other_repair(similar):
             return similar[0]
@@ -108,6 +135,14 @@ class Occurrence:
         ):
             return first
         return None
+
+    def _get_node_paths(self, form: ReportForm) -> list[CodePath]:
+        if (frames := form.failure_frames) not in self._node_paths:
+            recorder = create_path_recorder(self._simulator, self._report)
+            self._node_paths[frames] = (
+                recorder.record_node_paths(self.scenario, self.result, frames) if recorder else []
+            )
+        return self._node_paths[frames]
 
     def _find_difference(self, client: str) -> Difference | None:
         if client not in self._differences and client in get_inspectors(self._simulator):

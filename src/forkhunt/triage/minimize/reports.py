@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from msgspec import structs
 
+from forkhunt.model.code_path import CodePath
 from forkhunt.model.failures import get_backtrace, list_failure_frames
 from forkhunt.model.finding import Cause, Report
 from forkhunt.model.scenario import Scenario
@@ -13,6 +14,7 @@ from forkhunt.model.triggers import create_trigger, describe_scenario
 from forkhunt.simulator.result import ClientFailure, RunResult
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
+from forkhunt.triage.attribution.code_paths import create_path_recorder
 from forkhunt.triage.attribution.occurrences import Occurrence
 from forkhunt.triage.attribution.reports import diagnose_report
 from forkhunt.triage.budgets import take_within_work
@@ -95,7 +97,7 @@ class ReportMinimizer:
 
     def minimize(self) -> MinimizedReport:
         """Return the report with a `minimized_scenario`, which is its own if no smaller one has its cause."""
-        scenarios, variants = self._list_reductions(), []
+        scenarios, variants = self._remove_new_code(self._list_reductions())
         report = self._diagnose_form(scenarios[-1])
         # Simplifying a value can reach another bug with the same symptom.
         while report.form.is_testable and scenarios[1:] and not self._has_cause(self.original, report):
@@ -119,6 +121,26 @@ class ReportMinimizer:
             return MinimizedReport(report, variants, has_remainder=True)
         return MinimizedReport(report, [*variants, other])
 
+    def _remove_new_code(self, scenarios: list[Scenario]) -> tuple[list[Scenario], list[Scenario]]:
+        """Drop the reductions from one that needs a new function on, and return the last as a variant.
+
+        A simpler operation can fail the same assertion through another bug, and the original can have both.
+        """
+        last = structs.replace(self._report, code_path=self._record_code_path(scenarios[-1])).form
+        indexes = range(len(scenarios) - 2, -1, -1) if last.code_path else ()
+        for index in take_within_work(indexes, tuning.MAX_SEARCH_WORK):
+            if not self._create_occurrence(scenarios[index]).reaches_code(last):
+                return scenarios[: index + 1], scenarios[-1:]
+        return scenarios, []
+
+    def _record_code_path(self, scenario: Scenario) -> CodePath | None:
+        recorder = create_path_recorder(self._simulator, self._report)
+        return (
+            recorder.record_form_path(scenario, self._create_occurrence(scenario).result)
+            if recorder
+            else None
+        )
+
     def _create_occurrence(self, scenario: Scenario) -> Occurrence:
         return Occurrence(self._simulator, self._report, scenario)
 
@@ -127,7 +149,7 @@ class ReportMinimizer:
         return (
             occurrence.has_cause(form, self._known_causes)
             if form.is_exact
-            else not occurrence.has_other_repair([form])
+            else occurrence.reaches_code(form) and not occurrence.has_other_repair([form])
         )
 
     def _get_backtrace(self, scenario: Scenario) -> tuple[str, ...]:
@@ -166,6 +188,7 @@ class ReportMinimizer:
             minimized_scenario=encode_scenario(scenario),
             trigger=trigger,
             is_cause_incidental=False,
+            code_path=self._record_code_path(scenario),
         )
         report = structs.replace(report, cause=diagnose_report(self._simulator, report, self._known_causes))
         # The first difference between the builds can be that of a harmless bug.
