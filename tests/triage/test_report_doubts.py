@@ -60,3 +60,10 @@ def test_stall_is_rerun_on_renamed_rebuilds_in_any_order_of_their_digests(
     for order in list(permutations(sorted(new)))[:2]:
         reports = create_engine("nerova", by_order[order]).rerun(request).reports
         assert any("c-2" in item.named_clients for item in reports if item.is_blocking)
+
+
+def test_fix_of_a_frequent_trap_does_not_prove_that_of_a_rare_one(load_builds, monkeypatch):
+    monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 200)
+    old = load_builds("parent-id-trap", "timestamp-trap")
+    [doubt] = list_doubts(find_report(old), old, load_builds("parent-id-trap", "later-timestamp"))
+    assert "other timings rarely" in doubt

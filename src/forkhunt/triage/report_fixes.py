@@ -1,6 +1,7 @@
 """Finds the earlier reports that are not shown to be fixed, although their rerun does not show them."""
 
 from collections.abc import Callable, Collection, Iterable, Iterator
+from functools import partial
 from typing import Literal, NamedTuple
 
 from msgspec import structs
@@ -16,14 +17,16 @@ from forkhunt.runtimes.interface import Runtime
 from forkhunt.runtimes.wasm.sanitized import select_sanitized_runtime
 from forkhunt.simulator.result import ClientFailure, RunResult
 from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage.attribution.code_paths import list_failing_nodes
+from forkhunt.triage.attribution.occurrences import Occurrence
 from forkhunt.triage.binding import Binding
 from forkhunt.triage.faulty_outputs import OutputChecker
 from forkhunt.triage.inputs.replay import apply_recorded_inputs
 from forkhunt.triage.reports import (
     STALL_KINDS,
     find_report_evidence,
+    identify_stall,
     is_report_shown,
-    list_evident_reports,
     run_report_scenario,
 )
 from forkhunt.triage.rerun import skip_rejected_scenario
@@ -217,25 +220,32 @@ def _check_reported_output(
     return _compare_timings(succession, report, simulator, scenario, result)
 
 
+def _is_old_hit(old_simulator: Simulator, report: Report, variant: Scenario) -> bool:
+    """Test whether `variant` shows the bug of `report`. The fix of another bug says nothing about it."""
+    occurrence, form = Occurrence(old_simulator, report, variant), report.form
+    result = occurrence.result
+    if report.kind in STALL_KINDS:
+        if not is_stalled(result):
+            return False
+        if not form.is_exact:
+            stall = attribute_stall(old_simulator, variant, result)
+            return stall.reason == "protocol" or identify_stall(stall).key == report.key
+    elif not is_report_shown(variant, result, report):
+        return False
+    if report.kind == "client_failure" and not (
+        list_failing_nodes(report, result, form.failure_frames) and occurrence.reaches_code(form)
+    ):
+        return False
+    return not form.is_exact or occurrence.is_removed_by([form])
+
+
 def _compare_timings(
     succession: Succession, report: Report, old_simulator: Simulator, scenario: Scenario, result: RunResult
 ) -> _OutputResult:
     missed = MissedInputs(scenario, result, succession.lineage.list_bindings(report.named_clients))
-    current_kinds: set[str] = set()
-
-    def add_run(variant: Scenario, result: RunResult) -> None:
-        missed.add_run(variant, result)
-        current_kinds.update(identity.kind for identity, _ in list_evident_reports(result))
-
-    def is_old_hit(variant: Scenario) -> bool:
-        result = run_report_scenario(old_simulator, variant, report)
-        # One torn write fails with many messages. Any counts, as long as the current builds have none.
-        kinds = {identity.kind for identity, _ in list_evident_reports(result)}
-        return report.kind in kinds - current_kinds or is_report_shown(variant, result, report)
-
-    variants = TimingVariants(scenario, is_old_hit, 0)
+    variants = TimingVariants(scenario, partial(_is_old_hit, old_simulator, report), 0)
     for variant in variants:
-        if showing := _list_showing_clients(succession, report, [variant], add_run):
+        if showing := _list_showing_clients(succession, report, [variant], missed.add_run):
             return _OutputResult(affected=frozenset(showing))
     if missed.rejecting_clients:
         return _create_doubt("rejected_transactions", missed.rejecting_clients)
@@ -263,7 +273,7 @@ def _compare_stalls(
     if stalls and attribute_stall(old_simulator, scenario, result).reason == "protocol":
         return _OutputResult()  # Only an earlier release of forkhunt blamed the old builds.
     variants = TimingVariants(
-        scenario, lambda variant: not stalls and is_stalled(old_simulator.run(variant)), 0
+        scenario, lambda variant: not stalls and _is_old_hit(old_simulator, report, variant), 0
     )
     for variant in variants:
         for stall in (stalls := list_stalls(variant)):

@@ -17,10 +17,18 @@ from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.causes.inspector import get_inspectors
 from forkhunt.triage.causes.replays import BuildReplayer
-from forkhunt.triage.reports import identify_failure
 
 # Enough for every node to lead.
 _PLAIN_NODE_COUNT, _PLAIN_HEIGHT_COUNT = 4, 8
+
+
+def list_failing_nodes(report: Report, result: RunResult, failure_frames: tuple[str, ...]) -> set[int]:
+    """Return the nodes of `result` on which the client of `report` fails with `failure_frames`."""
+    return {
+        failure.node
+        for failure in (*result.failures, *result.shadow_failures)
+        if failure.client == report.client and list_failure_frames(failure.message) == failure_frames
+    }
 
 
 class CodePathRecorder:
@@ -38,14 +46,17 @@ class CodePathRecorder:
         self, scenario: Scenario, result: RunResult, failure_frames: tuple[str, ...]
     ) -> list[CodePath]:
         """Return the path of each node that has the failure with `failure_frames` in `result`."""
-        nodes = self._list_failing_nodes(result, failure_frames)
+        nodes = list_failing_nodes(self._report, result, failure_frames)
         traces = self._inspector.record_traces(self._simulator, scenario)
         by_node = self._collect_sites(trace for trace in traces if trace.node in nodes)
         return [self._create_path(sites) for sites in by_node.values()]
 
     def record_form_path(self, scenario: Scenario, result: RunResult) -> CodePath | None:
         """Return the path of the minimized `scenario`, from every node whose inputs make the build fail."""
-        replayer, nodes = self._replayer, self._list_failing_nodes(result, self._report.form.failure_frames)
+        replayer, nodes = (
+            self._replayer,
+            list_failing_nodes(self._report, result, self._report.form.failure_frames),
+        )
         traces = self._inspector.record_traces(self._simulator, scenario)
         nodes.update(item.node for item in traces if FAILED in replayer.replay_trace(item)[:, OBSERVED])
         if not (by_node := self._collect_sites(trace for trace in traces if trace.node in nodes)):
@@ -68,14 +79,6 @@ class CodePathRecorder:
         )
         by_node = self._collect_sites(self._inspector.record_traces(self._simulator.origin, plain))
         return self._list_functions(set().union(*by_node.values()))
-
-    def _list_failing_nodes(self, result: RunResult, failure_frames: tuple[str, ...]) -> set[int]:
-        return {
-            failure.node
-            for failure in (*result.failures, *result.shadow_failures)
-            if identify_failure(failure) == self._report.identity
-            and list_failure_frames(failure.message) == failure_frames
-        }
 
     def _collect_sites(self, traces: Iterable[InputTrace]) -> dict[int, set[int]]:
         """Return, by node, the first switch of each site that it ran. A fault can outlast a restart."""
