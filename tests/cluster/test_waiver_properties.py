@@ -90,9 +90,10 @@ class Driver:
             evidence = Evidence("builds", "alpha", "consensus", repairs)
             report = structs.replace(report, cause=Cause("", "", ("alpha",), evidence=evidence))
         if report.key in ("switches", "backtrace"):
-            report = structs.replace(report, code_path=CodePath(b"\1", ("check",), ("check",)))
+            report = structs.replace(report, code_path=CodePath(b"\1", ("check",), ("check",), b"\1"))
         if report.key == "code_path":
-            report = structs.replace(report, code_path=CodePath(bytes([1 << get_bug(report)]), (), ()))
+            sites = bytes([1 << get_bug(report)])
+            report = structs.replace(report, code_path=CodePath(sites, (), (), sites))
         self._worker.submit_outcome(task, tasks.Minimized(report))
 
 

@@ -4,15 +4,16 @@ from forkhunt.model.scenario import Record
 
 
 class CodePath(Record):
-    """`sites` is a bit mask of the comparisons, stores and calls that ran, by the index of their switch.
+    """The `sites` and `functions` that failing nodes ran. A site is a bit at the index of its first switch.
 
-    Some node that fails ran each of `functions`, and every such node all `required_functions`. The functions
-    that a cluster without rules runs are not required, and the `sites` of a minimized form include theirs.
+    Only a minimized form has the other fields. Every failing node ran `required_functions`, and a cluster
+    without rules runs none of them. `allowed_sites` has those of any node and of that cluster's functions.
     """
 
     sites: bytes
     functions: tuple[str, ...]
-    required_functions: tuple[str, ...]
+    required_functions: tuple[str, ...] = ()
+    allowed_sites: bytes = b""
 
     def is_reached_by(self, other: "CodePath") -> bool:
         """Test whether `other` runs every function in which the bug of this path can be."""
@@ -20,5 +21,5 @@ class CodePath(Record):
 
     def covers(self, other: "CodePath") -> bool:
         """Test whether `other` runs this path, and no further code that could have a bug of its own."""
-        sites, other_sites = (int.from_bytes(item.sites, "little") for item in (self, other))
-        return self.is_reached_by(other) and not other_sites & ~sites
+        allowed, sites = (int.from_bytes(mask, "little") for mask in (self.allowed_sites, other.sites))
+        return self.is_reached_by(other) and not sites & ~allowed

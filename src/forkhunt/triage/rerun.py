@@ -86,10 +86,11 @@ def skip_rejected_scenario(builder: UnitResultBuilder) -> Iterator[None]:
 def _count_deferred_occurrences(builder: UnitResultBuilder, request: RerunRequest) -> int:
     """Return how many untested occurrences the reports of `request` have had, under any client names."""
     symptoms = {(report.kind, report.key.partition(": ")[2]) for report in request.reports}
+    counts = builder.sink.report_filter.untested_counts.copy()
+    for report, _ in builder.sink.reports:
+        counts[report.identity] += len(report.other_scenarios)
     return sum(
-        len(report.other_scenarios)
-        for report, _ in builder.sink.reports
-        if (report.kind, report.key.partition(": ")[2]) in symptoms
+        count for item, count in counts.items() if (item.kind, item.key.partition(": ")[2]) in symptoms
     )
 
 

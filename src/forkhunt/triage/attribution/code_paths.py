@@ -59,14 +59,17 @@ class CodePathRecorder:
         )
         traces = self._inspector.record_traces(self._simulator, scenario)
         nodes.update(item.node for item in traces if FAILED in replayer.replay_trace(item)[:, OBSERVED])
-        if not (by_node := self._collect_sites(trace for trace in traces if trace.node in nodes)):
+        by_node = self._collect_sites(traces)
+        if not (failing := [sites for node, sites in by_node.items() if node in nodes]):
             return None
         common = self._list_common_functions(scenario)
         # Which of their branches run depends on the size and the timing of the cluster.
-        sites = {site for site, frames in enumerate(replayer.frames) if frames[0].function in common}
-        required = set.intersection(*map(self._list_functions, by_node.values())) - common
-        path = self._create_path(set().union(*by_node.values()), required)
-        return structs.replace(path, sites=self._create_mask(sites.union(*by_node.values())))
+        common_sites = {site for site, frames in enumerate(replayer.frames) if frames[0].function in common}
+        return structs.replace(
+            self._create_path(set().union(*failing)),
+            required_functions=tuple(sorted(set.intersection(*map(self._list_functions, failing)) - common)),
+            allowed_sites=self._create_mask(common_sites.union(*by_node.values())),
+        )
 
     def _list_common_functions(self, scenario: Scenario) -> set[str]:
         """Return the functions that a cluster without rules runs."""
@@ -99,9 +102,8 @@ class CodePathRecorder:
         mask[list(sites)] = True
         return np.packbits(mask, bitorder="little").tobytes()
 
-    def _create_path(self, sites: Collection[int], required_functions: Iterable[str] = ()) -> CodePath:
-        functions = tuple(sorted(self._list_functions(sites)))
-        return CodePath(self._create_mask(sites), functions, tuple(sorted(required_functions)))
+    def _create_path(self, sites: Collection[int]) -> CodePath:
+        return CodePath(self._create_mask(sites), tuple(sorted(self._list_functions(sites))))
 
 
 def create_path_recorder(simulator: Simulator, report: Report) -> CodePathRecorder | None:

@@ -1,0 +1,13 @@
+# The fix of a frequent trap passed for that of a rare one
+
+**Found by** an independent model tester of the verdicts.
+
+**How it showed.** A release fixed a frequent trap, kept a rare one and changed every timestamp. It was `clean`. Without the frequent trap in the earlier release, it was `incomplete`.
+
+**Cause.** The comparison of timings counted any report of the same kind, or any stall, as a hit of the old builds.
+
+**Fix.** A variant counts only if it shows this report: a failure with its frames and functions, a stall that is not attributed otherwise, and nothing once the report's exact interventions are applied.
+
+**Cost.** This withdraws the rule that any failure counts (`test-of-a-fix.md`). A torn write with many messages has a report for each, which now needs its own 10 hits. That takes longer, and can end as `inconclusive`.
+
+**Test.** `test_fix_of_a_frequent_trap_does_not_prove_that_of_a_rare_one`.
