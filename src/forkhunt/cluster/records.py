@@ -27,7 +27,7 @@ from forkhunt.model.work import CorpusEntry, Statistics
 
 RECORD_VERSION: Final = 1
 # Rises whenever a recheck, a rerun or the run of a submitted scenario can find more than it did. Those of an
-# earlier `check_version` then run again (coordinator/migrations.py).
+# earlier `check_version` then run again, as do the reports that did not block (coordinator/migrations.py).
 CHECK_VERSION: Final = 2
 # A larger entry holds scenarios, and is stored as a Zstandard frame.
 MAX_PLAIN_ENTRY_SIZE: Final = 2048
@@ -264,6 +264,7 @@ class ReportAdded(BaseRecord):
     fingerprint: str = ""
     failure_frames: tuple[str, ...] = ()
     other_count: int = 0
+    check_version: int = 0
 
 
 class ReportMinimized(BaseRecord):

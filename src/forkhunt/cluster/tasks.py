@@ -40,8 +40,10 @@ BuildDigests = Annotated[
 ]
 CpuSeconds = Annotated[float, Meta(ge=0, le=1e12)]
 # The payload of a batch of kept scenarios: see `decode_batch`. That of a `unit` is `OmittedHits`.
-BatchKind = Literal["hits", "unit", "reproduction", "submitted", "report", "minimized_report"]
-HIT_KINDS: Final[tuple[BatchKind, ...]] = ("hits", "unit", "reproduction")
+BatchKind = Literal[
+    "hits", "unit", "reproduction", "submitted", "report", "minimized_report", "outdated_report"
+]
+HIT_KINDS: Final[tuple[BatchKind, ...]] = ("hits", "unit", "reproduction", "outdated_report")
 REPORT_KINDS: Final[tuple[BatchKind, ...]] = ("report", "minimized_report")
 
 
@@ -412,6 +414,8 @@ def decode_batch(kind: BatchKind, payload: bytes) -> list[bytes]:
             return msgspec.msgpack.decode(payload, type=list[bytes])
         case "reproduction":
             return [msgspec.msgpack.decode(payload, type=Reproduction).scenario]
+        case "outdated_report":
+            return [decode_stored(payload, Report).scenario]
         case "report" | "minimized_report":
             report = decode_stored(payload, Report)
             original = report.scenario if kind == "report" else None

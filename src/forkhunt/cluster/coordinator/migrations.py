@@ -1,6 +1,7 @@
 """Applies the old records whose conversion needs the coordinator's state (docs/formats.md)."""
 
 from forkhunt.cluster import records
+from forkhunt.cluster.api import compute_id
 from forkhunt.cluster.coordinator import findings, report_records, reruns
 from forkhunt.cluster.coordinator.state import CoordinatorState
 from forkhunt.cluster.streams import Position
@@ -10,6 +11,8 @@ from forkhunt.cluster.tasks import RecheckTask, ScenarioTask
 def apply_legacy_record(state: CoordinatorState, position: Position, record: records.LogRecord) -> bool:
     """Apply what `record` meant only in an earlier release. Return whether the reducer must skip it."""
     stream = position[0]
+    if isinstance(record, records.ReportAdded) and not record.is_blocking:
+        _rerun_outdated_report(state, stream, record)
     match record:
         case records.ReportAdded(extends_feed=False):
             report_records.add_report(state, position, record)
@@ -44,6 +47,18 @@ def apply_legacy_record(state: CoordinatorState, position: Position, record: rec
         case _:
             return False
     return True
+
+
+def _rerun_outdated_report(state: CoordinatorState, stream: int, record: records.ReportAdded) -> None:
+    """The checks of this release can find that the scenario blocks, on its own builds or on others."""
+    if record.check_version >= records.CHECK_VERSION:
+        return
+    builds = state.builds[record.build_set]
+    reruns.keep_batch(builds, "outdated_report", stream, record.report)
+    task_id = f"rerun-{compute_id('outdated', record.report)}-{builds.id}"
+    builds.add_task(
+        reruns.create_single_task(task_id, builds.id, builds.id, "outdated_report", record.report)
+    )
 
 
 def _add_counted_work(state: CoordinatorState, stream: int, campaign_id: str, elapsed_s: float) -> None:

@@ -9,7 +9,7 @@ from forkhunt.cluster.coordinator import reruns, tuning
 from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.state import BuildState, CoordinatorState
 from forkhunt.cluster.coordinator.waivers import has_equal_code
-from forkhunt.cluster.records import HitsKept, HitsOmitted, ReportAdded, ReportMinimized
+from forkhunt.cluster.records import CHECK_VERSION, HitsKept, HitsOmitted, ReportAdded, ReportMinimized
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import AnalyzeTask, MinimizeTask, RerunTask, ScenarioTask, Task
 from forkhunt.model.finding import KnownReport, Report
@@ -65,6 +65,7 @@ def append_report(
             fingerprint=fingerprint,
             failure_frames=frames,
             other_count=len(report.other_scenarios),
+            check_version=CHECK_VERSION,
         )
     )
     return True

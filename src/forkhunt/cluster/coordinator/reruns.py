@@ -195,6 +195,23 @@ def compute_single_task_id(chunk_task: RerunTask, scenario: bytes) -> str:
     return f"rerun-{key}-{chunk_task.build_set}"
 
 
+def create_single_task(
+    task_id: str, build_set: str, origin: str, kind: BatchKind, payload: Position
+) -> RerunTask:
+    """Return a rerun of the one scenario at `payload`, which belongs to no series."""
+    return RerunTask(
+        id=task_id,
+        build_set=build_set,
+        origin=origin,
+        batch_kind=kind,
+        series="",
+        chunk=0,
+        start=0,
+        batches=(payload,),
+        event_budget=0,
+    )
+
+
 def is_regeneration(task: Task) -> TypeGuard[RerunTask]:
     """Return whether `task` reruns omitted hits."""
     return isinstance(task, RerunTask) and task.batch_kind == "unit"

@@ -26,6 +26,7 @@ from forkhunt.cluster.tasks import (
     AnalyzeTask,
     Audited,
     AuditTask,
+    BatchKind,
     Confirmed,
     ConfirmTask,
     Explored,
@@ -247,17 +248,9 @@ class _SubmissionWriter:
         if (task_id := reruns.compute_single_task_id(task, scenario)) in self._state.added_ids:
             return
         is_submitted = task.batch_kind == "submitted"
-        single = RerunTask(
-            id=task_id,
-            build_set=task.build_set,
-            origin=task.origin,
-            batch_kind="submitted" if is_submitted else "hits",
-            series="",
-            chunk=0,
-            start=0,
-            batches=(self._log.append_payload([scenario] if is_submitted else compress_items([scenario])),),
-            event_budget=0,
-        )
+        payload = self._log.append_payload([scenario] if is_submitted else compress_items([scenario]))
+        kind: BatchKind = "submitted" if is_submitted else "hits"
+        single = reruns.create_single_task(task_id, task.build_set, task.origin, kind, payload)
         self._log.append_record(records.TaskAdded(single))
 
     def _is_derived_from_rerun(self) -> bool:
