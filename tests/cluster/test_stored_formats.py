@@ -119,7 +119,7 @@ def test_first_release_scenarios_are_rerun_and_its_rechecks_repeated(stopped_clu
     findings = cluster.admin.list_findings(campaign)
     assert {item.signature for item in findings if item.status == "reproduces"} == set("wxyz")
     kinds = {kind for _, kind, *_ in remove_kept_batches(replay_entries(read_entries(VERSION_1)))}
-    assert kinds == {"reproduction", "submitted", "report"}
+    assert kinds == {"reproduction", "submitted", "report", "outdated_report"}
 
 
 @pytest.mark.parametrize("directory", [VERSION_1, RERUNS], ids=lambda path: path.name)
