@@ -11,3 +11,9 @@
 **Cost.** One more run of a scenario if names and content disagree. Waivers of inconclusive reruns must be given again.
 
 **Tests.** `tests/triage/test_report_doubts.py`, and `test_waiver_of_an_inconclusive_rerun_covers_only_reports_of_its_cause`.
+
+Two further leads of that tester were confirmed by tests in the same file:
+
+- A partial fix made a stall too rare to attribute, and the comparison of timings ignored such stalls. One is now a doubt unless the
+  cluster waits for timeouts, or that variant also stalls on the old builds without the suspect.
+- A `self_contradiction`, and a `value_difference` that needs more fuel, had no test of a fix. They now get the comparison of timings.

@@ -9,16 +9,18 @@ from test_reports import submit_scenarios
 
 from forkhunt.engine.local import create_engine
 from forkhunt.files.build_settings import apply_settings
+from forkhunt.model.scenario import Submit
 from forkhunt.model.settings import BuildSettings
 from forkhunt.model.work import RerunRequest
+from forkhunt.protocols.nerova.inputs.transaction_types import BatchStep, Transaction
 from forkhunt.triage import tuning
 
 # ruff: noqa: F811
 
 
-def find_report(builds):
-    reports = submit_scenarios(create_engine("nerova", builds), RARE_ID)
-    [report] = (item for item in reports if item.is_blocking)
+def find_report(builds, scenario=RARE_ID, kind=None):
+    reports = submit_scenarios(create_engine("nerova", builds), scenario)
+    [report] = (item for item in reports if item.is_blocking and kind in (None, item.kind))
     return structs.replace(report, minimized_scenario=report.scenario)
 
 
@@ -66,4 +68,22 @@ def test_fix_of_a_frequent_trap_does_not_prove_that_of_a_rare_one(load_builds, m
     monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 200)
     old = load_builds("parent-id-trap", "timestamp-trap")
     [doubt] = list_doubts(find_report(old), old, load_builds("parent-id-trap", "later-timestamp"))
+    assert "other timings rarely" in doubt
+
+
+def test_stall_that_became_too_rare_to_attribute_is_not_fixed(load_builds):
+    old = load_builds("halt-on-amount")
+    transfer = Submit(transaction=Transaction(steps=(BatchStep(amount=9183),)))
+    report = find_report(old, structs.replace(RARE_ID, heights=3, rules=(transfer,)))
+    [doubt] = list_doubts(report, old, load_builds("rare-halt-on-amount"), scenarios=())
+    assert "c still stalls" in doubt
+    assert not list_doubts(report, old, load_builds())
+
+
+def test_self_contradiction_gets_the_comparison_of_timings(load_builds, monkeypatch):
+    old = load_builds("second-value")
+    report = find_report(old, structs.replace(RARE_ID, clients=("c",), stakes=(10,)), "self_contradiction")
+    assert not list_doubts(report, old, load_builds())
+    monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 5)
+    [doubt] = list_doubts(report, old, load_builds())
     assert "other timings rarely" in doubt

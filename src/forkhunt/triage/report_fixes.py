@@ -15,22 +15,24 @@ from forkhunt.model.violation import Violation
 from forkhunt.model.work import RerunRequest
 from forkhunt.runtimes.interface import Runtime
 from forkhunt.runtimes.wasm.sanitized import select_sanitized_runtime
+from forkhunt.simulator.oracle import Divergence, Finalization
 from forkhunt.simulator.result import ClientFailure, RunResult
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.attribution.code_paths import list_failing_nodes
 from forkhunt.triage.attribution.occurrences import Occurrence
 from forkhunt.triage.binding import Binding
-from forkhunt.triage.faulty_outputs import OutputChecker
+from forkhunt.triage.faulty_outputs import UNKNOWN, OutputChecker
 from forkhunt.triage.inputs.replay import apply_recorded_inputs
 from forkhunt.triage.reports import (
     STALL_KINDS,
     find_report_evidence,
     identify_stall,
     is_report_shown,
+    list_stall_references,
     run_report_scenario,
 )
 from forkhunt.triage.rerun import skip_rejected_scenario
-from forkhunt.triage.stalls import Stall, attribute_stall, is_stalled
+from forkhunt.triage.stalls import Stall, attribute_stall, is_stalled, is_waiting_for_timeouts
 from forkhunt.triage.succession import Succession
 from forkhunt.triage.timing_variants import MissedInputs, TimingVariants
 from forkhunt.triage.unit_result import UnitResultBuilder
@@ -207,6 +209,8 @@ def _check_reported_output(
             check = checker.check_violations([violation])
         case ClientFailure() as failure:
             check = checker.check_failure(failure)
+        case Finalization() | Divergence():
+            check = UNKNOWN
         case Stall() if report.is_attributed and compares_timings and not showing:
             return _compare_stalls(succession, report, simulator, scenario, result)
         case _:
@@ -254,6 +258,16 @@ def _compare_timings(
     return _OutputResult() if variants.is_conclusive else _create_doubt("rare_timing")
 
 
+def _is_stall_excused(
+    succession: Succession, old_simulator: Simulator, report: Report, variant: Scenario, stall: Stall
+) -> bool:
+    """Test whether correct builds have the current `stall` too. A partial fix is too rare to attribute."""
+    if is_waiting_for_timeouts(succession.simulator, stall.scenario, stall.result):
+        return True
+    references = list_stall_references(old_simulator, variant, report)
+    return bool(references) and not any(old_simulator.run(item).ending == "finished" for item in references)
+
+
 def _compare_stalls(
     succession: Succession, report: Report, old_simulator: Simulator, scenario: Scenario, result: RunResult
 ) -> _OutputResult:
@@ -277,6 +291,13 @@ def _compare_stalls(
     )
     for variant in variants:
         for stall in (stalls := list_stalls(variant)):
-            if stall.reason != "protocol":
-                return _create_doubt("stalled_variant", stall.suspects or simulator.client_names)
+            if stall.reason != "protocol" or not _is_stall_excused(
+                succession, old_simulator, report, variant, stall
+            ):
+                successors = [
+                    new for old in report.named_clients for new in succession.lineage.list_successors(old)
+                ]
+                return _create_doubt(
+                    "stalled_variant", stall.suspects or successors or simulator.client_names
+                )
     return _OutputResult() if variants.is_conclusive else _create_doubt("rare_timing")

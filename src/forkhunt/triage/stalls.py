@@ -329,7 +329,7 @@ def _find_missing_recovery(simulator: Simulator, scenario: Scenario) -> Stall | 
     return None
 
 
-def _is_waiting_for_timeouts(simulator: Simulator, scenario: Scenario, result: RunResult) -> bool:
+def is_waiting_for_timeouts(simulator: Simulator, scenario: Scenario, result: RunResult) -> bool:
     """Clients' timeouts grow with each round, and so can exceed the simulator's, but not the time so far."""
     start_ms = max(0, result.duration_ms - STALL_TIMEOUT_MS)
     extension_ms = min(start_ms, result.last_round * tuning.ROUND_EXTENSION_MS)
@@ -344,7 +344,7 @@ def attribute_stall(
     simulator: Simulator, scenario: Scenario, result: RunResult, names: Sequence[str] = ()
 ) -> Stall:
     """Return the reason for the stall or lag in `result`. `names`, if any, are the only builds to try."""
-    if _is_waiting_for_timeouts(simulator, scenario, result):
+    if is_waiting_for_timeouts(simulator, scenario, result):
         return Stall("protocol", (), scenario, result)
     reached = _remove_unreached_rules(scenario, result)
     if stall := _find_incompatibility(simulator, reached):
