@@ -141,3 +141,16 @@ def test_extra_library_that_a_data_directory_would_hide_is_refused(tmp_path, lib
     replacement = compile_library(tmp_path / "other" / f"{NAME}.3.1", 8)
     with pytest.raises(InputError, match=f"cannot replace .*/lib/{NAME} of --data"):
         pack_executable(program, [replacement], [(library.parent, "/private")])
+
+
+@pytest.mark.parametrize("is_data", [False, True])
+def test_given_library_resolves_its_dependencies_in_the_order_of_the_loader(tmp_path, library, is_data):
+    other = compile_library(tmp_path / "other" / NAME, 8)
+    first = compile_dependent(tmp_path / "first/libfirst.so", library, RUNPATH + str(library.parent))
+    second = compile_dependent(tmp_path / "other/libsecond.so", other, RUNPATH + "$ORIGIN")
+    source = "int get_state(void); int main(void) { return get_state(); }"
+    options = "-Wl,--no-as-needed", first, second, f"{RUNPATH}{first.parent}:{second.parent}"
+    program = compile_source(tmp_path / "daemon", source, *options)
+    assert subprocess.call(program) == 7
+    given = {"data": [(first.parent, "/lib")]} if is_data else {"extra_libraries": [first]}
+    assert read_packed_library(program, **given) == library.read_bytes()

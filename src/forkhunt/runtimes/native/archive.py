@@ -57,10 +57,12 @@ def pack_executable(
         raise InputError(f"the files have {size} bytes, expected at most {_MAX_UNPACKED_SIZE}")
     # A library in a data directory is found there, by the run path of its dependent.
     provided = {Path(path).name for path in sources.keys() - programs} | {Path(interpreter or "").name}
-    # By library path: the first given file that needs it. The executable is the first of those.
+    # By path: the first given file that needs it. The executable is the first of those.
     roots: dict[str, str] = {}
     main_rpaths = list_rpaths(main_elf, executable, ())
-    for root in list(sources):
+    given_paths = {PurePosixPath(path).name: path for path in reversed(sources)}
+    for root in (path for path in list(sources) if path not in roots):
+        roots[root] = root
         # Each file comes with the executable that loads it, and the DT_RPATH directories of its dependents.
         pending = [(root, EXECUTABLE_PATH, main_rpaths)]
         for path, program, inherited_rpaths in pending:
@@ -77,9 +79,13 @@ def pack_executable(
             rpaths = list_rpaths(elf, source, inherited_rpaths)
             for name in elf.libraries:
                 library_path = str(PurePosixPath(LIBRARY_DIRECTORY, name))
+                # A given library takes its turn in the loader's order too.
+                if (given_path := given_paths.get(name, root)) not in roots:
+                    roots[given_path] = root
+                    pending.append((given_path, program, rpaths))
                 # A process loads each name once, and its executable's libraries before any plug-in.
                 # Another executable can resolve the name differently, and so can another plug-in.
-                is_loaded = library_path in sources and roots.get(library_path, root) in (root, program)
+                is_loaded = library_path in sources and roots.get(library_path) in (root, program)
                 if is_loaded or name in provided:
                     continue
                 try:
