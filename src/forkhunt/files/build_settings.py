@@ -1,6 +1,7 @@
 """Makes the settings of a campaign file part of a build."""
 
 import hashlib
+from contextlib import suppress
 from functools import lru_cache
 
 from forkhunt.files.atomic_file import write_atomically
@@ -24,9 +25,11 @@ def cache_derived_build(content: bytes, runtime: RuntimeName, file_name: str) ->
     """Return a build with `content`, in the cache. A bundle's copy of it is the file named by its digest."""
     digest = hashlib.sha256(content).hexdigest()
     path = get_cache_directory("builds", f"{digest}.derived") / file_name
-    if not path.is_file() or compute_file_digest(path) != digest:
-        trim_cache()
-        write_atomically(path, content)
+    with suppress(OSError):
+        if compute_file_digest(path) == digest:
+            return Build(digest, runtime, path)
+    trim_cache()
+    write_atomically(path, content)
     return Build(digest, runtime, path)
 
 

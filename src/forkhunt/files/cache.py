@@ -82,10 +82,10 @@ def write_cache_entry(path: Path, payload: bytes) -> None:
 
 
 def read_cache_entry(path: Path) -> bytes | None:
-    """Return the payload of `write_cache_entry`, or None if `path` is absent or corrupt."""
+    """Return the payload of `write_cache_entry`, or None if `path` is absent, unreadable or corrupt."""
     try:
         content = path.read_bytes()
-    except FileNotFoundError:
+    except OSError:
         return None
     checksum, payload = content[:_CHECKSUM_SIZE], content[_CHECKSUM_SIZE:]
     return payload if checksum == hashlib.sha256(payload).digest() else None

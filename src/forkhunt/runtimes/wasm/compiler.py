@@ -150,7 +150,7 @@ def _load_cached(code_path: Path) -> CompiledModule | None:
         machine_code = code_path.read_bytes()
         if entry.checksum != _compute_checksum(entry.info, machine_code):
             return None
-    except (FileNotFoundError, ValueError):
+    except (OSError, ValueError):
         return None
     engine = _get_engine()
     return CompiledModule(engine, wasmtime.Module.deserialize(engine, machine_code), entry.info)
