@@ -17,3 +17,7 @@ Two further leads of that tester were confirmed by tests in the same file:
 - A partial fix made a stall too rare to attribute, and the comparison of timings ignored such stalls. One is now a doubt unless the
   cluster waits for timeouts, or that variant also stalls on the old builds without the suspect.
 - A `self_contradiction`, and a `value_difference` that needs more fuel, had no test of a fix. They now get the comparison of timings.
+
+A model tester of these fixes found that dropping `c-previous` passed for the fix of a trap on its files: the upgrade became a plain restart.
+A report now gets the doubt that a finding already had. A report whose minimization is quarantined gets no comparison of timings at all,
+so it now gives later builds the reason `unsaved` (`tests/cluster/test_counted_occurrences.py`).

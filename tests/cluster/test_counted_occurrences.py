@@ -79,6 +79,8 @@ def test_occurrences_of_a_report_whose_minimization_fails_are_rerun(cluster, wor
         worker.submit_outcome(worker.take_task(tasks.MinimizeTask), tasks.Failed("out of memory"))
     later = cluster.admin.stop_campaign(cluster.start_campaign(Behavior(salt=1))).id
     assert list_rerun_scenarios(cluster, worker, later) == {b"1-0", b"2-0", b"3-0"}
+    # Only a minimized form gets the comparison of timings.
+    assert "unsaved" in get_codes(cluster.admin.get_verdict(later))
 
 
 def test_all_occurrences_from_the_search_around_a_report_are_rerun(cluster, worker, monkeypatch):

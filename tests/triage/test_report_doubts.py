@@ -9,7 +9,7 @@ from test_reports import submit_scenarios
 
 from forkhunt.engine.local import create_engine
 from forkhunt.files.build_settings import apply_settings
-from forkhunt.model.scenario import Submit
+from forkhunt.model.scenario import Crash, Match, Submit
 from forkhunt.model.settings import BuildSettings
 from forkhunt.model.work import RerunRequest
 from forkhunt.protocols.nerova.inputs.transaction_types import BatchStep, Transaction
@@ -87,3 +87,19 @@ def test_self_contradiction_gets_the_comparison_of_timings(load_builds, monkeypa
     monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 5)
     [doubt] = list_doubts(report, old, load_builds())
     assert "other timings rarely" in doubt
+
+
+@pytest.mark.parametrize("is_fixed", [False, True])
+def test_removal_of_the_previous_release_is_no_fix_of_an_upgrade(load_builds, rebuild_client, is_fixed):
+    previous = {"c-previous": apply_settings(load_builds()["c"], BuildSettings(release_of="c"))}
+    faulty = load_builds("trap-on-old-format")
+    upgrade = Crash(at=Match(3, type="finalize"), nodes=(2, 3), client="c")
+    scenario = structs.replace(RARE_ID, clients=("go", "rust", "c-previous", "c-previous"), rules=(upgrade,))
+    report = find_report(faulty | previous, scenario, "client_failure")
+    new = (
+        load_builds("second-disk-format") | previous
+        if is_fixed
+        else faulty | {"c": rebuild_client(faulty["c"])}
+    )
+    doubts = list_doubts(report, faulty | previous, new)
+    assert ["have no such pair" in doubt for doubt in doubts] == [True] * (not is_fixed)

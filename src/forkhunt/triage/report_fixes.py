@@ -11,6 +11,7 @@ from forkhunt.model.finding import Report
 from forkhunt.model.inheritance import is_report_inherited
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import decode_scenario
+from forkhunt.model.upgrades import list_upgrades
 from forkhunt.model.violation import Violation
 from forkhunt.model.work import RerunRequest
 from forkhunt.runtimes.interface import Runtime
@@ -41,7 +42,7 @@ from forkhunt.triage.unit_result import UnitResultBuilder
 ReportDoubt = Literal[
     "repeated_output", "disputed_output", "uncontested_output", "rare_timing", "removed_suspect",
     "stalled_variant", "rejected_transactions",
-    "missed_events", "missing_sanitizer", "unchanged_reported_client",
+    "missed_events", "missing_sanitizer", "unchanged_reported_client", "missed_upgrade",
 ]  # fmt: skip
 
 
@@ -200,6 +201,8 @@ def _check_reported_output(
     if report.minimized_scenario:
         encoded, inputs = report.minimized_scenario, report.minimized_inputs
     simulator, scenario = apply_recorded_inputs(succession.old_simulator, encoded, inputs)
+    if compares_timings and not showing and _is_upgrade_missed(succession, report, scenario):
+        return _create_doubt("missed_upgrade")
     checker = OutputChecker(succession, encoded, inputs, report.named_clients)
     result = run_report_scenario(simulator, scenario, report)
     match find_report_evidence(scenario, result, report):
@@ -222,6 +225,12 @@ def _check_reported_output(
     if check.outcome != "unknown" or showing or not compares_timings:
         return _OutputResult()
     return _compare_timings(succession, report, simulator, scenario, result)
+
+
+def _is_upgrade_missed(succession: Succession, report: Report, scenario: Scenario) -> bool:
+    """Test whether `scenario` restarts a node into another build only on the old builds."""
+    variants = succession.bind_scenario(scenario, report.named_clients)
+    return bool(list_upgrades(scenario)) and not any(map(list_upgrades, variants))
 
 
 def _is_old_hit(old_simulator: Simulator, report: Report, variant: Scenario) -> bool:

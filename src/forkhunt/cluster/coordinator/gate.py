@@ -14,7 +14,7 @@ from forkhunt.cluster.coordinator.reports import count_reports, find_reports, fi
 from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState
 from forkhunt.cluster.coordinator.waivers import classify_report
 from forkhunt.cluster.records import ReportAdded
-from forkhunt.cluster.tasks import AnalyzeTask, ConfirmTask, RecheckTask, RerunTask
+from forkhunt.cluster.tasks import AnalyzeTask, ConfirmTask, MinimizeTask, RecheckTask, RerunTask
 
 MAX_LISTED_ITEMS: Final = 100
 
@@ -205,24 +205,22 @@ def _find_unfinished_work(state: CoordinatorState, builds: BuildState) -> Iterat
 
 
 def _find_unsaved_divergences(state: CoordinatorState, builds: BuildState) -> Iterator[Reason]:
-    """Only a saved finding gets the test of a fix. A waiver of one of these holds for all builds."""
+    """Only a saved finding or a minimized report gets the test of a fix. A waiver holds for all builds."""
     for origin in reruns.find_origins(state, builds):
         if origin.digest_key != builds.digest_key and (subjects := _list_unsaved_subjects(state, origin)):
             campaign = min(item.id for item in state.campaigns.values() if item.build_set == origin.id)
-            message = (
-                f"divergences of {campaign} whose triage failed, so that no fix is tested: {len(subjects)}"
-            )
+            message = f"problems of {campaign} whose triage failed, so that no fix is tested: {len(subjects)}"
             yield Reason("unsaved", message, compute_id("unsaved", subjects))
 
 
 def _list_unsaved_subjects(state: CoordinatorState, builds: BuildState) -> list[str]:
-    """Return the unwaived subjects of the divergences of `builds` that no remaining task will save."""
+    """Return the unwaived subjects of the evidence on `builds` whose triage no remaining task will end."""
     subjects = [
         *builds.unreproduced,
         *(
             key
             for key, task in builds.quarantined.items()
-            if isinstance(task, AnalyzeTask) and not task.is_sample
+            if isinstance(task, MinimizeTask) or (isinstance(task, AnalyzeTask) and not task.is_sample)
         ),
     ]
     if not (builds.get_tasks(AnalyzeTask) or builds.saved.issuperset(builds.hits)):
