@@ -11,3 +11,7 @@
 with an option that does not parse, the command never gets that far.
 
 **Test.** `test_usage_error_leaves_no_earlier_report` in `tests/cluster/test_gate_command.py`.
+
+**Second fault.** An independent model tester of the operator's tools found that an unknown option, or `--timeout` without a value,
+still left the files: the parser fails before any callback. The entry point now finds the two options itself, before parsing. It also
+gives an existing file mode 600. `test_option_without_a_value_leaves_an_empty_private_report` shows both.

@@ -90,3 +90,31 @@ def test_diagram_of_a_fork_continues_after_a_byzantine_finalization(engine, tmp_
     lanes = create_lanes(explanation)
     rows = (row for row in create_rows(explanation, lanes) if row.event.kind == "finalize")
     assert {lanes[row.lane].side for row in rows if not lanes[row.lane].is_byzantine} == {0, 1}
+
+
+@pytest.fixture
+def fork(engine, tmp_path):
+    simulator = engine.simulator
+    return explain_saved(create_bundle(simulator, WITNESS, simulator.run(WITNESS)), tmp_path)
+
+
+def test_diagram_reaches_the_fault_if_other_nodes_have_both_values_first(fork):
+    finalizations = [event for event in fork.events if event.kind == "finalize"]
+    other_node = next(event.node for event in finalizations if event.node != fork.focus.node)
+    first_events = [event._replace(node=other_node) for event in finalizations]
+    [expected] = list_marked_rows(fork)
+    assert list_marked_rows(fork._replace(events=[*first_events, *fork.events])) == [expected]
+
+
+def test_diagram_highlights_the_height_of_the_divergence(fork):
+    heights = range(fork.focus.heights.start, fork.focus.heights.stop + 1)
+    page = render_page(fork._replace(focus=fork.focus._replace(heights=heights)))
+    texts = re.findall(r'<tr class="[^"]*decisive.*?<span>(.*?)</span>', page)
+    assert {text.split()[-1] for text in texts} == {str(fork.divergence.height)}
+
+
+def test_node_with_both_values_has_the_color_of_no_side(fork):
+    node = fork.focus.node
+    sides = tuple(side._replace(nodes=(*{*side.nodes, node},)) for side in fork.divergence.sides)
+    lanes = create_lanes(fork._replace(divergence=fork.divergence._replace(sides=sides)))
+    assert [lane.side for lane in lanes if node in lane.nodes] == [None]

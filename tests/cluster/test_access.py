@@ -5,6 +5,7 @@ import ssl
 
 import msgspec
 import pytest
+import urllib3
 from cluster_harness import TIMEOUT_S
 
 from forkhunt.cli.main import run_command
@@ -158,6 +159,44 @@ def test_reason_that_is_not_utf8_is_an_input_error(cluster, capsys):
     arguments = ["findings", "split", "merge-1", "--reason", "caf\udce9", "--cluster", str(cluster.directory)]
     assert run_command(arguments) == 2
     assert "is not valid UTF-8" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "findings merge \udcff finding-1 --reason r",
+        "findings split \udcff --reason r",
+        "findings waive \udcff --campaign campaign-1 --reason r",
+        "findings waive report-1 --campaign \udcff --reason r",
+        "gate campaign-1 --coordinator \udcff:1",
+    ],
+)
+def test_argument_that_is_not_utf8_is_an_input_error(cluster, capsys, command):
+    assert run_command([*command.split(), "--cluster", str(cluster.directory)]) == 2
+    assert "is not valid UTF-8" in capsys.readouterr().err
+
+
+def test_address_that_is_not_utf8_leaves_init_repeatable(tmp_path):
+    arguments = ["cluster", "init", "--cluster", str(tmp_path / "cluster"), "--coordinator=a:4"]
+    arguments += ["--storage=a:2", "--storage=a:3"]
+    assert [run_command([*arguments, f"--storage={host}:1"]) for host in ("\udcff", "a")] == [2, 0]
+
+
+@pytest.mark.parametrize(
+    ("method", "path", "headers", "expected_status"),
+    [
+        ("POST", "/v1/decisions", {"Content-Encoding": "gzip"}, 400),
+        ("POST", "/v1/decisions", {"Content-Length": "9" * 30}, 400),
+        ("PUT", BUILD_PATH, {"Content-Length": str(1 << 40)}, 413),
+    ],
+)
+def test_invalid_header_gets_an_error_object(cluster, method, path, headers, expected_status):
+    tls = cluster.config.create_tls_context("admin")
+    address = cluster.addresses["coordinator-0"]
+    with urllib3.HTTPSConnectionPool(*address, ssl_context=tls, server_hostname="coordinator") as pool:
+        response = pool.urlopen(method, path, b"{}" * 20, headers, retries=False, timeout=TIMEOUT_S)
+    assert response.status == expected_status
+    assert list(response.json()) == ["error"]
 
 
 def test_invalid_requests_change_nothing(cluster):

@@ -175,6 +175,13 @@ def test_no_node_starts_on_an_interrupted_restore_and_it_can_be_repeated(call, t
     assert_restored(killed)
 
 
+def test_repetition_of_a_complete_restore_says_so(call, tmp_path):
+    call("cluster", "restore", STORED_BACKUP, "--storage-dir", directory := tmp_path / "restored")
+    with pytest.raises(InputError, match="that restore is complete"):
+        backup.restore_backup(STORED_BACKUP, directory)
+    assert_restored(directory)
+
+
 def test_documented_rollback_removes_the_records_of_a_later_release(cluster, worker, call, tmp_path):
     campaign = worker.run_clean_campaign()
     call("cluster", "backup", tmp_path / "backup")

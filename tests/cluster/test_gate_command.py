@@ -121,13 +121,21 @@ def test_error_leaves_no_earlier_report(cluster, tmp_path):
     assert path.read_text() == ""
 
 
-@pytest.mark.parametrize("arguments", [[], ["campaign-1", "campaign-2"]])
+@pytest.mark.parametrize("arguments", [[], ["campaign-1", "campaign-2"], ["campaign-1", "--bogus"]])
 def test_usage_error_leaves_no_earlier_report(tmp_path, arguments):
     paths = tmp_path / "gate.xml", tmp_path / "gate.md"
     for path in paths:
         path.write_text("clean")
     assert run_command(["gate", *arguments, "--wait", f"--junit={paths[0]}", f"--markdown={paths[1]}"]) == 2
     assert [path.read_text() for path in paths] == ["", ""]
+
+
+@pytest.mark.parametrize("template", ["--junit {} --timeout", "--timeout --junit {}", "--timeout --junit={}"])
+def test_option_without_a_value_leaves_an_empty_private_report(tmp_path, template):
+    (path := tmp_path / "gate.xml").write_text("clean")
+    path.chmod(0o644)
+    assert run_command(["gate", "campaign-1", *(word.format(path) for word in template.split())]) == 2
+    assert (path.read_text(), path.stat().st_mode & 0o777) == ("", 0o600)
 
 
 def test_argument_that_is_no_id_and_no_file_names_both(cluster, capsys):

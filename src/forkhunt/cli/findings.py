@@ -15,7 +15,6 @@ from forkhunt.cluster.admin.text import format_finding, format_report
 from forkhunt.cluster.api import BuildSet, Decision, DecisionRequest
 from forkhunt.explain.wording import convert_cause, format_evidence
 from forkhunt.files.bundle import BUNDLE_SUFFIX
-from forkhunt.model.errors import InputError
 
 app = typer.Typer()
 
@@ -167,10 +166,6 @@ def _make_decision(
     target: str | None,
     as_json: bool,
 ) -> None:
-    try:
-        reason.encode()
-    except UnicodeEncodeError:
-        raise InputError(f"--reason {reason!r} is not valid UTF-8") from None
     request = DecisionRequest(f"{action}-{secrets.token_hex(8)}", action, subject, reason, target)
     decision = client.make_decision(request)
     output.print_result(decision, _format_decision(decision), as_json)

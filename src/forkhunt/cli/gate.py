@@ -1,9 +1,8 @@
 """`forkhunt gate`. Release scripts call it often, so it imports little."""
 
 import math
-from functools import partial
 from pathlib import Path
-from typing import Annotated, Final
+from typing import Annotated
 
 import typer
 
@@ -12,20 +11,7 @@ from forkhunt.cli import output
 from forkhunt.cluster.admin.gate import query_verdict
 from forkhunt.cluster.admin.text import format_verdict
 from forkhunt.cluster.api import EXIT_CODES
-from forkhunt.files.atomic_file import PRIVATE_MODE
 from forkhunt.model.campaign import parse_duration
-
-
-def _truncate_report(path: Path | None) -> Path | None:
-    """Run before other parameters are checked, so that an error leaves no earlier `clean` report."""
-    if path is not None:
-        path.parent.mkdir(parents=True, exist_ok=True)
-        path.touch(PRIVATE_MODE)
-        path.write_bytes(b"")
-    return path
-
-
-_create_report_option: Final = partial(typer.Option, metavar="FILE", callback=_truncate_report, is_eager=True)
 
 
 def query_gate(
@@ -41,10 +27,10 @@ def query_gate(
         typer.Option(metavar="DURATION", help="Implies --wait, and ends it after this time, as in 73h."),
     ] = None,
     junit_path: Annotated[
-        Path | None, _create_report_option("--junit", help="Write a JUnit XML report.")
+        Path | None, typer.Option("--junit", metavar="FILE", help="Write a JUnit XML report.")
     ] = None,
     markdown_path: Annotated[
-        Path | None, _create_report_option("--markdown", help="Write a Markdown report.")
+        Path | None, typer.Option("--markdown", metavar="FILE", help="Write a Markdown report.")
     ] = None,
     as_json: output.JsonOption = False,
 ) -> None:

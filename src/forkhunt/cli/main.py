@@ -11,6 +11,7 @@ from typing import Annotated, Final
 import typer
 
 from forkhunt.cli import output
+from forkhunt.cli.report_files import truncate_reports
 from forkhunt.files.atomic_file import is_disk_full
 from forkhunt.files.host import HostError, check_resource_limits, check_system
 from forkhunt.model.errors import InputError, UnavailableError
@@ -41,6 +42,7 @@ COMMANDS: Final = {
 _SIMULATING_COMMANDS: Final = frozenset(
     {"demo", "run", "worker", "simulate", "replay", "minimize", "explain", "clients check", "cluster up"}
 )
+_HELP_OPTIONS: Final = frozenset({"-h", "--help"})
 # Imports create mostly objects that stay alive, which the default of 700 would scan many times.
 _COLLECTION_THRESHOLD: Final = 50_000
 
@@ -66,6 +68,8 @@ def main() -> None:
 def run_command(arguments: Sequence[str]) -> int:
     """Run the command line `arguments` and return the exit code. No failure returns 0 or 1."""
     try:
+        if arguments and arguments[0] == "gate" and not _HELP_OPTIONS & set(arguments):
+            truncate_reports(arguments)
         _check_host(arguments)
         command = typer.main.get_command(_create_app(arguments[0] if arguments else None))
         # `command.main` is bypassed because it exits with 1 on a broken pipe or an abort.
@@ -76,7 +80,7 @@ def run_command(arguments: Sequence[str]) -> int:
     except BrokenPipeError:
         raise
     except BaseException as error:
-        message, exit_code = _describe_error(error)
+        message, exit_code = _describe_error(error, arguments)
     output.print_error(message, exit_code, as_json="--json" in arguments)
     return exit_code
 
@@ -87,15 +91,19 @@ def _check_host(arguments: Sequence[str]) -> None:
         return
     check_system()
     is_simulating = _SIMULATING_COMMANDS & {arguments[0], " ".join(arguments[:2])}
-    if is_simulating and not {"-h", "--help"} & set(arguments):
+    if is_simulating and not _HELP_OPTIONS & set(arguments):
         from forkhunt.files.cache import get_executable_cache_directory
 
         check_resource_limits()
         get_executable_cache_directory()
 
 
-def _describe_error(error: BaseException) -> tuple[str, int]:
+def _describe_error(error: BaseException, arguments: Sequence[str]) -> tuple[str, int]:
+    # A path can have any bytes, so an argument is refused only where it is used as text.
+    undecoded = [text for text in arguments if any("\udc80" <= character <= "\udcff" for character in text)]
     match error:
+        case UnicodeError() if undecoded:
+            return f"the argument {undecoded[0]!r} is not valid UTF-8", output.EXIT_BAD_INPUT
         case InputError() | HostError():
             return str(error), output.EXIT_BAD_INPUT
         case UnavailableError():
@@ -106,7 +114,7 @@ def _describe_error(error: BaseException) -> tuple[str, int]:
             subject = "a disk" if error.filename is None else f"the disk that holds {error.filename}"
             return f"{subject} is full; free space, and run the command again", output.EXIT_BAD_INPUT
         case ExceptionGroup(exceptions=[first, *_]) if is_disk_full(first):
-            return _describe_error(first)
+            return _describe_error(first, arguments)
         case OSError(filename=filename, strerror=reason) if filename is not None:
             return f"{filename}: {reason}", output.EXIT_BAD_INPUT
         case MemoryError():

@@ -30,6 +30,8 @@ class Endpoint(NamedTuple):
 def parse_address(text: str) -> Endpoint:
     """Return the address in `HOST:PORT`."""
     host, _, port = text.strip().rpartition(":")
+    if not host.isprintable():
+        raise InputError(f"invalid address {text!r}: the host is not valid UTF-8, or has a control character")
     if not host or not port.isdecimal() or len(port) > 5 or not 0 < int(port) < 1 << 16:
         raise InputError(f"invalid address {text!r}: expected HOST:PORT with a port from 1 to 65535")
     return Endpoint(host.strip("[]").lower(), int(port))

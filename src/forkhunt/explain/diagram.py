@@ -46,7 +46,10 @@ def create_lanes(explanation: Explanation) -> list[Lane]:
     """Group the nodes as finely as `MAX_LANE_COUNT` allows. The focus node always has its own lane."""
     scenario, identities = explanation.decoder.formatter.scenario, explanation.decoder.identities
     sides = explanation.divergence.sides if explanation.divergence else ()
-    side_indexes = {node: index for index, side in enumerate(sides) for node in side.nodes}
+    side_counts = Counter(node for side in sides for node in side.nodes)
+    side_indexes = {
+        node: index for index, side in enumerate(sides) for node in side.nodes if side_counts[node] == 1
+    }
     actions: dict[int, set[str]] = {}
     for event in explanation.events:
         if event.kind == "crash" or (event.kind == "send" and explanation.decoder.is_vote(event.payload)):
@@ -77,7 +80,7 @@ def create_lanes(explanation: Explanation) -> list[Lane]:
 
 
 def create_rows(explanation: Explanation, lanes: Sequence[Lane]) -> list[DiagramRow]:
-    """Return the rows in time order, up to the last finalization. A resend shows only where it is new."""
+    """Return the rows in time order, up to the fork and the fault. A resend shows only where it is new."""
     identities, network = explanation.decoder.identities, explanation.decoder.formatter.scenario.network
     max_latency_ms = network.latency_ms + network.jitter_ms + network.batch_ms
     lane_indexes = {node: index for index, lane in enumerate(lanes) for node in lane.nodes}
@@ -124,5 +127,11 @@ def create_rows(explanation: Explanation, lanes: Sequence[Lane]) -> list[Diagram
         # A fork is between honest nodes, so a Byzantine node counts only for a value that no other has.
         ranked = sorted(enumerate(rows), key=lambda item: (lanes[item[1].lane].is_byzantine, item[0]))
         decisions = {row.event.text: index for index, row in reversed(ranked) if row.event.kind == "finalize"}
-        del rows[max(decisions.values(), default=len(rows)) + 1 :]
+        focus = explanation.focus
+        faults = (
+            index
+            for index, row in enumerate(rows)
+            if (row.event.node, row.event.time_ms) == (focus.node, focus.time_ms)
+        )
+        del rows[max([*(decisions.values() or [len(rows)]), *faults]) + 1 :]
     return rows

@@ -100,13 +100,14 @@ def _add_diagram(parent: Element, explanation: Explanation) -> None:
         _add(cell, "span", "Byzantine" if lane.is_byzantine else ", ".join(lane.clients))
     _add(header, "th", "Event")
     table_body = _add(table, "tbody")
+    decisive_height = explanation.divergence.height if explanation.divergence else last
     for index in shown:
         event = rows[index].event
-        is_last_height = (
+        is_decisive = (
             event.kind == "finalize"
-            and explanation.decoder.get_position(abi.FINALIZE, event.payload)[0] == last
+            and explanation.decoder.get_position(abi.FINALIZE, event.payload)[0] == decisive_height
         )
-        _add_row(table_body, rows[index], lanes, {"marked": index == marked, "decisive": is_last_height})
+        _add_row(table_body, rows[index], lanes, {"marked": index == marked, "decisive": is_decisive})
     if any(len(lane.nodes) > 1 for lane in lanes):
         _add(parent, "h2", "Lanes, from the left")
         _add_lines(parent, [f"{', '.join(lane.clients)}: {format_nodes(lane.nodes)}" for lane in lanes])

@@ -131,6 +131,11 @@ def _report_corruption(backup: Path) -> Iterator[None]:
 def _stage_restore(directory: Path) -> Iterator[Path]:
     """Yield a directory whose files then move to `directory`. It is inside, for a mount point's sake."""
     staging, is_new = directory / RESTORE_STAGING_NAME, not directory.exists()
+    if (directory / DATABASE_NAME).exists():
+        raise InputError(
+            f"{directory} is not empty: it has a storage log. If it was empty before an interrupted restore, "
+            "that restore is complete, and `forkhunt gate` names the subject to waive"
+        )
     leftovers = (RESTORE_STAGING_NAME, "builds") if staging.exists() else ()
     _require_empty_directory(directory, disk.LOCK_NAME, *leftovers)
     with disk.lock_directory(directory), name_full_disk(directory):

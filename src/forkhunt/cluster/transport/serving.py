@@ -8,7 +8,7 @@ import socket
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Coroutine, Sequence
 from contextlib import asynccontextmanager, suppress
-from functools import lru_cache
+from functools import lru_cache, partial
 from ssl import SSLContext
 from types import ModuleType
 from typing import Any, Final, NamedTuple, TypeVar
@@ -21,6 +21,7 @@ from forkhunt.cluster.config import Role
 from forkhunt.cluster.transport.acceptor import accept_connections
 from forkhunt.cluster.transport.errors import ErrorReply, RequestError, WriteRefusedError
 from forkhunt.files.atomic_file import is_disk_full
+from forkhunt.model.campaign import MAX_BUILD_SIZE
 from forkhunt.model.errors import InputError, UnavailableError
 
 T = TypeVar("T")
@@ -93,6 +94,22 @@ class TokenBucket:
         return True
 
 
+class _Connection(web.RequestHandler):
+    """Also answers with an error object where no middleware runs, as for a header that does not parse."""
+
+    def handle_error(
+        self,
+        request: web.BaseRequest,
+        status: int = 500,
+        exc: BaseException | None = None,
+        message: str | None = None,
+    ) -> web.StreamResponse:
+        default = super().handle_error(request, status, exc, message)
+        response = _create_error_response(status, message or default.reason)
+        response.force_close()
+        return response
+
+
 @asynccontextmanager
 async def serve_routes(
     routes: Sequence[Route], listener: socket.socket, tls: SSLContext, codec: ModuleType, max_body_size: int
@@ -112,6 +129,9 @@ async def serve_routes(
                 raise RequestError(429, f"more than {REQUESTS_PER_SECOND} requests a second")
             if identity.role not in route.roles:
                 raise RequestError(403, f"role {identity.role} cannot {route.method} {request.path}")
+            # Only builds are streamed, and no other body can be as large.
+            if route.method == "PUT" and (request.content_length or 0) > MAX_BUILD_SIZE:
+                raise RequestError(413, f"the request exceeds the limit of {MAX_BUILD_SIZE} bytes")
             reply = await route.handler(Call(request, identity, codec))
             if isinstance(reply, web.StreamResponse):
                 return reply
@@ -128,7 +148,13 @@ async def serve_routes(
     await runner.setup()
     try:
         assert runner.server is not None
-        async with accept_connections(listener, runner.server, tls):
+        create_protocol = partial(
+            _Connection,
+            runner.server,
+            loop=asyncio.get_running_loop(),
+            access_log=None,  # type: ignore[arg-type]
+        )
+        async with accept_connections(listener, create_protocol, tls):
             yield
     finally:
         await runner.cleanup()
@@ -168,6 +194,8 @@ async def convert_errors(
         status, message = error.status, str(error)
     except InputError as error:
         status, message = 400, str(error)
+    except web.RequestPayloadError as error:
+        status, message = 400, f"invalid request body: {error}"
     except web.HTTPError as error:
         status, message = error.status, error.text or error.reason
     except WriteRefusedError as error:
@@ -177,6 +205,10 @@ async def convert_errors(
     except OSError as error:
         _logger.error("%s %s: %s", request.method, request.path, error)
         status, message = 507 if is_disk_full(error) else 503, str(error)
+    return _create_error_response(status, message)
+
+
+def _create_error_response(status: int, message: str) -> web.Response:
     return web.Response(
         status=status, body=msgspec.json.encode(ErrorReply(message)), content_type="application/json"
     )
