@@ -10,7 +10,10 @@ followed a restart.
 **Fix.** A run without a divergence continues until every running node has been asked once more for each height that it had
 answered. Only a changed value is reported. Rereading during the run would have changed the schedule of every stored finding.
 
-A value that changes and is restored or pruned before the end is still not seen: no polling can rule that out.
+An independent model tester of this fix got `clean` from a daemon with a rate limit, because one failed request skipped its
+height. The final query now retries until it has had no answer for 5 seconds. A height
+that stays without an answer has no second value, and is no divergence. Nor is a value seen that changes and is restored or pruned
+before the end: no polling can rule that out.
 
 **Cost.** Twice the successful queries. Runs of daemons with a `query` and without a divergence get other trace digests.
 

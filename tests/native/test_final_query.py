@@ -13,12 +13,19 @@ def run_daemon(directory, mode, scenario=""):
     return DescribedRun(directory, f"rewrite {mode} $index", scenario, QUERY)
 
 
-@pytest.mark.parametrize("mode", ["other", "restarted"])
+@pytest.mark.parametrize("mode", ["other", "restarted", "delayed"])
 def test_rewritten_height_diverges(tmp_path, mode):
     result = run_daemon(tmp_path, mode, format_crash() if mode == "restarted" else "").result
     [divergence] = result.divergences
-    assert (divergence.height, [side.value for side in divergence.sides]) == (1, [b"first", mode.encode()])
+    assert (divergence.height, [side.value for side in divergence.sides]) == (
+        1,
+        sorted([b"first", mode.encode()]),
+    )
     assert [report.node for report in result.contradictions] == [0]
+
+
+def test_final_query_retries_while_the_daemon_answers(tmp_path):
+    assert [divergence.height for divergence in run_daemon(tmp_path, "limited").result.divergences] == [2]
 
 
 def test_rewritten_height_diverges_in_a_stall(tmp_path):
@@ -32,7 +39,7 @@ def test_equal_or_missing_answer_is_not_reported(tmp_path, mode):
     run = run_daemon(tmp_path, mode)
     assert (run.result.ending, run.result.divergences, run.result.failures) == ("finished", (), ())
     assert run.finalized_values == {0: [b"first", b"second"], 1: [b"first", b"second"]}
-    assert run.result.duration_ms < (8000 if mode == "hang" else 2200)
+    assert run.result.duration_ms < (8000 if mode in ("absent", "hang") else 2200)
 
 
 def test_rewritten_height_is_saved_and_explained(tmp_path, capsys):

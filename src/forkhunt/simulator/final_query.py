@@ -13,7 +13,8 @@ from forkhunt.simulator.run import Run
 from forkhunt.simulator.state import INPUT, NONE, RUNNING, STOPPED, TIMED_OUT, KernelStates
 from forkhunt.simulator.summary import judge_run
 
-_HEIGHT_TIMEOUT_MS: Final = 100
+# Two requests, each retried for 5 seconds. A node ends its query sooner unless a rule holds it.
+_HEIGHT_TIMEOUT_MS: Final = 10_000
 
 
 @compile_entry(STATES_TYPE)

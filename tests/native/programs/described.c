@@ -166,6 +166,14 @@ static void rewrite_value(const char *mode, int index) {
         read(connection, request, sizeof request);
         const char *body = read_time_ms() >= 2000 && atoi(request + 5) == 2 ? "second" : "absent";
         if (request[5] == '1') body = !index && read_time_ms() >= 1500 ? mode : "first";
+        if (!strcmp(body, "delayed") && read_time_ms() < 3000) body = "absent";
+        // Node 0 gives one answer in 4 seconds, and changes height 2 after the first.
+        static long answer_count;
+        if (!strcmp(mode, "limited") && read_time_ms() >= 1500) {
+            body = request[5] == '1' ? "first" : index || !answer_count ? "second" : "limited";
+            if (read_time_ms() < 2000 + 4000 * answer_count * !index) body = "absent";
+            answer_count += strcmp(body, "absent") != 0;
+        }
         if (!strcmp(body, "hang")) continue;
         dprintf(connection, "HTTP/1.1 %d OK\r\n\r\n%s", strcmp(body, "absent") ? 200 : 404, body);
         close(connection);

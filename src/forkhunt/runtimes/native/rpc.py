@@ -104,6 +104,7 @@ class RpcClient:
         self._reported: dict[int, bytes] = {}
         # Set by the final query: the highest height that had an answer before it.
         self._answered_height: int | None = None
+        self._answer_time_ns = 0
         if launch.rpc.query is not None:
             self._query: Query = launch.rpc.query
             self._deadlines[self._send_query] = 0
@@ -142,10 +143,17 @@ class RpcClient:
         if self._launch.rpc.query is not None:
             self._cancel_query()
             self._answered_height, self._height, self._value = self._height - 1, 1, None
+            self._answer_time_ns = self._get_time()
             self._deadlines[self._send_query] = 0
 
+    def _has_stopped_retrying(self) -> bool:
+        """Test whether the final query has had no answer for so long that it skips the current height."""
+        return (
+            self._answered_height is not None and self._get_time() >= self._answer_time_ns + _QUERY_TIMEOUT_NS
+        )
+
     def _send_query(self) -> None:
-        if self._call is not None and self._answered_height is not None:
+        if self._call is not None and self._has_stopped_retrying():
             self._skip_height()
         self._cancel_query()
         # A node that skips the last height must report a later one, which the others then need too.
@@ -158,7 +166,7 @@ class RpcClient:
             return
         self._has_applied = False
         self._call = self._send(self._get_request(), self._finish_query, height=str(self._height))
-        if self._call is None and self._answered_height is not None:
+        if self._call is None and self._has_stopped_retrying():
             self._skip_height()
         delay_ns = _QUERY_TIMEOUT_NS if self._call else self._query.interval_ms * MILLISECOND_NS
         self._deadlines[self._send_query] = self._get_time() + delay_ns
@@ -184,6 +192,7 @@ class RpcClient:
         """Advance the query by a response. Return the delay of the next request in nanoseconds."""
         body, request = response.body, self._get_request()
         if self._query.skip is not None and re.search(self._query.skip.encode(), body):
+            self._answer_time_ns = self._get_time()
             self._skip_height()
             # A pattern that matches every response must not keep the step from ending.
             return MILLISECOND_NS
@@ -194,10 +203,11 @@ class RpcClient:
             value = match["value"] if (match := re.search(request.pattern.encode(), value)) else None
         if value is None:
             self._log_error("query", response.summary)
-            if self._answered_height is not None:
+            if self._has_stopped_retrying():
                 self._skip_height()
                 return 0
             return self._query.interval_ms * MILLISECOND_NS
+        self._answer_time_ns = self._get_time()
         if self._value is None and not value.strip():
             raise StepError(f"daemon.query: the value is empty in the response {body[:LOGGED_BODY_SIZE]!r}")
         if self._value is None and self._query.results is not None:
