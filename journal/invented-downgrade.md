@@ -9,7 +9,8 @@
 
 **Options.** A rerun belongs to a set of builds, so passing it one campaign's `upgrades` would make the verdict depend on the order of campaigns.
 
-**Fix.** The `upgrades` into a build are among its settings, like `release_of`, and a rerun uses those pairs. Without any, the
+**Fix.** The `upgrades` into a build are among its settings, like `release_of`, and a rerun uses those pairs. They override
+the old names, which alternating releases can swap. Without any pair, the
 [omitted upgrade](omitted-upgrades.md) forbids `clean` until it is waived.
 
 **Cost.** A build that is the target of an upgrade gets another digest, so such a campaign file has to be started again.

@@ -63,6 +63,7 @@ def test_experiments_with_other_clients_add_no_upgrade():
     [
         (("c-2", "c-3"), True, {("c-2", "c-3")}),
         (("c-1", "c-2"), False, {("c-1", "c-2")}),
+        (("c-2", "c-1"), True, {("c-2", "c-1")}),
         (("c-2", "c-3"), False, set()),
         (("x", "y"), False, set()),
     ],

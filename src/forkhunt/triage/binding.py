@@ -116,12 +116,14 @@ def _list_counterparts(
     pairs = []
     if all(old_digests[name] in names_by_digest for name in upgrade):
         pairs.append((names_by_digest[old_digests[source]], names_by_digest[old_digests[target]]))
+    declared = list_declared_upgrades(simulator)
     # A name can have moved to a build that had another role.
     others = set(old_digests.values()) - {old_digests[target]}
     if (
         digests.keys() >= {source, target}
+        and all({source, target}.isdisjoint(pair) for pair in declared)
         and digests[source] not in others - {old_digests[source]}
         and digests[target] not in others
     ):
         pairs.append(upgrade)
-    return pairs + list_declared_upgrades(simulator)
+    return pairs + declared
