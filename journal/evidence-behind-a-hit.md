@@ -39,10 +39,13 @@ A check can still be skipped, but its scenario is then stored with the hits, and
 A hit that no longer diverges now runs a second time, with every other comparable build as a shadow. Builds with a frequent
 deviation or failure store more scenarios.
 
-## What remains
+## Experiments with one symptom
 
-A minimization has thousands of diverging runs. Of those with one symptom at one height, only the hit or the shortest is stored.
-Storing all would make every later release repeat every analysis.
+The first fix stored one experiment for each symptom and height, on the guess that a minimization has thousands of diverging runs.
+Two bugs can share both, and the guess was wrong: the analyses of `expiry-signed`, `lock-round-zero` and `memo-size-cap` had 20, 11 and 55,
+of 21 to 77 kB in all. A rerun of them took at most 0.3 s, against 10 to 17 s for the analysis.
+
+Now every run, shadow or script with different values is stored, unless it is a hit. Only the triage within the task still takes one for each symptom.
 
 ## Tests
 

@@ -23,8 +23,8 @@ overwrite probe counters. Checks run between the runs of the search, and at the 
 
 ## What a task stores
 
-A minimization has thousands of diverging runs. The sink keeps the shortest for each symptom (the plug-in's labels, and the
-smaller side) that no hit of the task has. One with new labels gets the duplicate test. The others are kept for reruns,
+The sink notes the shortest diverging run for each symptom (the plug-in's labels, and the
+smaller side) that no hit of the task has. One with new labels gets the duplicate test. All other diverging runs are kept for reruns,
 without analysis ([evidence-behind-a-hit.md](evidence-behind-a-hit.md)). Analyzing by client split too was rejected: every substitution experiment makes a new split.
 
 ## What a shadow shows
@@ -57,7 +57,7 @@ A waiver therefore needs the exact repairs of one occurrence to include those of
 
 | A run shows | Result |
 |---|---|
-| A divergence | A hit. If the task already has a hit with that symptom, one such experiment for each other height is kept for reruns. |
+| A divergence | A hit. If the task already has a hit with that symptom, the experiment is kept for reruns. |
 | Another finalized value in a shadow, a script or a retry with more fuel | Each side takes that node in turn. If no such scenario diverges, a `value_difference` report. |
 | An empty finalized value | The height does not count toward `min_compared_heights`. In a daemon description, it is an error. |
 | Anything else | A report with a bundle. A stall counts only outside experiments. |

@@ -28,7 +28,7 @@ from forkhunt.simulator.memory import read_payload
 from forkhunt.simulator.simulator import create_simulator
 from forkhunt.simulator.state import NONE
 from forkhunt.triage.reports import is_report_reproduced
-from forkhunt.triage.unit_result import UnitResultBuilder
+from forkhunt.triage.unit_result import UnitResultBuilder, observe_task
 
 TESTS = Path(__file__).parents[1]
 BUG_SETS = TESTS.parent / "benchmarks/bug_sets"
@@ -284,6 +284,17 @@ def test_ledger_difference_becomes_a_workload(load_bugs):
     transactions = item("transaction", count=5), item("transaction", expiry=1 << 63, fee=3)
     search.add_script(item("next_round"), item("decide"), item("decide", item("block", *transactions)))
     assert [type(rule) for rule in search.builder.new_hits[0].scenario.rules] == [Submit]
+
+
+def test_every_script_with_another_value_is_stored_without_a_follow_up(load_bugs):
+    executor = ScriptExecutor(simulator := load_bugs("expiry-signed"))
+    with observe_task(simulator, has_stored_hit=True) as builder:
+        scenarios = set()
+        for fee in (3, 4):
+            block = item("block", item("transaction", expiry=1 << 63, fee=fee))
+            script = Script(item("setup"), (item("decide", block),))
+            scenarios.add(executor.run_script(script, PLACEMENT, WORK_LIMIT).export_scenario())
+    assert len(scenarios.intersection(builder.sink.list_kept_scenarios())) == 2
 
 
 def test_compared_constant_is_found_and_becomes_a_workload(load_bugs):

@@ -151,10 +151,29 @@ def test_experiments_store_a_divergence_of_each_client_and_height():
     assert list_stored_scenarios(engine, builder) == scenarios
 
 
+@pytest.mark.parametrize("has_stored_hit", [False, True])
+@pytest.mark.parametrize("clients", ["abcc", "abaa"], ids=["nodes", "shadows"])
+def test_experiments_store_every_divergence_with_one_symptom_and_height(clients, has_stored_hit):
+    engine = create_engine()
+    scenarios = {create_scenario(clients, (node, "c value 2")) for node in (2, 3)}
+    with observe_task(engine.simulator, has_stored_hit=has_stored_hit) as builder:
+        for scenario in scenarios:
+            run_with_shadows(engine.simulator, scenario)
+    assert list_stored_scenarios(engine, builder) >= scenarios
+
+
+def test_hit_is_not_also_stored_as_an_experiment():
+    engine = create_engine()
+    result = submit_scenario(engine, create_scenario("abc", (2, "c value 2")))
+    assert result.candidates[0].scenario not in engine.take_observations().hit_scenarios
+
+
 def test_first_analysis_stores_the_divergence_of_a_run_that_fills_a_cache():
     engine = create_engine()
     hit, other = create_scenario("abc", (2, "c value 2")), create_scenario("abc", (1, "b value 3"))
+    trace_digest = engine.simulator.run(hit).trace_digest
     with observe_task(engine.simulator, has_stored_hit=True) as builder:
+        builder.sink.repeated_digests.add(trace_digest)
         builder.sink.claim_divergence(*engine.simulator.run(hit).divergences)
         with exclude_work():
             engine.simulator.run(other)

@@ -1,29 +1,14 @@
 """Known ways in which an observation is not stored, or names the wrong build."""
 
 import pytest
-from test_masked_evidence import (
-    create_engine,
-    create_scenario,
-    list_stored_scenarios,
-    submit_scenario,
-)
+from test_masked_evidence import create_engine, create_scenario, submit_scenario
 from test_stall_blame import create_client
 from test_stall_reasons import report_stalls
 
 from forkhunt.model import abi
 from forkhunt.model.scenario import Inject, Match
-from forkhunt.triage.unit_result import observe_task
 
 pytestmark = pytest.mark.usefixtures("disable_rule_monitor")
-
-
-@pytest.mark.xfail(strict=True, reason="a task stores one experiment for each symptom and height")
-def test_experiments_store_two_divergences_with_one_symptom_and_height():
-    engine = create_engine()
-    scenarios = {create_scenario("abcc", (node, "c value 2")) for node in (2, 3)}
-    with observe_task(engine.simulator, has_stored_hit=True) as builder:
-        assert all(engine.simulator.run(scenario).divergences for scenario in scenarios)
-    assert list_stored_scenarios(engine, builder) == scenarios
 
 
 @pytest.mark.xfail(strict=True, reason="it cannot be told from a stall of the protocol")

@@ -140,12 +140,12 @@ def test_runs_of_other_or_modified_builds_show_nothing(diverging, clean_simulato
     assert (builder.hits.candidates, builder.sink.reports) == ([], [])
 
 
-def test_many_divergences_of_experiments_give_few_scenarios_and_no_candidate(diverging):
+def test_many_divergences_of_experiments_are_all_stored_and_give_no_candidate(diverging):
     engine, scenario = diverging
     with observe_task(engine.simulator, has_stored_hit=True) as builder:
         for seed in range(50):
             assert engine.simulator.run(structs.replace(scenario, seed=seed)).divergences
-    assert (len(builder.sink.list_kept_scenarios()), builder.hits.candidates) == (1, [])
+    assert (len(builder.sink.list_kept_scenarios()), builder.hits.candidates) == (50, [])
 
 
 def test_task_cannot_hide_runs_in_a_nested_task(clean_simulator):

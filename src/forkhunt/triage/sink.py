@@ -100,8 +100,9 @@ class ObservationSink:
         self._differences: list[tuple[PublishedRun, ValueDifference]] = []
         self._sessions: dict[tuple[KnownReport, int], tuple[PublishedSession, ValueDifference]] = {}
         self._divergences: dict[_Symptom, tuple[PublishedRun, Divergence]] = {}
-        # The scenarios that diverged since the last `triage_run`.
-        self._recent_scenarios: dict[_Symptom, Scenario] = {}
+        # Every scenario with different values, and whether the result has it as a hit. Two bugs can share
+        # a symptom and a height, so none of these stands for another.
+        self._diverging_scenarios: dict[Scenario, bool] = {}
         self._claimed_symptoms: set[_Symptom] = set()
         self._has_diverging_run = False
         self._scripts: list[tuple[Scenario, set[KnownReport]]] = []
@@ -109,7 +110,7 @@ class ObservationSink:
         self._kept_scenarios: list[Scenario] = []
 
     def add_observation(self, observation: Observation) -> None:
-        """The listener of a task. It only takes notes, whose number is bounded by that of the identities."""
+        """The listener of a task. It only takes notes, because a run here would disturb the caller."""
         if isinstance(observation, PublishedSession):
             self._note_session(observation)
             return
@@ -147,10 +148,6 @@ class ObservationSink:
         """Follow up a run that is no experiment. Within the block, the caller makes its divergences hits."""
         self.add_observation(PublishedRun(simulator.protocol, simulator.runtimes, scenario, result))
         self._has_diverging_run |= bool(result.divergences)
-        for divergence in result.divergences:
-            self._recent_scenarios.pop(self._classify_divergence(divergence), None)
-        # The stage also ran these with shadows, probes or a sanitizer, or for more heights.
-        self._kept_scenarios += self._recent_scenarios.values()
         self.run_checks()
         if result.violations and result.ending in reports.STALL_KINDS and not result.divergences:
             # A burst has many of these, and their attribution would use up its unit before it forks.
@@ -160,10 +157,10 @@ class ObservationSink:
         yield
         for divergence in result.divergences:
             self.claim_divergence(divergence)
-        self._recent_scenarios.clear()
+            self._diverging_scenarios[scenario] = True
 
     def claim_divergence(self, divergence: Divergence) -> None:
-        """Record that the result has `divergence` as a hit. It stands for like ones of experiments."""
+        """Record that the result has `divergence` as a hit. Like ones of experiments get no triage."""
         symptom = self._classify_divergence(divergence)
         self._claimed_symptoms.add(symptom)
         self._divergences.pop(symptom, None)
@@ -234,6 +231,7 @@ class ObservationSink:
                 repeated = divergence if divergence in result.divergences else result.divergences[0]
                 self.claim_divergence(repeated)
                 yield simulator, Hit(run.scenario, result, repeated)
+                self._diverging_scenarios[run.scenario] = True
             else:
                 # In a replay, a node runs out of fuel first.
                 self._report_difference(run, self._convert_divergence(divergence))
@@ -252,7 +250,7 @@ class ObservationSink:
 
     def abandon_checks(self) -> list[Hit]:
         """After an exception, keep the scenarios that await a check. Return the hits that need no run."""
-        self._kept_scenarios += (*self._unchecked_scenarios.values(), *self._recent_scenarios.values())
+        self._kept_scenarios += self._unchecked_scenarios.values()
         self._kept_scenarios += (scenario for _, scenario, _ in self._postponed_stalls)
         return [
             Hit(run.scenario, run.result, divergence)
@@ -262,7 +260,7 @@ class ObservationSink:
 
     def list_kept_scenarios(self) -> list[Scenario]:
         """Return the scenarios that later builds must rerun: no hit or report has all that they showed."""
-        unclaimed = (run.scenario for run, _ in self._divergences.values())
+        unclaimed = (scenario for scenario, is_hit in self._diverging_scenarios.items() if not is_hit)
         return list(dict.fromkeys([*self._kept_scenarios, *unclaimed, *self.report_filter.omitted_scenarios]))
 
     def _has_hit(self) -> bool:
@@ -314,7 +312,7 @@ class ObservationSink:
 
     def _note_divergence(self, run: PublishedRun, divergence: Divergence) -> None:
         symptom = self._classify_divergence(divergence)
-        self._recent_scenarios[symptom] = run.scenario
+        self._diverging_scenarios.setdefault(run.scenario, False)
         if symptom not in self._claimed_symptoms:
             shortest, _ = self._divergences.setdefault(symptom, (run, divergence))
             if run.result.event_count <= shortest.result.event_count:
@@ -325,6 +323,7 @@ class ObservationSink:
         differences = [_convert_deviation(item) for item in result.deviations if item.is_execution]
         differences += map(self._convert_divergence, result.divergences)
         if differences and self._are_task_builds(session.runtimes):
+            self._diverging_scenarios.setdefault(session.export_scenario(), False)
             for difference in differences:
                 key = reports.identify_difference(difference), difference.height
                 self._sessions.setdefault(key, (session, difference))
@@ -356,7 +355,7 @@ class ObservationSink:
     def _note_difference(self, run: PublishedRun, difference: ValueDifference) -> None:
         key = reports.identify_difference(difference), difference.height
         self._checks[key] = partial(self._lift_difference, run, difference)
-        self._unchecked_scenarios[key] = run.scenario
+        self._kept_scenarios.append(run.scenario)
 
     def _get_detail(self, evidence: ReportEvidence) -> tuple[str, ...]:
         """Return what tells apart two pieces of `evidence` with one identity. Fuel runs out anywhere."""
@@ -457,12 +456,9 @@ class ObservationSink:
     def _check_scripts(self) -> None:
         """The script stages follow up only some scripts. Do so for the others, until there is a hit."""
         sessions, self._sessions = self._sessions, {}
-        for session, difference in sessions.values():
+        for session, difference in () if self._has_hit() else sessions.values():
             run = PublishedRun(session.protocol, session.runtimes, session.export_scenario(), session.result)
-            if self._has_hit():
-                self._kept_scenarios.append(run.scenario)
-            else:
-                self._note_difference(run, difference)
+            self._note_difference(run, difference)
         budget, tried = WorkBudget(tuning.SCRIPT_CHECK_WORK), set[KnownReport]()
         while self._scripts:
             scenario, identities = self._scripts.pop()
@@ -477,7 +473,6 @@ class ObservationSink:
 
     def _lift_difference(self, run: PublishedRun, difference: ValueDifference) -> None:
         """Put a build of each side on the node, so that the oracle compares it with the other nodes."""
-        self._kept_scenarios.append(run.scenario)
         # A stored report does not end the attempts: it can be waived, and a finding cannot.
         is_shown = _is_difference_shown(difference, [*self._claimed_symptoms, *self._divergences])
         simulator = self._get_simulator(run)
