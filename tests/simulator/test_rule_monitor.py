@@ -172,6 +172,25 @@ def test_a_quorum_is_exact_in_the_powers_that_the_node_reported(surplus, expecte
     assert list_violations(*steps, protocol="nerova", node_count=64, stakes=header.stakes) == expected
 
 
+@pytest.mark.parametrize(
+    ("reported_weights", "expected"),
+    [
+        ([(1, 1, 1, 1)], ["precommit_quorum"]),
+        ([(1, 9, 1, 1)], []),
+        ([(1, 1, 1, 1), (1, 9, 1, 1)], []),
+        ([], []),
+    ],
+    ids=["no_quorum", "quorum", "conflict", "no_report"],
+)
+def test_a_node_without_a_report_has_the_powers_on_which_the_others_agree(reported_weights, expected):
+    header = Scenario(version=1, protocol="nerova", clients=("a",) * 4, stakes=(1,) * 4)
+    options = {"height": 2, "codec": load_protocol("nerova").create_codec(header)}
+    votes = *send_prevotes(0, A + A, 0, 1, **options), *send_precommits(0, A + A, 0, **options)
+    reports = [(node, encode_finalization(1, A + A, item)) for node, item in enumerate(reported_weights, 1)]
+    assert list_violations(*reports, *votes, protocol="nerova") == expected
+    assert list_violations(*votes, *reports, protocol="nerova") == expected
+
+
 def test_the_context_names_the_miscount():
     steps = [*send_prevotes(0, A, 0, 1), *send_prevotes(0, B, 2), *send_precommits(0, A, 0)]
     (violation,) = run_steps(steps, protocol="tendermint", node_count=4).violations

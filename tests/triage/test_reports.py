@@ -373,7 +373,6 @@ def test_missing_recovery_of_one_build_names_only_that_build(build_clients, load
     assert stalls._find_missing_recovery(simulator, scenario)[:2] == ("specific", ("c",))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node reports that the weights have changed")
 def test_build_that_reports_no_finalization_has_no_violation(build_clients, load_engine):
     engine = load_engine(
         build_clients(patches=[PATCHES.parents[1] / "history/patches/never-finalizes.patch"])

@@ -44,7 +44,7 @@ class Nerova(BftProtocol, NerovaScripting):
     version = 1
     message_types = evidence.MESSAGE_TYPES
     header_layout = HeaderLayout(0, 1, 9, 14, (codec.PREVOTE, codec.PRECOMMIT))
-    monitor_options = MonitorOptions(ALL_RULES)
+    monitor_options = MonitorOptions(ALL_RULES, has_changing_weights=True)
     genesis_type = genesis.NerovaGenesis
     transaction_type = Transaction
     message_layouts = schema.MESSAGE_LAYOUTS

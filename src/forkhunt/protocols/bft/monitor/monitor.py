@@ -35,10 +35,12 @@ class MonitorOptions(NamedTuple):
     """`rules` are some of `ALL_RULES`. All but equivocation need the types `prevote` and `precommit`.
 
     With `unlocks_on_any_quorum`, a quorum of prevotes for nil or for any other block releases a lock.
+    With `has_changing_weights`, votes are weighed only at heights whose powers some node has reported.
     """
 
     rules: Collection[str] = frozenset({EQUIVOCATION})
     unlocks_on_any_quorum: bool = False
+    has_changing_weights: bool = False
 
 
 class _VoteLayout(NamedTuple):
@@ -147,6 +149,7 @@ def _run_checks(
     state["honest_nodes"] = ctypes.c_int64(sum(1 << node for node in log.honest_nodes)).value
     state["vote_size"], state["signer_offset"] = layout.vote_size, layout.signer_offset
     state["value_size"], state["unlocks_on_any_quorum"] = len(layout.nil_value), options.unlocks_on_any_quorum
+    state["has_changing_weights"] = options.has_changing_weights
     has_round_rules = any(rule != EQUIVOCATION for rule in options.rules)
     for name in ("prevote", "precommit"):
         state[f"{name}_type"] = layout.type_codes[name] if has_round_rules else NONE

@@ -39,17 +39,9 @@ def get_view(monitor: MonitorState, height: int, node: int) -> View:
             monitor.view_count += monitor.node_count
         for index in range(height_index.first_view, height_index.first_view + monitor.node_count):
             view = monitor.views[index]
-            view.weight_count = view.first_step = view.is_finalized = 0
-    view = monitor.views[height_index.first_view + node]
-    if not view.weight_count and (height <= 1 or not monitor.nodes[node].reports_weights):
-        view.weights_address, view.weight_count = monitor.initial_weights_address, monitor.node_count
-    if height > 1 and not view.first_step and not monitor.nodes[node].reports_weights:
-        # If any node reports weights, they can change. Without its own report, this node's are unknown.
-        for other_node in range(monitor.node_count):
-            if monitor.nodes[other_node].reports_weights:
-                view.weight_count = 0
-                break
-    return view
+            view.first_step = view.is_finalized = 0
+            view.weights_address, view.weight_count = height_index.weights_address, height_index.weight_count
+    return monitor.views[height_index.first_view + node]
 
 
 @compile_function

@@ -70,6 +70,9 @@ class HeightIndex:
     first_view: Int32
     # A logged id can be the start of a longer text, which follows it. Every such text has this many bytes.
     text_size: Int32
+    # The powers on which all reports agree, for a node that has none of its own. The count is 0 if unknown.
+    weight_count: Int32
+    weights_address: int
 
 
 class View:
@@ -89,7 +92,6 @@ class NodeState:
     second_last_step: int
     check_step: int
     restart_step: int
-    reports_weights: int
 
 
 class Check:
@@ -118,6 +120,7 @@ class MonitorState:
     prevote_type: int
     precommit_type: int
     unlocks_on_any_quorum: int
+    has_changing_weights: int
     # The nodes that log no prevote, and those that log no precommit.
     silent_prevoters: int
     silent_precommitters: int

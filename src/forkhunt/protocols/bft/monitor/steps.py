@@ -23,17 +23,37 @@ from forkhunt.simulator.state import HEIGHT_CAPACITY, NONE, KernelState, KernelS
 
 
 @compile_function
+def _get_weights(monitor: MonitorState, report: StoredRecord) -> tuple[int, int]:
+    """Return the address and the count of the powers in a finalization."""
+    address = report.address + abi.VALUE_OFFSET + load_uint32(report.address + 8)
+    return int(address), int(min(load_uint32(report.address + 12), monitor.node_count))
+
+
+@compile_function
+def _set_agreed_weights(state: KernelState, monitor: MonitorState) -> None:
+    """Note the powers of each height. Where they can change, they need a report that none contradicts."""
+    address, count = int(monitor.initial_weights_address), int(monitor.node_count)
+    can_change = bool(monitor.has_changing_weights)
+    for height in range(monitor.height_count + 1):
+        monitor.heights[height].weights_address, monitor.heights[height].weight_count = address, count
+        is_reported = 0 < height <= state.highest_any_height and state.heights[height].any_record != NONE
+        is_agreed = is_reported and height < state.any_conflict_height
+        if is_reported:
+            new_address, new_count = _get_weights(monitor, state.records[state.heights[height].any_record])
+            if new_count:
+                address, count, can_change = new_address, new_count, True
+        if height and can_change and not is_agreed:
+            count = 0
+
+
+@compile_function
 def _enter_next_height(monitor: MonitorState, node: int, report: StoredRecord) -> None:
     """Note the powers that a finalization gives the next height. Without any, they stay as they are."""
     current, view = get_view(monitor, report.height, node), get_view(monitor, report.height + 1, node)
     if not view.first_step:
         view.first_step = monitor.step_index
-    weight_count = min(load_uint32(report.address + 12), monitor.node_count)
-    if weight_count:
-        monitor.nodes[node].reports_weights = 1
-        view.weights_address = report.address + abi.VALUE_OFFSET + load_uint32(report.address + 8)
-        view.weight_count = weight_count
-    else:
+    view.weights_address, view.weight_count = _get_weights(monitor, report)
+    if not view.weight_count:
         view.weights_address, view.weight_count = current.weights_address, current.weight_count
 
 
@@ -120,7 +140,7 @@ def _reset_monitor(state: KernelState, monitor: MonitorState) -> None:
     for node in range(monitor.node_count):
         node_state = monitor.nodes[node]
         node_state.last_step = node_state.restart_step = node_state.check_step = NONE
-        node_state.reports_weights = 0
+    _set_agreed_weights(state, monitor)
     _set_text_sizes(state, monitor)
     monitor.silent_prevoters = _find_silent_nodes(state, monitor, monitor.prevote_type)
     monitor.silent_precommitters = _find_silent_nodes(state, monitor, monitor.precommit_type)
