@@ -252,7 +252,6 @@ def test_stall_needs_more_than_a_timing_shift(load_builds, monkeypatch, bug, pat
     assert len(list_doubts(report, old, load_builds(*patches))) == doubt_count
 
 
-@pytest.mark.xfail(strict=True, reason="neither the old inputs nor other timings reach the fixed code")
 def test_fix_of_a_bug_of_one_block_beside_a_change_to_every_block_is_fixed(load_builds, monkeypatch):
     monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 100)
     assert not recheck_scenario(
@@ -276,3 +275,9 @@ def test_report_on_an_unchanged_build_outlasts_the_replacement_of_the_others(
         assert list_doubts(
             report, old, {"c": old["c"], **dict(zip(names, others, strict=True))}, scenarios=()
         )
+
+
+def test_other_random_numbers_are_no_fix(load_builds, monkeypatch):
+    monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 100)
+    old, new = load_builds("jitter-state-root"), load_builds("jitter-state-root", "other-jitter-seed")
+    assert "other timings rarely show the bug" in " ".join(recheck_scenario(old, new).inconclusive_reasons)

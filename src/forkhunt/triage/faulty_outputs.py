@@ -4,7 +4,8 @@ A build that an unrelated change takes off the old run omits every later output,
 omission counts only if the build has followed the run up to that output (journal/test-of-a-fix.md).
 """
 
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from functools import partial
 from typing import Final, Literal, NamedTuple
 
 from forkhunt.model import abi
@@ -14,9 +15,10 @@ from forkhunt.model.violation import Violation
 from forkhunt.observers.node_outputs import BuildOutputs, Output
 from forkhunt.observers.symptoms import compare_values, is_fork
 from forkhunt.simulator.history import decode_finalization
-from forkhunt.simulator.oracle import Finalization
+from forkhunt.simulator.oracle import Divergence, Finalization
 from forkhunt.simulator.result import ClientFailure, Hit
 from forkhunt.simulator.run import NEVER
+from forkhunt.triage import tuning
 from forkhunt.triage.attribution.behaviors import list_needed_violations
 from forkhunt.triage.succession import NodeComparison, Succession
 
@@ -82,6 +84,18 @@ def _create_repetition(clients: Iterable[str]) -> OutputCheck | None:
     return OutputCheck("repeated", names) if names else None
 
 
+def _confirm_correction(run_trial: Callable[[int], OutputCheck]) -> OutputCheck:
+    """Return the check of trial 0. A correction must also hold in the trials with other random numbers.
+
+    A rebuild can draw other ones from the same seed, and so omit a faulty output that depends on them.
+    """
+    first = run_trial(0)
+    if first.outcome != "corrected":
+        return first
+    checks = map(run_trial, range(1, tuning.RESEEDED_SHADOW_COUNT + 1))
+    return next((check for check in checks if check.outcome != "corrected"), first)
+
+
 class OutputChecker:
     """Checks the old run of the scenario `encoded`, with its recorded `inputs`. `suspects` are old names."""
 
@@ -101,22 +115,61 @@ class OutputChecker:
         is_forking = is_fork(simulator.protocol, hit.divergence)
         if self._is_comparable and not is_forking:
             nodes = [node for side in sides for node in _select_nodes(hit.scenario, side.nodes)]
-            return self._check_values(self._compare_nodes(nodes), hit.divergence.height)
+            height = hit.divergence.height
+            return _confirm_correction(
+                lambda trial: self._check_values(self._compare_nodes(nodes, trial), height)
+            )
         # Without comparable outputs, either side of a difference in execution can be the faulty one.
         clients = self._suspects if is_forking and self._suspects else hit.scenario.clients
         nodes = [node for node, client in enumerate(hit.scenario.clients) if client in clients]
         return self._check_all_outputs(self._compare_nodes(nodes).values())
 
+    def check_restarts(self, hit: Hit) -> OutputCheck:
+        """Check the values of `hit` on nodes that restart into the current builds just before its height.
+
+        A build may be unable to read another's files, so this can only show a correction.
+        """
+        divergence, protocol = hit.divergence, self._succession.simulator.protocol
+        if self._is_comparable and divergence.height > 1 and not is_fork(protocol, divergence):
+            for node in (
+                node for side in divergence.sides for node in _select_nodes(hit.scenario, side.nodes)
+            ):
+                check = _confirm_correction(partial(self._check_restart, divergence, node))
+                if check.outcome == "corrected":
+                    return check
+        return UNKNOWN
+
     def check_violations(self, violations: Sequence[Violation]) -> OutputCheck:
         """Check the votes or decisions with which nodes broke a safety rule."""
-        comparisons = self._compare_nodes(violation.node for violation in violations)
+        return _confirm_correction(partial(self._check_violations, violations))
+
+    def check_deviation(self, deviation: Deviation) -> OutputCheck:
+        """Check an output that only some old builds make. Either those or the others are faulty."""
+        return _confirm_correction(partial(self._check_deviation, deviation))
+
+    def check_failure(self, failure: ClientFailure) -> OutputCheck:
+        """Check whether a build that can descend from the failed one fails as it did."""
+        return _confirm_correction(partial(self._check_failure, failure))
+
+    def _check_restart(self, divergence: Divergence, node: int, trial: int) -> OutputCheck:
+        height, comparisons = divergence.height, {}
+        expected_values = {side.value for side in divergence.sides}
+        for index, client in enumerate(self._succession.simulator.client_names):
+            item = self._succession.compare_restart(self._encoded, self._inputs, node, height, client, trial)
+            # The old builds must have executed the block of the old run as they did there.
+            if item is None or {_find_value(build, height) for build in item.old.values()} != expected_values:
+                return UNKNOWN
+            comparisons[index] = item
+        return self._check_values(comparisons, height, is_of_shadows=True)
+
+    def _check_violations(self, violations: Sequence[Violation], trial: int) -> OutputCheck:
+        comparisons = self._compare_nodes((violation.node for violation in violations), trial)
         checks = [self._check_violation(comparisons[item.node], item) for item in violations if comparisons]
         outcomes = ["repeated", "unknown", "corrected"]
         return min(checks, key=lambda check: outcomes.index(check.outcome), default=UNKNOWN)
 
-    def check_deviation(self, deviation: Deviation) -> OutputCheck:
-        """Check an output that only some old builds make. Either those or the others are faulty."""
-        comparisons = self._compare_nodes([deviation.node])
+    def _check_deviation(self, deviation: Deviation, trial: int) -> OutputCheck:
+        comparisons = self._compare_nodes([deviation.node], trial)
         if deviation.behavior.kind == "different_value" or not comparisons:
             return self._check_values(comparisons, deviation.height, is_of_shadows=True)
         comparison = comparisons[deviation.node]
@@ -134,10 +187,9 @@ class OutputChecker:
             return OutputCheck("repeated", tuple(sorted(makers if len(makers) <= len(others) else others)))
         return OutputCheck("corrected" if self._is_contested(dissenters) else "uncontested")
 
-    def check_failure(self, failure: ClientFailure) -> OutputCheck:
-        """Check whether a build that can descend from the failed one fails as it did."""
+    def _check_failure(self, failure: ClientFailure, trial: int) -> OutputCheck:
         successors = self._lineage.list_successors(failure.client)
-        if (comparison := self._compare_nodes([failure.node]).get(failure.node)) is None:
+        if (comparison := self._compare_nodes([failure.node], trial).get(failure.node)) is None:
             return UNKNOWN
         _, old, new = comparison
         if (actual := old[failure.client]).failure is None:
@@ -167,8 +219,8 @@ class OutputChecker:
         )
         return OutputCheck("corrected") if is_corrected else UNKNOWN
 
-    def _compare_nodes(self, nodes: Iterable[int]) -> dict[int, NodeComparison]:
-        return self._succession.compare_nodes(self._encoded, self._inputs, sorted(set(nodes)))
+    def _compare_nodes(self, nodes: Iterable[int], trial: int = 0) -> dict[int, NodeComparison]:
+        return self._succession.compare_nodes(self._encoded, self._inputs, sorted(set(nodes)), trial)
 
     def _list_successors(self, old_names: Iterable[str]) -> set[str]:
         return {new for old in old_names for new in self._lineage.list_successors(old)}

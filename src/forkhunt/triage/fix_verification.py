@@ -257,7 +257,9 @@ class FixVerifier:
                     run.reproduction.inputs,
                     suspects & self._succession.old_digests.keys(),
                 )
-                check = checker.check_divergence(Hit(run.scenario, run.result, divergence))
+                check = checker.check_divergence(hit := Hit(run.scenario, run.result, divergence))
+                if check.outcome == "unknown" and not checks:
+                    check = checker.check_restarts(hit)
             if check.outcome == "repeated" or (
                 check.outcome == "disputed" and run.reproduction not in diverging
             ):

@@ -5,16 +5,18 @@ by themselves.
 """
 
 from collections.abc import Collection, Mapping, Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple, cast
 
 from forkhunt.model.build import Build
-from forkhunt.model.scenario import Crash, Scenario
+from forkhunt.model.scenario import Crash, Match, Scenario, add_rules
 from forkhunt.observers.node_outputs import BuildOutputs, read_outputs
+from forkhunt.runtimes.interface import Instance, Runtime
 from forkhunt.runtimes.loader import load_runtime
+from forkhunt.runtimes.wasm.sanitized import select_sanitized_runtime
 from forkhunt.runtimes.work_clock import exclude_work
 from forkhunt.simulator.releases import get_comparable_group
 from forkhunt.simulator.result import RunResult
-from forkhunt.simulator.run import Run
+from forkhunt.simulator.run import Run, derive_seed
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.simulator.state import MAX_SHADOWS
 from forkhunt.triage.binding import Binding, bind_scenario
@@ -28,6 +30,19 @@ class NodeComparison(NamedTuple):
     actual: BuildOutputs
     old: dict[str, BuildOutputs]
     new: dict[str, BuildOutputs]
+
+
+class _ReseededRuntime:
+    """`runtime`, except that its instances draw other random numbers in each `trial`."""
+
+    def __init__(self, runtime: Runtime, trial: int) -> None:
+        self._runtime, self._trial = runtime, trial
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._runtime, name)
+
+    def start(self, seed: int) -> Instance:
+        return self._runtime.start(derive_seed(seed, 0, self._trial))
 
 
 class Succession:
@@ -54,9 +69,58 @@ class Succession:
         """Return the variants of the old `scenario` in which each successor of `suspects` has its role."""
         return bind_scenario(self.simulator, self.old_digests, scenario, self.lineage.list_bindings(suspects))
 
-    def compare_nodes(self, encoded: bytes, inputs: bytes, nodes: Sequence[int]) -> dict[int, NodeComparison]:
-        """Repeat an old run with every build as a shadow of `nodes`. Omit the nodes that cannot have any."""
+    def compare_nodes(
+        self, encoded: bytes, inputs: bytes, nodes: Sequence[int], trial: int = 0
+    ) -> dict[int, NodeComparison]:
+        """Repeat an old run with every build as a shadow of `nodes`. Omit the nodes that cannot have any.
+
+        In `trial` 0, a shadow has the random numbers of its node, and in every other one different ones.
+        """
+        simulator, scenario, names = self._prepare_trial(encoded, inputs, trial)
+        outputs = self._read_shadows(simulator, scenario, nodes, names)
+        return {node: self._select_comparable(scenario, node, outputs[node]) for node in outputs}
+
+    def compare_restart(
+        self, encoded: bytes, inputs: bytes, node: int, height: int, client: str, trial: int
+    ) -> NodeComparison | None:
+        """Repeat an old run in which `node` restarts into the current build `client` before `height`.
+
+        That build then has the node's chain, even if it would have proposed other blocks. The old builds
+        are its shadows, so they get the same inputs.
+        """
+        simulator, scenario, names = self._prepare_trial(encoded, inputs, trial)
+        name = names[self.simulator.digests[client]]
+        at = Match(height - 1, type="finalize")
+        scenario = add_rules(scenario, [Crash(at=at, nodes=(node,), down_ms=1, disk="keep", client=name)])
+        old_names = {digest: names[digest] for digest in self.old_digests.values()}
+        if not (outputs := self._read_shadows(simulator, scenario, [node], old_names).get(node)):
+            return None
+        # An earlier crash can have kept the node from that restart.
+        own = outputs[None]
+        if any(item.client != name for item in own.outputs.values() if item.height >= height):
+            return None
+        old = {old_name: outputs[digest] for old_name, digest in self.old_digests.items()}
+        return NodeComparison(own, old, {client: own})
+
+    def _prepare_trial(
+        self, encoded: bytes, inputs: bytes, trial: int
+    ) -> tuple[Simulator, Scenario, dict[str, str]]:
+        """Return the simulator and scenario of an old run, and by digest the names of the trial's builds."""
         simulator, scenario = apply_recorded_inputs(self._joint_simulator, encoded, inputs)
+        if not trial:
+            return simulator, scenario, self._joint_names
+        names, runtimes = {}, {}
+        for digest, name in self._joint_names.items():
+            runtime = simulator.runtimes[name]
+            runtime = select_sanitized_runtime(runtime) if scenario.sanitized else runtime
+            names[digest] = f"reseeded {digest}"
+            runtimes[names[digest]] = cast("Runtime", _ReseededRuntime(runtime, trial))
+        return simulator.copy_with_runtimes(runtimes), scenario, names
+
+    def _read_shadows(
+        self, simulator: Simulator, scenario: Scenario, nodes: Sequence[int], names: Mapping[str, str]
+    ) -> dict[int, dict[str | None, BuildOutputs]]:
+        """Return outputs by node, and by the digests in `names`. The key None has the node itself."""
         nodes = [node for node in nodes if node < len(scenario.clients)]
         # A run has one clock for all its builds.
         clocks = {
@@ -64,9 +128,8 @@ class Succession:
         }
         if simulator.protocol.has_connections or len(clocks) > 1 or not nodes:
             return {}
-        # By node and digest. The key None has the node itself.
         outputs: dict[int, dict[str | None, BuildOutputs]] = {node: {} for node in nodes}
-        remaining = list(self._joint_names)
+        remaining = list(names)
 
         def observe_outputs(run: Run, result: RunResult) -> RunResult:
             for node, by_digest in outputs.items():
@@ -74,10 +137,10 @@ class Succession:
             return result
 
         while remaining:
-            names = [self._joint_names[digest] for digest in remaining[:MAX_SHADOWS]]
-            simulator.run(scenario, shadows=dict.fromkeys(nodes, names), observers=[observe_outputs])
+            shadows = [names[digest] for digest in remaining[:MAX_SHADOWS]]
+            simulator.run(scenario, shadows=dict.fromkeys(nodes, shadows), observers=[observe_outputs])
             del remaining[:MAX_SHADOWS]
-        return {node: self._select_comparable(scenario, node, outputs[node]) for node in nodes}
+        return outputs
 
     def _select_comparable(
         self, scenario: Scenario, node: int, outputs: Mapping[str | None, BuildOutputs]

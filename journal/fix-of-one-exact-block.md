@@ -1,0 +1,24 @@
+# The true fix of a bug of one block was inconclusive
+
+**Found by** a model developer who checked true fixes.
+
+**How it showed.** C executed one block id wrongly, at height 7. The next release fixed that, and also added 1 ms to every timestamp. The finding stayed `inconclusive`.
+
+**Cause.** A shadow of a proposer proposes its own block, never learns the decided one, and so leaves the run. Every node had proposed before
+height 7. Timing variants never have that block.
+
+**Fix.** If shadows decide nothing on a difference in execution, the old run is repeated, and one node restarts into a current build just before that
+height, on its own files. The old builds are its shadows. They must finalize the values of the finding, and every current build one of them, so the faulty
+build and its successor execute the same block on the same inputs. Each node of the finding is tried.
+
+| Option | Why not |
+|---|---|
+| Wipe the node, so that all shadows catch up | It tests only the catch-up path. A fix of that path alone would pass. |
+| A separate run for each old and new build | Their inputs differ, so a shift in timing could pass for a fix. |
+
+**What remains.** A fork, vote or failure that needs one exact timing, if an unrelated change takes the successor off the run, or outputs are not comparable.
+No run then reaches the faulty code, in a fixed build or in one that only moved the bug, so no test of outputs can tell them apart.
+
+**Cost.** For the minimized form, up to one run for each node and build, and six times that for the node that shows the fix.
+
+**Test.** `test_fix_of_a_bug_of_one_block_beside_a_change_to_every_block_is_fixed`.
