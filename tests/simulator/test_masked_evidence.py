@@ -271,3 +271,14 @@ def test_outputs_that_a_shadow_omits_have_one_identity():
     assert {report.key for report in submit_scenario(create_engine(), scenario).reports} == {
         "c: omitted output"
     }
+
+
+@pytest.mark.parametrize("restart_output", [encode_finalization(1, bytes(17)), MALFORMED_RECORD])
+def test_submitted_scenario_runs_until_the_restart_after_its_last_height(restart_output):
+    def run_step(item):
+        return [restart_output if item.time_ms else encode_finalization(1, bytes(16) + b"-")]
+
+    engine = LocalEngine(Simulator(PROTOCOL, dict.fromkeys("ab", ScriptedRuntime(run_step))))
+    crash = Crash(at=Match(1, type="finalize"), nodes=(0,))
+    result = submit_scenario(engine, structs.replace(create_scenario("ab"), heights=1, rules=(crash,)))
+    assert result.candidates or "client_failure" in {report.kind for report in result.reports}

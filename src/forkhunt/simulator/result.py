@@ -64,6 +64,10 @@ class RunResult(NamedTuple):
     is_truncated: bool = False
     # Only after a stall or lag: the highest round of an honest node's messages since the last finalization.
     last_round: int = 0
+    # Only after a stall or lag without different values, if the fault budget held at every height.
+    stalled_state: StalledState | None = None
+    # An honest node had finalized the last height, and was still down when the run ended.
+    has_pending_restart: bool = False
     # The named log lines and the file operations of described daemons.
     events: tuple[DaemonEvent, ...] = ()
     # Only for described daemons: when each of `fired_rules` started.

@@ -184,6 +184,8 @@ def summarize_run(run: Run, reason: int) -> RunResult:
         over_budget_forks=judgement.over_budget_forks,
         is_truncated=is_truncated,
         last_round=_get_last_round(run, heights) if ending in ("lag", "stall") else 0,
+        stalled_state=_read_stalled_state(run, heights) if ending in ("lag", "stall") else None,
+        has_pending_restart=ending == "finished" and bool((nodes["status"][is_counted] == state.DOWN).any()),
         events=read_daemon_events(memory) if run.protocol.has_connections else (),
         accepting_nodes=read_accepting_nodes(memory) if run.protocol.has_connections else frozenset(),
         rule_start_times=read_start_times(memory) if run.protocol.has_connections else {},

@@ -35,7 +35,7 @@ from forkhunt.triage.rerun import generate_neighbors, rerun_scenarios, retarget_
 from forkhunt.triage.stalls import attribute_stall, is_stalled
 from forkhunt.triage.succession import Succession
 from forkhunt.triage.timing_variants import MissedInputs, TimingVariants
-from forkhunt.triage.unit_result import UnitResultBuilder
+from forkhunt.triage.unit_result import UnitResultBuilder, extend_to_restart
 
 # `explain/replay.py` has the meaning of each.
 FixReasonKind = Literal[
@@ -337,6 +337,8 @@ class FixVerifier:
                 simulator, case.reproduction.scenario, case.reproduction.inputs
             )
         result = simulator.run(scenario)
+        if longer := extend_to_restart(scenario, result):
+            simulator.run(longer)  # The sink takes its divergences and failures.
         if result.divergences and self._diverging_seed is None:
             self._diverging_seed = scenario.seed
         if case and case.cause and (divergence := find_divergence(result, case.reproduction)):
