@@ -11,6 +11,9 @@ has votes of a node that it no longer has, so a minimization had probably remove
 **Fix.** If the Byzantine nodes alone are a quorum, a failure is not reported when all of these hold: the protocol does not prescribe outputs,
 the node no longer fails once the honest nodes have most of the stake, every other release of that client fails too, and no user submitted the scenario.
 
+**A failure that needs its stakes** was dropped too, since that experiment changes them. A model developer suspected this, and an overflow of the total power
+showed it. A second experiment now keeps the stakes, and makes Byzantine nodes honest until the rest are no quorum. The failure counts if either shows it.
+
 **Cost.** A real failure that only such a run shows is missed. A report that an earlier release stored still needs a waiver.
 
-**Tests.** `tests/tendermint/test_byzantine_quorum.py`.
+**Tests.** `tests/tendermint/test_byzantine_quorum.py`, `tests/simulator/test_stake_dependent_failures.py`.

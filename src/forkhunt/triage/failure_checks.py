@@ -154,17 +154,28 @@ def needs_byzantine_quorum(simulator: Simulator, scenario: Scenario, failure: Cl
     """
     protocol = simulator.protocol
     weights = protocol.get_initial_weights(scenario)
-    honest_weight = sum(weight for node, weight in enumerate(weights) if node not in scenario.byzantine)
-    has_quorum = scenario.byzantine and honest_weight <= protocol.get_fault_limit(sum(weights))
-    if protocol.has_comparable_outputs or not has_quorum:
+
+    def is_quorum(nodes: Collection[int]) -> bool:
+        other_weight = sum(weight for node, weight in enumerate(weights) if node not in nodes)
+        return bool(nodes) and other_weight <= protocol.get_fault_limit(sum(weights))
+
+    if protocol.has_comparable_outputs or not is_quorum(scenario.byzantine):
         return False
 
     def is_failing(variant: Scenario) -> bool:
         return any(other.node == failure.node for other in simulator.run(variant).failures)
 
     stakes = tuple(1 if node in scenario.byzantine else 4 * len(weights) for node in range(len(weights)))
+    variants = [structs.replace(scenario, stakes=stakes)]
+    # A failure can need the stakes, and so can its proposers. Then only the set of Byzantine nodes shrinks.
+    nodes = set(scenario.twins)
+    for node in sorted(scenario.byzantine, key=weights.__getitem__):
+        if not is_quorum({*nodes, node}):
+            nodes.add(node)
+    if not is_quorum(nodes):
+        variants.append(structs.replace(scenario, byzantine=tuple(sorted(nodes))))
     releases = set(get_comparable_group(simulator, failure.client)) - {failure.client}
-    return not is_failing(structs.replace(scenario, stakes=stakes)) and all(
+    return not any(map(is_failing, variants)) and all(
         is_failing(replace_client(scenario, (failure.node,), name)) for name in sorted(releases)
     )
 
