@@ -13,9 +13,32 @@ Transactions are the hard part. Of about 5,000 generated scenarios each for corr
 none stalled in this form without transactions. With them, one each of Nerova and Raft did, by changing validators. So transactions stay only
 if the cluster needs them to advance, or reports weights that never change.
 
-**What remains.** A shared halt that needs a Byzantine node, a wrong clock, a changed validator set or an unusual genesis cannot be told
-from a stall of the protocol. It blocks only with `blocking_reports`. The two stalls of etcd were not tried again.
+The two stalls of etcd were not tried again.
 
-**Cost.** Three more runs for each stall of the protocol.
+## Halts that a default cluster does not show
 
-**Tests.** `tests/simulator/test_stall_blame.py`.
+A shared halt that needs a Byzantine node, a wrong clock, a changed validator set or an unusual genesis still did not block. No experiment
+can tell it from a stall of the protocol, because every build has both. Only the specification can, so a plug-in now says
+which final states it allows, in `is_stall_allowed`. It is asked only if the faulty nodes were within the fault limit at every height.
+
+| Protocol | Allowed | Why |
+|---|---|---|
+| Nerova, Tendermint | Some honest nodes lag, and the highest have no power. | Nothing that they send starts a catch-up. |
+| | There is a faulty node, and the honest validators are in different rounds. | Its votes can move up to a third past a round, in which the rest then lack a quorum. |
+| | The last round. | No timer starts another. |
+| Raft | Any stall after a membership command. | All 12 stalls in 20,011 generated scenarios had one, and both libraries have such stalls. |
+
+In any other state, Nerova must go on. Honest validators in one round are a quorum, resend their votes, and so reach the next. Without a
+faulty node, a quorum has precommitted in the round before the highest, and resends that, so all others follow. A validator that is ahead always sends a vote.
+Clocks affect only timestamps, which are clamped.
+
+Rounds can still fail by chance: only a proposer with a recent lock convinces the locked nodes, and those have at least a third. So
+the cluster gets another minute, and then ten, and must stay in one round or fail 40 more. A network that is slower than 200 ms is replaced, since
+timeouts would need hundreds of rounds to exceed it. Each build then runs alone. If only some have the stall, one of those is named.
+
+**What remains.** The default of `is_stall_allowed` is true, which daemons and third-party plug-ins keep: nothing says what their protocols
+promise with a wrong clock or a Byzantine node. A shared halt that only ever ends in an allowed state is not seen either.
+
+**Cost.** Three more runs for each stall of the protocol. A state that is not allowed takes up to three more, two of them long, and if it lasts, up to 12 for each build.
+
+**Tests.** `tests/simulator/test_stall_blame.py`, `tests/simulator/test_forbidden_stalls.py`.

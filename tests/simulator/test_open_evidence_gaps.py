@@ -6,13 +6,16 @@ from test_stall_blame import create_client
 from test_stall_reasons import report_stalls
 
 from forkhunt.model import abi
+from forkhunt.model.protocol import Wire
 from forkhunt.model.scenario import Inject, Match
+from forkhunt.protocols.nerova.plugin import Nerova
 
 pytestmark = pytest.mark.usefixtures("disable_rule_monitor")
 
 
-@pytest.mark.xfail(strict=True, reason="it cannot be told from a stall of the protocol")
-def test_halt_of_every_build_after_a_byzantine_message_blocks():
+@pytest.mark.xfail(strict=True, reason="without `is_stall_allowed`, it can be a stall of the protocol")
+def test_shared_halt_after_a_byzantine_message_blocks_in_any_protocol(monkeypatch):
+    monkeypatch.setattr(Nerova, "is_stall_allowed", Wire.is_stall_allowed)
     run_client, halted_nodes = create_client(100), set()
 
     def run_step(item):
@@ -23,7 +26,7 @@ def test_halt_of_every_build_after_a_byzantine_message_blocks():
         return [] if item.node in halted_nodes else run_client(item)
 
     rule = Inject(at=Match(time_ms=1), sender=2, data="00")
-    _, (report,) = report_stalls(dict.fromkeys("ab", run_step), ("a", "b", "b"), rule, byzantine=(2,))
+    _, (report,) = report_stalls(dict.fromkeys("ab", run_step), ("a", "b", "b", "a"), rule, byzantine=(2,))
     assert report.is_blocking
 
 

@@ -8,8 +8,10 @@ from test_stall_reasons import report_stalls
 
 from forkhunt.model import abi
 from forkhunt.model.finding import KnownReport
+from forkhunt.model.protocol import Wire
 from forkhunt.model.scenario import Crash, Match, Scenario, Submit
 from forkhunt.protocols.nerova.inputs.transaction_types import BatchStep, Transaction
+from forkhunt.protocols.nerova.plugin import Nerova
 from forkhunt.triage import stalls, tuning
 from forkhunt.triage.unit_result import observe_task
 
@@ -46,7 +48,11 @@ def test_halt_of_every_build_after_a_restart_blocks(nodes):
 
 
 @pytest.mark.parametrize(("weights", "expected"), [((1,) * 6, True), ((1, 0) * 3, False), ((), False)])
-def test_halt_that_needs_a_transaction_blocks_only_if_the_validators_are_known_to_stay(weights, expected):
+def test_halt_that_needs_a_transaction_blocks_only_if_the_validators_are_known_to_stay(
+    monkeypatch, weights, expected
+):
+    # This is the rule for a plug-in that does not say which stalls it allows.
+    monkeypatch.setattr(Nerova, "is_stall_allowed", Wire.is_stall_allowed)
     # The default cluster has twice the three nodes.
     run_client, has_transaction = create_client(100, weights), {}
 

@@ -57,7 +57,7 @@ def report_stalls(scripts, clients, *rules, byzantine=()):
         protocol="nerova",
         heights=1,
         clients=clients,
-        stakes=(1,) * 3,
+        stakes=(1,) * len(clients),
         rules=rules,
         byzantine=byzantine,
     )

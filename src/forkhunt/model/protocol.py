@@ -108,6 +108,17 @@ class Variable(NamedTuple):
     assign: Callable[[int], Scenario]
 
 
+class StalledState(NamedTuple):
+    """The last finalized height and the reported round of each honest node at the end of a stall or lag.
+
+    `weights` has the voting power of every node at the height after the highest of `heights`.
+    """
+
+    heights: Mapping[int, int]
+    rounds: Mapping[int, int]
+    weights: Sequence[int]
+
+
 class Wire(ABC):
     """The one required role of a plug-in: what a run needs (docs/adding-a-protocol.md).
 
@@ -153,6 +164,13 @@ class Wire(ABC):
     def get_quorum(self, total_weight: int) -> int:
         """Return the lowest weight of which any two groups share more than the fault limit."""
         return (total_weight + self.get_fault_limit(total_weight)) // 2 + 1
+
+    def is_stall_allowed(self, scenario: Scenario, state: StalledState) -> bool:
+        """Test whether correct clients can stay in `state` forever. Otherwise a lasting stall blocks.
+
+        All faults of `scenario` have ended, and its faulty nodes were within the fault limit at every height.
+        """
+        return True
 
     def has_forged_signature(self, scenario: Scenario, history: History, data: bytes) -> bool:
         """Test whether the corrupt or injected `data` would pass for something that no honest node sent.

@@ -6,6 +6,7 @@ from typing import Literal, NamedTuple
 
 from forkhunt.model.behavior import Deviation
 from forkhunt.model.events import DaemonEvent
+from forkhunt.model.protocol import StalledState
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.violation import NO_HEIGHT, Violation
 from forkhunt.simulator.oracle import Divergence, Finalization

@@ -2,7 +2,7 @@
 
 import ctypes
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from itertools import compress
 from operator import itemgetter
 from typing import Final
@@ -10,7 +10,7 @@ from typing import Final
 import numpy as np
 
 from forkhunt.model import abi
-from forkhunt.model.protocol import OTHER_DECISION
+from forkhunt.model.protocol import OTHER_DECISION, StalledState
 from forkhunt.model.scenario import MAX_UINT64
 from forkhunt.model.segment import RESULTS_SEPARATOR
 from forkhunt.simulator import state
@@ -139,6 +139,23 @@ def _get_last_round(run: Run, nodes: Collection[int]) -> int:
     is_sent = (records["kind"] == abi.SEND) & (records["input_type"] != state.NONE)
     is_late = (records["time"] >= run.memory["progress_time"]) & np.isin(records["node"], [*nodes])
     return int(records["round_number"][is_sent & is_late].max(initial=0))
+
+
+def _read_stalled_state(run: Run, heights: Mapping[int, int]) -> StalledState | None:
+    """Return None if values differ, or the faulty nodes exceed the fault limit at some height."""
+    memory, protocol = run.memory, run.protocol
+    if memory["any_conflict_height"] < state.HEIGHT_CAPACITY or not heights:
+        return None
+    reports = (report for _, report in _list_finalizations(run, memory["highest_any_height"] + 1))
+    changes = {0: tuple(protocol.get_initial_weights(run.scenario))}
+    changes |= {report.height: report.weights for report in reports if report.weights}
+    for weights in set(changes.values()):
+        faulty_weight = sum(weight for node, weight in enumerate(weights) if node in run.faulty_nodes)
+        if faulty_weight > max(0, protocol.get_fault_limit(sum(weights))):
+            return None
+    highest_height = max(heights.values())
+    rounds = {node: memory.nodes["round_number"].item(node) for node in heights}
+    return StalledState(heights, rounds, changes[max(key for key in changes if key <= highest_height)])
 
 
 def summarize_run(run: Run, reason: int) -> RunResult:

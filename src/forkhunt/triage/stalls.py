@@ -18,13 +18,14 @@ from msgspec import structs
 from forkhunt.model import abi
 from forkhunt.model.campaign import MIN_NODES
 from forkhunt.model.errors import InputError
-from forkhunt.model.protocol import Protocol
+from forkhunt.model.protocol import Protocol, StalledState
 from forkhunt.model.scenario import (
     Crash,
     Delay,
     Drop,
     Duplicate,
     Hold,
+    Network,
     Partition,
     Pause,
     Reorder,
@@ -112,6 +113,10 @@ def _extend_timeout(scenario: Scenario, end_ms: int) -> Scenario:
     """Return `scenario` with a fault that cuts no link, so that its stall timeout starts at `end_ms`."""
     nodes = tuple(range(len(scenario.clients) + len(scenario.twins)))
     return structs.replace(scenario, rules=(*scenario.rules, Partition(nodes=nodes, duration_ms=end_ms)))
+
+
+def _has_slow_network(scenario: Scenario) -> bool:
+    return scenario.network.latency_ms + scenario.network.jitter_ms > tuning.MAX_FAULT_FREE_LATENCY_MS
 
 
 def _is_file_crash(rule: Rule) -> bool:
@@ -259,8 +264,7 @@ def _find_common_halt(simulator: Simulator, scenario: Scenario) -> Stall | None:
 
 def _find_incompatibility(simulator: Simulator, scenario: Scenario) -> Stall | None:
     plain, clients = _select_rules(scenario), sorted(set(scenario.clients))
-    is_slow = plain.network.latency_ms + plain.network.jitter_ms > tuning.MAX_FAULT_FREE_LATENCY_MS
-    if is_slow or not is_stalled(result := simulator.run(plain)):
+    if _has_slow_network(plain) or not is_stalled(result := simulator.run(plain)):
         return None
     test = _StallTest(simulator, plain, clients)
     if test.list_stalling_alone(plain):
@@ -329,6 +333,58 @@ def _find_missing_recovery(simulator: Simulator, scenario: Scenario) -> Stall | 
     return None
 
 
+def _get_forbidden_state(protocol: Protocol, scenario: Scenario, result: RunResult) -> StalledState | None:
+    state = result.stalled_state
+    return state if state and is_stalled(result) and not protocol.is_stall_allowed(scenario, state) else None
+
+
+def _get_lowest_position(state: StalledState) -> tuple[int, int]:
+    """Return the lowest height in `state`, and the highest round of the nodes that have it."""
+    lowest_height = min(state.heights.values())
+    rounds = (state.rounds[node] for node, height in state.heights.items() if height == lowest_height)
+    return lowest_height, max(rounds)
+
+
+def _is_stall_forbidden(simulator: Simulator, scenario: Scenario) -> bool:
+    """Test whether `scenario` stays in a state that its protocol must leave, however long it waits."""
+    result = simulator.run(scenario)
+    state = _get_forbidden_state(simulator.protocol, scenario, result)
+    for timeout_ms in (tuning.RECOVERY_TIMEOUT_MS, tuning.FAILED_ROUNDS_TIMEOUT_MS):
+        if state is None:
+            break
+        (height, round_number), fired_rules = _get_lowest_position(state), result.fired_rules
+        end_ms = result.duration_ms + timeout_ms + round_number * tuning.ROUND_EXTENSION_MS
+        result = simulator.run(_extend_timeout(scenario, end_ms))
+        state = _get_forbidden_state(simulator.protocol, scenario, result)
+        # A rule that starts during the wait is a new fault.
+        if state and result.fired_rules <= {*fired_rules, len(scenario.rules)}:
+            later_height, later_round = _get_lowest_position(state)
+            if later_height == height and not 0 < later_round - round_number < tuning.FAILED_ROUND_COUNT:
+                return True
+    return False
+
+
+def _find_forbidden_stall(simulator: Simulator, scenario: Scenario, result: RunResult) -> Stall | None:
+    """Return a stall that the plug-in rules out. One build shows it alone, or no build is shown correct."""
+    if _get_forbidden_state(simulator.protocol, scenario, result) is None:
+        return None
+    # Timeouts would need hundreds of rounds to exceed a high latency.
+    scenario = structs.replace(scenario, network=Network()) if _has_slow_network(scenario) else scenario
+    if not _is_stall_forbidden(simulator, scenario):
+        return None
+    stalling: dict[str, Scenario] = {}
+    for name in simulator.client_names:
+        uniform = create_uniform_scenario(scenario, name)
+        for variant in (_vary_timing(uniform, trial) for trial in range(tuning.UNIFORM_TRIAL_COUNT)):
+            if _is_stall_forbidden(simulator, variant):
+                stalling[name] = variant
+                break
+    if 0 < len(stalling) < len(simulator.client_names):
+        name = min(stalling, key=lambda name: name not in scenario.clients)
+        return Stall("specific", (name,), stalling[name], simulator.run(stalling[name]))
+    return Stall("unrecovered", simulator.client_names, scenario, simulator.run(scenario))
+
+
 def is_waiting_for_timeouts(simulator: Simulator, scenario: Scenario, result: RunResult) -> bool:
     """Clients' timeouts grow with each round, and so can exceed the simulator's, but not the time so far."""
     start_ms = max(0, result.duration_ms - STALL_TIMEOUT_MS)
@@ -357,5 +413,6 @@ def attribute_stall(
         _find_common_halt(simulator, reached)
         or _find_data_loss(simulator, reached)
         or _find_missing_recovery(simulator, reached)
+        or _find_forbidden_stall(simulator, reached, result)
         or Stall("protocol", (), scenario, result)
     )

@@ -6,12 +6,13 @@ from typing import Final
 
 from msgspec import structs
 
-from forkhunt.model.protocol import HeaderLayout
+from forkhunt.model.protocol import HeaderLayout, StalledState
 from forkhunt.model.scenario import Nodes, Scenario, add_rules
 from forkhunt.model.violation import StepLog, Violation
 from forkhunt.protocols.bft.forgery import BlockChoice
 from forkhunt.protocols.bft.forgery_generation import replace_proposal
 from forkhunt.protocols.bft.interface import ProposerChoice
+from forkhunt.protocols.bft.liveness import can_stay_stalled
 from forkhunt.protocols.bft.monitor.monitor import ALL_RULES, MonitorOptions
 from forkhunt.protocols.bft.plugin import BftProtocol
 from forkhunt.protocols.nerova.attack.vote_codec import NerovaCodec
@@ -69,6 +70,9 @@ class Nerova(BftProtocol, NerovaScripting):
 
     def encode_transactions(self, scenario: Scenario) -> list[bytes]:
         return transactions.encode_transactions(scenario)
+
+    def is_stall_allowed(self, scenario: Scenario, state: StalledState) -> bool:
+        return can_stay_stalled(scenario, state, schema.MAX_ROUND)
 
     def create_codec(self, scenario: Scenario) -> NerovaCodec:
         return NerovaCodec(scenario)

@@ -6,7 +6,7 @@ from random import Random
 
 from msgspec import structs
 
-from forkhunt.model.protocol import HeaderLayout, History, PayloadFeatures, Protocol
+from forkhunt.model.protocol import HeaderLayout, History, PayloadFeatures, Protocol, StalledState
 from forkhunt.model.scenario import Scenario, Submit, replace_rule
 from forkhunt.model.violation import StepLog, Violation
 from forkhunt.protocols.raft import commands, genesis, monitor, safety_rules, wire
@@ -53,6 +53,11 @@ class Raft(Protocol):
             commands.encode_command(rule.transaction, scenario, f"rules[{index}].transaction")
             for index, rule in commands.list_submit_rules(scenario)
         ]
+
+    def is_stall_allowed(self, scenario: Scenario, state: StalledState) -> bool:
+        # A node uses a membership once it has applied it, so a change can leave no electable voter.
+        submitted = (rule.transaction for _, rule in commands.list_submit_rules(scenario))
+        return any(isinstance(command, commands.Change | commands.Joint) for command in submitted)
 
     def has_forged_signature(self, scenario: Scenario, history: History, data: bytes) -> bool:
         # Raft trusts its peers, so only a message that fails the checksum is within its fault model.

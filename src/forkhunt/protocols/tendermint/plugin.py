@@ -5,9 +5,10 @@ from random import Random
 
 from msgspec import structs
 
-from forkhunt.model.protocol import HeaderLayout
+from forkhunt.model.protocol import HeaderLayout, StalledState
 from forkhunt.model.scenario import Nodes, Scenario
 from forkhunt.protocols.bft.interface import ProposerChoice
+from forkhunt.protocols.bft.liveness import can_stay_stalled
 from forkhunt.protocols.bft.monitor.monitor import ALL_RULES, MonitorOptions
 from forkhunt.protocols.bft.plugin import BftProtocol
 from forkhunt.protocols.tendermint import genesis
@@ -35,6 +36,9 @@ class Tendermint(BftProtocol):
 
     def encode_genesis(self, scenario: Scenario) -> bytes:
         return genesis.encode_genesis(scenario)
+
+    def is_stall_allowed(self, scenario: Scenario, state: StalledState) -> bool:
+        return can_stay_stalled(scenario, state, genesis.MAX_ROUND)
 
     def create_codec(self, scenario: Scenario) -> TendermintCodec:
         return TendermintCodec()

@@ -5,7 +5,7 @@ from typing import Final
 from forkhunt.protocols.bft.schema import Bytes, Fields, Integer, LayoutError, List
 from forkhunt.protocols.nerova.wire import codec
 
-_MAX_ROUND: Final = 1023
+MAX_ROUND: Final = 1023
 
 
 class _Varint(Integer):
@@ -27,7 +27,7 @@ class _Varint(Integer):
 
 _LENGTH: Final = _Varint(8)
 _HEIGHT: Final = Integer(8)
-_ROUND: Final = Integer(4, (_MAX_ROUND,))
+_ROUND: Final = Integer(4, (MAX_ROUND,))
 _SIGNER: Final = Integer(1, (64,))
 _ID: Final = Integer(len(codec.NIL), is_identifier=True)
 _SIGNATURE: Final = Integer(codec.SIGNATURE_SIZE, is_identifier=True)

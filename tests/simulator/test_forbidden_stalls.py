@@ -1,0 +1,102 @@
+"""A stall that every build has blocks, unless the plug-in says that its protocol allows it."""
+
+import struct
+
+import pytest
+from msgspec import structs
+from scripted_runtime import ScriptedRuntime, encode_finalization, encode_timer
+
+from forkhunt.engine.local import LocalEngine
+from forkhunt.files.plugins import load_protocol
+from forkhunt.model import abi
+from forkhunt.model.protocol import StalledState
+from forkhunt.model.scenario import Inject, Match, Scenario, Submit
+from forkhunt.model.scenario_codec import encode_scenario
+from forkhunt.protocols.raft import commands
+from forkhunt.simulator.simulator import Simulator
+
+pytestmark = pytest.mark.usefixtures("disable_rule_monitor")
+
+INJECTION = Inject(at=Match(time_ms=1), sender=3, data="00")
+SCENARIO = Scenario(
+    version=1,
+    protocol="nerova",
+    heights=2,
+    clients=("a", "b", "a", "b"),
+    stakes=(1,) * 4,
+    byzantine=(3,),
+    rules=(INJECTION,),
+)
+
+
+def create_client(get_height=lambda node: 1, *, weights=(), get_round=lambda item: 0, end_ms=None):
+    """Return a client that finalizes two heights. A message holds it at `get_height` until `end_ms`."""
+    has_message = {}
+
+    def run_step(item):
+        has_message[item.node] = item.kind != abi.START and (
+            has_message[item.node] or item.kind == abi.MESSAGE
+        )
+        if item.kind != abi.TIMER:
+            return [encode_timer(0, 100)]
+        is_halted = has_message[item.node] and (end_ms is None or item.time_ms < end_ms)
+        height = get_height(item.node) if is_halted else 2
+        state = abi.encode_record(abi.STATE, 0, struct.pack("<QII", height + 1, get_round(item), 0))
+        reports = [encode_finalization(index + 1, b"v", weights) for index in range(height)]
+        return [*reports, state, encode_timer(0, 5000)]
+
+    return run_step
+
+
+def list_blocking_clients(client, **fields):
+    runtimes = {name: ScriptedRuntime(client) for name in "ab"}
+    for runtime in runtimes.values():
+        runtime.has_protocol_timers = False
+    engine = LocalEngine(Simulator(load_protocol("nerova"), runtimes))
+    (report,) = engine.run_scenarios([encode_scenario(structs.replace(SCENARIO, **fields))], ()).reports
+    return report.named_clients if report.is_blocking else None
+
+
+@pytest.mark.parametrize(
+    "client",
+    [
+        create_client(),
+        create_client(weights=(5, 5, 0, 1)),
+        create_client(lambda node: 2 if node else 0),
+        create_client(get_round=lambda item: item.time_ms // 5000),
+    ],
+    ids=["halt", "changed_validators", "lag", "endless_rounds"],
+)
+def test_shared_stall_within_the_fault_budget_blocks(client):
+    assert list_blocking_clients(client) == ("a", "b")
+
+
+@pytest.mark.parametrize(
+    "client",
+    [
+        create_client(weights=(1, 1, 0, 1)),
+        create_client(lambda node: int(node == 0), weights=(0, 5, 5, 1)),
+        create_client(get_round=lambda item: item.node),
+        create_client(get_round=lambda item: 1023),
+        create_client(end_ms=50_000),
+        create_client(get_round=lambda item: item.time_ms // 5000, end_ms=150_000),
+    ],
+    ids=["beyond_the_budget", "ahead_without_power", "split_rounds", "last_round", "slow", "failed_rounds"],
+)
+def test_stall_that_the_protocol_allows_does_not_block(client):
+    assert list_blocking_clients(client) is None
+
+
+def test_split_rounds_block_without_a_faulty_node():
+    client = create_client(get_round=lambda item: item.node)
+    assert list_blocking_clients(client, byzantine=()) == ("a", "b")
+
+
+@pytest.mark.parametrize(
+    ("command", "expected"),
+    [(commands.Propose(), False), (commands.Change(0, "absent"), True), (commands.Joint(), True)],
+)
+def test_raft_allows_a_stall_only_after_a_change_of_membership(command, expected):
+    scenario = structs.replace(SCENARIO, protocol="raft", byzantine=(), rules=(Submit(transaction=command),))
+    state = StalledState({0: 1}, {0: 1}, (1,) * 4)
+    assert load_protocol("raft").is_stall_allowed(scenario, state) == expected
