@@ -26,7 +26,7 @@ from forkhunt.protocols.nerova.plugin import Nerova
 from forkhunt.protocols.raft.genesis import RaftGenesis
 from forkhunt.triage import fix_verification, tuning
 from forkhunt.triage.faulty_outputs import OutputChecker
-from forkhunt.triage.succession import NodeComparison
+from forkhunt.triage.succession import NodeComparison, Succession
 
 GATE_INPUTS = Path(__file__).parents[1] / "gate" / "inputs"
 # It has the one block id that triggers parent-id-reward.patch.
@@ -281,3 +281,23 @@ def test_other_random_numbers_are_no_fix(load_builds, monkeypatch):
     monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 100)
     old, new = load_builds("jitter-state-root"), load_builds("jitter-state-root", "other-jitter-seed")
     assert "other timings rarely show the bug" in " ".join(recheck_scenario(old, new).inconclusive_reasons)
+
+
+@pytest.mark.parametrize(
+    ("patches", "has_shadows", "expected"),
+    [
+        (["block-interval"], True, "c still does what the faulty build did"),
+        (["block-interval"], False, "other timings rarely show the bug"),
+        ([], True, None),
+    ],
+    ids=["shadows", "timings", "true_fix"],
+)
+def test_other_clock_settings_are_no_fix(load_builds, monkeypatch, patches, has_shadows, expected):
+    monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 100)
+    if not has_shadows:
+        monkeypatch.setattr(Succession, "_read_shadows", lambda *_: {})
+    settings = BuildSettings(ExecutionOptions(timer_slack_ms=100))
+    new = {name: apply_settings(build, settings) for name, build in load_builds(*patches).items()}
+    scenario = structs.replace(RARE_ID, stakes=(9173, 9000, 9000, 9000))
+    reasons = recheck_scenario(load_builds("block-interval"), new, scenario).inconclusive_reasons
+    assert expected in " ".join(reasons) if expected else not reasons

@@ -14,9 +14,12 @@ from forkhunt.model.settings import BuildSettings, encode_trailer, split_trailer
 
 def apply_settings(build: Build, settings: BuildSettings) -> Build:
     """Return a cached copy of `build` with `settings` instead of its own, or for default ones, `build`."""
-    if not (trailer := encode_trailer(settings)):
-        return build
-    content = split_build(build)[0] + trailer
+    return build if settings == BuildSettings() else replace_settings(build, settings)
+
+
+def replace_settings(build: Build, settings: BuildSettings) -> Build:
+    """Return a cached copy of `build` with `settings` instead of its own, even if they are the defaults."""
+    content = split_build(build)[0] + encode_trailer(settings)
     # Errors name a build by its path, so the copy keeps the file name.
     return cache_derived_build(content, build.runtime, build.path.name)
 

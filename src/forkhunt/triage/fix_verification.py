@@ -245,7 +245,7 @@ class FixVerifier:
 
         The `diverging` forms have given hits on these builds, and their analyses decide whose bug that is.
         """
-        checks = []
+        checks: list[OutputCheck] = []
         for run in old_runs:
             check = UNKNOWN
             if divergence := run.divergence:
@@ -300,8 +300,8 @@ class FixVerifier:
         is_upgrading = any(map(list_upgrades, variants)) and not is_omitted
         return [FixReason("missed_upgrade")] if list_upgrades(smallest.scenario) and not is_upgrading else []
 
-    def _is_old_hit(self, run: _OldRun, variant: Scenario) -> bool:
-        result = run.simulator.run(variant)
+    def _is_old_hit(self, old_simulator: Simulator, variant: Scenario) -> bool:
+        result = old_simulator.run(variant)
         return bool(result.divergences) and not self._has_only_unrelated_divergences(result)
 
     def _compare_timings(
@@ -310,7 +310,8 @@ class FixVerifier:
         """Run timing variants of `smallest` until one diverges, or return why their success shows no fix."""
         cases = [case for case in cases if case.is_smallest]
         bindings = [case.binding for case in cases]
-        variants = TimingVariants(smallest.scenario, partial(self._is_old_hit, smallest), seed)
+        old_simulator = self._succession.apply_current_clock(smallest.simulator)
+        variants = TimingVariants(smallest.scenario, partial(self._is_old_hit, old_simulator), seed)
         missed = MissedInputs(smallest.scenario, smallest.result, bindings)
         for variant in variants:
             bound = bind_scenario(self._simulator, self._succession.old_digests, variant, bindings)

@@ -215,7 +215,9 @@ def _check_reported_output(
         case Finalization() | Divergence():
             check = UNKNOWN
         case Stall() if report.is_attributed and compares_timings and not showing:
-            return _compare_stalls(succession, report, simulator, scenario, result)
+            return _compare_stalls(
+                succession, report, succession.apply_current_clock(simulator), scenario, result
+            )
         case _:
             return _OutputResult()
     if clients := set(check.clients) - showing:
@@ -224,7 +226,7 @@ def _check_reported_output(
         return _create_doubt("uncontested_output")
     if check.outcome != "unknown" or showing or not compares_timings:
         return _OutputResult()
-    return _compare_timings(succession, report, simulator, scenario, result)
+    return _compare_timings(succession, report, succession.apply_current_clock(simulator), scenario, result)
 
 
 def _is_upgrade_missed(succession: Succession, report: Report, scenario: Scenario) -> bool:

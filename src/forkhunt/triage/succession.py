@@ -7,6 +7,9 @@ by themselves.
 from collections.abc import Collection, Mapping, Sequence
 from typing import Any, NamedTuple, cast
 
+from msgspec import structs
+
+from forkhunt.files.build_settings import read_settings, replace_settings
 from forkhunt.model.build import Build
 from forkhunt.model.scenario import Crash, Match, Scenario, add_rules
 from forkhunt.observers.node_outputs import BuildOutputs, read_outputs
@@ -45,6 +48,18 @@ class _ReseededRuntime:
         return self._runtime.start(derive_seed(seed, 0, self._trial))
 
 
+@exclude_work()
+def _load_with_clock(simulator: Simulator, reference: Simulator) -> dict[str, Runtime]:
+    """Return the runtimes of `simulator`, with the clock settings of the builds of `reference`."""
+    execution, runtimes = next(iter(reference.runtimes.values())).execution, dict(simulator.runtimes)
+    clock = {"time_scale": execution.time_scale, "timer_slack_ms": execution.timer_slack_ms}
+    for name, build in simulator.builds.items():
+        if (options := structs.replace(runtimes[name].execution, **clock)) != runtimes[name].execution:
+            variant = replace_settings(build, structs.replace(read_settings(build), execution=options))
+            runtimes[name] = load_runtime(variant, daemon=simulator.protocol.daemon)
+    return runtimes
+
+
 class Succession:
     """The step from `old_builds` to the builds of `simulator`."""
 
@@ -59,6 +74,10 @@ class Succession:
                 for name, build in old_builds.items()
             }
         self.old_simulator = Simulator(simulator.protocol, runtimes, old_builds)
+        # Only comparable outputs let shadows show a fix. Otherwise timing variants can reproduce the bug.
+        if simulator.protocol.has_comparable_outputs:
+            shadows = _load_with_clock(simulator, self.old_simulator)
+            loaded = {digest: shadows[name] for name, digest in simulator.digests.items()}
         # A successor can have its predecessor's name, so it runs under its digest.
         self._joint_simulator = Simulator(simulator.protocol, runtimes | loaded)
         self._joint_names = {key: key for key in loaded} | {
@@ -68,6 +87,10 @@ class Succession:
     def bind_scenario(self, scenario: Scenario, suspects: Collection[str]) -> dict[Scenario, Binding]:
         """Return the variants of the old `scenario` in which each successor of `suspects` has its role."""
         return bind_scenario(self.simulator, self.old_digests, scenario, self.lineage.list_bindings(suspects))
+
+    def apply_current_clock(self, old_simulator: Simulator) -> Simulator:
+        """Return `old_simulator` with the current clock settings, which can hide a bug from any build."""
+        return old_simulator.copy_with_runtimes(_load_with_clock(old_simulator, self.simulator))
 
     def compare_nodes(
         self, encoded: bytes, inputs: bytes, nodes: Sequence[int], trial: int = 0
