@@ -108,3 +108,32 @@ def test_slow_builds_need_as_many_trials_as_fast_ones(monkeypatch, stalling_tria
         scripts, ("a", "b", "c"), Crash(at=Match(time_ms=50), nodes=(0, 1, 2), disk="wipe")
     )
     assert list_named_clients(reports) == expected
+
+
+def create_transaction_client(outputs):
+    """Return a client that relays a transaction, and then has `outputs` instead of its finalization."""
+    run_client, has_transaction = create_client(100), {}
+
+    def run_step(item):
+        if item.kind == abi.TIMER and has_transaction[item.node]:
+            return outputs
+        has_transaction[item.node] = item.kind in (abi.SUBMIT, abi.MESSAGE)
+        broadcast = [abi.encode_record(abi.SEND, abi.BROADCAST, b"t")] * (item.kind == abi.SUBMIT)
+        return broadcast if has_transaction[item.node] else run_client(item)
+
+    return run_step
+
+
+@pytest.mark.parametrize("known_reports", [[], [KnownReport("stall", "specific to a", "a", id="known")]])
+def test_failure_of_the_only_other_build_does_not_excuse_a_halt(monkeypatch, known_reports):
+    monkeypatch.setattr(Nerova, "is_stall_allowed", Wire.is_stall_allowed)
+    scripts = {"a": create_transaction_client([]), "b": create_transaction_client([b"\xff" * 8])}
+    engine, _ = report_stalls(scripts, ("a", "a", "b"))
+    rule = Submit(transaction=Transaction(steps=(BatchStep(amount=1),)))
+    scenario = Scenario(
+        version=1, protocol="nerova", heights=1, clients=("a", "a", "b"), stakes=(1,) * 3, rules=(rule,)
+    )
+    with observe_task(engine.simulator, (), known_reports) as builder:
+        builder.add_run(scenario, engine.simulator.run(scenario), is_unique=True)
+    reports = {(report.kind, report.client) for report, _ in builder.sink.reports if report.is_blocking}
+    assert reports == {("client_failure", "b"), ("stall", "a")}

@@ -31,6 +31,14 @@ def examine_stall(
         repaired = replace_client(scenario, {failure.node for failure in result.failures}, others[0])
         if repaired not in (scenario, substituted) and is_stalled(repaired_result := simulator.run(repaired)):
             return examine_stall(simulator, repaired, repaired_result, report_filter)
+    elif result.failures:
+        # Each build that does not fail has a known stall, which need not be this one.
+        failing = {failure.client for failure in result.failures}
+        if survivor := next((name for name in simulator.client_names if name not in failing), None):
+            for name in sorted(failing):
+                scenario = substitute_client(scenario, name, survivor)
+            result = simulator.run(scenario)
+            return examine_stall(simulator, scenario, result, report_filter) if is_stalled(result) else None
     # Only builds that fail or are known to stall are suspects, but this stall can have another cause.
     attributed = [known for known in known_stalls if known.client or known.suspects]
     identity = min(attributed, key=lambda known: (known.kind != result.ending, known.key), default=None)

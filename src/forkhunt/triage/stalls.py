@@ -9,7 +9,7 @@ A build that finishes is not thereby correct: it can accept a block that the oth
 import math
 from collections.abc import Sequence
 from contextlib import suppress
-from itertools import chain, count
+from itertools import count
 from random import Random
 from typing import Final, Literal, NamedTuple
 
@@ -244,6 +244,10 @@ def _create_default_scenario(scenario: Scenario, *rules: Rule) -> Scenario:
     )
 
 
+def _is_halted(result: RunResult) -> bool:
+    return result.ending == "stall" and is_stalled(result)
+
+
 def _find_common_halt(simulator: Simulator, scenario: Scenario) -> Stall | None:
     """Return a halt of every build in a default cluster, with at most one transaction of `scenario`."""
     workload = _select_rules(scenario, Submit)
@@ -256,8 +260,10 @@ def _find_common_halt(simulator: Simulator, scenario: Scenario) -> Stall | None:
         uniform = (create_uniform_scenario(default, name) for name in simulator.client_names)
         with suppress(InputError):  # The transaction needs its genesis.
             result = simulator.run(default)
-            results = chain([result], map(simulator.run, uniform))
-            if all(other.ending == "stall" and is_stalled(other) for other in results):
+            # A build that fails there does not go on either, and has a report of its own.
+            if _is_halted(result) and all(
+                _is_halted(other) or other.failures for other in map(simulator.run, uniform)
+            ):
                 return Stall("halt", (min(default.clients),), default, result)
     return None
 
