@@ -301,3 +301,17 @@ def test_other_clock_settings_are_no_fix(load_builds, monkeypatch, patches, has_
     scenario = structs.replace(RARE_ID, stakes=(9173, 9000, 9000, 9000))
     reasons = recheck_scenario(load_builds("block-interval"), new, scenario).inconclusive_reasons
     assert expected in " ".join(reasons) if expected else not reasons
+
+
+def test_hits_of_another_fixed_bug_do_not_show_a_fix(load_builds, monkeypatch):
+    monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 100)
+    old = load_builds("parent-id-reward", "timestamp-reward")
+    result = recheck_scenario(old, load_builds("parent-id-reward", "later-timestamp"))
+    assert "other timings rarely show the bug" in " ".join(result.inconclusive_reasons)
+
+
+def test_hits_of_its_own_bug_show_a_fix_beside_another_bug(load_builds, monkeypatch):
+    monkeypatch.setattr(Succession, "_read_shadows", lambda *_: {})
+    old, witness = load_builds("timestamp-reward", bugs=["expiry-signed"]), load_witness("expiry-signed")
+    result = recheck_scenario(old, load_builds(), witness)
+    assert (result.reproduction, result.inconclusive_reasons) == (None, ())

@@ -7,7 +7,7 @@ instead, and no build that can descend from the faulty one still makes the fault
 from collections.abc import Container, Mapping, Sequence
 from functools import partial
 from itertools import chain, islice
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, cast
 
 from msgspec import structs
 
@@ -28,6 +28,7 @@ from forkhunt.triage.binding import Binding, bind_scenario
 from forkhunt.triage.failure_checks import is_failure_blocking
 from forkhunt.triage.faulty_outputs import UNKNOWN, OutputCheck, OutputChecker
 from forkhunt.triage.inputs.replay import apply_recorded_inputs
+from forkhunt.triage.old_hits import OldHitFilter
 from forkhunt.triage.report_fixes import ReportDoubt, find_report_doubt, has_reported_files
 from forkhunt.triage.reports import ObservedReport
 from forkhunt.triage.reproduction import find_divergence
@@ -175,7 +176,7 @@ class FixVerifier:
         output_check = self._check_outputs(cause, old_runs, diverging)
         reasons += self._list_output_reasons(cause, old_runs[0], cases, output_check)
         if output_check.outcome == "unknown" and not reasons:
-            reasons += self._compare_timings(builder, old_runs[0], cases, seed)
+            reasons += self._compare_timings(builder, old_runs[0], cases, self._list_suspects(cause)[0], seed)
 
         builder.add_incidental_hits()
         if builder.hits.duplicates:
@@ -300,18 +301,21 @@ class FixVerifier:
         is_upgrading = any(map(list_upgrades, variants)) and not is_omitted
         return [FixReason("missed_upgrade")] if list_upgrades(smallest.scenario) and not is_upgrading else []
 
-    def _is_old_hit(self, old_simulator: Simulator, variant: Scenario) -> bool:
-        result = old_simulator.run(variant)
-        return bool(result.divergences) and not self._has_only_unrelated_divergences(result)
-
     def _compare_timings(
-        self, builder: UnitResultBuilder, smallest: _OldRun, cases: Sequence[_BoundCase], seed: int
+        self,
+        builder: UnitResultBuilder,
+        smallest: _OldRun,
+        cases: Sequence[_BoundCase],
+        suspect: str,
+        seed: int,
     ) -> list[FixReason]:
         """Run timing variants of `smallest` until one diverges, or return why their success shows no fix."""
         cases = [case for case in cases if case.is_smallest]
         bindings = [case.binding for case in cases]
         old_simulator = self._succession.apply_current_clock(smallest.simulator)
-        variants = TimingVariants(smallest.scenario, partial(self._is_old_hit, old_simulator), seed)
+        original = Hit(smallest.scenario, smallest.result, cast("Divergence", smallest.divergence))
+        old_hits = OldHitFilter(smallest.simulator, original, suspect)
+        variants = TimingVariants(smallest.scenario, partial(old_hits.is_old_hit, old_simulator), seed)
         missed = MissedInputs(smallest.scenario, smallest.result, bindings)
         for variant in variants:
             bound = bind_scenario(self._simulator, self._succession.old_digests, variant, bindings)

@@ -1,0 +1,51 @@
+"""Tells the hits of a finding from those of other bugs, on the builds on which it was saved."""
+
+from functools import cached_property
+
+from forkhunt.model.evidence import Mask
+from forkhunt.model.scenario import Scenario
+from forkhunt.observers.symptoms import list_symptoms
+from forkhunt.simulator.result import Hit
+from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage.attribution.behaviors import list_fork_violations
+from forkhunt.triage.attribution.selection import create_attribution
+from forkhunt.triage.causes.inspector import get_inspectors
+from forkhunt.triage.causes.masks import MaskedRunner
+
+
+def _list_symptom_keys(simulator: Simulator, hit: Hit) -> set[object]:
+    """Return the rules that each client breaks in the fork `hit`, or without any, how its values differ."""
+    rules: set[object] = {(item.client, item.rule) for item in list_fork_violations(simulator, hit)}
+    return rules or {item.difference for item in list_symptoms(simulator.protocol, hit.divergence)}
+
+
+class OldHitFilter:
+    """`original` is the finding's hit on `simulator`, and `suspect` a client that can have its bug."""
+
+    def __init__(self, simulator: Simulator, original: Hit, suspect: str) -> None:
+        self._simulator, self._original, self._suspect = simulator, original, suspect
+        self._symptom_keys = _list_symptom_keys(simulator, original)
+
+    def is_old_hit(self, simulator: Simulator, variant: Scenario) -> bool:
+        """Test whether `variant` has the finding's symptom and, if a mask removes that, also its cause."""
+        result = simulator.run(variant)
+        hits = (Hit(variant, result, divergence) for divergence in result.divergences)
+        return any(
+            not self._symptom_keys.isdisjoint(_list_symptom_keys(simulator, hit))
+            and (not self._mask or self._is_removed(simulator, hit, self._mask))
+            for hit in hits
+        )
+
+    @cached_property
+    def _mask(self) -> Mask:
+        """The stored evidence can be that of other builds, so the original gets a diagnosis of its own."""
+        simulator, original = self._simulator, self._original
+        if not get_inspectors(simulator):
+            return ()
+        evidence = create_attribution(simulator, ()).diagnose_hit(simulator, original, self._suspect).evidence
+        mask = evidence.get_mask() if evidence else ()
+        return mask if mask and self._is_removed(simulator, original, mask) else ()
+
+    def _is_removed(self, simulator: Simulator, hit: Hit, mask: Mask) -> bool:
+        runner = MaskedRunner(get_inspectors(simulator)[mask[0].client], simulator)
+        return runner.repeat_hit(hit, mask) is None
