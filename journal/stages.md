@@ -92,8 +92,8 @@ these bugs. They remain for ledger differences and deep states.
 - **Completing a certificate without the target node.** It used up both other nodes. Completion now stops if the target node refuses.
 - **Grouping leads by their last operation.** One bug gave up to 24 leads, which shared its attempts.
 - **Reporting violations of single-node scripts.** Unpatched `tendermint` builds gave one in about 800 core-seconds. The one of
-  three that was traced needed a certificate for an invalid block, which cannot exist within the fault budget. They are now reported
-  only if a shadow differs, or after lifting.
+  three that was traced needed a certificate for an invalid block, which cannot exist within the fault budget. They were then reported
+  only if a shadow differed, or after lifting, until [violations-beyond-the-budget.md](violations-beyond-the-budget.md).
 - **Random pruning** left removable operations. Pruning now tries each one, in chunks that double and halve.
 
 ## Operations
@@ -118,7 +118,7 @@ symptom becomes a *lead*, which work units share through the corpus.
 |---|---|
 | Another value for the same block | A divergence at once, from a second honest node |
 | A rule violation, or a vote or decision of one build alone | A report, and lifting |
-| Another `STATE` report, or a violation beyond the fault budget that no shadow contradicts | Only lifting |
+| Another `STATE` report | Only lifting |
 | A missing vote, another proposal | Lifting with low priority |
 | A trap, an exit or exhausted fuel | A `client_failure` report |
 

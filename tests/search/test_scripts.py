@@ -230,7 +230,7 @@ def test_rule_monitor_is_the_oracle_of_builds_without_shadows(load_bugs):
     assert (violation.client, violation.rule) == ("cometbft", "lock")
 
 
-def test_violation_beyond_the_fault_budget_is_reported_only_after_lifting(load_bugs):
+def test_violation_beyond_the_fault_budget_is_reported_and_lifted(load_bugs):
     simulator = load_bugs("lock-round-zero")
     search = Search(create_simulator(simulator.protocol, {"go": simulator.builds["go"]}))
     execution = search.executor.run_script(
@@ -238,11 +238,11 @@ def test_violation_beyond_the_fault_budget_is_reported_only_after_lifting(load_b
     )
     search.add_executions([execution])
     (state,) = search.list_states()
-    assert (state.group.symptom.kind, search.builder.sink.reports) == ("violation", [])
+    kinds = [report.kind for report, _ in search.builder.sink.reports]
+    assert (state.group.symptom.kind, kinds) == ("violation", ["violation"])
     assert search.run_until(lambda: search.lift_reproducer(state), lambda: search.builder.new_hits, 5)
 
 
-@pytest.mark.xfail(strict=True, reason="correct clients have broken rules beyond the fault budget")
 def test_violation_beyond_the_fault_budget_is_stored_without_shadows_or_lifting(load_bugs):
     simulator = load_bugs("lock-round-zero")
     search = Search(create_simulator(simulator.protocol, {"go": simulator.builds["go"]}))

@@ -68,13 +68,6 @@ def _select_observations(execution: Execution) -> list[ObservedSymptom]:
     )
 
 
-def _is_reportable(execution: Execution, symptom: ScriptSymptom) -> bool:
-    """A client may rely on the fault budget, so a violation beyond it counts only if other builds differ."""
-    if symptom.kind == "violation":
-        return execution.script.is_within_budget or bool(execution.result.deviations)
-    return symptom.kind != "state"
-
-
 def _follows_other_difference(execution: Execution, symptom: ScriptSymptom) -> bool:
     """Test whether another build differed at a lower height, so that `symptom` can name a correct one."""
     differences = [item for item in execution.observations if item.symptom.kind == "execution"]
@@ -161,12 +154,16 @@ class ScriptSearch:
         self.add_executions(lifter.other_forks)
 
     def _has_evidence(self, execution: Execution) -> bool:
-        """Beyond the fault budget, a correct build can stop or vote freely, unless outputs are prescribed."""
+        """Beyond the fault budget, a correct build can stop or differ, unless outputs are prescribed.
+
+        The safety rules judge a node by its own inputs, so they hold at any Byzantine share.
+        """
         is_prescribed = (
             execution.script.is_within_budget or self._counter.simulator.protocol.has_comparable_outputs
         )
         return any(
-            item.symptom.kind == "execution" or (is_prescribed and _is_reportable(execution, item.symptom))
+            item.symptom.kind in ("execution", "violation")
+            or (is_prescribed and item.symptom.kind != "state")
             for item in execution.observations
         )
 
@@ -222,7 +219,7 @@ class ScriptSearch:
         has_hit = any(state.outcome == "forked" for state in states)
         state = self.store.add_reproducer(group, trial.create_reproducer())
         if trial.score < FORK_SCORE and symptom.kind != "execution":
-            if _is_reportable(execution, symptom):
+            if symptom.kind != "state":
                 self._report_scenario(execution.export_scenario())
         elif not states or (trial.score == FORK_SCORE and not has_hit):
             self.lift_reproducer(state)
