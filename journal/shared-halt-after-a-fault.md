@@ -35,6 +35,8 @@ Clocks affect only timestamps, which are clamped.
 Rounds can still fail by chance: only a proposer with a recent lock convinces the locked nodes, and those have at least a third. So
 the cluster gets another minute, and then ten, and must stay in one round or fail 40 more. A network that is slower than 200 ms is replaced, since
 timeouts would need hundreds of rounds to exceed it. Each build then runs alone. If only some have the stall, one of those is named.
+If none has, the report names those whose replacement ends it, and of several those that lag. Naming all builds instead failed `test_search_reports_a_broken_build`:
+the rule also finds stalls of one build that are too rare for the other experiments.
 
 **What remains.** The default of `is_stall_allowed` is true, which daemons and third-party plug-ins keep: nothing says what their protocols
 promise with a wrong clock or a Byzantine node. A shared halt that only ever ends in an allowed state is not seen either.

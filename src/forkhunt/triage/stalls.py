@@ -370,8 +370,28 @@ def _is_stall_forbidden(simulator: Simulator, scenario: Scenario) -> bool:
     return False
 
 
+def _list_necessary_clients(simulator: Simulator, scenario: Scenario, result: RunResult) -> tuple[str, ...]:
+    """Return the builds whose replacement by any other ends the forbidden stall in `result`.
+
+    Any replacement also changes the timing. So of several, those whose nodes stopped first are preferred.
+    """
+    names, heights = simulator.client_names, result.finalized_heights
+    lowest_height = min(heights.values())
+    lagging = {name for node, name in enumerate(scenario.clients) if heights.get(node) == lowest_height}
+    necessary = tuple(
+        name
+        for name in names
+        if not any(
+            _is_stall_forbidden(simulator, substitute_client(scenario, name, other))
+            for other in names
+            if other != name
+        )
+    )
+    return tuple(name for name in necessary if name in lagging) or necessary
+
+
 def _find_forbidden_stall(simulator: Simulator, scenario: Scenario, result: RunResult) -> Stall | None:
-    """Return a stall that the plug-in rules out. One build shows it alone, or no build is shown correct."""
+    """Return a stall that the plug-in rules out. It names a build that has it alone, or that it needs."""
     if _get_forbidden_state(simulator.protocol, scenario, result) is None:
         return None
     # Timeouts would need hundreds of rounds to exceed a high latency.
@@ -388,7 +408,12 @@ def _find_forbidden_stall(simulator: Simulator, scenario: Scenario, result: RunR
     if 0 < len(stalling) < len(simulator.client_names):
         name = min(stalling, key=lambda name: name not in scenario.clients)
         return Stall("specific", (name,), stalling[name], simulator.run(stalling[name]))
-    return Stall("unrecovered", simulator.client_names, scenario, simulator.run(scenario))
+    result = simulator.run(scenario)
+    suspects = (
+        not stalling and _list_necessary_clients(simulator, scenario, result)
+    ) or simulator.client_names
+    reason: StallReason = "specific" if len(suspects) == 1 < len(simulator.client_names) else "unrecovered"
+    return Stall(reason, suspects, scenario, result)
 
 
 def is_waiting_for_timeouts(simulator: Simulator, scenario: Scenario, result: RunResult) -> bool:
