@@ -16,5 +16,9 @@ A fixed delay of the log was rejected: a pause can separate the send from the li
 **Cost.** A vote that precedes its quorum is no longer reported if that quorum is logged later: the records of such a run equal
 those of a correct daemon with a late log. The search has to find a run in which the quorum never forms.
 
+An independent model tester of this fix showed that cost on CometBFT with half a prevote quorum: a run without faults lost its
+violation, and its stored report no longer replayed. CometBFT logs a vote before it can leave, so the `cometbft` plug-in keeps the
+exact rule (`test_vote_of_cometbft_counts_only_from_its_log_line`).
+
 **Test.** `test_rules_on_logged_votes` and `test_vote_of_the_last_second_can_be_missing_from_the_log` in
 `tests/simulator/test_rule_monitor.py`.

@@ -246,6 +246,12 @@ def test_rules_on_logged_votes(steps, expected):
     assert list_violations(*steps, protocol="bft-daemon") == expected
 
 
+def test_vote_of_cometbft_counts_only_from_its_log_line():
+    assert list_violations(*EARLY_PRECOMMIT, *log_prevotes(0, A, 2, 3), protocol="cometbft") == [
+        "precommit_quorum"
+    ]
+
+
 @pytest.mark.parametrize(("idle_count", "expected"), [(1, []), (60, ["precommit_quorum"])])
 def test_vote_of_the_last_second_can_be_missing_from_the_log(idle_count, expected):
     steps = *NIL_ROUND, SEGMENT, *LATE_PRECOMMIT, *[(2, b"")] * idle_count

@@ -23,6 +23,8 @@ class CometBft(DescribedBftProtocol):
     """Each node has a validator key, and a node key for its encrypted connections."""
 
     name = "cometbft"
+    # The routine that logs a vote also adds it to the state that is gossiped, and does that afterwards.
+    monitor_options = DescribedBftProtocol.monitor_options._replace(has_late_logs=False)
 
     def create_variables(self, index: int) -> dict[str, str]:
         address, public_key, private_key = _create_key(f"validator {index}")

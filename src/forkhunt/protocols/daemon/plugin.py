@@ -136,7 +136,7 @@ class DescribedBftProtocol(DescribedProtocol):
 
     name = "bft-daemon"
     # CometBFT 0.38 and Tendermint Core release a lock on any other quorum.
-    monitor_options = MonitorOptions(ALL_RULES, unlocks_on_any_quorum=True)
+    monitor_options = MonitorOptions(ALL_RULES, unlocks_on_any_quorum=True, has_late_logs=True)
 
     def get_fault_limit(self, total_weight: int) -> int:
         return (total_weight - 1) // 3

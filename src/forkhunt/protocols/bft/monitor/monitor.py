@@ -36,11 +36,13 @@ class MonitorOptions(NamedTuple):
 
     With `unlocks_on_any_quorum`, a quorum of prevotes for nil or for any other block releases a lock.
     With `has_changing_weights`, votes are weighed only at heights whose powers some node has reported.
+    With `has_late_logs`, a daemon can log a vote after it has sent it.
     """
 
     rules: Collection[str] = frozenset({EQUIVOCATION})
     unlocks_on_any_quorum: bool = False
     has_changing_weights: bool = False
+    has_late_logs: bool = False
 
 
 class _VoteLayout(NamedTuple):
@@ -150,6 +152,7 @@ def _run_checks(
     state["vote_size"], state["signer_offset"] = layout.vote_size, layout.signer_offset
     state["value_size"], state["unlocks_on_any_quorum"] = len(layout.nil_value), options.unlocks_on_any_quorum
     state["has_changing_weights"] = options.has_changing_weights
+    state["has_late_logs"] = options.has_late_logs and not layout.vote_size
     has_round_rules = any(rule != EQUIVOCATION for rule in options.rules)
     for name in ("prevote", "precommit"):
         state[f"{name}_type"] = layout.type_codes[name] if has_round_rules else NONE

@@ -121,6 +121,7 @@ class MonitorState:
     precommit_type: int
     unlocks_on_any_quorum: int
     has_changing_weights: int
+    has_late_logs: int
     # The nodes that log no prevote, and those that log no precommit.
     silent_prevoters: int
     silent_precommitters: int

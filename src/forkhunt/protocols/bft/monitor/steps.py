@@ -157,7 +157,7 @@ def check_steps(states: KernelStates, monitors: MonitorStates, nil_address: int)
     first_input, step_count = 0, int(state.logged_step_count)
     # From this time on, a log that the end of the run cuts can lack a vote that was sent.
     late_time = state.now + 1
-    if not monitor.vote_size:
+    if monitor.has_late_logs:
         step_count, late_time = (
             count_later_votes(state, monitor),
             state.now - MAX_LOG_DELAY_MS // state.time_scale,
@@ -171,7 +171,8 @@ def check_steps(states: KernelStates, monitors: MonitorStates, nil_address: int)
             break
         if not monitor.vote_size:
             for record_index in range(step.first_record, step.record_end):
-                receive_votes(monitor, state.nodes[node].identity, record_index)
+                for receiver in range(monitor.node_count):
+                    receive_votes(monitor, receiver, record_index)
             if step.time >= late_time:
                 count_lost_votes(state, monitor, step_count, state.now)
                 late_time = state.now + 1
