@@ -7,8 +7,9 @@ error. In a campaign, the unit failed with a reason that can be waived.
 
 **Cause.** The error left the run as an exception, so the run had no result.
 
-**Fix.** A run that has a divergence ends at such an error, with the values of that step too. Any other run still raises it, as
-does a run with shadows, or one whose error depends on the processor. A build that has the error without any fault
+**Fix.** Such an error stops only its node, and the values of that step count. Ending the run there was the first fix: a model
+tester showed that it lost the divergence if the other nodes were slower. A run without a divergence raises the error at its end. So
+does, at once, a run with shadows, or one whose error depends on the processor. A build that has the error without any fault
 still fails the analysis of its divergence, and so every task.
 
-**Test.** `test_error_ends_a_run_only_after_a_divergence` in `tests/native/test_compared_values.py`.
+**Test.** `test_error_is_raised_only_by_a_run_without_a_divergence` in `tests/native/test_compared_values.py`.

@@ -25,9 +25,10 @@ def test_value_in_the_step_of_a_failure_is_compared(tmp_path, monkeypatch, failu
 
 
 @pytest.mark.parametrize("error", ["fork", "empty"])
-def test_error_ends_a_run_only_after_a_divergence(tmp_path, error):
+def test_error_is_raised_only_by_a_run_without_a_divergence(tmp_path, error):
     run = DescribedRun(tmp_path, f"finalize_and_fail {error}", daemon=LOG_PATTERN.replace("w+", "w*"))
     assert ([divergence.height for divergence in run.result.divergences], run.result.failures) == ([1], ())
+    assert run.result.ending == "finished"
     with pytest.raises(InputError, match=error):
         run.simulator.run(structs.replace(run.scenario, clients=("b", "b")))
 

@@ -12,7 +12,7 @@ from forkhunt.model.protocol import Adversary, Message, Protocol
 from forkhunt.model.scenario import MAX_UINT64, Corrupt, Crash, DiskFault, Forge, Inject, Reset, Scenario
 from forkhunt.model.scenario_encoding import encode_genesis
 from forkhunt.model.segment import encode_exit
-from forkhunt.runtimes.interface import Instance, Runtime
+from forkhunt.runtimes.interface import Instance, Runtime, StepError
 from forkhunt.runtimes.wasm.sanitized import select_sanitized_runtime
 from forkhunt.runtimes.work_clock import charge_work, exclude_work
 from forkhunt.simulator import entries, state
@@ -120,6 +120,8 @@ class Run:
         # (index of the next record, node)
         self.wipes: list[tuple[int, int]] = []
         self.failures: list[ClientFailure] = []
+        # If it is a list, a portable error stops only its node, and is appended here.
+        self.deferred_errors: list[StepError] | None = None
         self.shadow_failures: list[ClientFailure] = []
         self.crashes: list[NodeCrash] = []
         self.adversary_calls: list[AdversaryCall] = []
@@ -388,6 +390,11 @@ class Run:
     def _report_failure(self, node: int, reason: int) -> None:
         if reason == state.STEP_FAILURE and node not in self.instances:
             return  # A shadow whose node crashed during the step, possibly before the point of failure.
-        self.add_failure(node, _FAILURE_MESSAGES.get(reason) or self.instances[node].get_failure())
+        try:
+            self.add_failure(node, _FAILURE_MESSAGES.get(reason) or self.instances[node].get_failure())
+        except StepError as error:
+            if self.deferred_errors is None or not error.is_portable:
+                raise
+            self.deferred_errors.append(error)
         if node < self.memory["instance_count"]:
             self._announce_exit(node, _FAILED_DOWN_MS)

@@ -11,7 +11,7 @@ from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario
-from forkhunt.runtimes.interface import Runtime, StepError
+from forkhunt.runtimes.interface import Runtime
 from forkhunt.runtimes.loader import load_runtime
 from forkhunt.runtimes.work_clock import TICKS_ADDRESS, TICKS_PER_WORK, charge_work, read_work
 from forkhunt.simulator import entries, state
@@ -109,15 +109,12 @@ class Simulator:
             memory["is_single_stepping"] = on_step is not None
             memory["stop_event_count"], memory["stop_height"] = min(stop_event_count, NEVER), NEVER
             advance = partial(self._advance, run, stop_ticks, on_step, traced_node)
-            try:
-                reason = advance()
-                if reason in (state.FINISHED, state.TIMED_OUT) and self.protocol.has_connections:
-                    reason = run_final_queries(run, reason, advance)
-            except StepError as error:
-                # The error must not discard a divergence that precedes it.
-                if shadows or not error.is_portable or not judge_run(run).divergences:
-                    raise
-                reason = state.TIMED_OUT
+            # An error must not hide a divergence, also if the other nodes reach that height later.
+            run.deferred_errors = None if shadows else []
+            if (reason := advance()) in (state.FINISHED, state.TIMED_OUT) and self.protocol.has_connections:
+                reason = run_final_queries(run, reason, advance)
+            if run.deferred_errors and not judge_run(run).divergences:
+                raise run.deferred_errors[0]
             return _observe_run(run, reason, observers)
 
     def resume(

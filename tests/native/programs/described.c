@@ -118,6 +118,7 @@ static int send_request(const char *request) {
 
 // Build 1 logs another value than build 0, and fails in the same step.
 static void finalize_and_fail(const char *failure, int index) {
+    if (!index && !strcmp(failure, "fork")) usleep(100000);
     dprintf(1, "height=1 value=build%d\n", index);
     if (!index) return;
     if (!strcmp(failure, "exit")) exit(2);
