@@ -6,6 +6,6 @@
 
 **Cause.** A deviation describes the output of the node that ran. If that is the majority's, the text still used the predicates for a faulty output.
 
-**Fix.** The message and `explain` then say what the minority does instead.
+**Fix.** The message and `explain` then say what the minority does instead, also if it has several builds.
 
 **Test.** `test_omission_of_a_shadow_does_not_accuse_the_majority` in `tests/cli/test_explain.py`.

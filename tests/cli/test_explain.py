@@ -443,8 +443,16 @@ def test_value_difference_of_a_shadow_starts_with_that_build(run_text, simulate,
     assert re.search(r"First difference.*\n.*\n +go, rust +.*finalizes.*\n +c +.*finalizes", text), text
 
 
-def test_omission_of_a_shadow_does_not_accuse_the_majority(run_text, simulate, build_clients):
+@pytest.mark.parametrize(
+    ("has_releases", "majority"), [(False, "c and rust"), (True, "c and c-old and rust and rust-old")]
+)
+def test_omission_of_a_shadow_does_not_accuse_the_majority(
+    run_text, simulate, build_clients, has_releases, majority
+):
     builds = build_clients(["second-vote-after-restart"])
+    with (builds / "campaign.toml").open("a") as file:
+        for name in ("c", "go", "rust") * has_releases:
+            file.write(f'[builds.{name}-old]\npath = "{name}.wasm"\nrelease_of = "{name}"\n')
     scenario = """version = 1
         protocol = "nerova"
         seed = 3543266781593237056
@@ -454,5 +462,5 @@ def test_omission_of_a_shadow_does_not_accuse_the_majority(run_text, simulate, b
         genesis = { proposers = [{ height = 6, round = 1, nodes = [4] }] }
         rules = [{ action = "crash", at = { time_ms = 1321 }, nodes = [0], down_ms = 1 }]"""
     text = run_text("explain", simulate(scenario, builds / "campaign.toml"))
-    assert "go differs from c and rust at height 6: on the same inputs, it omits their finalization" in text
+    assert f"go differs from {majority} at height 6: on the same inputs, it omits their finalization" in text
     assert "without evidence" not in text

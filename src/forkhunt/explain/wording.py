@@ -167,10 +167,11 @@ def add_report_message(observed: ObservedReport) -> Report:
             message = format_violation(evidence)
         case Finalization(node, client, height):
             message = f"{client} finalized two values at height {height} on node {node}"
-        case Deviation(clients=clients, other_clients=(suspect,)) if len(clients) > 1:
+        case Deviation(clients=clients, other_clients=(suspect, *others)) if len(clients) > 1 + len(others):
             # The report names the minority, so its message starts with that.
             message = f"{suspect} differs from {' and '.join(clients)} at height {evidence.height}: "
             message += f"on the same inputs, it {format_minority_behavior(evidence.behavior)}"
+            message += f", like {' and '.join(others)}" if others else ""
         case Deviation(client=client, behavior=behavior, height=height, other_clients=other_clients):
             message = f"{client} {format_behavior(behavior)} at height {height}; "
             message += f"on the same inputs, {' and '.join(other_clients)} would not"
