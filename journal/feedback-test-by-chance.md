@@ -16,6 +16,7 @@ four. With equal rates, it passes for 17 to 30% of them.
 **Fix.** `quorum-two-f-plus-one` keeps its original bound, which caught the regression, and so still passes partly by chance. For
 `second-vote-after-restart`, the original bound on 4 units fails, because `unguided` now has a hit in its fourth unit. `guided` has one there, as before.
 That case still demands a hit of `guided` in 4 units. It then adds units until `guided` leads by 6 hits, and fails after 48.
+An independent model tester judged that this is not as strict, since it needs no early lead. The original bound therefore stays, as an expected failure.
 
 The search did not get worse per unit, but a unit with this bug takes more work. These are seeds 0 to 47, without a shared corpus, one run each:
 

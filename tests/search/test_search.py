@@ -92,7 +92,14 @@ def test_unit_is_independent_of_hash_seed_and_earlier_units(
 @pytest.mark.parametrize("shares_corpus", [False, True])
 @pytest.mark.parametrize(
     ("bug", "min_seed_count", "max_seed_count", "factor", "margin"),
-    [("quorum-two-f-plus-one", 8, 8, 2, 1), ("second-vote-after-restart", 4, 48, 1, 6)],
+    [
+        ("quorum-two-f-plus-one", 8, 8, 2, 1),
+        ("second-vote-after-restart", 4, 48, 1, 6),
+        pytest.param(
+            *("second-vote-after-restart", 4, 4, 1, 1),
+            marks=pytest.mark.xfail(strict=True, reason="both strategies have one hit in 4 units"),
+        ),
+    ],
 )
 def test_feedback_finds_a_masked_bug_more_often_and_its_hits_replay(
     build_clients: Callable[..., Path],
