@@ -10,6 +10,9 @@ Both findings were `fixed`, and the verdict `clean`. Without the frequent bug in
 **Fix.** At the first such hit, the minimized form gets a diagnosis on the old builds. If its mask removes the original divergence, a hit counts only if the mask
 removes that too. A fork must also break one of the original's rules, in the same client.
 
+The first version gave correct builds a false `value_difference`, which a rerun of the tester's script showed. The diagnosis records the old builds through
+a wrapper that did not name its build, so the sink took those runs for the current builds'. The wrapper names it now.
+
 **What remains.** Without a mask, as with daemons or a single release of a Raft or Tendermint client, two bugs that break one rule in one client, or none, still count for each other.
 
 **Cost.** One diagnosis, and one masked run for each old hit.

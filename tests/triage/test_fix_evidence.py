@@ -314,4 +314,4 @@ def test_hits_of_its_own_bug_show_a_fix_beside_another_bug(load_builds, monkeypa
     monkeypatch.setattr(Succession, "_read_shadows", lambda *_: {})
     old, witness = load_builds("timestamp-reward", bugs=["expiry-signed"]), load_witness("expiry-signed")
     result = recheck_scenario(old, load_builds(), witness)
-    assert (result.reproduction, result.inconclusive_reasons) == (None, ())
+    assert (result.reproduction, result.inconclusive_reasons, result.reports) == (None, (), ())

@@ -70,6 +70,8 @@ class RuntimeWrapper:
 
     def __init__(self, runtime: Runtime, start_instance: Callable[[int], Instance]) -> None:
         self.execution, self.has_protocol_timers = runtime.execution, runtime.has_protocol_timers
+        # By this, the sink of a recheck tells the runs of the old builds from those of the current ones.
+        self.build = getattr(runtime, "build", None)
         self._start_instance = start_instance
 
     def start(self, seed: int) -> Instance:
