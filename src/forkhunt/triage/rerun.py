@@ -23,7 +23,7 @@ from forkhunt.triage.binding import bind_scenario, list_bindings
 from forkhunt.triage.lineage import Lineage
 from forkhunt.triage.unit_result import UnitResultBuilder
 
-# A report that has recurred this often is not fixed, and all other builds must rerun each occurrence.
+# A report that has recurred is not fixed, and all other builds must rerun each untested occurrence near it.
 MAX_DEFERRED_NEIGHBOR_COUNT: Final = 32
 
 _logger = logging.getLogger(__name__)
@@ -84,14 +84,15 @@ def skip_rejected_scenario(builder: UnitResultBuilder) -> Iterator[None]:
 
 
 def _count_deferred_occurrences(builder: UnitResultBuilder, request: RerunRequest) -> int:
-    """Return how many untested occurrences the reports of `request` have had, under any client names."""
+    """Return the untested occurrences of any symptom, or 0 until a report of `request` has recurred."""
+    report_filter = builder.sink.report_filter
+    # A key starts with client names, which can have changed.
     symptoms = {(report.kind, report.key.partition(": ")[2]) for report in request.reports}
-    counts = builder.sink.report_filter.untested_counts.copy()
-    for report, _ in builder.sink.reports:
-        counts[report.identity] += len(report.other_scenarios)
-    return sum(
-        count for item, count in counts.items() if (item.kind, item.key.partition(": ")[2]) in symptoms
-    )
+    identities = report_filter.confirmed_identities.union(report_filter.untested_counts)
+    if symptoms.isdisjoint((item.kind, item.key.partition(": ")[2]) for item in identities):
+        return 0
+    deferred_count = sum(len(report.other_scenarios) for report, _ in report_filter.reports)
+    return deferred_count + report_filter.untested_counts.total()
 
 
 def rerun_scenarios(builder: UnitResultBuilder, request: RerunRequest) -> None:

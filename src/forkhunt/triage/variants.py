@@ -28,6 +28,7 @@ class ReportFilter:
         self._minimized: tuple[KnownReport, tuple[str, ...]] | None = None
         self.reports: list[ObservedReport] = []
         self.untested_counts: Counter[KnownReport] = Counter()
+        self.confirmed_identities: set[KnownReport] = set()
         # Those of counted occurrences, which later builds must rerun.
         self.omitted_scenarios: list[Scenario] = []
         # That of the report which the task minimizes. The waiver of that report covers it.
@@ -71,6 +72,7 @@ class ReportFilter:
     ) -> None:
         """Take the confirmed `report`, whose decoded scenario is `scenario`."""
         message = evidence.message if isinstance(evidence, ClientFailure) else ""
+        self.confirmed_identities.add(report.identity)
         if (
             self.needs_check(report.identity, scenario)
             and self._is_new(report.identity, message, scenario)
