@@ -103,3 +103,10 @@ def test_removal_of_the_previous_release_is_no_fix_of_an_upgrade(load_builds, re
     )
     doubts = list_doubts(report, faulty | previous, new)
     assert ["have no such pair" in doubt for doubt in doubts] == [True] * (not is_fixed)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no experiment tells the two stalls apart")
+def test_fix_of_a_frequent_stall_does_not_prove_that_of_a_rare_one_without_interventions(load_builds):
+    old = load_builds("two-stalls")
+    report = create_engine("nerova", old).minimize_report(find_report(old))
+    assert list_doubts(report, old, load_builds("rare-stall", "later-timestamp"))
