@@ -6,7 +6,7 @@
 
 **Cause.** The comparison of timings counted any report of the same kind, or any stall, as a hit of the old builds.
 
-**Fix.** A variant counts only if it shows this report: a failure with its frames and functions, a stall that is not attributed otherwise, and nothing once the report's exact interventions are applied.
+**Fix.** A variant counts only if it shows this report: a failure with its frames and functions, a stall that is not attributed to other builds, and nothing once the report's exact interventions are applied.
 
 **Cost.** This withdraws the rule that any failure counts (`test-of-a-fix.md`). A torn write with many messages has a report for each, which now needs its own 10 hits. That takes longer, and can end as `inconclusive`.
 

@@ -21,3 +21,4 @@ Two further leads of that tester were confirmed by tests in the same file:
 A model tester of these fixes found that dropping `c-previous` passed for the fix of a trap on its files: the upgrade became a plain restart.
 A report now gets the doubt that a finding already had. A report whose minimization is quarantined gets no comparison of timings at all,
 so it now gives later builds the reason `unsaved` (`tests/cluster/test_counted_occurrences.py`).
+The same tester then passed both tests with the upgrade of another client. The pair must now consist of successors of the old one.

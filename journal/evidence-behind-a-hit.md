@@ -50,4 +50,7 @@ Now every run, shadow or script with different values is stored, unless it is a 
 ## Tests
 
 `tests/simulator/test_masked_evidence.py`, `test_rerun_of_a_hit_finds_the_other_value_of_a_shadow` in
-`tests/triage/test_second_bugs.py`. The property test `tests/gate/test_added_bug.py` guards the rule through the gate, but its seeds also pass without these fixes.
+`tests/triage/test_second_bugs.py`. The property test `tests/gate/test_added_bug.py` guards the rule through the gate, but its seeds also pass without these fixes:
+restarts, unbatched networks and the search of a recheck all reach its rare bug, even in one scenario of 12. In
+`tests/cluster/test_masking_property.py` a single scenario has it. Of its 8 seeds, 4 fail if counted occurrences are dropped, 1 if blocked
+builds drop their hits, and 4 without regeneration.

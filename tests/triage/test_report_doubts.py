@@ -17,6 +17,12 @@ from forkhunt.triage import tuning
 
 # ruff: noqa: F811
 
+UPGRADE = structs.replace(
+    RARE_ID,
+    clients=("go", "rust", "c-previous", "c-previous"),
+    rules=(Crash(at=Match(3, type="finalize"), nodes=(2, 3), client="c"),),
+)
+
 
 def find_report(builds, scenario=RARE_ID, kind=None):
     reports = submit_scenarios(create_engine("nerova", builds), scenario)
@@ -93,9 +99,7 @@ def test_self_contradiction_gets_the_comparison_of_timings(load_builds, monkeypa
 def test_removal_of_the_previous_release_is_no_fix_of_an_upgrade(load_builds, rebuild_client, is_fixed):
     previous = {"c-previous": apply_settings(load_builds()["c"], BuildSettings(release_of="c"))}
     faulty = load_builds("trap-on-old-format")
-    upgrade = Crash(at=Match(3, type="finalize"), nodes=(2, 3), client="c")
-    scenario = structs.replace(RARE_ID, clients=("go", "rust", "c-previous", "c-previous"), rules=(upgrade,))
-    report = find_report(faulty | previous, scenario, "client_failure")
+    report = find_report(faulty | previous, UPGRADE, "client_failure")
     new = (
         load_builds("second-disk-format") | previous
         if is_fixed
@@ -105,8 +109,24 @@ def test_removal_of_the_previous_release_is_no_fix_of_an_upgrade(load_builds, re
     assert ["have no such pair" in doubt for doubt in doubts] == [True] * (not is_fixed)
 
 
+def test_upgrade_of_another_client_does_not_test_the_missing_one(load_builds, rebuild_client):
+    correct, faulty = load_builds(), load_builds("trap-on-old-format")
+    old = faulty | {"c-previous": apply_settings(correct["c"], BuildSettings(release_of="c"))}
+    new = faulty | {
+        "c": rebuild_client(faulty["c"]),
+        "go": apply_settings(correct["go"], BuildSettings(upgrades_from=("go-previous",))),
+        "go-previous": apply_settings(rebuild_client(correct["go"]), BuildSettings(release_of="go")),
+    }
+    [doubt] = list_doubts(find_report(old, UPGRADE, "client_failure"), old, new)
+    assert "have no such pair" in doubt
+
+
+def test_fix_of_a_stall_whose_variants_have_other_reasons_is_conclusive(load_builds):
+    old = load_builds("two-stalls")
+    assert not list_doubts(find_report(old), old, load_builds())
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no experiment tells the two stalls apart")
 def test_fix_of_a_frequent_stall_does_not_prove_that_of_a_rare_one_without_interventions(load_builds):
     old = load_builds("two-stalls")
-    report = create_engine("nerova", old).minimize_report(find_report(old))
-    assert list_doubts(report, old, load_builds("rare-stall", "later-timestamp"))
+    assert list_doubts(find_report(old), old, load_builds("rare-stall", "later-timestamp"))

@@ -297,9 +297,8 @@ class FixVerifier:
         if is_uncontested:
             return [FixReason("uncontested_output")]
         variants = [case.scenario for case in cases if case.is_smallest]
-        is_omitted = self._lineage.has_omitted_upgrade(smallest.scenario, variants)
-        is_upgrading = any(map(list_upgrades, variants)) and not is_omitted
-        return [FixReason("missed_upgrade")] if list_upgrades(smallest.scenario) and not is_upgrading else []
+        is_missed = self._lineage.has_untested_upgrade(smallest.scenario, variants)
+        return [FixReason("missed_upgrade")] if is_missed else []
 
     def _compare_timings(
         self,

@@ -101,6 +101,16 @@ class Lineage:
         families = (set(chain(*map(self.list_successors, upgrade))) for upgrade in list_upgrades(scenario))
         return any(len(family) > 1 and not any(map(family.issuperset, pairs)) for family in families)
 
+    def has_untested_upgrade(self, scenario: Scenario, variants: Iterable[Scenario]) -> bool:
+        """Test whether an upgrade of the old `scenario` has no pair of its own successors in `variants`."""
+        pairs = set().union(*map(list_upgrades, variants))
+        for source, target in list_upgrades(scenario):
+            targets = self.list_successors(target)
+            sources = {*targets, *self.list_successors(source)}
+            if not any(old in sources and new in targets for old, new in pairs):
+                return True
+        return False
+
     def list_bindings(self, suspects: Collection[str]) -> list[Binding]:
         """Return the likeliest binding, and others in which each successor of a suspect has its role."""
         likeliest: Binding = {}

@@ -11,7 +11,6 @@ from forkhunt.model.finding import Report
 from forkhunt.model.inheritance import is_report_inherited
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import decode_scenario
-from forkhunt.model.upgrades import list_upgrades
 from forkhunt.model.violation import Violation
 from forkhunt.model.work import RerunRequest
 from forkhunt.runtimes.interface import Runtime
@@ -27,7 +26,6 @@ from forkhunt.triage.inputs.replay import apply_recorded_inputs
 from forkhunt.triage.reports import (
     STALL_KINDS,
     find_report_evidence,
-    identify_stall,
     is_report_shown,
     list_stall_references,
     run_report_scenario,
@@ -232,7 +230,7 @@ def _check_reported_output(
 def _is_upgrade_missed(succession: Succession, report: Report, scenario: Scenario) -> bool:
     """Test whether `scenario` restarts a node into another build only on the old builds."""
     variants = succession.bind_scenario(scenario, report.named_clients)
-    return bool(list_upgrades(scenario)) and not any(map(list_upgrades, variants))
+    return succession.lineage.has_untested_upgrade(scenario, variants)
 
 
 def _is_old_hit(old_simulator: Simulator, report: Report, variant: Scenario) -> bool:
@@ -243,8 +241,11 @@ def _is_old_hit(old_simulator: Simulator, report: Report, variant: Scenario) -> 
         if not is_stalled(result):
             return False
         if not form.is_exact:
-            stall = attribute_stall(old_simulator, variant, result)
-            return stall.reason == "protocol" or identify_stall(stall).key == report.key
+            # The reason for the stall of one bug depends on the timing, so only its suspects are compared.
+            suspects = attribute_stall(old_simulator, variant, result).suspects
+            return not (suspects and report.named_clients) or not set(suspects).isdisjoint(
+                report.named_clients
+            )
     elif not is_report_shown(variant, result, report):
         return False
     if report.kind == "client_failure" and not (
