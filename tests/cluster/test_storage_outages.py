@@ -188,8 +188,17 @@ def test_node_that_no_coordinator_reaches_does_not_read_ready(cluster, monkeypat
     assert get_states(cluster) == ["ready"] * 3
 
 
-def test_outage_leaves_a_bounded_backlog_of_queries(cluster, monkeypatch):
-    campaign, max_count = cluster.start_campaign(), 4
+@pytest.mark.parametrize(("stall_s", "refusal_count"), [(0.99, 0), (1.0, 16)])
+def test_outage_leaves_a_bounded_backlog_of_queries(cluster, monkeypatch, stall_s, refusal_count):
+    """A slow fsync that still allows a verdict within 1 s is no outage."""
+    campaign, max_count, checks = cluster.start_campaign(), 4, []
+    get_stall_s = log.ReplicatedLog.get_stall_s
+
+    def get_fixed_stall_s(self):
+        checks.append(None)
+        return stall_s if get_stall_s(self) else 0.0
+
+    monkeypatch.setattr(log.ReplicatedLog, "get_stall_s", get_fixed_stall_s)
     monkeypatch.setattr(tuning, "MAX_STALLED_QUERIES", max_count, raising=False)
     monkeypatch.setattr(tuning, "MAX_QUERY_STALL_S", 0.01, raising=False)
     monkeypatch.setattr(log.ReplicatedLog.synchronize, "__defaults__", (TIMEOUT_S,))
@@ -199,10 +208,10 @@ def test_outage_leaves_a_bounded_backlog_of_queries(cluster, monkeypatch):
     with ThreadPoolExecutor(5 * max_count) as pool:
         replies = [pool.submit(cluster.send_request, *arguments) for _ in range(5 * max_count)]
         try:
-            wait_until(lambda: sum(not reply.done() for reply in replies) == max_count)
+            wait_until(lambda: len(checks) > 500 and sum(reply.done() for reply in replies) >= refusal_count)
         finally:
             for name in STORAGE_NODES[:2]:
                 cluster.nodes[name].resume()
     errors = [str(error) for reply in replies if (error := reply.exception())]
-    assert len(errors) == 4 * max_count
+    assert len(errors) == refusal_count
     assert all("no majority" in error for error in errors)

@@ -37,7 +37,7 @@ class QueryShedder:
         self._checks[timeout] = loop.call_later(tuning.MAX_QUERY_STALL_S, self._check_query, timeout)
 
     def _check_query(self, timeout: asyncio.Timeout) -> None:
-        is_stalled = self._log.get_stall_s() >= tuning.MAX_QUERY_STALL_S
+        is_stalled = self._log.get_stall_s() >= tuning.MIN_OUTAGE_S
         if is_stalled and len(self._checks) > tuning.MAX_STALLED_QUERIES:
             del self._checks[timeout]
             timeout.reschedule(0)

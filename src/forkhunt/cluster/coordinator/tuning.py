@@ -4,7 +4,9 @@ from typing import Final
 
 # A query is refused after this long without a majority, before a client's 5 s timeout.
 READ_TIMEOUT_S: Final = 2.0
-# Beyond this many, a query is refused once it and the log have waited half of the failover target.
+# A longer wait for a majority misses the failover target in any case. A shorter one can be a slow fsync.
+MIN_OUTAGE_S: Final = 1.0
+# In an outage, the queries beyond this many are refused after `MAX_QUERY_STALL_S`.
 MAX_STALLED_QUERIES: Final = 16
 MAX_QUERY_STALL_S: Final = 0.5
 # Allows for a slow fsync, and ends before a client's 15 s timeout.
