@@ -14,6 +14,8 @@ connection had no closed state, only `open` and `linkat` knew the paths of descr
 rejected: the stub's own stores would fault inside its signal handler. The other calls act as on Linux. `MADV_REMOVE`, and `prctl`
 options whose effect is not emulated, are errors that blame no client. Connections between nodes are unchanged.
 
+A tester of this fix added paths below a descriptor, such as `/proc/self/fd/3/name`.
+
 **Cost.** Part of simulator version 2. A copied page takes memory twice. Reading a hole of such a mapping takes host memory that
 the limit of 2 GiB does not count, unless the mapping is writable.
 

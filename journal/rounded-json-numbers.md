@@ -16,5 +16,9 @@ their encoding, and so do the values in stored bundles. The impossible length is
 `tests/native/test_compared_values.py`.
 
 **Second fault.** An independent model tester of the daemons got a false divergence from `1001` and `1001.0`: only numbers with a
-fraction or exponent were normalized. Whole numbers of up to 309 digits now have the form of an integer. A stored finding whose
-value has such a number as `1.0` replays with another value. The same test covers it.
+fraction or exponent were normalized. Whole numbers of up to 309 digits now have the form of an integer. The same test covers it.
+
+**Third fault.** An independent model tester of that fix found that a stored divergence with the value `1002.0` no longer replayed.
+New recordings now say that numbers are normalized, and an earlier one replays with the earlier notation. A flag in every new genesis
+would have needed a new version of the plug-in. `test_finding_that_has_a_whole_number_as_a_fraction_still_replays` uses a bundle of
+b9eb912. A bundle without a recording gets the new notation.

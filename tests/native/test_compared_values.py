@@ -3,9 +3,11 @@
 import pytest
 from described_programs import LOG_PATTERN, DescribedRun
 from msgspec import structs
+from program_builds import PROGRAMS
 
 from forkhunt.cli.main import run_command
 from forkhunt.model.errors import InputError
+from forkhunt.runtimes.native.errors import UnsupportedError
 from forkhunt.simulator.oracle import Finalization
 from forkhunt.simulator.summary import _fill_pruned_results
 
@@ -102,3 +104,33 @@ def test_node_without_results_is_on_no_side_of_their_divergence():
 def test_response_with_an_impossible_length_is_no_answer(tmp_path):
     run = DescribedRun(tmp_path, f"respond Content-Length:{2**64 - 1} 1 1 $index", daemon=QUERY)
     assert (run.result.ending, run.logs[0][-1]) == ("stall", "forkhunt: query: no response")
+
+
+def test_finding_that_has_a_whole_number_as_a_fraction_still_replays(tmp_path, capsys):
+    # Commit b9eb912 saved this divergence of 1002.0 and 666.0.
+    stored, minimized = str(PROGRAMS.parent / "whole-numbers.bundle"), str(tmp_path / "bundle")
+    assert run_command(["replay", stored]) == 0
+    assert "'1002.0'" in capsys.readouterr().out
+    assert run_command(["minimize", stored, "--output", minimized]) == 0
+    assert [run_command(["replay", minimized, *options]) for options in ([], ["--minimized"])] == [0, 0]
+
+
+def test_new_finding_replays_with_whole_numbers_as_integers(tmp_path, capsys):
+    daemon = f'{QUERY}\n[builds.c]\npath = "build"\nruntime = "native"\n'
+    daemon += """daemon.arguments = ["respond", "Server:test", '{"result":2.0}', "0"]"""
+    run, bundle = (
+        DescribedRun(tmp_path, 'respond Server:test {"result":1.0} 0', daemon=daemon),
+        str(tmp_path / "bundle"),
+    )
+    run.scenario_path.write_text(run.scenario_path.read_text().replace('"b"', '"c"'))
+    assert run_command(["simulate", str(run.campaign_path), str(run.scenario_path), "--output", bundle]) == 0
+    capsys.readouterr()
+    assert run_command(["replay", bundle]) == 0
+    assert "'1'" in capsys.readouterr().out
+
+
+@pytest.mark.xfail(strict=True, raises=UnsupportedError, reason="the run could differ on another host")
+def test_error_of_the_host_keeps_an_earlier_divergence(tmp_path, monkeypatch):
+    # As for a missing instruction, and for wasmtime's stack limit.
+    monkeypatch.setattr(UnsupportedError, "is_portable", False)
+    assert DescribedRun(tmp_path, "finalize_and_fail late_fork").result.divergences

@@ -48,3 +48,9 @@ def test_rewritten_height_is_saved_and_explained(tmp_path, capsys):
     assert "Divergence at height 1" in capsys.readouterr().out
     assert run_command(["replay", bundle]) == 0
     assert run_command(["explain", bundle, "--html", str(tmp_path / "page.html")]) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an error also means pruning, or no quorum")
+def test_lost_height_is_reported(tmp_path):
+    result = run_daemon(tmp_path, "absent").result
+    assert result.failures or result.contradictions or result.violations

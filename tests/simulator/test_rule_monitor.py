@@ -252,6 +252,18 @@ def test_vote_of_cometbft_counts_only_from_its_log_line():
     ]
 
 
+def test_message_of_a_daemon_names_the_quorum_that_the_monitor_requires():
+    steps = *EARLY_PRECOMMIT, *log_prevotes(0, b"", 2)
+    [violation] = run_steps(steps, protocol="bft-daemon", node_count=3, stakes=(10,) * 3).violations
+    assert violation.detail.endswith("power 20 of 30, where a quorum is 21")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a correct run with a late log")
+def test_precommit_long_before_its_quorum_is_reported():
+    steps = SEGMENT, *EARLY_PRECOMMIT, *[IDLE_STEP] * 100, *log_prevotes(0, A, 2, 3)
+    assert list_violations(*steps, protocol="bft-daemon") == ["precommit_quorum"]
+
+
 @pytest.mark.parametrize(("idle_count", "expected"), [(1, []), (60, ["precommit_quorum"])])
 def test_vote_of_the_last_second_can_be_missing_from_the_log(idle_count, expected):
     steps = *NIL_ROUND, SEGMENT, *LATE_PRECOMMIT, *[(2, b"")] * idle_count

@@ -25,6 +25,8 @@ class RpcPlan(NamedTuple):
     query: Query | None = None
     submit: TransactionRequest | None = None
     variables: Variables = MappingProxyType({})
+    # As in `StartPayload`.
+    keeps_whole_fractions: bool = False
 
 
 class Launch(NamedTuple):

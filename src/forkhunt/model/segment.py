@@ -35,12 +35,16 @@ DATA_OFFSET: Final = BODY_OFFSET + SEGMENT_HEADER.size
 
 
 class StartPayload(Struct, omit_defaults=True):
-    """The JSON payload of START. `nodes` has the template variables of each node, `host` among them."""
+    """The JSON payload of START. `nodes` has the template variables of each node, `host` among them.
+
+    With `keeps_whole_fractions`, a queried 1.0 differs from 1. Only earlier recordings replay with that.
+    """
 
     heights: int
     nodes: list[dict[str, str]]
     triggers: tuple[EventTrigger, ...] = ()
     variant: int = 0
+    keeps_whole_fractions: bool = False
 
 
 def encode_message(message_type: int, height: int, round_number: int, body: bytes) -> bytes:

@@ -123,6 +123,7 @@ static void finalize_and_fail(const char *failure, int index) {
     if (!index) return;
     if (!strcmp(failure, "exit")) exit(2);
     if (!strcmp(failure, "fork")) fork();
+    if (!strcmp(failure, "late_fork")) usleep(10000), fork();
     if (!strcmp(failure, "empty")) usleep(10000), dprintf(1, "height=2 value=\n");
     if (!strcmp(failure, "abort")) abort();
     if (!strcmp(failure, "log")) dprintf(2, "FATAL\n");

@@ -248,6 +248,9 @@ static void check_descriptor_paths(void) {
     CHECK(stat("/proc/self/fd/77", &status) == 0 && status.st_size == 2);
     long size = readlink("/proc/self/fd/77", received, 4096);
     CHECK(size >= 5 && !memcmp(received + size - 5, "/file", 5));
+    CHECK(dup2(open(".", O_RDONLY), 79) == 79 && stat("/proc/self/fd/79/file", &status) == 0 && status.st_size == 2);
+    CHECK(mkdir("/dev/fd/79/new", 0700) == 0 && access("new", F_OK) == 0 && access("/dev/fd/79/new/..", F_OK) == 0);
+    FAILS(stat("/proc/self/fd/77/file", &status), ENOTDIR);
     FAILS(stat("/proc/self/fd/78", &status), ENOENT);
     FAILS(open("/dev/fd/78", O_WRONLY | O_CREAT, 0600), ENOENT);
     FAILS(mkdir("/dev/stdout", 0700), EEXIST);

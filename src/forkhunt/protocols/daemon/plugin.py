@@ -141,6 +141,9 @@ class DescribedBftProtocol(DescribedProtocol):
     def get_fault_limit(self, total_weight: int) -> int:
         return (total_weight - 1) // 3
 
+    def get_quorum(self, total_weight: int) -> int:
+        return 2 * total_weight // 3 + 1
+
     def get_initial_weights(self, scenario: Scenario) -> Sequence[int]:
         divisor = -(-sum(scenario.stakes) // _MAX_TOTAL_WEIGHT)
         return [-(-stake // divisor) for stake in scenario.stakes]

@@ -78,7 +78,7 @@ class DescribedDaemon(Daemon):
             addresses=[Address(node["host"], 0) for node in decoded.nodes],
             environment={expand(name): expand(text) for name, text in description.environment.items()},
             heights=decoded.heights,
-            rpc=RpcPlan(description.query, description.submit, variables),
+            rpc=RpcPlan(description.query, description.submit, variables, decoded.keeps_whole_fractions),
             triggers=decoded.triggers,
             disks=tuple(map(expand, description.disks)),
             setup=tuple(tuple(map(expand, command)) for command in description.setup),

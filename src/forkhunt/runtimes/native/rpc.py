@@ -46,24 +46,34 @@ _EXACT_CONTEXT: Final = Context(prec=MAX_PREC, traps=[Inexact])
 
 
 def _decode_fraction(text: str) -> float | msgspec.Raw:
-    """Return the JSON number `text` in a form that is equal exactly for equal numbers."""
+    """Return the JSON number `text` in a form that is equal exactly for equal fractions."""
     number = _EXACT_CONTEXT.create_decimal(text)
-    if number == number.to_integral_value() and (not number or number.adjusted() < _MAX_INTEGER_DIGITS):
-        return int(number)
     if Decimal(repr(float(text))) == number:
         return float(text)
     return msgspec.Raw(str(number.normalize(_EXACT_CONTEXT)).encode())
 
 
-_JSON_DECODER: Final = msgspec.json.Decoder(float_hook=_decode_fraction)
+def _decode_number(text: str) -> float | msgspec.Raw:
+    """Return what `_decode_fraction` does, but an integer for a whole number."""
+    number = _EXACT_CONTEXT.create_decimal(text)
+    if number == number.to_integral_value() and (not number or number.adjusted() < _MAX_INTEGER_DIGITS):
+        return int(number)
+    return _decode_fraction(text)
 
 
-def _select_value(body: bytes, field: str | None) -> bytes | None:
+# By `RpcPlan.keeps_whole_fractions`.
+_JSON_DECODERS: Final = {
+    False: msgspec.json.Decoder(float_hook=_decode_number),
+    True: msgspec.json.Decoder(float_hook=_decode_fraction),
+}
+
+
+def _select_value(body: bytes, field: str | None, keeps_whole_fractions: bool) -> bytes | None:
     """Return the `field` of the JSON `body`, in a canonical form. None means that it is absent or null."""
     if field is None:
         return body
     try:
-        value: Any = _JSON_DECODER.decode(body)
+        value: Any = _JSON_DECODERS[keeps_whole_fractions].decode(body)
         for key in field.split(".") if field else ():
             value = value[int(key) if isinstance(value, list) else key]
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, Inexact):
@@ -198,7 +208,9 @@ class RpcClient:
             return MILLISECOND_NS
         # Many command-line clients print nothing for a missing key, and still succeed.
         has_answer = response.is_success and (body or not request.command)
-        value = _select_value(body, request.field) if has_answer else None
+        value = (
+            _select_value(body, request.field, self._launch.rpc.keeps_whole_fractions) if has_answer else None
+        )
         if value is not None and request.pattern is not None:
             value = match["value"] if (match := re.search(request.pattern.encode(), value)) else None
         if value is None:

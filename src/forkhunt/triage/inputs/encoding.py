@@ -71,6 +71,8 @@ class RunInputs(Struct, kw_only=True, omit_defaults=True, forbid_unknown_fields=
     # A limit that MessagePack's 64 bits cannot hold is a decimal string.
     fault_limits: dict[bytes, int | Annotated[str, Meta(pattern="^[0-9]{1,40}$")]] = {}
     descriptions: dict[bytes, str] = {}
+    # False for a daemon's run from before its queries gave whole numbers the form of integers.
+    normalizes_numbers: bool = False
 
 
 def compute_digest(*values: object) -> bytes:

@@ -64,6 +64,7 @@ class _Recorder:
             round_steps=protocol.round_steps,
             has_comparable_outputs=protocol.has_comparable_outputs,
             genesis=protocol.encode_genesis(scenario),
+            normalizes_numbers=protocol.has_connections,
             initial_weights=tuple(protocol.get_initial_weights(scenario)),
             transactions=tuple(protocol.encode_transactions(scenario)) if has_transactions else (),
         )

@@ -5,11 +5,14 @@ from collections.abc import Callable, Iterable, Sequence
 from functools import cached_property, partial
 from typing import Any, NoReturn
 
+import msgspec
+
 from forkhunt.model.errors import InputError
 from forkhunt.model.formatter import Formatter
 from forkhunt.model.protocol import Adversary, HeaderLayout, History, Message, Protocol
 from forkhunt.model.scenario import Forge, Scenario, Submit
 from forkhunt.model.scenario_codec import decode_scenario
+from forkhunt.model.segment import StartPayload
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.inputs.encoding import ForgeryCall, Observation, RunInputs, compute_digest, decode_inputs
 from forkhunt.triage.inputs.recording import (
@@ -209,6 +212,17 @@ def _disable_payloads(protocol: Protocol, error: InputError) -> Protocol:
     )
 
 
+def _set_number_notation(genesis: bytes, *, keeps_whole_fractions: bool) -> bytes:
+    """Return a daemon's `genesis` with that field of `StartPayload`. Any other genesis stays as it is."""
+    try:
+        payload = msgspec.json.decode(genesis, type=StartPayload)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return genesis
+    if payload.keeps_whole_fractions == keeps_whole_fractions:
+        return genesis
+    return msgspec.json.encode(msgspec.structs.replace(payload, keeps_whole_fractions=keeps_whole_fractions))
+
+
 def load_recorded_inputs(
     protocol: Protocol, encoded: bytes, inputs: bytes, *, needs_payloads: bool = True
 ) -> tuple[Protocol, Scenario]:
@@ -220,6 +234,12 @@ def load_recorded_inputs(
     if not inputs:
         return protocol, decode_scenario(encoded, protocol)
     recorded = decode_inputs(inputs)
+    has_earlier_notation = False
+    if protocol.has_connections:
+        # The plug-in never sets the field, so it must not count as a change of the encoding.
+        genesis = _set_number_notation(recorded.genesis, keeps_whole_fractions=False)
+        has_earlier_notation = not recorded.normalizes_numbers or genesis != recorded.genesis
+        recorded.genesis = genesis
     protocol = override_protocol(
         protocol,
         message_types=recorded.message_types,
@@ -237,9 +257,13 @@ def load_recorded_inputs(
         scenario = decode_scenario(encoded, protocol)
         overrides["create_formatter"] = lambda scenario: Formatter(wrapper, scenario)
     replayer = _Replayer(protocol, scenario, recorded)
+
+    def encode_earlier_genesis(scenario: Scenario) -> bytes:
+        return _set_number_notation(replayer.encode_genesis(scenario), keeps_whole_fractions=True)
+
     wrapper: Protocol = override_protocol(
         protocol,
-        encode_genesis=replayer.encode_genesis,
+        encode_genesis=encode_earlier_genesis if has_earlier_notation else replayer.encode_genesis,
         get_initial_weights=replayer.get_initial_weights,
         encode_transactions=replayer.encode_transactions,
         create_adversary=replayer.create_adversary,

@@ -28,6 +28,10 @@ _AT_FDCWD: Final = -100
 _AT_SYMLINK_NOFOLLOW, _AT_REMOVEDIR, _AT_SYMLINK_FOLLOW, _AT_EMPTY_PATH = 0x100, 0x200, 0x400, 0x1000
 _RENAME_NOREPLACE, _RENAME_EXCHANGE = 1, 2
 _STATUS_FLAGS: Final = os.O_ACCMODE | os.O_APPEND | os.O_NONBLOCK | os.O_SYNC
+_STREAM_NAMES: Final = ("stdin", "stdout", "stderr")
+_DESCRIPTOR_PATH: Final = re.compile(
+    r"/(?:(?:proc/self|dev)/fd/(?P<number>[0-9]{1,9})|dev/(?P<stream>stdin|stdout|stderr))(?=/|\Z)"
+)
 _MAX_NAME_SIZE: Final = 255
 _MAX_SYMLINK_COUNT: Final = 40
 # Operations on the tree recurse over a path's directories.
@@ -95,10 +99,11 @@ class Paths:
             directory, name = location.get_file(), names.pop()
             if not isinstance(directory, Directory):
                 raise SystemCallError(errno.ENOTDIR)
-            if directory is root and name in ("dev", "proc"):
-                remaining_path = "/".join(("", name, *reversed(names)))
-                if (descriptor := _parse_descriptor_path(remaining_path)) is not None:
-                    return self._resolve_descriptor(descriptor, remaining_path, follows_symlink)
+            is_system_path = directory is root and name in ("dev", "proc")
+            if is_system_path and (match := _DESCRIPTOR_PATH.match("/".join(("", name, *reversed(names))))):
+                del names[len(names) - match[0].count("/") + 1 :]
+                location = self._resolve_descriptor(match, bool(names) or follows_symlink)
+                continue
             if len(encode_path(name)) > _MAX_NAME_SIZE:
                 raise SystemCallError(errno.ENAMETOOLONG)
             file: File | None = {".": directory, "..": directory.get_parent()}.get(name)
@@ -115,9 +120,10 @@ class Paths:
             raise SystemCallError(errno.ENOTDIR)
         return location
 
-    def _resolve_descriptor(self, number: int, path: str, follows_symlink: bool) -> _Location:
+    def _resolve_descriptor(self, match: re.Match[str], follows_symlink: bool) -> _Location:
+        number = _STREAM_NAMES.index(match["stream"]) if match["stream"] else int(match["number"])
         root, description = self._volume.root, self._descriptors.entries.get(number)
-        if not follows_symlink and path.startswith("/dev/std"):
+        if not follows_symlink and match["stream"]:
             return _Location(root, "", Symlink(f"/proc/self/fd/{number}".encode()))
         if description is None:
             raise SystemCallError(errno.ENOENT)
@@ -373,12 +379,6 @@ class Paths:
             return -errno.ERANGE
         self._sandbox.write(address, path)
         return len(path)
-
-
-def _parse_descriptor_path(path: str) -> int | None:
-    """Return the descriptor that `path` names, if it names one."""
-    match = re.fullmatch(r"/(?:proc/self|dev)/fd/([0-9]{1,9})", path)
-    return int(match[1]) if match else {"/dev/stdin": 0, "/dev/stdout": 1, "/dev/stderr": 2}.get(path)
 
 
 def _is_ancestor(file: File, directory: Directory) -> bool:
