@@ -22,3 +22,7 @@ fraction or exponent were normalized. Whole numbers of up to 309 digits now have
 New recordings now say that numbers are normalized, and an earlier one replays with the earlier notation. A flag in every new genesis
 would have needed a new version of the plug-in. `test_finding_that_has_a_whole_number_as_a_fraction_still_replays` uses a bundle of
 b9eb912. A bundle without a recording gets the new notation.
+
+**Not fixed.** A selected string is compared without its quotes, so `"1"` equals `1`. Within an object or array they differ. Patterns
+and logged votes need the bare text, and marking the type would make a false divergence of two releases that print one 64-bit integer
+in those two forms. It was not attempted.

@@ -134,3 +134,9 @@ def test_error_of_the_host_keeps_an_earlier_divergence(tmp_path, monkeypatch):
     # As for a missing instruction, and for wasmtime's stack limit.
     monkeypatch.setattr(UnsupportedError, "is_portable", False)
     assert DescribedRun(tmp_path, "finalize_and_fail late_fork").result.divergences
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a selected string is compared without quotes")
+def test_string_differs_from_the_number_with_its_text(tmp_path):
+    run = DescribedRun(tmp_path, 'respond Server:test {"result":"1"} {"result":1} $index', daemon=QUERY)
+    assert run.result.divergences
