@@ -13,6 +13,7 @@ from test_reports import PATCHES, PLAIN, WITH_TRANSACTION, WRONG_PARENT, submit_
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
 from forkhunt.engine.local import create_engine
 from forkhunt.files.build_settings import apply_settings
+from forkhunt.files.loading import load_scenario
 from forkhunt.model import abi
 from forkhunt.model.build import Build
 from forkhunt.model.finding import Cause, KnownReport
@@ -315,3 +316,14 @@ def test_hits_of_its_own_bug_show_a_fix_beside_another_bug(load_builds, monkeypa
     old, witness = load_builds("timestamp-reward", bugs=["expiry-signed"]), load_witness("expiry-signed")
     result = recheck_scenario(old, load_builds(), witness)
     assert (result.reproduction, result.inconclusive_reasons, result.reports) == (None, (), ())
+
+
+@pytest.mark.parametrize(
+    ("bug", "changes", "crash_height"),
+    [("snapshot-stake", [], 4), ("recovered-reward", ["other-checksum-key"], 6)],
+)
+def test_other_files_are_no_fix(load_builds, monkeypatch, bug, changes, crash_height):
+    monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 100)
+    scenario = load_scenario(GATE_INPUTS / f"restart-at-{crash_height}.toml")
+    result = recheck_scenario(load_builds(bug), load_builds(bug, "later-timestamp", *changes), scenario)
+    assert result.inconclusive_reasons

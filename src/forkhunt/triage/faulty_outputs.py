@@ -17,7 +17,7 @@ from forkhunt.observers.symptoms import compare_values, is_fork
 from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.oracle import Divergence, Finalization
 from forkhunt.simulator.result import ClientFailure, Hit
-from forkhunt.simulator.run import NEVER
+from forkhunt.simulator.run import NEVER, get_crashing_nodes
 from forkhunt.triage import tuning
 from forkhunt.triage.attribution.behaviors import list_needed_violations
 from forkhunt.triage.succession import NodeComparison, Succession
@@ -130,7 +130,9 @@ class OutputChecker:
         A build may be unable to read another's files, so this can only show a correction.
         """
         divergence, protocol = hit.divergence, self._succession.simulator.protocol
-        if self._is_comparable and divergence.height > 1 and not is_fork(protocol, divergence):
+        # After a crash, the fault can be in a write or a recovery that this restart would replace.
+        is_testable = self._is_comparable and divergence.height > 1 and not get_crashing_nodes(hit.scenario)
+        if is_testable and not is_fork(protocol, divergence):
             for node in (
                 node for side in divergence.sides for node in _select_nodes(hit.scenario, side.nodes)
             ):
@@ -152,14 +154,29 @@ class OutputChecker:
         return _confirm_correction(partial(self._check_failure, failure))
 
     def _check_restart(self, divergence: Divergence, node: int, trial: int) -> OutputCheck:
-        height, comparisons = divergence.height, {}
+        succession, height = self._succession, divergence.height
         expected_values = {side.value for side in divergence.sides}
-        for index, client in enumerate(self._succession.simulator.client_names):
-            item = self._succession.compare_restart(self._encoded, self._inputs, node, height, client, trial)
+        comparisons: dict[int, NodeComparison] = {}
+        for digest in dict.fromkeys(
+            [*succession.old_digests.values(), *succession.simulator.digests.values()]
+        ):
+            item = succession.compare_restart(self._encoded, self._inputs, node, height, digest, trial)
             # The old builds must have executed the block of the old run as they did there.
             if item is None or {_find_value(build, height) for build in item.old.values()} != expected_values:
                 return UNKNOWN
-            comparisons[index] = item
+            # A build that has discarded the files catches up later, by other code.
+            outputs = (_find_finalization(build, height) for build in (item.actual, *item.old.values()))
+            if len({output and output.time_ms for output in outputs}) > 1:
+                return UNKNOWN
+            # If an old build has another value on these files, the fault is in its own.
+            shadows = (item.old[name] for name, key in succession.old_digests.items() if key == digest)
+            if any(_find_value(shadow, height) != _find_value(item.actual, height) for shadow in shadows):
+                return UNKNOWN
+            if item.new:
+                # The evidence is the output of an old build with another value.
+                value = _find_value(item.actual, height)
+                faulty = next(build for build in item.old.values() if _find_value(build, height) != value)
+                comparisons[len(comparisons)] = item._replace(actual=faulty)
         return self._check_values(comparisons, height, is_of_shadows=True)
 
     def _check_violations(self, violations: Sequence[Violation], trial: int) -> OutputCheck:

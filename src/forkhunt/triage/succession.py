@@ -104,26 +104,27 @@ class Succession:
         return {node: self._select_comparable(scenario, node, outputs[node]) for node in outputs}
 
     def compare_restart(
-        self, encoded: bytes, inputs: bytes, node: int, height: int, client: str, trial: int
+        self, encoded: bytes, inputs: bytes, node: int, height: int, digest: str, trial: int
     ) -> NodeComparison | None:
-        """Repeat an old run in which `node` restarts into the current build `client` before `height`.
+        """Repeat an old run in which `node` restarts into the build `digest` before `height`.
 
         That build then has the node's chain, even if it would have proposed other blocks. The old builds
-        are its shadows, so they get the same inputs.
+        are its shadows, so they get the same messages, but have their own files.
         """
         simulator, scenario, names = self._prepare_trial(encoded, inputs, trial)
-        name = names[self.simulator.digests[client]]
+        name = names[digest]
         at = Match(height - 1, type="finalize")
         scenario = add_rules(scenario, [Crash(at=at, nodes=(node,), down_ms=1, disk="keep", client=name)])
-        old_names = {digest: names[digest] for digest in self.old_digests.values()}
+        old_names = {key: names[key] for key in self.old_digests.values()}
         if not (outputs := self._read_shadows(simulator, scenario, [node], old_names).get(node)):
             return None
         # An earlier crash can have kept the node from that restart.
         own = outputs[None]
         if any(item.client != name for item in own.outputs.values() if item.height >= height):
             return None
-        old = {old_name: outputs[digest] for old_name, digest in self.old_digests.items()}
-        return NodeComparison(own, old, {client: own})
+        old = {old_name: outputs[key] for old_name, key in self.old_digests.items()}
+        new = {new_name: own for new_name, key in self.simulator.digests.items() if key == digest}
+        return NodeComparison(own, old, new)
 
     def _prepare_trial(
         self, encoded: bytes, inputs: bytes, trial: int
