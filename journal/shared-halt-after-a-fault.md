@@ -33,10 +33,18 @@ faulty node, a quorum has precommitted in the round before the highest, and rese
 Clocks affect only timestamps, which are clamped.
 
 Rounds can still fail by chance: only a proposer with a recent lock convinces the locked nodes, and those have at least a third. So
-the cluster gets another minute, and then ten, and must stay in one round or fail 40 more. A network that is slower than 200 ms is replaced, since
-timeouts would need hundreds of rounds to exceed it. Each build then runs alone. If only some have the stall, one of those is named.
+the cluster gets another minute, and then ten, and must stay in one round or fail 40 more.
+Each build then runs alone. If only some have the stall, one of those is named.
 If none has, the report names those whose replacement ends it, and of several those that lag. Naming all builds instead failed `test_search_reports_a_broken_build`:
 the rule also finds stalls of one build that are too rare for the other experiments.
+
+An independent model tester of this change found three faults in that argument.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Builds that never leave round 0 were `clean` at 500 ms of latency. | A slow network was replaced first, since timeouts need hundreds of rounds to exceed it. | Only failed rounds need the default network. A cluster that stays in one round counts on any. |
+| Correct Nerova blocked: 0.1% of the stake was locked, and a Byzantine node had voted nil for 100 rounds. | Then any locked stake prevents a quorum. | Each vote that the injected messages can hold excuses one more round, and twins excuse all. |
+| Correct Raft blocked with `batch_ms = 500`. | Batching did not count as latency, and election timeouts do not grow. | It counts, and Raft allows any stall if a message can take longer than a tick. |
 
 **What remains.** The default of `is_stall_allowed` is true, which daemons and third-party plug-ins keep: nothing says what their protocols
 promise with a wrong clock or a Byzantine node. A shared halt that only ever ends in an allowed state is not seen either.

@@ -1,19 +1,22 @@
 """A stall that every build has blocks, unless the plug-in says that its protocol allows it."""
 
 import struct
+from pathlib import Path
 
 import pytest
 from msgspec import structs
 from scripted_runtime import ScriptedRuntime, encode_finalization, encode_timer
 
 from forkhunt.engine.local import LocalEngine
+from forkhunt.files.loading import load_scenario
 from forkhunt.files.plugins import load_protocol
 from forkhunt.model import abi
 from forkhunt.model.protocol import StalledState
-from forkhunt.model.scenario import Inject, Match, Scenario, Submit
+from forkhunt.model.scenario import Inject, Match, Network, Scenario, Submit
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.protocols.raft import commands
 from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage.stalls import attribute_stall
 
 pytestmark = pytest.mark.usefixtures("disable_rule_monitor")
 
@@ -100,3 +103,30 @@ def test_raft_allows_a_stall_only_after_a_change_of_membership(command, expected
     scenario = structs.replace(SCENARIO, protocol="raft", byzantine=(), rules=(Submit(transaction=command),))
     state = StalledState({0: 1}, {0: 1}, (1,) * 4)
     assert load_protocol("raft").is_stall_allowed(scenario, state) == expected
+
+
+def test_halt_that_needs_a_slow_network_blocks():
+    def run_step(item):
+        if item.kind == abi.START:
+            return [abi.encode_record(abi.SEND, abi.BROADCAST, b"m")]
+        return [encode_finalization(2, b"v")] * (item.time_ms < 300)
+
+    assert list_blocking_clients(run_step, network=Network(500), byzantine=(), rules=()) == ("a", "b")
+
+
+def test_rounds_that_injected_votes_fail_do_not_block(clean_simulator):
+    scenario = load_scenario(Path(__file__).parent / "inputs/small-lock.toml")
+    result = clean_simulator.run(scenario)
+    assert result.ending == "stall"
+    assert attribute_stall(clean_simulator, scenario, result).reason == "protocol"
+
+
+@pytest.mark.parametrize("network", [Network(batch_ms=500), Network(500)])
+def test_raft_may_stall_on_a_slow_network(build_clients, load_engine, network):
+    simulator = load_engine(build_clients(protocol="raft")).simulator
+    scenario = Scenario(
+        version=1, protocol="raft", heights=4, clients=("go", "rust", "go"), stakes=(1,) * 3, network=network
+    )
+    result = simulator.run(scenario)
+    assert result.ending == "stall"
+    assert attribute_stall(simulator, scenario, result).reason == "protocol"

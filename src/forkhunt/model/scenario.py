@@ -208,6 +208,11 @@ class Network(Record):
     jitter_ms: Annotated[int, Meta(ge=0, le=60_000)] = 40
     batch_ms: Annotated[int, Meta(ge=1, le=1000)] = 20
 
+    @property
+    def max_delay_ms(self) -> int:
+        """The longest time that a message takes without a rule."""
+        return self.latency_ms + self.jitter_ms + self.batch_ms - 1
+
 
 class Scenario(Record, kw_only=True):
     """`clients` and `stakes` have one entry per node. `genesis` has the plug-in's type.

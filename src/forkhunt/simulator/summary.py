@@ -155,7 +155,11 @@ def _read_stalled_state(run: Run, heights: Mapping[int, int]) -> StalledState | 
             return None
     highest_height = max(heights.values())
     rounds = {node: memory.nodes["round_number"].item(node) for node in heights}
-    return StalledState(heights, rounds, changes[max(key for key in changes if key <= highest_height)])
+    weights = changes[max(key for key in changes if key <= highest_height)]
+    records = memory.get_records()
+    is_injected = (records["kind"] == abi.SEND) & (records["input_type"] == state.NONE)
+    sizes = records["header"][is_injected & (records["height"] == highest_height + 1)] >> 32
+    return StalledState(heights, rounds, weights, int((sizes // protocol.header_layout.size).sum()))
 
 
 def summarize_run(run: Run, reason: int) -> RunResult:

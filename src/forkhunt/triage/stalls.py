@@ -116,7 +116,7 @@ def _extend_timeout(scenario: Scenario, end_ms: int) -> Scenario:
 
 
 def _has_slow_network(scenario: Scenario) -> bool:
-    return scenario.network.latency_ms + scenario.network.jitter_ms > tuning.MAX_FAULT_FREE_LATENCY_MS
+    return scenario.network.max_delay_ms > tuning.MAX_FAULT_FREE_LATENCY_MS
 
 
 def _is_file_crash(rule: Rule) -> bool:
@@ -365,7 +365,12 @@ def _is_stall_forbidden(simulator: Simulator, scenario: Scenario) -> bool:
         # A rule that starts during the wait is a new fault.
         if state and result.fired_rules <= {*fired_rules, len(scenario.rules)}:
             later_height, later_round = _get_lowest_position(state)
-            if later_height == height and not 0 < later_round - round_number < tuning.FAILED_ROUND_COUNT:
+            # Latency and twins can fail any round, and an injected vote its own.
+            failed_count = later_round - round_number - state.max_injected_count
+            is_endless = failed_count >= tuning.FAILED_ROUND_COUNT and not (
+                scenario.twins or _has_slow_network(scenario)
+            )
+            if later_height == height and (later_round <= round_number or is_endless):
                 return True
     return False
 
@@ -394,10 +399,10 @@ def _find_forbidden_stall(simulator: Simulator, scenario: Scenario, result: RunR
     """Return a stall that the plug-in rules out. It names a build that has it alone, or that it needs."""
     if _get_forbidden_state(simulator.protocol, scenario, result) is None:
         return None
-    # Timeouts would need hundreds of rounds to exceed a high latency.
-    scenario = structs.replace(scenario, network=Network()) if _has_slow_network(scenario) else scenario
     if not _is_stall_forbidden(simulator, scenario):
-        return None
+        is_slow, scenario = _has_slow_network(scenario), structs.replace(scenario, network=Network())
+        if not (is_slow and _is_stall_forbidden(simulator, scenario)):
+            return None
     stalling: dict[str, Scenario] = {}
     for name in simulator.client_names:
         uniform = create_uniform_scenario(scenario, name)

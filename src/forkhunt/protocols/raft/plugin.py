@@ -55,6 +55,9 @@ class Raft(Protocol):
         ]
 
     def is_stall_allowed(self, scenario: Scenario, state: StalledState) -> bool:
+        # Election timeouts do not grow, so a slow network can prevent every election.
+        if scenario.network.max_delay_ms > genesis.TICK_MS:
+            return True
         # A node uses a membership once it has applied it, so a change can leave no electable voter.
         submitted = (rule.transaction for _, rule in commands.list_submit_rules(scenario))
         return any(isinstance(command, commands.Change | commands.Joint) for command in submitted)
