@@ -13,7 +13,9 @@ from forkhunt.cluster import records, tasks
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.worker.executor import _call_engine, derive_seed
 from forkhunt.cluster.worker.jobs import Job
+from forkhunt.cluster.worker.results import split_outcome
 from forkhunt.model.campaign import GateOptions
+from forkhunt.model.work import Observations
 
 SCENARIO_COUNT = 300
 
@@ -111,3 +113,17 @@ def test_regenerated_hits_are_not_rerun_as_submitted_scenarios():
     engine = Mock()
     _call_engine(engine, Job(task, "nerova", {}, []), (), ())
     assert not engine.rerun.call_args.args[0].has_shadows
+
+
+def test_occurrences_that_a_failed_search_around_a_report_saw_are_rerun(cluster, worker):
+    driver = Driver(cluster, worker)
+    driver.submit_result(tasks.ExploreTask, create_report("none", 1, 0))
+    driver.settle_campaign()
+    second = cluster.admin.stop_campaign(cluster.start_campaign(Behavior(salt=1))).id
+    failure = tasks.Failed("an exception", observations=Observations(hit_scenarios=(b"2-0",)))
+    task = worker.take_task(tasks.RerunTask)
+    for outcome in split_outcome(failure):
+        worker.submit_outcome(task, outcome)
+    list_rerun_scenarios(cluster, worker, second)
+    third = cluster.admin.stop_campaign(cluster.start_campaign(Behavior(salt=2))).id
+    assert list_rerun_scenarios(cluster, worker, third) == {b"1-0", b"2-0"}

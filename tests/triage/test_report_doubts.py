@@ -10,9 +10,11 @@ from test_reports import submit_scenarios
 from forkhunt.engine.local import create_engine
 from forkhunt.files.build_settings import apply_settings
 from forkhunt.model.scenario import Crash, Match, Submit
+from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.settings import BuildSettings
 from forkhunt.model.work import RerunRequest
 from forkhunt.protocols.nerova.inputs.transaction_types import BatchStep, Transaction
+from forkhunt.simulator.simulator import SIMULATOR_VERSION
 from forkhunt.triage import tuning
 
 # ruff: noqa: F811
@@ -130,3 +132,15 @@ def test_fix_of_a_stall_whose_variants_have_other_reasons_is_conclusive(load_bui
 def test_fix_of_a_frequent_stall_does_not_prove_that_of_a_rare_one_without_interventions(load_builds):
     old = load_builds("two-stalls")
     assert list_doubts(find_report(old), old, load_builds("rare-stall", "later-timestamp"))
+
+
+@pytest.mark.parametrize("simulator_version", [SIMULATOR_VERSION - 1, SIMULATOR_VERSION])
+def test_report_that_another_simulator_version_no_longer_shows_is_a_doubt(load_builds, simulator_version):
+    old = load_builds("parent-id-trap")
+    # Another seed stands for another version's timing.
+    shifted = encode_scenario(structs.replace(RARE_ID, seed=1))
+    report = structs.replace(
+        find_report(old), scenario=shifted, minimized_scenario=shifted, simulator_version=simulator_version
+    )
+    doubts = list_doubts(report, old, load_builds("parent-id-trap", "longer-pause"))
+    assert ["do not show it" in doubt for doubt in doubts] == [True] * (simulator_version < SIMULATOR_VERSION)

@@ -26,6 +26,7 @@ _REASONS: Final[dict[FixReasonKind, str]] = {
     "missed_rules": "rules {rules} fire only on the old builds",
     "missed_upgrade": "the scenario restarts a node into another build, and these builds have no such pair",
     "unreproduced": "on this version of forkhunt, the old builds do not diverge either",
+    "unreproduced_report": "on this version of forkhunt, the old builds do not show it either",
     "repeated_output": "on the inputs of the old run, {clients} still does what the faulty build did",
     "disputed_output": "on the inputs of the old run, {clients} fails or still disagrees with the others",
     "uncontested_output": "the builds that contradicted the suspect were removed instead of fixed",

@@ -17,7 +17,7 @@ from forkhunt.runtimes.interface import Runtime
 from forkhunt.runtimes.wasm.sanitized import select_sanitized_runtime
 from forkhunt.simulator.oracle import Divergence, Finalization
 from forkhunt.simulator.result import ClientFailure, RunResult
-from forkhunt.simulator.simulator import Simulator
+from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator
 from forkhunt.triage.attribution.code_paths import list_failing_nodes
 from forkhunt.triage.attribution.occurrences import Occurrence
 from forkhunt.triage.binding import Binding
@@ -41,6 +41,7 @@ ReportDoubt = Literal[
     "repeated_output", "disputed_output", "uncontested_output", "rare_timing", "removed_suspect",
     "stalled_variant", "rejected_transactions",
     "missed_events", "missing_sanitizer", "unchanged_reported_client", "missed_upgrade",
+    "unreproduced_report",
 ]  # fmt: skip
 
 
@@ -216,6 +217,8 @@ def _check_reported_output(
             return _compare_stalls(
                 succession, report, succession.apply_current_clock(simulator), scenario, result
             )
+        case None if compares_timings and not showing and _is_from_other_simulator(report):
+            return _create_doubt("unreproduced_report")
         case _:
             return _OutputResult()
     if clients := set(check.clients) - showing:
@@ -225,6 +228,11 @@ def _check_reported_output(
     if check.outcome != "unknown" or showing or not compares_timings:
         return _OutputResult()
     return _compare_timings(succession, report, succession.apply_current_clock(simulator), scenario, result)
+
+
+def _is_from_other_simulator(report: Report) -> bool:
+    """Test whether the scenario of `report` can now run differently. Otherwise only a check has changed."""
+    return report.simulator_version != SIMULATOR_VERSION and report.kind != "nondeterminism"
 
 
 def _is_upgrade_missed(succession: Succession, report: Report, scenario: Scenario) -> bool:

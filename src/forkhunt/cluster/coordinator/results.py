@@ -255,7 +255,7 @@ class _SubmissionWriter:
 
     def _is_derived_from_rerun(self) -> bool:
         task = self._submission.task
-        return isinstance(task, RerunTask) or (isinstance(task, AnalyzeTask) and task.rerun_of is not None)
+        return (task.rerun_of if isinstance(task, AnalyzeTask) else self._rerun_of) is not None
 
     def _add_duplicates(self, duplicates: Sequence[DuplicateHits]) -> None:
         for duplicate in duplicates:

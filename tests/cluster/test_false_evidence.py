@@ -1,0 +1,52 @@
+"""A finding or report that was false stays in the log (journal/false-evidence-of-earlier-releases.md)."""
+
+import pytest
+from cluster_harness import create_spec
+from fake_engine import Behavior, write_builds
+from test_blocking_reports import FAILURE, submit_reports
+from test_reruns import PASSED
+
+from forkhunt.cluster import api, tasks
+from forkhunt.model.work import RecheckResult, Statistics
+
+pytestmark = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it cannot be told from a true one that no longer reproduces"
+)
+UNREPRODUCED = "on this version of forkhunt, the old builds do not diverge either"
+
+
+def waive_reasons(cluster, worker, campaign):
+    """Complete the tasks of `campaign`, and return how many waivers it then needs."""
+    while not cluster.admin.get_campaign(campaign).is_settled:
+        for task in worker.poll_tasks():
+            if isinstance(task, tasks.ExploreTask):
+                worker.complete_unit(task)
+            elif isinstance(task, tasks.RecheckTask):
+                result = RecheckResult(Statistics(), inconclusive_reasons=(UNREPRODUCED,))
+                worker.submit_outcome(task, tasks.Rechecked(result))
+            else:
+                worker.submit_outcome(
+                    task, tasks.Minimized(FAILURE) if isinstance(task, tasks.MinimizeTask) else PASSED
+                )
+    reasons = cluster.admin.get_verdict(campaign).reasons
+    for reason in reasons:
+        cluster.admin.make_decision(api.DecisionRequest(campaign, "waive", reason.subject, "false", campaign))
+    return len(reasons)
+
+
+def test_finding_that_no_longer_reproduces_needs_one_waiver(cluster, worker):
+    worker.save_finding("false")
+    counts = [
+        waive_reasons(cluster, worker, cluster.start_campaign(Behavior(salt=salt), scenario_limit=4))
+        for salt in (1, 2)
+    ]
+    assert counts == [1, 0]
+
+
+def test_report_that_no_longer_reproduces_needs_one_waiver(cluster, worker):
+    first = submit_reports(cluster, worker, FAILURE)
+    builds = write_builds(cluster.directory / "inputs", Behavior())
+    builds["beta"] = write_builds(cluster.directory / "inputs", Behavior(salt=1))["alpha"]
+    counts = [waive_reasons(cluster, worker, first)]
+    later = cluster.admin.start_campaign(create_spec(builds, scenario_limit=4), builds).id
+    assert [*counts, waive_reasons(cluster, worker, later)] == [1, 0]
