@@ -13,3 +13,5 @@
   frequent unexplained report repeats that search, as for a frequent divergence. The search around a report ends after 32 untested
   occurrences, since keeping hundreds from each search had once kept three releases from settling. Earlier releases cannot read the records.
 - **Tests:** `tests/cluster/test_counted_occurrences.py`, `tests/cluster/test_waiver_properties.py`.
+- **Still open:** the analysis of a hit from a rerun keeps what its experiments saw only if it finds a new form. Otherwise each kept scenario
+  would give another build set a hit, an analysis and further scenarios. A bound on that chain only moves the gap. The test has an expected failure.

@@ -4,7 +4,7 @@ from unittest.mock import Mock
 
 import pytest
 from cluster_harness import get_codes
-from fake_engine import VERSION_VARIABLE, Behavior
+from fake_engine import VERSION_VARIABLE, Behavior, create_cause, create_reproduction
 from msgspec import structs
 from test_omitted_hits import list_records
 from test_waiver_properties import GATE, Driver, create_report, list_rerun_scenarios
@@ -15,7 +15,7 @@ from forkhunt.cluster.worker.executor import _call_engine, derive_seed
 from forkhunt.cluster.worker.jobs import Job
 from forkhunt.cluster.worker.results import split_outcome
 from forkhunt.model.campaign import GateOptions
-from forkhunt.model.work import Observations
+from forkhunt.model.work import Analysis, ExploreResult, Observations, Statistics
 
 SCENARIO_COUNT = 300
 
@@ -127,3 +127,21 @@ def test_occurrences_that_a_failed_search_around_a_report_saw_are_rerun(cluster,
     list_rerun_scenarios(cluster, worker, second)
     third = cluster.admin.stop_campaign(cluster.start_campaign(Behavior(salt=2))).id
     assert list_rerun_scenarios(cluster, worker, third) == {b"1-0", b"2-0"}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="two build sets would rerun each other's for ever"
+)
+def test_occurrences_in_the_analysis_of_a_rerun_hit_are_rerun(cluster, worker):
+    first = worker.run_clean_campaign()
+    second = cluster.admin.stop_campaign(cluster.start_campaign(Behavior(salt=1))).id
+    cluster.admin.submit_scenarios(first, [b"scenario"])
+    for task in worker.poll_tasks(2):
+        hits = (create_reproduction(b"scenario", "bug"),) * isinstance(task, tasks.RerunTask)
+        worker.submit_outcome(task, tasks.Explored(ExploreResult(Statistics(), candidates=hits)))
+    counts = ((create_report("none", 1, 0).identity, 1),)
+    observations = Observations(hit_scenarios=(b"1-0",), untested_counts=counts)
+    outcome = tasks.Analyzed(Analysis(create_cause("bug")), observations=observations)
+    worker.submit_outcome(worker.take_task(tasks.AnalyzeTask), outcome)
+    assert not cluster.admin.get_campaign(second).task_counts
+    assert list_rerun_scenarios(cluster, worker, first) == {b"1-0"}

@@ -101,3 +101,17 @@ def test_sampled_duplicate_gets_its_own_finding(cluster, worker):
     (finding,) = cluster.admin.list_findings(campaign)
     assert (finding.signature, finding.hit_count) == ("rare", 1)
     assert cluster.admin.get_finding(finding.id, None).original == recorded
+
+
+def test_sample_of_the_search_that_waited_for_a_rerun_is_still_of_the_search(cluster, worker, monkeypatch):
+    """What the analysis of a rerun's hit sees is not kept for other builds."""
+    first = worker.run_clean_campaign()
+    cluster.start_campaign(fake_engine.Behavior(salt=1), scenario_limit=4)
+    result = ExploreResult(fake_engine.create_statistics(4), duplicates=(create_duplicate("class"),))
+    with monkeypatch.context() as patch:
+        patch.setattr(tuning, "MAX_SAMPLES_PER_UNIT", 0)
+        worker.submit_outcome(worker.take_task(tasks.ExploreTask), tasks.Explored(result))
+    cluster.admin.submit_scenarios(first, [b"scenario"])
+    for task in worker.poll_tasks(2):
+        worker.submit_outcome(task, tasks.Explored(ExploreResult(Statistics())))
+    assert worker.take_task(tasks.AnalyzeTask).rerun_of is None

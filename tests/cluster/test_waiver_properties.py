@@ -269,3 +269,29 @@ def test_waiver_of_an_inconclusive_rerun_covers_only_reports_of_its_cause(cluste
     submit_reports(second)
     counts += waive_doubts(), waive_doubts()
     assert counts == ([2, 0] if is_concurrent else [1, 1, 0])
+
+
+@pytest.mark.parametrize("kind", ["switches", "frames"])
+def test_each_cause_of_one_symptom_gets_the_test_of_a_fix(cluster, worker, kind):
+    """Only a minimized form gets the comparison of timings, and one for each cause is enough."""
+    campaign = cluster.start_campaign(scenario_limit=4)
+    bugs = (1, 1, 2)
+    evidence_kind = "switches" if kind == "switches" else "native"
+    reports = [create_report(evidence_kind, bug, index) for index, bug in enumerate(bugs)]
+    if kind == "frames":
+        reports = [structs.replace(item, message=f"{item.message[:-2]}{get_bug(item)})") for item in reports]
+    worker.submit_outcome(
+        worker.take_task(tasks.ExploreTask),
+        tasks.Explored(ExploreResult(Statistics(), reports=tuple(reports))),
+    )
+    cluster.admin.stop_campaign(campaign)
+    for _ in reports:
+        task = worker.take_task(tasks.MinimizeTask)
+        report = cluster.admin.get_report(task.report_id).report
+        repairs = tuple(Intervention("alpha", (switch,), 0) for switch in (100, get_bug(report)))
+        evidence = Evidence("builds", "alpha", "consensus", repairs) if kind == "switches" else None
+        cause = Cause("", "", ("alpha",), evidence=evidence, failure="trap in check")
+        minimized = structs.replace(report, cause=cause, minimized_scenario=b"minimized %d" % get_bug(report))
+        worker.submit_outcome(task, tasks.Minimized(minimized))
+    later = cluster.admin.stop_campaign(cluster.start_campaign(Behavior(salt=1)))
+    assert later.task_counts == {"rerun": len(reports) + len(set(bugs))}

@@ -12,7 +12,7 @@ from forkhunt.cluster.coordinator.waivers import has_equal_code
 from forkhunt.cluster.records import CHECK_VERSION, HitsKept, HitsOmitted, ReportAdded, ReportMinimized
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import AnalyzeTask, MinimizeTask, RerunTask, ScenarioTask, Task
-from forkhunt.model.finding import KnownReport, Report
+from forkhunt.model.finding import KnownReport, Report, ReportForm
 from forkhunt.model.grouping import compare_causes
 
 MAX_MESSAGE_LENGTH: Final = 2000
@@ -84,26 +84,40 @@ def _has_enough_reports(builds: BuildState, similar: list[ReportAdded]) -> bool:
     return count >= (tuning.MAX_UNEXPLAINED_REPORTS if is_testable else tuning.MAX_SEPARATE_WAIVERS)
 
 
+def _has_equivalent_form(builds: BuildState, form: ReportForm) -> bool:
+    """Test whether the test of a fix of a stored form or finding stands for that of `form`.
+
+    Two bugs can share a switch or the first line of a failure, which is enough to list them together.
+    """
+    if form.is_unexplained or (cause := form.cause) is None:
+        return False
+    findings = (ReportForm(item.trigger, item, is_exact=item.is_exact) for item in builds.causes.values())
+    return any(
+        other.cause is not None
+        and compare_causes(cause, other.cause) == "same"
+        and form.list_switches() == other.list_switches()
+        and (form.is_exact or not cause.failure or _locate_failure(form) == _locate_failure(other))
+        and (form.code_path is None or has_equal_code(form, other))
+        for other in (*findings, *builds.report_forms.values())
+    )
+
+
+def _locate_failure(form: ReportForm) -> object:
+    # Without a code path, only the inputs can tell the bugs of one assertion apart.
+    return form.failure_frames, form.backtrace, None if form.code_path else form.trigger
+
+
 def append_minimized_report(
     log: ReplicatedLog, builds: BuildState, added: ReportAdded, report: Report
 ) -> None:
     """Store `report`, which is the result of the minimization of `added`."""
-    # Later builds search around each kept form, and one for each cause is enough.
-    causes = (*builds.causes.values(), *(form.cause for form in builds.report_forms.values()))
-    relations = (compare_causes(report.cause, cause) for cause in causes if report.cause and cause)
     form = report.form
-    forms = builds.report_forms.values()
-    is_new = (
-        report.is_unexplained
-        or "same" not in relations
-        or (form.code_path is not None and not any(has_equal_code(form, other) for other in forms))
-    )
     log.append_record(
         ReportMinimized(
             added.id,
             builds.id,
             log.append_payload(report),
-            added.is_kept and is_new,
+            added.is_kept and not _has_equivalent_form(builds, form),
             form.trigger,
             form.cause,
             form.failure_frames,

@@ -221,11 +221,11 @@ class _SubmissionWriter:
         candidates = (*candidates, *observations.candidates)
         cpu_seconds = sum(builds.cpu_seconds.values()) + submission.cpu_seconds + unreported_cpu_seconds
         candidate_ids = tuple(
-            self._add_candidate(item, cpu_seconds, submission.worker) for item in candidates
+            self._add_candidate(item, cpu_seconds, submission.worker, self._rerun_of) for item in candidates
         )
         if isinstance(submission.outcome, Explored):
-            for hit_class, sample, finder in self._sampler.take_samples(builds):
-                self._add_candidate(sample, cpu_seconds, finder, hit_class)
+            for hit_class, sample, finder, rerun_of in self._sampler.take_samples(builds):
+                self._add_candidate(sample, cpu_seconds, finder, rerun_of, hit_class)
             self._add_packed_hits(submission.outcome)
             details["stage_cpu_seconds"] = submission.outcome.stage_cpu_seconds
         if self._is_final:
@@ -261,7 +261,7 @@ class _SubmissionWriter:
         for duplicate in duplicates:
             finding = self._count_hits(duplicate.signature, duplicate.hit_count)
             if duplicate.hit_class and not self._is_repeated:
-                self._sampler.offer_sample(self._builds, duplicate, self._submission.worker)
+                self._sampler.offer_sample(self._builds, duplicate, self._submission.worker, self._rerun_of)
             if self._can_keep_duplicate(finding):
                 position = self._log.append_payload(duplicate.sample)
                 self._log.append_record(records.DuplicateKept(finding, position, self._builds.id))
@@ -391,7 +391,12 @@ class _SubmissionWriter:
             self._log.append_record(records.OccurrenceRejected(self._builds.id, task.occurrence))
 
     def _add_candidate(
-        self, candidate: Reproduction, cpu_seconds_before: float, finder: str, hit_class: str = ""
+        self,
+        candidate: Reproduction,
+        cpu_seconds_before: float,
+        finder: str,
+        rerun_of: str | None,
+        hit_class: str = "",
     ) -> str:
         """Add the analysis of `candidate`. With a `hit_class`, it is a sample of that class of duplicates."""
         task_id = compute_id("candidate", self._builds.id, candidate)
@@ -403,7 +408,7 @@ class _SubmissionWriter:
                 split=hit_class or compute_id("split", sorted(sorted(names) for names in candidate.clients)),
                 finder=finder,
                 cpu_seconds_before=cpu_seconds_before,
-                rerun_of=self._rerun_of,
+                rerun_of=rerun_of,
                 is_sample=bool(hit_class),
                 is_from_search=not hit_class and isinstance(self._submission.task, ExploreTask),
             )

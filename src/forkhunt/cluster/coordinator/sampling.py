@@ -14,11 +14,12 @@ from forkhunt.model.work import DuplicateHits
 
 
 class Sample(NamedTuple):
-    """A hit of `hit_class`, which the worker `finder` saw."""
+    """A hit of `hit_class`, which the worker `finder` saw. `rerun_of` is as in `AnalyzeTask`."""
 
     hit_class: str
     reproduction: Reproduction
     finder: str
+    rerun_of: str | None = None
 
 
 @dataclass
@@ -36,12 +37,14 @@ class HitSampler:
     def __init__(self) -> None:
         self._pools: defaultdict[str, dict[tuple[str, bool], _ClassPool]] = defaultdict(dict)
 
-    def offer_sample(self, builds: BuildState, duplicate: DuplicateHits, finder: str) -> None:
+    def offer_sample(
+        self, builds: BuildState, duplicate: DuplicateHits, finder: str, rerun_of: str | None = None
+    ) -> None:
         """Let the sample of `duplicate` wait for an analysis."""
         new_pool = _ClassPool(is_ambiguous=duplicate.hit_class != duplicate.signature)
         pool = self._pools[builds.id].setdefault((duplicate.hit_class, duplicate.is_unexplained), new_pool)
         pool.offered_count += 1
-        sample = Sample(duplicate.hit_class, duplicate.sample, finder)
+        sample = Sample(duplicate.hit_class, duplicate.sample, finder, rerun_of)
         bisect.insort(pool.samples, sample, key=_estimate_cost)
         del pool.samples[tuning.MAX_WAITING_SAMPLES :]
 
