@@ -304,11 +304,12 @@ def measure_endpoints(
         return api.DecisionRequest(f"decision-{index}", "merge", findings[0], "benchmark", findings[1])
 
     time_endpoint(admin, "POST", "/v1/decisions", create_decision)
-    feed = tasks.FeedSnapshot(spec.build_set.get_id(), {1: len(findings)})
-    time_endpoint(worker, "POST", "/v1/work/feeds", lambda _: tasks.FeedRequest(feed, {}))
     poll = tasks.PollRequest("machine/0", REQUEST_COUNT, REQUEST_COUNT, [])
     reply = worker.send_request("POST", "/v1/work/poll", msgspec.json.encode(poll), 150)
     assignments = msgspec.json.decode(reply, type=tasks.PollReply).assignments
+    feed = tasks.FeedSnapshot(spec.build_set.get_id(), {1: len(findings)})
+    task_id = next(item.task.id for item in assignments if item.task.build_set == feed.feed)
+    time_endpoint(worker, "POST", "/v1/work/feeds", lambda _: tasks.FeedRequest(feed, {}, feed.feed, task_id))
     submissions = (
         tasks.Submission(
             poll.worker, str(index), assignment.task, tasks.Explored(ExploreResult(Statistics()))

@@ -7,19 +7,22 @@ import msgspec
 import pytest
 import urllib3
 from cluster_harness import TIMEOUT_S
+from fake_engine import Behavior
 
 from forkhunt.cli.main import run_command
 from forkhunt.cluster import api, tasks
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.admin.launcher import initialize_cluster
+from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.server import Coordinator
 from forkhunt.cluster.transport import serving
 from forkhunt.cluster.transport.certificates import issue_certificate
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.pool import ConnectionPool
+from forkhunt.cluster.worker.link import CoordinatorLink, ObsoleteTaskError
 from forkhunt.model.errors import UnavailableError
 from forkhunt.model.finding import Report
-from forkhunt.model.work import ExploreResult, Statistics
+from forkhunt.model.work import ExploreResult, SearchOptions, Statistics
 
 BUILD_PATH = f"/v1/builds/{'0' * 64}"
 ADMIN_REQUESTS = [
@@ -138,6 +141,39 @@ def test_worker_reads_only_the_inputs_of_an_unfinished_task(cluster, worker):
             worker.complete_unit(task)
         with pytest.raises(RequestError, match="no unfinished task"):
             cluster.read_payload(task, (stream, index))
+
+
+def test_worker_reads_only_the_feeds_of_an_unfinished_task(cluster, worker):
+    cluster.start_campaign(Behavior(salt=1), scenario_limit=4, search=SearchOptions(strategy="random"))
+    cluster.start_campaign(scenario_limit=4)
+    unit, other = worker.poll_tasks(2)
+
+    def read_feed(snapshot):
+        body = msgspec.json.encode(tasks.FeedRequest(snapshot, {}, unit.build_set, unit.id))
+        return cluster.send_request("coordinator-0", "worker", "POST", "/v1/work/feeds", body)
+
+    assert [read_feed(unit.corpus), read_feed(unit.known)] == [b"{}", b"{}"]
+    for index, snapshot in enumerate([other.corpus, other.known, unit.corpus, unit.known]):
+        if index == 2:
+            worker.complete_unit(unit)
+        with pytest.raises(RequestError, match="no unfinished task"):
+            read_feed(snapshot)
+
+
+def test_worker_drops_a_unit_whose_parts_cannot_all_start_without_a_failure(cluster, monkeypatch, caplog):
+    monkeypatch.setattr(tuning, "EXECUTORS_PER_BASE_BUDGET", 1)
+    answers, fetch_feed = iter([False, True] * 4), CoordinatorLink.fetch_feed
+
+    async def fetch_unless_obsolete(link, *arguments):
+        if not next(answers, True):
+            raise ObsoleteTaskError
+        return await fetch_feed(link, *arguments)
+
+    monkeypatch.setattr(CoordinatorLink, "fetch_feed", fetch_unless_obsolete)
+    cluster.start_worker("worker-0", 2)
+    assert cluster.wait_until_settled(cluster.start_campaign(scenario_limit=8)).verdict.verdict == "clean"
+    assert list(answers) == []
+    assert "task failed" not in caplog.text
 
 
 def test_worker_drops_an_obsolete_assignment_without_a_failure(cluster, worker, monkeypatch):

@@ -69,11 +69,15 @@ def test_unit_gets_its_corpus_from_storage_after_that_generation_was_freed(clust
         now = interval * tuning.CORPUS_GENERATION_INTERVAL_S
         monkeypatch.setattr(corpus, "time", SimpleNamespace(time=lambda now=now: now))
         snapshots.append((unit := worker.take_task(tasks.ExploreTask)).corpus)
+        if interval == 1:
+            unfinished = worker.take_task(tasks.ExploreTask)
         entries = tuple(CorpusEntry(b"%d" % interval, (feature,)) for feature in range(5))
         worker.submit_outcome(unit, tasks.Explored(ExploreResult(Statistics(), entries)))
     for start in (0, 1, 3):
         body = msgspec.json.encode(
-            tasks.FeedRequest(snapshots[1], dict.fromkeys(snapshots[1].lengths, start))
+            tasks.FeedRequest(
+                snapshots[1], dict.fromkeys(snapshots[1].lengths, start), unfinished.build_set, unfinished.id
+            )
         )
         reply = cluster.send_request("coordinator-0", "worker", "POST", "/v1/work/feeds", body)
         [blocks] = msgspec.json.decode(reply, type=tasks.FeedPage).values()

@@ -241,10 +241,12 @@ class PayloadRequest(Struct):
 
 
 class FeedRequest(Struct):
-    """Asks for one page of the items from `start` up to `snapshot`."""
+    """Asks for one page of the items from `start` up to `snapshot`, which the unfinished `task` needs."""
 
     snapshot: FeedSnapshot
     start: Lengths
+    build_set: str = ""
+    task: str = ""
 
 
 # By stream: consecutive blocks, each from `compress_items`.

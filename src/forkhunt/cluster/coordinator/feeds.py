@@ -4,14 +4,28 @@ import asyncio
 
 import msgspec
 
-from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator import reruns, tuning
 from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.state import CoordinatorState
 from forkhunt.cluster.records import CorpusExtended
 from forkhunt.cluster.streams import Position, covers_lengths
-from forkhunt.cluster.tasks import FeedPage, FeedRequest, compress_items, decompress_items
+from forkhunt.cluster.tasks import ExploreTask, FeedPage, FeedRequest, compress_items, decompress_items
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.peers import discard_outcome
+
+
+def is_task_feed(state: CoordinatorState, request: FeedRequest) -> bool:
+    """Return whether the task of `request` is unfinished, and needs its feed."""
+    builds, name = state.builds.get(request.build_set), request.snapshot.feed
+    if builds is None or (task := reruns.find_task(state, builds, request.task)) is None:
+        return False
+    if name == builds.id or (isinstance(task, ExploreTask) and name == task.corpus.feed):
+        return True
+    if not reruns.is_regeneration(task):
+        return False
+    # It runs a unit of its origin again, with any generation of that campaign's corpus.
+    campaigns = (item for item in state.campaigns.values() if item.build_set == task.origin)
+    return name == task.origin or any(name.startswith(item.get_corpus_name()) for item in campaigns)
 
 
 class FeedServer:

@@ -16,7 +16,7 @@ from forkhunt.cluster import api, records
 from forkhunt.cluster.config import READERS, WORKERS, Cluster, Role
 from forkhunt.cluster.coordinator import checkpoint, decisions, gate, reruns, validation, views
 from forkhunt.cluster.coordinator.builds import BuildCache
-from forkhunt.cluster.coordinator.feeds import FeedServer
+from forkhunt.cluster.coordinator.feeds import FeedServer, is_task_feed
 from forkhunt.cluster.coordinator.high_water_mark import HighWaterMark
 from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.monitoring import Monitor
@@ -391,4 +391,11 @@ class Coordinator:
         return bool(task and request.position in get_inputs(task))
 
     async def _read_feed(self, call: Call) -> FeedPage:
-        return await self._feeds.read_page(await call.read_body(FeedRequest))
+        request = await call.read_body(FeedRequest)
+        if not is_task_feed(self.state, request):
+            await self.log.synchronize()
+            if not is_task_feed(self.state, request):
+                raise RequestError(
+                    410, f"no unfinished task {request.task!r} needs {request.snapshot.feed!r}"
+                )
+        return await self._feeds.read_page(request)

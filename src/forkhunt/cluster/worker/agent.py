@@ -168,9 +168,8 @@ class Agent:
     async def _run_assignment(self, assignment: Assignment) -> None:
         task = assignment.task
         part_count = tasks.count_parts(task)
-        try:
-            results = await asyncio.gather(*(self._run_part(assignment, part) for part in range(part_count)))
-        except ObsoleteTaskError:
+        parts = await asyncio.gather(*(self._run_part(assignment, part) for part in range(part_count)))
+        if len(results := list(filter(None, parts))) < part_count:
             del self._demands[task.id]
             self._has_capacity.set()
             return
@@ -203,10 +202,13 @@ class Agent:
             self._consecutive_failure_count = 0
         self._has_capacity.set()
 
-    async def _run_part(self, assignment: Assignment, part: int) -> _PartResult:
+    async def _run_part(self, assignment: Assignment, part: int) -> _PartResult | None:
+        """Return None if another worker has completed the task."""
         task, started_at = assignment.task, time.monotonic()
         try:
-            outcome, cpu_seconds = await self._run_job(assignment, part)
+            outcome, cpu_seconds = await self._run_job(assignment, part, task)
+        except ObsoleteTaskError:
+            return None
         except (RequestError, OSError) as error:
             failure = Failed(f"worker {self._name} cannot start the task: {error}")
             outcome, cpu_seconds = find_full_disk(error, lambda: self._directory) or failure, 0.0
@@ -222,7 +224,8 @@ class Agent:
                 self._has_capacity.set()
         return _PartResult(outcome, cpu_seconds, work_seconds)
 
-    async def _run_job(self, assignment: Assignment, part: int) -> tuple[Outcome, float]:
+    async def _run_job(self, assignment: Assignment, part: int, held: tasks.Task) -> tuple[Outcome, float]:
+        """`held` is the task of `assignment`, or the rerun for which that unit runs again."""
         task, build_set = assignment.task, assignment.build_set
         builds = await self._builds.fetch_builds(build_set)
         job = Job(task, build_set.protocol, builds, await self._link.fetch_payloads(task), part)
@@ -232,15 +235,15 @@ class Agent:
         regeneration_seconds = 0.0
         if origin and isinstance(task, tasks.RerunTask) and task.batch_kind == "unit":
             omitted = msgspec.msgpack.decode(job.payloads[0], type=tasks.OmittedHits)
-            hits, regeneration_seconds = await self._regenerate_hits(omitted, origin)
+            hits, regeneration_seconds = await self._regenerate_hits(omitted, origin, task)
             if isinstance(hits, Failed):
                 return hits, regeneration_seconds
             job.payloads = [msgspec.msgpack.encode(tasks.compress_items(hits))]
         if isinstance(task, tasks.RerunTask) and task.needs_split:
             return await self._split_rerun(task, job.payloads), regeneration_seconds
-        corpus = await self._link.fetch_feed(task.corpus) if isinstance(task, ExploreTask) else None
+        corpus = await self._link.fetch_feed(task.corpus, held) if isinstance(task, ExploreTask) else None
         needs_known = not isinstance(task, tasks.ConfirmTask | tasks.RecheckTask | tasks.AuditTask)
-        known = await self._link.fetch_feed(assignment.known) if needs_known else None
+        known = await self._link.fetch_feed(assignment.known, held) if needs_known else None
         outcome, cpu_seconds = await self._pool.run_job(job, corpus, known)
         return outcome, regeneration_seconds + cpu_seconds
 
@@ -254,14 +257,14 @@ class Agent:
         return empty
 
     async def _regenerate_hits(
-        self, omitted: tasks.OmittedHits, origin: BuildSet
+        self, omitted: tasks.OmittedHits, origin: BuildSet, rerun: tasks.RerunTask
     ) -> tuple[list[bytes] | Failed, float]:
         """Run a unit again on its builds, `origin`. Return its hits, and the CPU seconds that this took."""
         unit, hits, total_seconds = omitted.unit, [], 0.0
         missing_reports = set(omitted.report_digests)
         changed = Failed(f"{unit.id} now gives other hits, as it does on another version of forkhunt")
         for part in range(unit.part_count) if missing_reports else omitted.digests:
-            outcome, cpu_seconds = await self._run_job(Assignment(unit, origin, unit.known), part)
+            outcome, cpu_seconds = await self._run_job(Assignment(unit, origin, unit.known), part, rerun)
             total_seconds += cpu_seconds
             if isinstance(outcome, Failed):
                 # `is_build_error` would blame the builds of the rerun.

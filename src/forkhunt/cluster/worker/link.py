@@ -137,22 +137,27 @@ class CoordinatorLink:
     async def fetch_payloads(self, task: Task) -> list[bytes]:
         """Return the encoded inputs of `task`, or raise `ObsoleteTaskError`."""
         requests = (PayloadRequest(task.build_set, task.id, position) for position in get_inputs(task))
+        return [await self._read_input("/v1/work/payloads", item, bytes) for item in requests]
+
+    async def _read_input(
+        self, path: str, body: object, reply_type: type[T], hedge_delay_s: float | None = None
+    ) -> T:
         try:
-            return [await self._post(self._read_index, "/v1/work/payloads", item, bytes) for item in requests]
+            return await self._post(self._read_index, path, body, reply_type, hedge_delay_s)
         except RequestError as error:
             if error.status == HTTPStatus.GONE:
                 raise ObsoleteTaskError from error
             raise
 
-    async def fetch_feed(self, snapshot: FeedSnapshot) -> FeedVersion:
-        """Return the items of `snapshot`. Only those that are not cached are transferred."""
+    async def fetch_feed(self, snapshot: FeedSnapshot, task: Task) -> FeedVersion:
+        """Return the items of `snapshot`, or raise `ObsoleteTaskError`. Cached ones are not transferred."""
         feed = self._get_feed(snapshot.feed)
         async with feed.lock:
             while not covers_lengths(feed.get_lengths(), snapshot.lengths):
-                request = FeedRequest(snapshot, feed.get_lengths())
+                request = FeedRequest(snapshot, feed.get_lengths(), task.build_set, task.id)
                 missing_count = sum(snapshot.lengths.values()) - sum(request.start.values())
                 hedge_delay_s = TRANSFER_TIMEOUT_S if missing_count > MAX_HEDGED_FEED_ITEMS else None
-                page = await self._post(self._read_index, "/v1/work/feeds", request, FeedPage, hedge_delay_s)
+                page = await self._read_input("/v1/work/feeds", request, FeedPage, hedge_delay_s)
                 for stream, blocks in page.items():
                     items = [item for block in blocks for item in decompress_items(block)]
                     feed.items.setdefault(stream, []).extend(items)
