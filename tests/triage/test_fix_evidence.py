@@ -327,3 +327,9 @@ def test_other_files_are_no_fix(load_builds, monkeypatch, bug, changes, crash_he
     scenario = load_scenario(GATE_INPUTS / f"restart-at-{crash_height}.toml")
     result = recheck_scenario(load_builds(bug), load_builds(bug, "later-timestamp", *changes), scenario)
     assert result.inconclusive_reasons
+
+
+def test_other_deadlines_are_no_fix(load_builds, monkeypatch):
+    monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 100)
+    result = recheck_scenario(load_builds("pause-deadline"), load_builds("pause-deadline", "longer-pause"))
+    assert "other timings rarely show the bug" in " ".join(result.inconclusive_reasons)

@@ -87,7 +87,8 @@ def call_client(state: KernelState, node_index: int, length: int, skew_ms: int) 
     node = state.nodes[node_index]
     # Some language runtimes take a monotonic clock of 0 for a broken one.
     client_ms = state.now * state.time_scale
-    monotonic_ns = (client_ms + 1) * _NANOSECONDS_PER_MS
+    shadow_skew_ms = state.shadow_skew_ms if node_index >= state.instance_count else 0
+    monotonic_ns = (client_ms + 1 + shadow_skew_ms) * _NANOSECONDS_PER_MS
     wall_ns = min(max(EPOCH_MS + client_ms + skew_ms, 0), 4 * EPOCH_MS) * _NANOSECONDS_PER_MS
     result_address = state.scratch_address
     result = call_function(node.step_address, node.context, length, monotonic_ns, wall_ns, result_address)
@@ -152,6 +153,15 @@ def _log_step(state: KernelState, node_index: int, first_record: int) -> None:
 
 
 @compile_function
+def _has_sent_only_votes(state: KernelState, first_record: int) -> bool:
+    for index in range(first_record, state.record_count):
+        record = state.records[index]
+        if record.kind == abi.SEND and not (0 <= record.type < 63 and state.vote_types >> record.type & 1):
+            return False
+    return True
+
+
+@compile_function
 def _step_node(state: KernelState, node_index: int) -> None:
     node = state.nodes[node_index]
     length = _fill_inbox(state, node_index)
@@ -168,6 +178,9 @@ def _step_node(state: KernelState, node_index: int) -> None:
     else:
         store_failed_outbox(state, node_index)
     _log_step(state, node_index, first_record)
+    # A shadow that proposed another timestamp would leave the run. A crash can have cut off the proposal.
+    if state.shadow_skew_ms and node.status == RUNNING and _has_sent_only_votes(state, first_record):
+        skew_ms += state.shadow_skew_ms
     for shadow_index in range(node.first_shadow, node.first_shadow + node.shadow_count):
         shadow = state.nodes[shadow_index]
         if shadow.status == RUNNING:

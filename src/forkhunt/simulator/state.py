@@ -239,6 +239,8 @@ class KernelState:
     inbox_length: int
     input_type: int
     has_shadows: int
+    # The clocks of all shadows are this far ahead of their nodes'.
+    shadow_skew_ms: int
     collects_features: int
     feature_count: int
     ready: Annotated[list[int], MAX_INSTANCES]

@@ -85,9 +85,9 @@ def _create_repetition(clients: Iterable[str]) -> OutputCheck | None:
 
 
 def _confirm_correction(run_trial: Callable[[int], OutputCheck]) -> OutputCheck:
-    """Return the check of trial 0. A correction must also hold in the trials with other random numbers.
+    """Return the check of trial 0. A correction must also hold with other random numbers and clocks.
 
-    A rebuild can draw other ones from the same seed, and so omit a faulty output that depends on them.
+    A rebuild can derive other values from the same ones, and so omit a faulty output that depends on them.
     """
     first = run_trial(0)
     if first.outcome != "corrected":

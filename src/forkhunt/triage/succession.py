@@ -97,10 +97,10 @@ class Succession:
     ) -> dict[int, NodeComparison]:
         """Repeat an old run with every build as a shadow of `nodes`. Omit the nodes that cannot have any.
 
-        In `trial` 0, a shadow has the random numbers of its node, and in every other one different ones.
+        In `trial` 0, a shadow has the random numbers and clocks of its node. In the others, both differ.
         """
         simulator, scenario, names = self._prepare_trial(encoded, inputs, trial)
-        outputs = self._read_shadows(simulator, scenario, nodes, names)
+        outputs = self._read_shadows(simulator, scenario, nodes, names, trial)
         return {node: self._select_comparable(scenario, node, outputs[node]) for node in outputs}
 
     def compare_restart(
@@ -116,7 +116,7 @@ class Succession:
         at = Match(height - 1, type="finalize")
         scenario = add_rules(scenario, [Crash(at=at, nodes=(node,), down_ms=1, disk="keep", client=name)])
         old_names = {key: names[key] for key in self.old_digests.values()}
-        if not (outputs := self._read_shadows(simulator, scenario, [node], old_names).get(node)):
+        if not (outputs := self._read_shadows(simulator, scenario, [node], old_names, trial).get(node)):
             return None
         # An earlier crash can have kept the node from that restart.
         own = outputs[None]
@@ -142,7 +142,12 @@ class Succession:
         return simulator.copy_with_runtimes(runtimes), scenario, names
 
     def _read_shadows(
-        self, simulator: Simulator, scenario: Scenario, nodes: Sequence[int], names: Mapping[str, str]
+        self,
+        simulator: Simulator,
+        scenario: Scenario,
+        nodes: Sequence[int],
+        names: Mapping[str, str],
+        trial: int,
     ) -> dict[int, dict[str | None, BuildOutputs]]:
         """Return outputs by node, and by the digests in `names`. The key None has the node itself."""
         nodes = [node for node in nodes if node < len(scenario.clients)]
@@ -162,7 +167,12 @@ class Succession:
 
         while remaining:
             shadows = [names[digest] for digest in remaining[:MAX_SHADOWS]]
-            simulator.run(scenario, shadows=dict.fromkeys(nodes, shadows), observers=[observe_outputs])
+            simulator.run(
+                scenario,
+                shadows=dict.fromkeys(nodes, shadows),
+                shadow_skew_ms=trial,
+                observers=[observe_outputs],
+            )
             del remaining[:MAX_SHADOWS]
         return outputs
 
