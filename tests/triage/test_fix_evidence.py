@@ -333,3 +333,14 @@ def test_other_deadlines_are_no_fix(load_builds, monkeypatch):
     monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 100)
     result = recheck_scenario(load_builds("pause-deadline"), load_builds("pause-deadline", "longer-pause"))
     assert "other timings rarely show the bug" in " ".join(result.inconclusive_reasons)
+
+
+def test_hits_of_another_bug_do_not_show_a_fix_under_a_smaller_slack(load_builds, monkeypatch):
+    monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 600)
+    settings, old = (
+        BuildSettings(ExecutionOptions(timer_slack_ms=30)),
+        load_builds("slack-id-reward", "timestamp-97-reward"),
+    )
+    old = {name: apply_settings(build, settings) for name, build in old.items()}
+    result = recheck_scenario(old, load_builds("slack-id-reward", "later-timestamp"))
+    assert "other timings rarely show the bug" in " ".join(result.inconclusive_reasons)

@@ -27,6 +27,11 @@ class ExecutionOptions(Record):
     fuel: Annotated[int, Meta(ge=1_000_000, le=1 << 40)] = DEFAULT_FUEL
     message_size: Annotated[int, Meta(ge=abi.PAYLOAD_CAPACITY, le=MAX_MESSAGE_SIZE)] = abi.PAYLOAD_CAPACITY
 
+    @property
+    def clock(self) -> tuple[int, int]:
+        """The settings of which a run has one value for all its builds, and which change its timing."""
+        return self.time_scale, self.timer_slack_ms
+
 
 class BuildSettings(Record):
     """`daemon` replaces the plug-in's daemon interface. `release_of` names another build of the client.

@@ -152,9 +152,7 @@ class Succession:
         """Return outputs by node, and by the digests in `names`. The key None has the node itself."""
         nodes = [node for node in nodes if node < len(scenario.clients)]
         # A run has one clock for all its builds.
-        clocks = {
-            (item.execution.time_scale, item.execution.timer_slack_ms) for item in simulator.runtimes.values()
-        }
+        clocks = {item.execution.clock for item in simulator.runtimes.values()}
         if simulator.protocol.has_connections or len(clocks) > 1 or not nodes:
             return {}
         outputs: dict[int, dict[str | None, BuildOutputs]] = {node: {} for node in nodes}
