@@ -11,7 +11,8 @@ nothing was stored. The same held for a violation that all builds shared.
 behavior of the other nodes excuses it. The one traced cause of the old false alarms was a commit for an invalid block, which the adapter has dropped since.
 Unpatched CometBFT and Malachite had no violation in 51,073 single-node scripts.
 
-**What remains.** A *failure* in such a script still needs a shadow that goes on. Correct builds failed in 2,468 of those scripts, nearly all by a panic of CometBFT. The traced ones followed a quorum for an
+**What remains.** A *failure* in such a script still needs a shadow that goes on (`test_failure_beyond_the_fault_budget_is_stored_without_shadows`).
+Correct builds failed in 2,468 of those scripts, nearly all by a panic of CometBFT. The traced ones followed a quorum for an
 invalid block.
 
 **Cost.** A client that breaks a rule only after a quorum for an invalid block now gets a blocking report.

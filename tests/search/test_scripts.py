@@ -252,6 +252,19 @@ def test_violation_beyond_the_fault_budget_is_stored_without_shadows_or_lifting(
     assert search.builder.sink.reports or search.builder.sink.list_kept_scenarios()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a correct client may stop beyond the budget")
+def test_failure_beyond_the_fault_budget_is_stored_without_shadows(load_bugs):
+    simulator = load_bugs(patches=[TESTS / "triage/patches/trap-at-height-2.patch"])
+    search = Search(create_simulator(simulator.protocol, {"c": simulator.builds["c"]}))
+    script = Script(item("setup"), (item("decide"), item("decide")))
+    execution = search.executor.run_script(script, Placement("c", "c", "c"), WORK_LIMIT)
+    if not execution.result.failures:
+        pytest.fail("the script does not reach the trap")
+    search.add_executions([execution])
+    search.builder.sink.finish()
+    assert search.builder.sink.reports or search.builder.sink.list_kept_scenarios()
+
+
 def test_score_prefers_the_fault_budget_and_then_fewer_votes(load_bugs):
     executor, scores = ScriptExecutor(load_bugs("lock-round-zero")), []
     second_quorum = (*LOCK_VIOLATION, item("cast", is_quorum=1, voters=2))

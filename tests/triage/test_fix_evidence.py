@@ -344,3 +344,19 @@ def test_hits_of_another_bug_do_not_show_a_fix_under_a_smaller_slack(load_builds
     old = {name: apply_settings(build, settings) for name, build in old.items()}
     result = recheck_scenario(old, load_builds("slack-id-reward", "later-timestamp"))
     assert "other timings rarely show the bug" in " ".join(result.inconclusive_reasons)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no run tells it from a rebuild that moves the bug"
+)
+def test_fix_of_a_rare_bug_of_random_numbers_is_fixed(load_builds, monkeypatch):
+    monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 100)
+    assert not recheck_scenario(load_builds("jitter-state-root"), load_builds()).inconclusive_reasons
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without a mask, only the symptom is known")
+def test_hits_of_another_fixed_bug_do_not_show_a_fix_without_a_mask(load_builds, monkeypatch):
+    monkeypatch.setattr("forkhunt.triage.old_hits.get_inspectors", lambda _: {})
+    monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 100)
+    old = load_builds("parent-id-reward", "timestamp-reward")
+    assert recheck_scenario(old, load_builds("parent-id-reward", "later-timestamp")).inconclusive_reasons
