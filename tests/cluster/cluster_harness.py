@@ -7,7 +7,6 @@ import threading
 import time
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -185,8 +184,6 @@ class ScriptedWorker:
     def __init__(self, cluster: ThreadCluster, name: str = "machine/1", coordinator: str = "coordinator-0"):
         self.coordinator = coordinator
         self.unreported_cpu_seconds = 0.0
-        # As a real worker does. On a busy machine, a healthy coordinator can miss its timeout for a majority.
-        self.retries_refusals = True
         self._cluster = cluster
         self._name = name
         self._held: list[str] = []
@@ -260,6 +257,5 @@ class ScriptedWorker:
         return campaign
 
     def _post(self, name: str, body: object) -> bytes:
-        arguments = self.coordinator, "worker", "POST", f"/v1/work/{name}", msgspec.json.encode(body)
-        send_request = partial(self._cluster.send_request, *arguments)
-        return wait_until(send_request) if self.retries_refusals else send_request()
+        path = f"/v1/work/{name}"
+        return self._cluster.send_request(self.coordinator, "worker", "POST", path, msgspec.json.encode(body))

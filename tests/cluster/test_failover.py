@@ -91,7 +91,6 @@ def test_worker_that_expires_during_a_scheduling_pass_gets_no_unit(cluster, work
     with monkeypatch.context() as patch:
         patch.setattr(tuning, "MISSED_POLL_LIMIT", 0)
         patch.setattr(tuning, "READ_TIMEOUT_S", 0)
-        patch.setattr(worker, "retries_refusals", False)
         with pytest.raises(UnavailableError, match="no majority"):
             worker.poll_tasks()
     worker.take_task(tasks.ExploreTask)

@@ -154,7 +154,6 @@ def test_rerun_of_builds_that_a_restore_has_lost_is_rejected(cluster, worker, tm
     cluster.admin.submit_scenarios(later, [b"scenario"])
     [rerun] = [task for task in worker.poll_tasks(8) if isinstance(task, tasks.RerunTask)]
     restore_alone(cluster, tmp_path / "backup")
-    worker.retries_refusals = False
     report = Report("client_failure", "alpha", "alpha", "a trap", b"scenario")
     with pytest.raises(RequestError, match="does not exist"):
         worker.submit_outcome(rerun, tasks.Explored(ExploreResult(Statistics(), reports=(report,))))

@@ -102,7 +102,6 @@ def test_one_node_acknowledges_nothing(cluster, worker):
     cluster.start_campaign()
     unit = worker.take_task(tasks.ExploreTask)
     cluster.stop_nodes("storage-0", "storage-1")
-    worker.retries_refusals = False
     with pytest.raises(UnavailableError, match="no majority"):
         worker.complete_unit(unit, "bug")
 
@@ -193,7 +192,6 @@ def test_full_disks_acknowledge_nothing(cluster, worker, monkeypatch):
     full_count = 2
     with monkeypatch.context() as patch, pytest.raises(UnavailableError, match="no majority"):
         patch.setattr(tuning, "WRITE_TIMEOUT_S", 0.5)
-        patch.setattr(worker, "retries_refusals", False)
         worker.complete_unit(unit)
 
     assert sum("is full" in "".join(cluster.inspect_storage(name).problems) for name in STORAGE_NODES) >= 2
