@@ -1,24 +1,23 @@
 """A restore beside a surviving disk, whose records and checkpoint depend on lost records."""
 
 import sqlite3
-from contextlib import closing, suppress
+from contextlib import closing
 from typing import NamedTuple
 
 import msgspec
 import pytest
 from cluster_harness import COORDINATORS, STORAGE_NODES, ScriptedWorker, get_codes, wait_until
 from create_fixtures import read_entries, replay_entries
-from fake_engine import Behavior
+from fake_engine import Behavior, create_cause, create_reproduction
 
 from forkhunt.cluster import api, records, tasks
 from forkhunt.cluster.admin.backup import create_backup, restore_backup
 from forkhunt.cluster.coordinator import checkpoint, results
 from forkhunt.cluster.storage.messages import ExchangeRequest
 from forkhunt.cluster.streams import Entry
-from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.model.errors import UnavailableError
 from forkhunt.model.finding import Report
-from forkhunt.model.work import ExploreResult, RecheckResult, Statistics
+from forkhunt.model.work import DuplicateHits, ExploreResult, RecheckResult, Statistics
 
 LOST_STREAM = 7
 LOST_ENTRY = Entry(LOST_STREAM, 0, records.encode_entry(records.Payload(b""), {}))
@@ -147,16 +146,25 @@ def restore_alone(cluster, backup):
     cluster.wait_until_ready()
 
 
-def test_rerun_of_builds_that_a_restore_has_lost_is_rejected(cluster, worker, tmp_path):
-    worker.run_clean_campaign()
+@pytest.mark.parametrize("kind", ["report", "candidate", "duplicate"])
+def test_rerun_of_builds_that_a_restore_has_lost_keeps_its_evidence(cluster, worker, tmp_path, kind):
+    campaign = worker.run_clean_campaign()
     create_backup(cluster.config, "admin", tmp_path / "backup")
     cluster.admin.stop_campaign(later := cluster.start_campaign(Behavior(salt=1)))
     cluster.admin.submit_scenarios(later, [b"scenario"])
     [rerun] = [task for task in worker.poll_tasks(8) if isinstance(task, tasks.RerunTask)]
     restore_alone(cluster, tmp_path / "backup")
-    report = Report("client_failure", "alpha", "alpha", "a trap", b"scenario")
-    with pytest.raises(RequestError, match="does not exist"):
-        worker.submit_outcome(rerun, tasks.Explored(ExploreResult(Statistics(), reports=(report,))))
+    hit = create_reproduction(b"scenario", "bug")
+    fields, code = {
+        "report": (
+            {"reports": (Report("client_failure", "alpha", "alpha", "a trap", b"scenario"),)},
+            "report",
+        ),
+        "candidate": ({"candidates": (hit,)}, "work"),
+        "duplicate": ({"duplicates": (DuplicateHits(create_cause("bug").signature, 1, hit),)}, "unconfirmed"),
+    }[kind]
+    worker.submit_outcome(rerun, tasks.Explored(ExploreResult(Statistics(), **fields)))
+    assert code in get_codes(cluster.admin.get_verdict(campaign))
 
 
 def test_rerun_does_not_complete_the_part_of_its_chunk_whose_result_a_restore_has_lost(
@@ -179,8 +187,7 @@ def test_rerun_does_not_complete_the_part_of_its_chunk_whose_result_a_restore_ha
     second = worker.take_task(tasks.RerunTask)
     assert second.start == 1
     restore_alone(cluster, tmp_path / "backup")
-    with suppress(RequestError):
-        worker.submit_outcome(second, empty)
+    worker.submit_outcome(second, empty)
     assert cluster.admin.get_campaign(campaign).task_counts == {"rerun": 1}
 
 

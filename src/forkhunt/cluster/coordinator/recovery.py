@@ -1,4 +1,4 @@
-"""Recovers saved findings from orphans: records that depend on one that a restore did not bring back.
+"""Recovers evidence from results and orphans that depend on a record that a restore did not bring back.
 
 The reducer cannot apply an orphan, so a finding is copied, with its payloads, to the coordinator's stream.
 """
@@ -9,9 +9,12 @@ from typing import Final
 from msgspec import structs
 
 from forkhunt.cluster import records
+from forkhunt.cluster.api import compute_id
+from forkhunt.cluster.coordinator import reruns
 from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.state import CoordinatorState
 from forkhunt.cluster.streams import Lengths
+from forkhunt.cluster.tasks import Explored, RerunTask, ScenarioTask, Submission
 
 _BATCH_LENGTH: Final = 256
 
@@ -52,3 +55,21 @@ async def recover_findings(state: CoordinatorState, log: ReplicatedLog, stored: 
         log.append_record(records.OccurrenceAdded(occurrence))
         log.append_record(structs.replace(saved, occurrence=occurrence))
         copied.add(key)
+
+
+def detach_outdated_rerun(state: CoordinatorState, submission: Submission) -> Submission:
+    """Return `submission`, or only its evidence if a restore has lost its origin or the reruns before it."""
+    task = submission.task
+    if not isinstance(task, RerunTask) or not isinstance(submission.outcome, Explored):
+        return submission
+    current = reruns.find_task(state, state.builds[task.build_set], task.id)
+    if task.origin in state.builds and not (isinstance(current, RerunTask) and current.start < task.start):
+        return submission
+    # No such task is open, so this completes nothing, and its scenarios are kept as new ones.
+    detached = ScenarioTask(
+        id=compute_id("detached", task.id, task.start),
+        build_set=task.build_set,
+        campaign=min(item.id for item in state.campaigns.values() if item.build_set == task.build_set),
+        scenarios=(0, 0),
+    )
+    return structs.replace(submission, task=detached)

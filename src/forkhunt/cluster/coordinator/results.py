@@ -15,10 +15,10 @@ from forkhunt.cluster.coordinator.corpus import create_corpus_records
 from forkhunt.cluster.coordinator.coverage import find_new_coverage
 from forkhunt.cluster.coordinator.findings import count_confirmations, is_form_needed, is_other_bug
 from forkhunt.cluster.coordinator.log import ReplicatedLog
+from forkhunt.cluster.coordinator.recovery import detach_outdated_rerun
 from forkhunt.cluster.coordinator.report_records import MAX_MESSAGE_LENGTH
 from forkhunt.cluster.coordinator.sampling import HitSampler
 from forkhunt.cluster.coordinator.state import CampaignState, CoordinatorState
-from forkhunt.cluster.coordinator.validation import validate_task
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import (
     MAX_BATCH_LENGTH,
@@ -76,7 +76,9 @@ class ResultRecorder:
         # The records must depend on those of the task, which another coordinator may have written.
         await self._log.synchronize()
         task = submission.task
-        validate_task(self._state, task)
+        if task.build_set not in self._state.builds:
+            raise RequestError(404, f"build set {task.build_set!r} does not exist")
+        submission = detach_outdated_rerun(self._state, submission)
         candidate = None
         if isinstance(task, AnalyzeTask) and isinstance(submission.outcome, Analyzed):
             candidate = await self._log.read_payload(task.candidate, Reproduction)

@@ -1,4 +1,4 @@
-"""Rejects requests that no campaign or scenario file can give, and results that do not fit the log."""
+"""Applies the rules of campaign and scenario files to requests, which need not come from a file."""
 
 from collections.abc import Sequence
 from pathlib import Path
@@ -6,25 +6,12 @@ from pathlib import Path
 import msgspec
 
 from forkhunt.cluster.api import BuildReference, BuildSet, CampaignSpec
-from forkhunt.cluster.coordinator import reruns
-from forkhunt.cluster.coordinator.state import CoordinatorState
-from forkhunt.cluster.tasks import RerunTask, Task
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.files.loading import read_runtime
 from forkhunt.model.campaign import CAMPAIGN_VERSION, convert_campaign
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario_codec import decode_structure
 from forkhunt.model.scenario_validation import validate_clients, validate_header
-
-
-def validate_task(state: CoordinatorState, task: Task) -> None:
-    """Raise `RequestError` if the result of `task` rests on records that a restore has lost."""
-    for build_set in (task.build_set, task.origin) if isinstance(task, RerunTask) else (task.build_set,):
-        if build_set not in state.builds:
-            raise RequestError(404, f"build set {build_set!r} does not exist")
-    current = reruns.find_task(state, state.builds[task.build_set], task.id)
-    if isinstance(task, RerunTask) and isinstance(current, RerunTask) and current.start < task.start:
-        raise RequestError(409, f"{task.id} has run up to batch {current.start}, and not {task.start}")
 
 
 def validate_spec(spec: CampaignSpec) -> None:
