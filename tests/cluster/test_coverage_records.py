@@ -1,6 +1,7 @@
 """Coverage in the cluster: merging, growth, access and traffic."""
 
 import itertools
+import json
 
 from cluster_harness import ScriptedWorker
 from fake_engine import COVERAGE
@@ -74,3 +75,13 @@ def test_worker_submits_each_line_once(cluster, monkeypatch):
     assert cluster.wait_until_settled(campaign).verdict.coverage["alpha"].executed_line_count == 1
     assert len(submitted) > 2
     assert [coverage for coverage in submitted if coverage] == [COVERAGE]
+
+
+def test_reply_lists_files_and_functions_in_one_order(cluster, worker):
+    campaign, names = cluster.start_campaign(), [f"name{index:02}" for index in range(30)]
+    code = CodeSet(functions={file: frozenset(names) for file in ("b.c", "a.c")})
+    result = ExploreResult(Statistics(scenario_count=1), coverage={"alpha": BuildCoverage(code, 0, 60)})
+    worker.submit_outcome(worker.take_task(tasks.ExploreTask), tasks.Explored(result))
+    reply = cluster.send_request("coordinator-0", "reader", "GET", f"/v1/campaigns/{campaign}/coverage")
+    functions = json.loads(reply)["builds"]["alpha"]["executed"]["functions"]
+    assert list(functions.items()) == [("a.c", names), ("b.c", names)]

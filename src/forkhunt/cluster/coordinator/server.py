@@ -201,8 +201,10 @@ class Coordinator:
         campaign = await self._read_campaign(call)
         return api.ReportList(views.list_reports(self.state, campaign, call.identity.client))
 
-    async def _get_coverage(self, call: Call) -> api.CampaignCoverage:
-        return views.describe_coverage(await self._read_campaign(call), call.identity.client)
+    async def _get_coverage(self, call: Call) -> msgspec.Raw:
+        coverage = views.describe_coverage(await self._read_campaign(call), call.identity.client)
+        # The order of a set of names differs between processes.
+        return msgspec.Raw(msgspec.json.encode(coverage, order="deterministic"))
 
     async def _get_report(self, call: Call) -> api.ReportDetail:
         await self.log.synchronize()
