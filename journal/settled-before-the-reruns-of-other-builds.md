@@ -5,9 +5,10 @@ One diverged there, and 30 s later the recheck of that finding blocked the new r
 
 **Cause.** A campaign waited for the triage of other builds, but not for their reruns of its own scenarios, which lead to it.
 
-**Fix.** It waits for those too, and a worker that is limited to the campaign runs them.
+**Fix.** It waits for those too, and a worker that is limited to the campaign runs them. The first version waited for no blocked builds, and a second tester showed that those with an open
+or the latest campaign still rerun scenarios.
 
-**Not awaited.** Blocked builds, most of which rerun nothing, and omitted hits. Nor does a campaign wait for the search of another: that can last for days, and its
+**Not awaited.** Omitted hits. Nor does a campaign wait for the search of another: that can last for days, and its
 findings are later evidence.
 
 **Cost.** A campaign that keeps scenarios settles only after each earlier release that is not blocked has run them, and its own open rechecks before that.

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 from cluster_harness import ScriptedWorker, wait_until
 from fake_engine import Behavior
-from test_reruns import PASSED
+from test_reruns import FIXED, PASSED
 
 from forkhunt.cluster import tasks
 from forkhunt.cluster.coordinator import tuning
@@ -41,3 +41,25 @@ def test_worker_of_one_campaign_runs_the_reruns_that_it_waits_for(cluster, worke
         return [item.task for item in msgspec.json.decode(reply, type=tasks.PollReply).assignments]
 
     assert wait_until(poll_tasks) == [rerun]
+
+
+@pytest.mark.parametrize("is_current", [False, True])
+def test_campaign_waits_for_blocked_builds_only_while_they_rerun_scenarios(cluster, worker, is_current):
+    worker.save_finding("bug")
+    campaign = cluster.start_campaign(Behavior(salt=1), scenario_limit=4)
+    if is_current:
+        cluster.admin.stop_campaign(cluster.start_campaign(Behavior(bugs={"bug": 1}), seed=1))
+    cluster.admin.submit_scenarios(campaign, [b"scenario"])
+    build_set, other_tasks = cluster.admin.get_campaign(campaign).spec.build_set.get_id(), []
+    while cluster.admin.get_verdict(campaign).verdict != "clean":
+        for task in worker.poll_tasks(8):
+            if task.build_set != build_set:
+                other_tasks.append(task)
+            elif isinstance(task, tasks.ExploreTask | tasks.ScenarioTask):
+                worker.complete_unit(task)
+            else:
+                worker.submit_outcome(task, FIXED if isinstance(task, tasks.RecheckTask) else PASSED)
+    assert cluster.admin.get_campaign(campaign).is_settled != is_current
+    for task in other_tasks:
+        worker.submit_outcome(task, PASSED)
+    assert cluster.admin.get_campaign(campaign).is_settled

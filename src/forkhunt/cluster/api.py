@@ -181,7 +181,7 @@ class Verdict(Struct):
 class CampaignStatus(Struct):
     """`task_counts`, `cpu_seconds` (both by kind of task) and `verdict` are those of the builds.
 
-    `is_settled` means that the campaign is closed and that only other campaigns can change its verdict.
+    `is_settled` means that the campaign is closed and that no remaining work can change its verdict.
     `unit_cpu_seconds` counts only its own units. `progress` is the used share of its limit, if it has one,
     and `remaining_s` estimates when an open campaign reaches that limit. `activity` is for display.
     """

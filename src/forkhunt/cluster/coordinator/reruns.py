@@ -241,7 +241,7 @@ def count_open_chunks(builds: BuildState, origin: BuildState, kinds: Collection[
 
 
 def delays_settlement(state: CoordinatorState, builds: BuildState, origin: BuildState) -> bool:
-    """Test whether `builds` has yet to rerun a stored scenario of `origin`, and neither is blocked.
+    """Test whether `builds` will still rerun a stored scenario of `origin`, which is not blocked.
 
     What such a rerun finds is then tested on `origin`, and can change its verdict.
     """
@@ -253,7 +253,9 @@ def delays_settlement(state: CoordinatorState, builds: BuildState, origin: Build
         for series_id, series in origin.series.items()
         if series.kind in _STORED_KINDS
     )
-    return has_rerun and not _is_blocked(state, builds) and not _is_blocked(state, origin)
+    return has_rerun and not (
+        _is_blocked(state, origin) or is_superseded(state, builds, find_current_keys(state))
+    )
 
 
 def has_open_hits(builds: BuildState, origin: BuildState) -> bool:
