@@ -180,3 +180,17 @@ def test_closed_campaign_keeps_its_share_until_it_has_settled(cluster, worker):
     worker.submit_outcome(worker.take_task(tasks.ExploreTask), outcome)
     worker.complete_unit(last_unit)
     assert Counter(map(tasks.get_kind, worker.poll_tasks(8))) == {"rerun": 4, "explore": 4}
+
+
+def test_builds_that_had_settled_precede_the_checks_of_blocked_builds(tmp_path):
+    """New hits can arrive before any reader has seen `clean`, and only these reruns bring it back."""
+    state = CoordinatorState()
+    for index, name in enumerate(["settled", "blocked"]):
+        spec = create_spec(fake_engine.write_builds(tmp_path, Behavior(salt=index)))
+        apply_record(state, (1, 2 * index), records.CampaignStarted(name, name, spec, "admin", index))
+        apply_record(state, (1, 2 * index + 1), records.CampaignClosed(name, "stopped", 0.0))
+    state.builds["blocked"].saved.add("finding")
+    state.hints.add_cpu_seconds(Queue("settled"), 1.0)
+    shares, queues = Shares(state, Fleet()), [Queue("blocked", has_only_checks=True), Queue("settled")]
+    assert not shares.is_awaited(state.builds["settled"])
+    assert min(queues, key=shares.get_usage) == Queue("settled")

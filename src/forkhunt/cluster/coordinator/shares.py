@@ -69,9 +69,10 @@ class Shares:
         """Return a key that is lowest for the queue whose turn it is.
 
         Recent CPU time breaks ties, so that shares take turns if they outnumber the executors. A queue
-        with units counts once for each open campaign.
+        with units counts once for each open campaign. Within a share, the checks of blocked builds come last.
         """
         name, counts, seconds = self.names[queue], self._executor_counts, self._cpu_seconds
         weight = 1 if queue.has_only_checks else max(1, len(self.open_campaigns.get(queue.build_set, ())))
         factor = {_OLD_SHARE: tuning.EXECUTORS_PER_OLD_RERUN - 1, _BLOCKED_SHARE: 1}.get(name, 1 / weight)
-        return factor * counts[name], factor * seconds[name], counts[queue] / weight, seconds[queue] / weight
+        share_usage = factor * counts[name], factor * seconds[name]
+        return *share_usage, queue.has_only_checks, counts[queue] / weight, seconds[queue] / weight
