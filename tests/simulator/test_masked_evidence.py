@@ -282,3 +282,16 @@ def test_submitted_scenario_runs_until_the_restart_after_its_last_height(restart
     crash = Crash(at=Match(1, type="finalize"), nodes=(0,))
     result = submit_scenario(engine, structs.replace(create_scenario("ab"), heights=1, rules=(crash,)))
     assert result.candidates or "client_failure" in {report.kind for report in result.reports}
+
+
+def test_restart_after_the_last_height_does_not_wait_for_a_day():
+    start_times_ms = []
+
+    def run_step(item):
+        start_times_ms.append(item.time_ms)
+        return [encode_finalization(height, b"v") for height in (1, 2)]
+
+    engine = LocalEngine(Simulator(PROTOCOL, dict.fromkeys("ab", ScriptedRuntime(run_step))))
+    crash = Crash(at=Match(1, type="finalize"), nodes=(0,), down_ms=86_400_000)
+    submit_scenario(engine, structs.replace(create_scenario("ab"), heights=1, rules=(crash,)))
+    assert max(start_times_ms) == 60_000
