@@ -23,3 +23,5 @@
 **Cost.** A bad hit ends four more workers before its quarantine. After the upgrade, builds that are not blocked repeat their rechecks and reruns. Earlier releases cannot read the new tasks.
 
 **Test.** `tests/cluster/test_failing_reruns.py`, with a worker process that the hit kills.
+
+That test once hung under load. Its idle poll stood for a second worker, so the confirmations of the last worker's finding waited for it. It now lists the builds as failed.

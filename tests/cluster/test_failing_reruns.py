@@ -69,17 +69,18 @@ def test_hits_beside_one_that_ends_its_worker_still_block(cluster, worker, monke
     ]
     command += ["--cluster", cluster.directory, "--data-dir", cluster.directory / "worker-0"]
     processes = [subprocess.Popen(command)]
-    # The leases of the last worker do not count as lost. No task waits for one with another campaign.
-    idle_poll = tasks.PollRequest(f"{HOST}/idle", 1, 0, [], campaign="another campaign")
+    # The leases of the last worker do not count as lost. No task waits for one that has failed its builds.
+    build_sets = [status.spec.build_set.get_id() for status in cluster.admin.list_campaigns()]
+    idle_poll = tasks.PollRequest(f"{HOST}/idle", 1, 0, [], failed_build_sets=build_sets)
 
-    def restart_until_settled():
+    def has_exited_or_settled():
         cluster.send_request("coordinator-0", "worker", "POST", "/v1/work/poll", json.encode(idle_poll))
-        if processes[-1].poll() is not None:
-            processes.append(subprocess.Popen(command))
-        return cluster.admin.get_campaign(campaign).is_settled
+        return processes[-1].poll() is not None or cluster.admin.get_campaign(campaign).is_settled
 
     try:
-        wait_until(restart_until_settled)
+        while wait_until(has_exited_or_settled) and processes[-1].poll() is not None:
+            assert len(processes) <= 10 * tuning.MAX_ATTEMPTS
+            processes.append(subprocess.Popen(command))
     finally:
         processes[-1].terminate()
         processes[-1].wait()
