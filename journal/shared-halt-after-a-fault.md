@@ -43,8 +43,11 @@ An independent model tester of this change found three faults in that argument.
 | How it showed | Cause | Fix |
 |---|---|---|
 | Builds that never leave round 0 were `clean` at 500 ms of latency. | A slow network was replaced first, since timeouts need hundreds of rounds to exceed it. | Only failed rounds need the default network. A cluster that stays in one round counts on any. |
-| Correct Nerova blocked: 0.1% of the stake was locked, and a Byzantine node had voted nil for 100 rounds. | Then any locked stake prevents a quorum. | Each vote that the injected messages can hold excuses one more round, and twins excuse all. |
+| Correct Nerova blocked: 0.1% of the stake was locked, and a Byzantine node had voted nil for 100 rounds. | Then any locked stake prevents a quorum. | Each round that injected messages can affect is discounted. With twins, the smallest honest stake replaces the third. |
 | Correct Raft blocked with `batch_ms = 500`. | Batching did not count as latency, and election timeouts do not grow. | It counts, and Raft allows any stall if a message can take longer than a tick. |
+
+The first form of that discount counted injected bytes, and let twins excuse any round. The same tester hid a shared livelock behind three forged proposals, or one twin.
+If up to 100 failed rounds are needed, the cluster now gets another 40 minutes. Beyond that, as with twins among many small stakes, failed rounds do not block.
 
 **What remains.** The default of `is_stall_allowed` is true, which daemons and third-party plug-ins keep: nothing says what their protocols
 promise with a wrong clock or a Byzantine node. A shared halt that only ever ends in an allowed state is not seen either.

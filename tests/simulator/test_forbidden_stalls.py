@@ -90,6 +90,20 @@ def test_stall_that_the_protocol_allows_does_not_block(client):
     assert list_blocking_clients(client) is None
 
 
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        ({"rules": (structs.replace(INJECTION, data="0102" + "00" * 2000),)}, ("a", "b")),
+        ({"twins": (3,)}, ("a", "b")),
+        ({"twins": (3,), "stakes": (333, 333, 1, 333)}, None),
+    ],
+    ids=["large_proposal", "twin", "twin_and_small_stake"],
+)
+def test_endless_rounds_block_unless_a_faulty_node_explains_them(fields, expected):
+    client = create_client(get_round=lambda item: item.time_ms // 5000)
+    assert list_blocking_clients(client, **fields) == expected
+
+
 def test_split_rounds_block_without_a_faulty_node():
     client = create_client(get_round=lambda item: item.node)
     assert list_blocking_clients(client, byzantine=()) == ("a", "b")

@@ -112,13 +112,13 @@ class StalledState(NamedTuple):
     """The last finalized height and the reported round of each honest node at the end of a stall or lag.
 
     `weights` has the voting power of every node at the height after the highest of `heights`.
-    The messages that rules injected at that height can hold at most `max_injected_count` votes.
+    The messages that rules injected at that height can affect at most `injected_round_count` rounds.
     """
 
     heights: Mapping[int, int]
     rounds: Mapping[int, int]
     weights: Sequence[int]
-    max_injected_count: int = 0
+    injected_round_count: int = 0
 
 
 class Wire(ABC):

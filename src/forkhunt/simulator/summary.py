@@ -141,6 +141,16 @@ def _get_last_round(run: Run, nodes: Collection[int]) -> int:
     return int(records["round_number"][is_sent & is_late].max(initial=0))
 
 
+def _count_injected_rounds(run: Run, height: int) -> int:
+    """A message of a round's steps affects that round. Any other can hold a vote for each header size."""
+    records, protocol = run.memory.get_records(), run.protocol
+    is_injected = (records["kind"] == abi.SEND) & (records["input_type"] == state.NONE)
+    injected = records[is_injected & (records["height"] == height)]
+    is_step = np.isin(injected["type"], [protocol.message_types[name] for name in protocol.round_steps])
+    vote_counts = (injected["header"][~is_step] >> 32) // protocol.header_layout.size
+    return len(np.unique(injected["round_number"][is_step])) + int(vote_counts.sum())
+
+
 def _read_stalled_state(run: Run, heights: Mapping[int, int]) -> StalledState | None:
     """Return None if values differ, or the faulty nodes exceed the fault limit at some height."""
     memory, protocol = run.memory, run.protocol
@@ -156,10 +166,7 @@ def _read_stalled_state(run: Run, heights: Mapping[int, int]) -> StalledState | 
     highest_height = max(heights.values())
     rounds = {node: memory.nodes["round_number"].item(node) for node in heights}
     weights = changes[max(key for key in changes if key <= highest_height)]
-    records = memory.get_records()
-    is_injected = (records["kind"] == abi.SEND) & (records["input_type"] == state.NONE)
-    sizes = records["header"][is_injected & (records["height"] == highest_height + 1)] >> 32
-    return StalledState(heights, rounds, weights, int((sizes // protocol.header_layout.size).sum()))
+    return StalledState(heights, rounds, weights, _count_injected_rounds(run, highest_height + 1))
 
 
 def summarize_run(run: Run, reason: int) -> RunResult:

@@ -351,12 +351,29 @@ def _get_lowest_position(state: StalledState) -> tuple[int, int]:
     return lowest_height, max(rounds)
 
 
+def _compute_required_rounds(scenario: Scenario, state: StalledState) -> float:
+    """Return how many failed rounds show that the cluster in `state` does not fail them by chance."""
+    if _has_slow_network(scenario):
+        return math.inf
+    round_count: float = tuning.FAILED_ROUND_COUNT
+    if scenario.twins:
+        # Twins need never help, and then only one honest proposer may convince all the others.
+        weights = [weight for node, weight in enumerate(state.weights) if weight and node in state.heights]
+        share = min(min(weights, default=1) / max(1, sum(state.weights)), 1 / 3)
+        round_count *= math.log1p(-1 / 3) / math.log1p(-share)
+    return round_count + state.injected_round_count
+
+
 def _is_stall_forbidden(simulator: Simulator, scenario: Scenario) -> bool:
     """Test whether `scenario` stays in a state that its protocol must leave, however long it waits."""
     result = simulator.run(scenario)
     state = _get_forbidden_state(simulator.protocol, scenario, result)
-    for timeout_ms in (tuning.RECOVERY_TIMEOUT_MS, tuning.FAILED_ROUNDS_TIMEOUT_MS):
-        if state is None:
+    last_timeout_ms = tuning.LAST_FAILED_ROUNDS_TIMEOUT_MS
+    for timeout_ms in (tuning.RECOVERY_TIMEOUT_MS, tuning.FAILED_ROUNDS_TIMEOUT_MS, last_timeout_ms):
+        if state is None or (
+            timeout_ms == last_timeout_ms
+            and _compute_required_rounds(scenario, state) > tuning.MAX_FAILED_ROUND_COUNT
+        ):
             break
         (height, round_number), fired_rules = _get_lowest_position(state), result.fired_rules
         end_ms = result.duration_ms + timeout_ms + round_number * tuning.ROUND_EXTENSION_MS
@@ -365,12 +382,8 @@ def _is_stall_forbidden(simulator: Simulator, scenario: Scenario) -> bool:
         # A rule that starts during the wait is a new fault.
         if state and result.fired_rules <= {*fired_rules, len(scenario.rules)}:
             later_height, later_round = _get_lowest_position(state)
-            # Latency and twins can fail any round, and an injected vote its own.
-            failed_count = later_round - round_number - state.max_injected_count
-            is_endless = failed_count >= tuning.FAILED_ROUND_COUNT and not (
-                scenario.twins or _has_slow_network(scenario)
-            )
-            if later_height == height and (later_round <= round_number or is_endless):
+            failed_count = later_round - round_number
+            if later_height == height and not 0 < failed_count < _compute_required_rounds(scenario, state):
                 return True
     return False
 
