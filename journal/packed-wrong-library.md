@@ -16,6 +16,6 @@ first. The command prints the source of each library.
 A second tester got the same `clean` with a plug-in that also needs the library. The packer resolved the plug-in's needs before the
 executable's indirect ones, whereas the loader finishes the executable first. It now does so too. The order of two plug-ins is unknown, so
 they must agree on each name. That change first left a needed library out of
-this order if `--library` or `--data` also named it, which the tester of the fix showed. A `--library` that a file of `--data` would hide is an error too.
+this order if `--library` or `--data` also named it, which the tester of the fix showed. A `--library` that a file of `--data` would hide is an error too, as are two of one name.
 
 **Test.** `tests/native/test_library_search.py`, which also runs the executables on the host.

@@ -154,3 +154,10 @@ def test_given_library_resolves_its_dependencies_in_the_order_of_the_loader(tmp_
     assert subprocess.call(program) == 7
     given = {"data": [(first.parent, "/lib")]} if is_data else {"extra_libraries": [first]}
     assert read_packed_library(program, **given) == library.read_bytes()
+
+
+@pytest.mark.parametrize("file_name", [NAME, f"{NAME}.3.1"])
+def test_two_extra_libraries_of_one_name_are_refused(tmp_path, library, file_name):
+    other = compile_library(tmp_path / "other" / file_name, 8)
+    with pytest.raises(InputError, match=f"both have the name {NAME}"):
+        pack_executable(compile_program(tmp_path / "daemon", library), [library, other])

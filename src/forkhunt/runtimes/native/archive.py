@@ -38,11 +38,11 @@ def pack_executable(
         return content
     sources = {EXECUTABLE_PATH: executable} | ({interpreter: Path(interpreter)} if interpreter else {})
     sources |= {f"{LIBRARY_DIRECTORY}/{library.name}": library for library in extra_libraries}
-    overrides = {
-        name: library
-        for library in extra_libraries
-        for name in (*parse_elf(_read_file(library), str(library)).sonames, library.name)
-    }
+    overrides: dict[str, Path] = {}
+    for library in extra_libraries:
+        for name in (*parse_elf(_read_file(library), str(library)).sonames, library.name):
+            if _read_file(overrides.setdefault(name, library)) != _read_file(library):
+                raise InputError(f"--library {overrides[name]} and {library} both have the name {name}")
     programs = set(sources)
     for path, source in chain.from_iterable(_list_data_files(*item) for item in data):
         if sources.setdefault(path, source) != source:
