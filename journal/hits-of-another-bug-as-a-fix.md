@@ -14,6 +14,8 @@ The first version gave correct builds a false `value_difference`, which a rerun 
 a wrapper that did not name its build, so the sink took those runs for the current builds'. The wrapper names it now.
 
 **What remains.** Without a mask, as with daemons or a single release of a Raft or Tendermint client, two bugs that break one rule in one client, or none, still count for each other.
+A second model tester showed that with native builds, where the gate was `clean`. From outside, the hits of both bugs have one client and symptom, as those of a single
+frequent bug have. Requiring the original's height would not help, since the frequent bug hits there too. Refusing every timing test without a mask would leave no daemon's fix `fixed`.
 
 **Cost.** One diagnosis, and one masked run for each old hit.
 
