@@ -4,7 +4,7 @@ from itertools import permutations
 
 import pytest
 from msgspec import structs
-from test_fix_evidence import RARE_ID, list_doubts, load_builds, rebuild_client  # noqa: F401
+from test_fix_evidence import RARE_ID, list_doubts, load_builds, rebuild_client, recheck_scenario  # noqa: F401
 from test_reports import submit_scenarios
 
 from forkhunt.engine.local import create_engine
@@ -144,3 +144,16 @@ def test_report_that_another_simulator_version_no_longer_shows_is_a_doubt(load_b
     )
     doubts = list_doubts(report, old, load_builds("parent-id-trap", "longer-pause"))
     assert ["do not show it" in doubt for doubt in doubts] == [True] * (simulator_version < SIMULATOR_VERSION)
+
+
+def test_upgrade_of_another_client_does_not_test_that_of_a_finding(load_builds, rebuild_client, monkeypatch):
+    monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 5)
+    faulty, new = load_builds("parent-id-reward"), load_builds("later-timestamp")
+    old = faulty | {"c-next": apply_settings(rebuild_client(faulty["c"]), BuildSettings(release_of="c"))}
+    new["go-previous"] = apply_settings(rebuild_client(new["go"]), BuildSettings(release_of="go"))
+    new["go"] = apply_settings(new["go"], BuildSettings(upgrades_from=("go-previous",)))
+    scenario = structs.replace(
+        RARE_ID, rules=(Crash(at=Match(8, type="finalize"), nodes=(2,), client="c-next"),)
+    )
+    [reason] = recheck_scenario(old, new, scenario).inconclusive_reasons
+    assert "have no such pair" in reason
