@@ -11,7 +11,8 @@ followed a restart.
 answered. Only a changed value is reported. Rereading during the run would have changed the schedule of every stored finding.
 
 An independent model tester of this fix got `clean` from a daemon with a rate limit, because one failed request skipped its
-height. The final query now retries until it has had no answer for 5 seconds. A height
+height. The final query now retries until it has had no answer for 5 seconds. A second tester then hid a value behind a lost
+height, after which one error skipped each later one. Each of those now gets another second. A height
 that stays without an answer has no second value, and is no divergence. Nor is a value seen that changes and is restored or pruned
 before the end: no polling can rule that out.
 

@@ -21,7 +21,9 @@ fraction or exponent were normalized. Whole numbers of up to 309 digits now have
 **Third fault.** An independent model tester of that fix found that a stored divergence with the value `1002.0` no longer replayed.
 New recordings now say that numbers are normalized, and an earlier one replays with the earlier notation. A flag in every new genesis
 would have needed a new version of the plug-in. `test_finding_that_has_a_whole_number_as_a_fraction_still_replays` uses a bundle of
-b9eb912. A bundle without a recording gets the new notation.
+b9eb912. A bundle without a recording gets the new notation. Another tester found that b9eb912 had also rounded long decimals, so
+the earlier notation is that of doubles (`test_finding_that_has_a_rounded_decimal_still_replays`). The recordings of ba1e568, which
+compared them exactly, cannot be told from those. A finding of that commit with a value beyond a double's precision does not replay.
 
 **Not fixed.** A selected string is compared without its quotes, so `"1"` equals `1`. Within an object or array they differ. Patterns
 and logged votes need the bare text, and marking the type would make a false divergence of two releases that print one 64-bit integer

@@ -140,3 +140,9 @@ def test_error_of_the_host_keeps_an_earlier_divergence(tmp_path, monkeypatch):
 def test_string_differs_from_the_number_with_its_text(tmp_path):
     run = DescribedRun(tmp_path, 'respond Server:test {"result":"1"} {"result":1} $index', daemon=QUERY)
     assert run.result.divergences
+
+
+def test_finding_that_has_a_rounded_decimal_still_replays(capsys):
+    # Commit b9eb912 saved this divergence, in which one build answers 1002.123456789012345678.
+    assert run_command(["replay", str(PROGRAMS.parent / "long-decimals.bundle")]) == 0
+    assert "'1002.1234567890124'" in capsys.readouterr().out

@@ -24,8 +24,9 @@ def test_rewritten_height_diverges(tmp_path, mode):
     assert [report.node for report in result.contradictions] == [0]
 
 
-def test_final_query_retries_while_the_daemon_answers(tmp_path):
-    assert [divergence.height for divergence in run_daemon(tmp_path, "limited").result.divergences] == [2]
+@pytest.mark.parametrize("mode", ["limited", "gap"])
+def test_final_query_retries_each_height(tmp_path, mode):
+    assert [divergence.height for divergence in run_daemon(tmp_path, mode).result.divergences] == [2]
 
 
 def test_rewritten_height_diverges_in_a_stall(tmp_path):

@@ -37,7 +37,8 @@ DATA_OFFSET: Final = BODY_OFFSET + SEGMENT_HEADER.size
 class StartPayload(Struct, omit_defaults=True):
     """The JSON payload of START. `nodes` has the template variables of each node, `host` among them.
 
-    With `keeps_whole_fractions`, a queried 1.0 differs from 1. Only earlier recordings replay with that.
+    With `keeps_whole_fractions`, a queried fraction is a double, and 1.0 differs from 1. Only earlier
+    recordings replay with that.
     """
 
     heights: int

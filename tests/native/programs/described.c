@@ -176,6 +176,12 @@ static void rewrite_value(const char *mode, int index) {
             if (read_time_ms() < 2000 + 4000 * answer_count * !index) body = "absent";
             answer_count += strcmp(body, "absent") != 0;
         }
+        // Node 0 loses height 1. It changes height 2 after its first answer, and refuses the next request for it.
+        static int request_count;
+        if (!strcmp(mode, "gap")) {
+            if (!strcmp(body, "gap")) body = "absent";
+            if (!index && !strcmp(body, "second") && request_count++) body = request_count == 2 ? "absent" : "other";
+        }
         if (!strcmp(body, "hang")) continue;
         dprintf(connection, "HTTP/1.1 %d OK\r\n\r\n%s", strcmp(body, "absent") ? 200 : 404, body);
         close(connection);

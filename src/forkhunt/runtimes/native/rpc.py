@@ -36,6 +36,8 @@ from forkhunt.runtimes.native.requests import LOGGED_BODY_SIZE, Call, CommandCal
 from forkhunt.runtimes.native.scheduler import MILLISECOND_NS, SECOND_NS
 
 _QUERY_TIMEOUT_NS: Final = 5 * SECOND_NS
+# After the final query has skipped a height, it retries the next one for this long.
+_NEXT_HEIGHT_RETRY_NS: Final = SECOND_NS
 # How often a transaction retries while its port does not listen.
 _RETRY_INTERVAL_NS: Final = 100 * MILLISECOND_NS
 # After a `log.applied` line, the daemon gets this long to finish its syncs. It is within the same step.
@@ -45,26 +47,20 @@ _MAX_INTEGER_DIGITS: Final = 309
 _EXACT_CONTEXT: Final = Context(prec=MAX_PREC, traps=[Inexact])
 
 
-def _decode_fraction(text: str) -> float | msgspec.Raw:
-    """Return the JSON number `text` in a form that is equal exactly for equal fractions."""
+def _decode_number(text: str) -> float | msgspec.Raw:
+    """Return the JSON number `text` in a form that is equal exactly for equal numbers."""
     number = _EXACT_CONTEXT.create_decimal(text)
+    if number == number.to_integral_value() and (not number or number.adjusted() < _MAX_INTEGER_DIGITS):
+        return int(number)
     if Decimal(repr(float(text))) == number:
         return float(text)
     return msgspec.Raw(str(number.normalize(_EXACT_CONTEXT)).encode())
 
 
-def _decode_number(text: str) -> float | msgspec.Raw:
-    """Return what `_decode_fraction` does, but an integer for a whole number."""
-    number = _EXACT_CONTEXT.create_decimal(text)
-    if number == number.to_integral_value() and (not number or number.adjusted() < _MAX_INTEGER_DIGITS):
-        return int(number)
-    return _decode_fraction(text)
-
-
 # By `RpcPlan.keeps_whole_fractions`.
 _JSON_DECODERS: Final = {
     False: msgspec.json.Decoder(float_hook=_decode_number),
-    True: msgspec.json.Decoder(float_hook=_decode_fraction),
+    True: msgspec.json.Decoder(),
 }
 
 
@@ -114,7 +110,7 @@ class RpcClient:
         self._reported: dict[int, bytes] = {}
         # Set by the final query: the highest height that had an answer before it.
         self._answered_height: int | None = None
-        self._answer_time_ns = 0
+        self._retry_end_ns = 0
         if launch.rpc.query is not None:
             self._query: Query = launch.rpc.query
             self._deadlines[self._send_query] = 0
@@ -153,14 +149,12 @@ class RpcClient:
         if self._launch.rpc.query is not None:
             self._cancel_query()
             self._answered_height, self._height, self._value = self._height - 1, 1, None
-            self._answer_time_ns = self._get_time()
+            self._retry_end_ns = self._get_time() + _QUERY_TIMEOUT_NS
             self._deadlines[self._send_query] = 0
 
     def _has_stopped_retrying(self) -> bool:
         """Test whether the final query has had no answer for so long that it skips the current height."""
-        return (
-            self._answered_height is not None and self._get_time() >= self._answer_time_ns + _QUERY_TIMEOUT_NS
-        )
+        return self._answered_height is not None and self._get_time() >= self._retry_end_ns
 
     def _send_query(self) -> None:
         if self._call is not None and self._has_stopped_retrying():
@@ -202,7 +196,7 @@ class RpcClient:
         """Advance the query by a response. Return the delay of the next request in nanoseconds."""
         body, request = response.body, self._get_request()
         if self._query.skip is not None and re.search(self._query.skip.encode(), body):
-            self._answer_time_ns = self._get_time()
+            self._retry_end_ns = self._get_time() + _QUERY_TIMEOUT_NS
             self._skip_height()
             # A pattern that matches every response must not keep the step from ending.
             return MILLISECOND_NS
@@ -219,7 +213,7 @@ class RpcClient:
                 self._skip_height()
                 return 0
             return self._query.interval_ms * MILLISECOND_NS
-        self._answer_time_ns = self._get_time()
+        self._retry_end_ns = self._get_time() + _QUERY_TIMEOUT_NS
         if self._value is None and not value.strip():
             raise StepError(f"daemon.query: the value is empty in the response {body[:LOGGED_BODY_SIZE]!r}")
         if self._value is None and self._query.results is not None:
@@ -231,6 +225,7 @@ class RpcClient:
 
     def _skip_height(self) -> None:
         """Go to the next height. A value without its results is still compared."""
+        self._retry_end_ns = max(self._retry_end_ns, self._get_time() + _NEXT_HEIGHT_RETRY_NS)
         value = self._value
         self._advance_height(value and encode_finalization(self._height, value, has_pruned_results=True))
 
