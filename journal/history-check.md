@@ -121,6 +121,8 @@ comparison of commit 76119f5, all three such forms are conclusive.
 - **`history load` died at SIGTERM, without its audit.** It blocked the signal for `sigwait`, but the resource tracker of the query
   processes unblocks it. No test ran that command. It now has a handler and a test. The first guess was a thread of numpy.
 - **Run 4's crash was not recorded.** The checker looked for exited nodes once, and then waited for the dead one.
+- **A killed rerun counted as unfinished for ever.** The run at c0fcb86 reported one `stale_clean`. The stored log showed that a worker was killed in batches 0 to 16
+  of a chunk, and that batches 0 to 31 passed 150 s before the `clean`. The checker knew a rerun only by its whole input. It now requires a passed run of each of its scenarios.
 
 ## Not fixed
 
@@ -190,4 +192,4 @@ In the sixth, all eight fell into 107 s; the other load on its cores was not mea
 began. That fits a lack of CPU, as do the nine that a model tester saw at a load average of 107. The check alone keeps its 6 cores about 90% busy.
 By the code, a delay also feeds itself: after 0.15 s a client asks the next coordinator too, and each request beyond 32 needs a new handshake.
 The last run had little other load on its cores, and one of its 112 single faults exceeded 1 s.
-[slow-recovery-from-a-stall.md](slow-recovery-from-a-stall.md) has the cause, the fix and three further runs, of which the last exited with 0.
+[slow-recovery-from-a-stall.md](slow-recovery-from-a-stall.md) has the cause, the fix and further runs.

@@ -16,13 +16,14 @@ Direct queries to healthy coordinators were slow too, no core was idle, and the 
 Refusing the newest queries instead would refuse some that were sent after the outage. The first version began after 0.5 s, and an independent model tester
 showed that an fsync of 700 ms then refused 13% of the queries, which could have been answered within 1 s.
 
-One run each, with seed 1 and unchanged limits, on 6 cores of a shared machine. None had a violation, a coverage gap or a refusal during a single fault.
+One run each, with seed 1 and unchanged limits, on 6 cores of a shared machine. None had a real violation, a coverage gap or a refusal during a single fault.
 
 | Source | Fixes | Exit code | Failovers above 1 s, of 112 | Worst | Other load on its cores |
 |---|---|---|---|---|---|
 | ba1e568 | None | 1 | 5 | 1.69 s | Unit tests, for much of the run |
 | 7a641ca | The client's | 1 | 1 | 1.21 s | Unit tests at that fault. The next worst, without them, was 0.84 s. |
 | 4b08cb9 | All | 0 | 0 | 0.23 s | None of ours |
+| c0fcb86 | All, with the threshold of 1 s | 1, for [an error of the checker](history-check.md#errors-in-the-tests) | 0 | 0.23 s | CI, toward the end |
 
 The slowest fault of the second run took 0.19 s in the third, and the next one at most 0.17 s. The other load differed, so the table does not isolate each gain.
 

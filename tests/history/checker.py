@@ -265,7 +265,15 @@ class _Checker:
         """`clean` is impossible from the start of a unit until all that it found is resolved."""
         starts, finishes = select_events(self._events, UnitStarted), select_events(self._events, UnitFinished)
         finished_at = get_earliest_times((event.unit, event.time) for event in finishes)
-        finished_at.update((event.unit, math.inf) for event in finishes if event.divergence_count)
+        diverged = dict.fromkeys((event.unit for event in finishes if event.divergence_count), math.inf)
+        finished_at.update(diverged)
+        # The chunk of a rerun whose worker was killed can grow, or be split, before it runs again.
+        passed_at = get_earliest_times(
+            (key, finished_at[event.unit]) for event in starts for key in event.scenario_keys
+        )
+        for event in starts:
+            if event.scenario_keys and event.unit not in diverged:
+                finished_at[event.unit] = max(passed_at[key] for key in event.scenario_keys)
         units = defaultdict(list)
         for event in starts:
             units[event.builds].append(event)

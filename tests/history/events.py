@@ -91,11 +91,15 @@ class Request(Event):
 
 
 class UnitStarted(Event):
-    """An executor began a search, a rerun or submitted scenarios. Repeated runs have the same `unit`."""
+    """An executor began a search, a rerun or submitted scenarios. Repeated runs have the same `unit`.
+
+    The repeat of a rerun can have further scenarios, so `scenario_keys` identifies each with its settings.
+    """
 
     unit: str
     builds: str
     time: float
+    scenario_keys: tuple[str, ...] = ()
 
 
 class UnitFinished(Event):

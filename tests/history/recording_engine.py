@@ -37,7 +37,11 @@ class RecordingEngine:
         return self._record_unit(scenarios, lambda: self._engine.run_scenarios(scenarios, known))
 
     def rerun(self, request: RerunRequest) -> ExploreResult:
-        return self._record_unit((request.scenarios, request.digests), lambda: self._engine.rerun(request))
+        settings = request.digests, request.event_budget, request.has_shadows
+        keys = tuple(self._compute_key((scenario, settings)) for scenario in request.scenarios)
+        return self._record_unit(
+            (request.scenarios, request.digests), lambda: self._engine.rerun(request), keys
+        )
 
     def recheck(self, request: RecheckRequest, old_builds) -> RecheckResult:
         result = self._engine.recheck(request, old_builds)
@@ -45,9 +49,14 @@ class RecordingEngine:
             self._recorder.record_event(Recheck(self._builds, request.cause.signature, get_time()))
         return result
 
-    def _record_unit(self, inputs: object, run_unit: Callable[[], ExploreResult]) -> ExploreResult:
-        unit = hashlib.sha256(msgspec.msgpack.encode((self._builds, inputs))).hexdigest()[:16]
-        self._recorder.record_event(UnitStarted(unit, self._builds, get_time()))
+    def _compute_key(self, inputs: object) -> str:
+        return hashlib.sha256(msgspec.msgpack.encode((self._builds, inputs))).hexdigest()[:16]
+
+    def _record_unit(
+        self, inputs: object, run_unit: Callable[[], ExploreResult], scenario_keys: tuple[str, ...] = ()
+    ) -> ExploreResult:
+        unit = self._compute_key(inputs)
+        self._recorder.record_event(UnitStarted(unit, self._builds, get_time(), scenario_keys))
         result = run_unit()
         hit_count = sum(item.hit_count for item in result.duplicates)
         listed_count = sum(len(item.tied_scenarios + item.ambiguous_scenarios) for item in result.duplicates)

@@ -154,6 +154,29 @@ CASES = {
         UnitFinished("u", 4),
         UnitFinished("u", 2.5),
     ),
+    "the repeat of a killed rerun lacks one of its scenarios": (
+        "stale_clean",
+        [UnitStarted("u", "b", 0, ("s", "t")), UnitFinished("v", 1), create_gate(2, "clean")],
+        UnitStarted("v", "b", 0.5, ("s", "w")),
+        UnitStarted("v", "b", 0.5, ("s", "t", "w")),
+    ),
+    "clean precedes the end of the grown repeat of a killed rerun": (
+        "stale_clean",
+        [UnitStarted("u", "b", 0, ("s",)), UnitStarted("v", "b", 2.5, ("s", "t")), create_gate(2, "clean")],
+        UnitFinished("v", 4),
+        UnitFinished("v", 2.75),
+    ),
+    "a grown repeat does not excuse a rerun that diverged": (
+        "stale_clean",
+        [
+            UnitStarted("u", "b", 0, ("s",)),
+            UnitStarted("v", "b", 0, ("s", "t")),
+            UnitFinished("v", 1),
+            create_gate(2, "clean"),
+        ],
+        UnitFinished("u", 1, divergence_count=1),
+        UnitFinished("u", 1),
+    ),
     "clean follows a unit that diverged": (
         "stale_clean",
         [UnitStarted("u", "b", 0), create_gate(2, "clean")],
