@@ -46,6 +46,8 @@ An independent model tester of this change found three faults in that argument.
 | Correct Nerova blocked: 0.1% of the stake was locked, and a Byzantine node had voted nil for 100 rounds. | Then any locked stake prevents a quorum. | Each round that injected messages can affect is discounted. With twins, the smallest honest stake replaces the third. |
 | Correct Raft blocked with `batch_ms = 500`. | Batching did not count as latency, and election timeouts do not grow. | It counts, and Raft allows any stall if a message can take longer than a tick. |
 
+A third model tester then hid a Raft halt behind 50 ms of latency. An allowed stall on any network slower than the default is now tried on the default one too.
+
 The first form of that discount counted injected bytes, and let twins excuse any round. The same tester hid a shared livelock behind three forged proposals, or one twin.
 If up to 100 failed rounds are needed, the cluster now gets another 40 minutes. Beyond that, as with twins among many small stakes, failed rounds do not block.
 

@@ -14,6 +14,7 @@ from forkhunt.model import abi
 from forkhunt.model.protocol import StalledState
 from forkhunt.model.scenario import Inject, Match, Network, Scenario, Submit
 from forkhunt.model.scenario_codec import encode_scenario
+from forkhunt.protocols.nerova.plugin import Nerova
 from forkhunt.protocols.raft import commands
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.stalls import attribute_stall
@@ -144,3 +145,8 @@ def test_raft_may_stall_on_a_slow_network(build_clients, load_engine, network):
     result = simulator.run(scenario)
     assert result.ending == "stall"
     assert attribute_stall(simulator, scenario, result).reason == "protocol"
+
+
+def test_halt_that_the_default_network_has_too_blocks_although_latency_would_excuse_it(monkeypatch):
+    monkeypatch.setattr(Nerova, "is_stall_allowed", lambda _, scenario, state: scenario.network != Network())
+    assert list_blocking_clients(create_client(), network=Network(50)) == ("a", "b")

@@ -410,11 +410,14 @@ def _list_necessary_clients(simulator: Simulator, scenario: Scenario, result: Ru
 
 def _find_forbidden_stall(simulator: Simulator, scenario: Scenario, result: RunResult) -> Stall | None:
     """Return a stall that the plug-in rules out. It names a build that has it alone, or that it needs."""
-    if _get_forbidden_state(simulator.protocol, scenario, result) is None:
+    if result.stalled_state is None:
         return None
-    if not _is_stall_forbidden(simulator, scenario):
-        is_slow, scenario = _has_slow_network(scenario), structs.replace(scenario, network=Network())
-        if not (is_slow and _is_stall_forbidden(simulator, scenario)):
+    state = _get_forbidden_state(simulator.protocol, scenario, result)
+    if not (state and _is_stall_forbidden(simulator, scenario)):
+        # Latency can excuse a stall that the default network has too.
+        is_slower = scenario.network.max_delay_ms > Network().max_delay_ms
+        scenario = structs.replace(scenario, network=Network())
+        if not (is_slower and _is_stall_forbidden(simulator, scenario)):
             return None
     stalling: dict[str, Scenario] = {}
     for name in simulator.client_names:
