@@ -150,3 +150,8 @@ def test_raft_may_stall_on_a_slow_network(build_clients, load_engine, network):
 def test_halt_that_the_default_network_has_too_blocks_although_latency_would_excuse_it(monkeypatch):
     monkeypatch.setattr(Nerova, "is_stall_allowed", lambda _, scenario, state: scenario.network != Network())
     assert list_blocking_clients(create_client(), network=Network(50)) == ("a", "b")
+
+
+def test_round_change_at_the_end_of_a_run_is_no_lasting_split():
+    client = create_client(get_round=lambda item: item.node * (item.time_ms < 10_000))
+    assert list_blocking_clients(client) == ("a", "b")

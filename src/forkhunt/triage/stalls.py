@@ -364,9 +364,25 @@ def _compute_required_rounds(scenario: Scenario, state: StalledState) -> float:
     return round_count + state.injected_round_count
 
 
+def _has_split_rounds(result: RunResult) -> bool:
+    state = result.stalled_state
+    return bool(state and len(set(state.heights.values())) == 1 < len(set(state.rounds.values())))
+
+
+def _run_past_round_change(simulator: Simulator, scenario: Scenario, end_ms: int = 0) -> RunResult:
+    """Run `scenario` until `end_ms`, and longer if only a round change in progress can excuse its state."""
+    result = simulator.run(_extend_timeout(scenario, end_ms) if end_ms else scenario)
+    for delay_ms in tuning.ROUND_CHANGE_DELAYS_MS:
+        if not _has_split_rounds(result) or _get_forbidden_state(simulator.protocol, scenario, result):
+            break
+        end_ms = max(0, result.duration_ms - STALL_TIMEOUT_MS) + delay_ms
+        result = simulator.run(_extend_timeout(scenario, end_ms))
+    return result
+
+
 def _is_stall_forbidden(simulator: Simulator, scenario: Scenario) -> bool:
     """Test whether `scenario` stays in a state that its protocol must leave, however long it waits."""
-    result = simulator.run(scenario)
+    result = _run_past_round_change(simulator, scenario)
     state = _get_forbidden_state(simulator.protocol, scenario, result)
     last_timeout_ms = tuning.LAST_FAILED_ROUNDS_TIMEOUT_MS
     for timeout_ms in (tuning.RECOVERY_TIMEOUT_MS, tuning.FAILED_ROUNDS_TIMEOUT_MS, last_timeout_ms):
@@ -377,7 +393,7 @@ def _is_stall_forbidden(simulator: Simulator, scenario: Scenario) -> bool:
             break
         (height, round_number), fired_rules = _get_lowest_position(state), result.fired_rules
         end_ms = result.duration_ms + timeout_ms + round_number * tuning.ROUND_EXTENSION_MS
-        result = simulator.run(_extend_timeout(scenario, end_ms))
+        result = _run_past_round_change(simulator, scenario, end_ms)
         state = _get_forbidden_state(simulator.protocol, scenario, result)
         # A rule that starts during the wait is a new fault.
         if state and result.fired_rules <= {*fired_rules, len(scenario.rules)}:
@@ -413,7 +429,7 @@ def _find_forbidden_stall(simulator: Simulator, scenario: Scenario, result: RunR
     if result.stalled_state is None:
         return None
     state = _get_forbidden_state(simulator.protocol, scenario, result)
-    if not (state and _is_stall_forbidden(simulator, scenario)):
+    if not ((state or _has_split_rounds(result)) and _is_stall_forbidden(simulator, scenario)):
         # Latency can excuse a stall that the default network has too.
         is_slower = scenario.network.max_delay_ms > Network().max_delay_ms
         scenario = structs.replace(scenario, network=Network())
