@@ -360,3 +360,11 @@ def test_hits_of_another_fixed_bug_do_not_show_a_fix_without_a_mask(load_builds,
     monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 100)
     old = load_builds("parent-id-reward", "timestamp-reward")
     assert recheck_scenario(old, load_builds("parent-id-reward", "later-timestamp")).inconclusive_reasons
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither shadows nor variants vary a duration")
+def test_longer_timeout_is_no_fix_for_a_bug_of_one_lateness(load_builds, monkeypatch):
+    monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 100)
+    old, new = load_builds("timer-lateness"), load_builds("timer-lateness", "longer-pause")
+    result = recheck_scenario(old, new, load_scenario(GATE_INPUTS / "pause-1337.toml"))
+    assert result.inconclusive_reasons or result.reproduction or result.candidates
