@@ -15,3 +15,6 @@ with an option that does not parse, the command never gets that far.
 **Second fault.** An independent model tester of the operator's tools found that an unknown option, or `--timeout` without a value,
 still left the files: the parser fails before any callback. The entry point now finds the two options itself, before parsing. It also
 gives an existing file mode 600. `test_option_without_a_value_leaves_an_empty_private_report` shows both.
+
+**Third fault.** A model tester of that fix found that an unusable path for one report left the other. Each file is now emptied whatever
+happens to the other: `test_unusable_report_path_leaves_no_other_earlier_report`.

@@ -138,6 +138,12 @@ def test_option_without_a_value_leaves_an_empty_private_report(tmp_path, templat
     assert (path.read_text(), path.stat().st_mode & 0o777) == ("", 0o600)
 
 
+def test_unusable_report_path_leaves_no_other_earlier_report(tmp_path):
+    (path := tmp_path / "gate.md").write_text("clean")
+    assert run_command(["gate", "campaign-1", "--junit", str(tmp_path), "--markdown", str(path)]) == 2
+    assert path.read_text() == ""
+
+
 def test_argument_that_is_no_id_and_no_file_names_both(cluster, capsys):
     assert run_command(["gate", "895956a6e380d7f8", "--cluster", str(cluster.directory)]) == 2
     assert "neither a campaign id nor an existing file" in capsys.readouterr().err
