@@ -28,7 +28,8 @@ the other. A task whose turn came on a machine that it avoids now precedes all o
 
 The short history check failed once in CI, on a busy machine. Its log showed that the correct builds had settled for an instant, before any reader saw `clean`. With the next hit they
 were in the smallest share, where the reruns of nine blocked sets had less CPU time and so came first: in 160 s, they completed 29 tasks and fell 84 behind. The checks of blocked builds now come last in that share.
+A model tester showed that this starved a new campaign on blocked builds, whose first unit waits for its rechecks. Those keep their turn.
 
-**Cost.** Triage gets less than the whole fleet while other builds have work. In a busy fleet, the checks of blocked builds wait until older builds have finished theirs.
+**Cost.** Triage gets less than the whole fleet while other builds have work. In a busy fleet, the other checks of blocked builds wait until older builds have finished theirs.
 
 **Tests.** `tests/cluster/test_fleet_shares.py`, and [the long history check](history-check.md).

@@ -194,3 +194,18 @@ def test_builds_that_had_settled_precede_the_checks_of_blocked_builds(tmp_path):
     shares, queues = Shares(state, Fleet()), [Queue("blocked", has_only_checks=True), Queue("settled")]
     assert not shares.is_awaited(state.builds["settled"])
     assert min(queues, key=shares.get_usage) == Queue("settled")
+
+
+def test_reruns_of_older_builds_do_not_starve_the_rechecks_that_a_campaign_waits_for(tmp_path):
+    state = CoordinatorState()
+    for index, name in enumerate(["settled", "blocked"]):
+        spec = create_spec(fake_engine.write_builds(tmp_path, Behavior(salt=index)))
+        apply_record(state, (1, index), records.CampaignStarted(name, name, spec, "admin", index))
+    apply_record(state, (1, 2), records.CampaignClosed("settled", "stopped", 0.0))
+    state.builds["blocked"].saved.add("finding")
+    fields = {"origin": "settled", "finding": "other", "cause": fake_engine.create_cause("bug")}
+    recheck = tasks.RecheckTask(id="recheck", build_set="blocked", reproductions=(), event_budget=1, **fields)
+    state.builds["blocked"].add_task(recheck)
+    state.hints.add_cpu_seconds(Queue("settled"), 1.0)
+    queues = [Queue("settled"), Queue("blocked", has_only_checks=True)]
+    assert min(queues, key=Shares(state, Fleet()).get_usage) == queues[1]

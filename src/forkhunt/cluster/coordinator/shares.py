@@ -41,6 +41,7 @@ class Shares:
         self.names: dict[Queue, str] = {}
         self._executor_counts: Counter[str | Queue] = Counter()
         self._cpu_seconds: dict[str | Queue, float] = defaultdict(float)
+        self._last_queues: set[Queue] = set()
         blocked_keys = {builds.digest_key for builds in state.builds.values() if builds.saved}
         rerun_counts = count_reruns(fleet, state.builds)
         for builds in state.builds.values():
@@ -48,6 +49,9 @@ class Shares:
             name = _BLOCKED_SHARE if builds.digest_key in blocked_keys else builds.digest_key
             self.names[main] = name if self.is_awaited(builds) else _OLD_SHARE
             self.names.setdefault(checks, _OLD_SHARE)
+            # The first unit of a campaign waits for its rechecks, and older builds can get reruns for ever.
+            if builds.saved and not (self.is_awaited(builds) and builds.get_tasks(RecheckTask)):
+                self._last_queues.add(checks)
             self.add_executors(checks, rerun_counts[builds.id])
             for kind, tasks in builds.tasks.items():
                 count = sum(count_parts(tasks[key]) for key in tasks.keys() & fleet.leases.keys())
@@ -69,10 +73,10 @@ class Shares:
         """Return a key that is lowest for the queue whose turn it is.
 
         Recent CPU time breaks ties, so that shares take turns if they outnumber the executors. A queue
-        with units counts once for each open campaign. Within a share, the checks of blocked builds come last.
+        with units counts once for each open campaign. Within a share, `_last_queues` come last.
         """
         name, counts, seconds = self.names[queue], self._executor_counts, self._cpu_seconds
         weight = 1 if queue.has_only_checks else max(1, len(self.open_campaigns.get(queue.build_set, ())))
         factor = {_OLD_SHARE: tuning.EXECUTORS_PER_OLD_RERUN - 1, _BLOCKED_SHARE: 1}.get(name, 1 / weight)
         share_usage = factor * counts[name], factor * seconds[name]
-        return *share_usage, queue.has_only_checks, counts[queue] / weight, seconds[queue] / weight
+        return *share_usage, queue in self._last_queues, counts[queue] / weight, seconds[queue] / weight
