@@ -155,3 +155,9 @@ def test_halt_that_the_default_network_has_too_blocks_although_latency_would_exc
 def test_round_change_at_the_end_of_a_run_is_no_lasting_split():
     client = create_client(get_round=lambda item: item.node * (item.time_ms < 10_000))
     assert list_blocking_clients(client) == ("a", "b")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the smallest stake would need too many rounds")
+def test_endless_rounds_of_sixteen_nodes_block_beside_a_twin():
+    client = create_client(get_round=lambda item: item.time_ms // 5000)
+    assert list_blocking_clients(client, clients=("a", "b") * 8, stakes=(1,) * 16, twins=(3,)) == ("a", "b")
