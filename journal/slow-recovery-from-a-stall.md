@@ -24,6 +24,7 @@ One run each, with seed 1 and unchanged limits, on 6 cores of a shared machine. 
 | 7a641ca | The client's | 1 | 1 | 1.21 s | Unit tests at that fault. The next worst, without them, was 0.84 s. |
 | 4b08cb9 | All | 0 | 0 | 0.23 s | None of ours |
 | c0fcb86 | All, with the threshold of 1 s | 1, for [an error of the checker](history-check.md#errors-in-the-tests) | 0 | 0.23 s | CI, toward the end |
+| cc699aa | All, with the corrected checker | 0 | 0 | 0.34 s | CI |
 
 The slowest fault of the second run took 0.19 s in the third, and the next one at most 0.17 s. The other load differed, so the table does not isolate each gain.
 
