@@ -96,7 +96,7 @@ def test_stall_that_the_protocol_allows_does_not_block(client):
     [
         ({"rules": (structs.replace(INJECTION, data="0102" + "00" * 2000),)}, ("a", "b")),
         ({"twins": (3,)}, ("a", "b")),
-        ({"twins": (3,), "stakes": (333, 333, 1, 333)}, None),
+        ({"twins": (3,), "stakes": (333, 333, 1, 333)}, ("a", "b")),
     ],
     ids=["large_proposal", "twin", "twin_and_small_stake"],
 )
@@ -157,7 +157,31 @@ def test_round_change_at_the_end_of_a_run_is_no_lasting_split():
     assert list_blocking_clients(client) == ("a", "b")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the smallest stake would need too many rounds")
 def test_endless_rounds_of_sixteen_nodes_block_beside_a_twin():
     client = create_client(get_round=lambda item: item.time_ms // 5000)
     assert list_blocking_clients(client, clients=("a", "b") * 8, stakes=(1,) * 16, twins=(3,)) == ("a", "b")
+
+
+def list_clients_beside_a_necessary_twin(stakes):
+    """The livelock needs a fifth instance."""
+    started_nodes = []
+    client = create_client(
+        lambda node: 1 if len(started_nodes) > 4 else 2, get_round=lambda item: item.time_ms // 5000
+    )
+
+    def run_step(item):
+        if item.kind == abi.START:
+            started_nodes[:] = [*started_nodes, item.node] if item.node else [0]
+        return client(item)
+
+    return list_blocking_clients(run_step, twins=(3,), stakes=stakes)
+
+
+def test_endless_rounds_that_need_a_twin_do_not_block_with_a_small_stake():
+    assert list_clients_beside_a_necessary_twin((1,) * 4) == ("a", "b")
+    assert list_clients_beside_a_necessary_twin((333, 333, 1, 333)) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the smallest stake would need too many rounds")
+def test_endless_rounds_that_need_a_twin_block_with_unequal_stakes():
+    assert list_clients_beside_a_necessary_twin((5, 5, 1, 5)) == ("a", "b")

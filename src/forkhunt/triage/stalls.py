@@ -44,6 +44,7 @@ from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.run import Run
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
+from forkhunt.triage.minimize.node_merging import remove_twins
 from forkhunt.triage.substitution import create_uniform_scenario, has_exact_shadows, substitute_client
 
 # "specific": the scenario finishes without the suspects. "incompatible": without any rule, they halt together
@@ -430,11 +431,14 @@ def _find_forbidden_stall(simulator: Simulator, scenario: Scenario, result: RunR
         return None
     state = _get_forbidden_state(simulator.protocol, scenario, result)
     if not ((state or _has_split_rounds(result)) and _is_stall_forbidden(simulator, scenario)):
-        # Latency can excuse a stall that the default network has too.
-        is_slower = scenario.network.max_delay_ms > Network().max_delay_ms
-        scenario = structs.replace(scenario, network=Network())
-        if not (is_slower and _is_stall_forbidden(simulator, scenario)):
+        # Latency or a twin can excuse a stall that needs neither.
+        variant = structs.replace(scenario, network=Network())
+        variants = [variant] if scenario.network.max_delay_ms > Network().max_delay_ms else []
+        if scenario.twins:
+            variants += filter(None, [remove_twins(simulator.protocol, variant)])
+        if not (forbidden := next((item for item in variants if _is_stall_forbidden(simulator, item)), None)):
             return None
+        scenario = forbidden
     stalling: dict[str, Scenario] = {}
     for name in simulator.client_names:
         uniform = create_uniform_scenario(scenario, name)

@@ -126,3 +126,9 @@ def merge_nodes(
         twins=tuple(positions[node] for node in twins),
         rules=tuple(filter(None, map(renumber_rule, renumbered.rules))),
     )
+
+
+def remove_twins(protocol: Protocol, scenario: Scenario) -> Scenario | None:
+    """Return `scenario` with one instance of each node. Renumbering removes the twins from the rules."""
+    single, nodes = structs.replace(scenario, twins=()), range(len(scenario.clients))
+    return merge_nodes(protocol, single, nodes, moves_stake=False, classes=classify_nodes(scenario))

@@ -21,7 +21,7 @@ from forkhunt.model.scenario import (
     replace_rule,
 )
 from forkhunt.triage import tuning
-from forkhunt.triage.minimize.node_merging import classify_nodes, merge_nodes
+from forkhunt.triage.minimize.node_merging import remove_twins
 
 
 def _rank_stakes(stakes: tuple[int, ...]) -> tuple[bool, int, int]:
@@ -66,10 +66,7 @@ def simplify_header(protocol: Protocol, scenario: Scenario) -> Iterator[Scenario
     if scenario.network != Network():
         yield structs.replace(scenario, network=Network())
     if scenario.twins:
-        # Renumbering removes the twins from the rules.
-        single, nodes = structs.replace(scenario, twins=()), range(len(scenario.clients))
-        classes = classify_nodes(scenario)
-        yield from filter(None, [merge_nodes(protocol, single, nodes, moves_stake=False, classes=classes)])
+        yield from filter(None, [remove_twins(protocol, scenario)])
     if scenario.byzantine and not scenario.twins:
         yield structs.replace(scenario, byzantine=())
     weights = tuple(protocol.get_initial_weights(scenario))
