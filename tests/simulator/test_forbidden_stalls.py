@@ -15,12 +15,14 @@ from forkhunt.model.protocol import StalledState
 from forkhunt.model.scenario import Inject, Match, Network, Scenario, Submit
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.protocols.nerova.plugin import Nerova
+from forkhunt.protocols.nerova.wire.schema import MAX_ROUND
 from forkhunt.protocols.raft import commands
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.stalls import attribute_stall
 
 pytestmark = pytest.mark.usefixtures("disable_rule_monitor")
 
+TWIN_REASON = "twins are removed only on the default network"
 INJECTION = Inject(at=Match(time_ms=1), sender=3, data="00")
 SCENARIO = Scenario(
     version=1,
@@ -185,3 +187,27 @@ def test_endless_rounds_that_need_a_twin_do_not_block_with_a_small_stake():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the smallest stake would need too many rounds")
 def test_endless_rounds_that_need_a_twin_block_with_unequal_stakes():
     assert list_clients_beside_a_necessary_twin((5, 5, 1, 5)) == ("a", "b")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last round excuses those before it")
+def test_endless_rounds_block_although_they_reach_the_last_round():
+    client = create_client(get_round=lambda item: min(item.time_ms // 50, MAX_ROUND))
+    assert list_blocking_clients(client) == ("a", "b")
+
+
+@pytest.mark.parametrize(
+    "twins",
+    [(), pytest.param((3,), marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=TWIN_REASON))],
+)
+def test_endless_rounds_that_need_latency_block_beside_a_twin(monkeypatch, twins):
+    network, networks, create_run = Network(20), [], Simulator.create_run
+    monkeypatch.setattr(
+        Simulator,
+        "create_run",
+        lambda self, item, **options: networks.append(item.network) or create_run(self, item, **options),
+    )
+    client = create_client(
+        lambda node: 1 if networks[-1] == network else 2, get_round=lambda item: item.time_ms // 5000
+    )
+    fields = {"clients": ("a", "b") * 8, "stakes": (1,) * 16, "network": network, "twins": twins}
+    assert list_blocking_clients(client, **fields) == ("a", "b")
