@@ -51,7 +51,8 @@ A third model tester then hid a Raft halt behind 50 ms of latency. An allowed st
 The first form of that discount counted injected bytes, and let twins excuse any round. The same tester hid a shared livelock behind three forged proposals, or one twin.
 If up to 120 failed rounds are needed, the cluster now gets another 40 minutes. Beyond that, as with twins among many small stakes, failed rounds do not block.
 A second tester hid a livelock of 8 and 16 nodes behind one irrelevant twin in that way, so the scenario now also runs without its twins.
-A third tester showed two cases that are still open, as expected failures: that run has only the default network, and a livelock that reaches the last round is excused.
+A third tester showed that this run had only the default network, and that reaching the last round excused the 929 before it. It now keeps its network too, and
+those rounds count. A first run that already ends in the last round is still excused.
 A livelock of seven nodes was still `clean`, because a run ended during a round change, which looked like a lasting split. Such a run is now repeated up to twice, with a later end.
 
 **What remains.** The default of `is_stall_allowed` is true, which daemons and third-party plug-ins keep: nothing says what their protocols

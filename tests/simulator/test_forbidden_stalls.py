@@ -22,7 +22,6 @@ from forkhunt.triage.stalls import attribute_stall
 
 pytestmark = pytest.mark.usefixtures("disable_rule_monitor")
 
-TWIN_REASON = "twins are removed only on the default network"
 INJECTION = Inject(at=Match(time_ms=1), sender=3, data="00")
 SCENARIO = Scenario(
     version=1,
@@ -189,16 +188,12 @@ def test_endless_rounds_that_need_a_twin_block_with_unequal_stakes():
     assert list_clients_beside_a_necessary_twin((5, 5, 1, 5)) == ("a", "b")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last round excuses those before it")
 def test_endless_rounds_block_although_they_reach_the_last_round():
     client = create_client(get_round=lambda item: min(item.time_ms // 50, MAX_ROUND))
     assert list_blocking_clients(client) == ("a", "b")
 
 
-@pytest.mark.parametrize(
-    "twins",
-    [(), pytest.param((3,), marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=TWIN_REASON))],
-)
+@pytest.mark.parametrize("twins", [(), (3,)])
 def test_endless_rounds_that_need_latency_block_beside_a_twin(monkeypatch, twins):
     network, networks, create_run = Network(20), [], Simulator.create_run
     monkeypatch.setattr(
@@ -211,3 +206,9 @@ def test_endless_rounds_that_need_latency_block_beside_a_twin(monkeypatch, twins
     )
     fields = {"clients": ("a", "b") * 8, "stakes": (1,) * 16, "network": network, "twins": twins}
     assert list_blocking_clients(client, **fields) == ("a", "b")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no run shows which faults advanced the rounds")
+def test_endless_rounds_block_although_the_first_run_ends_in_the_last_round():
+    client = create_client(get_round=lambda item: min(item.time_ms, MAX_ROUND))
+    assert list_blocking_clients(client) == ("a", "b")

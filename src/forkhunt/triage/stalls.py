@@ -345,6 +345,18 @@ def _get_forbidden_state(protocol: Protocol, scenario: Scenario, result: RunResu
     return state if state and is_stalled(result) and not protocol.is_stall_allowed(scenario, state) else None
 
 
+def _get_state_before_last_round(
+    protocol: Protocol, scenario: Scenario, result: RunResult, start_round: int
+) -> StalledState | None:
+    """Return the state one round earlier, if forbidden. The last round excuses none since `start_round`."""
+    if (state := result.stalled_state) is None or not state.heights:
+        return None
+    earlier = state._replace(rounds={node: number - 1 for node, number in state.rounds.items()})
+    if _get_lowest_position(earlier)[1] <= start_round:
+        return None
+    return _get_forbidden_state(protocol, scenario, result._replace(stalled_state=earlier))
+
+
 def _get_lowest_position(state: StalledState) -> tuple[int, int]:
     """Return the lowest height in `state`, and the highest round of the nodes that have it."""
     lowest_height = min(state.heights.values())
@@ -397,10 +409,12 @@ def _is_stall_forbidden(simulator: Simulator, scenario: Scenario) -> bool:
         result = _run_past_round_change(simulator, scenario, end_ms)
         state = _get_forbidden_state(simulator.protocol, scenario, result)
         # A rule that starts during the wait is a new fault.
-        if state and result.fired_rules <= {*fired_rules, len(scenario.rules)}:
-            later_height, later_round = _get_lowest_position(state)
+        has_new_fault = not result.fired_rules <= {*fired_rules, len(scenario.rules)}
+        later = state or _get_state_before_last_round(simulator.protocol, scenario, result, round_number)
+        if later and not has_new_fault:
+            later_height, later_round = _get_lowest_position(later)
             failed_count = later_round - round_number
-            if later_height == height and not 0 < failed_count < _compute_required_rounds(scenario, state):
+            if later_height == height and not 0 < failed_count < _compute_required_rounds(scenario, later):
                 return True
     return False
 
@@ -435,7 +449,9 @@ def _find_forbidden_stall(simulator: Simulator, scenario: Scenario, result: RunR
         variant = structs.replace(scenario, network=Network())
         variants = [variant] if scenario.network.max_delay_ms > Network().max_delay_ms else []
         if scenario.twins:
-            variants += filter(None, [remove_twins(simulator.protocol, variant)])
+            variants += filter(
+                None, [remove_twins(simulator.protocol, item) for item in dict.fromkeys((scenario, variant))]
+            )
         if not (forbidden := next((item for item in variants if _is_stall_forbidden(simulator, item)), None)):
             return None
         scenario = forbidden
