@@ -1,6 +1,8 @@
 """A restore beside a surviving disk, whose records and checkpoint depend on lost records."""
 
+import asyncio
 import sqlite3
+import threading
 from contextlib import closing
 from typing import NamedTuple
 
@@ -12,9 +14,11 @@ from fake_engine import Behavior, create_cause, create_reproduction
 
 from forkhunt.cluster import api, records, tasks
 from forkhunt.cluster.admin.backup import create_backup, restore_backup
-from forkhunt.cluster.coordinator import checkpoint, results
+from forkhunt.cluster.coordinator import checkpoint, results, tuning
 from forkhunt.cluster.storage.messages import ExchangeRequest
 from forkhunt.cluster.streams import Entry
+from forkhunt.cluster.worker import results as worker_results
+from forkhunt.cluster.worker.link import CoordinatorLink
 from forkhunt.model.errors import UnavailableError
 from forkhunt.model.finding import Report
 from forkhunt.model.work import DuplicateHits, ExploreResult, RecheckResult, Statistics
@@ -189,6 +193,42 @@ def test_rerun_does_not_complete_the_part_of_its_chunk_whose_result_a_restore_ha
     restore_alone(cluster, tmp_path / "backup")
     worker.submit_outcome(second, empty)
     assert cluster.admin.get_campaign(campaign).task_counts == {"rerun": 1}
+
+
+@pytest.mark.parametrize("cause", ["several_parts", "large_result"])
+def test_unit_runs_again_if_a_restore_has_lost_its_early_candidates(cluster, tmp_path, monkeypatch, cause):
+    if cause == "several_parts":
+        monkeypatch.setattr(tuning, "EXECUTORS_PER_BASE_BUDGET", 1)
+    else:
+        monkeypatch.setattr(worker_results, "MAX_BODY_SIZE", 1)
+    has_result, has_backup, has_final_result, is_restored = (threading.Event() for _ in range(4))
+    submit_result = CoordinatorLink.submit_result
+
+    async def delay_result(link, submission):
+        if isinstance(submission.task, tasks.ExploreTask):
+            has_result.set()
+            await asyncio.to_thread(wait_until, has_backup.is_set)
+            if submission.outcome.is_final:
+                has_final_result.set()
+                await asyncio.to_thread(wait_until, is_restored.is_set)
+        return await submit_result(link, submission)
+
+    monkeypatch.setattr(CoordinatorLink, "submit_result", delay_result)
+    # One unit has all scenarios. Its hits are all candidates, which precede its final result.
+    scenario_limit = 8 if cause == "several_parts" else 4
+    campaign = cluster.start_campaign(Behavior(bugs={"bug": 7}), scenario_limit=scenario_limit)
+    cluster.start_worker("worker-0", 2)
+    wait_until(has_result.is_set)
+    create_backup(cluster.config, "admin", tmp_path / "backup")
+    has_backup.set()
+    wait_until(has_final_result.is_set)
+    wait_until(cluster.list_finding_ids)
+    wait_until(lambda: cluster.admin.get_campaign(campaign).task_counts == {"explore": 1})
+    restore_alone(cluster, tmp_path / "backup")
+    [subject] = [item.subject for item in cluster.admin.get_verdict(campaign).reasons if item.subject]
+    cluster.admin.make_decision(api.DecisionRequest("1", "waive", subject, "accepted", campaign))
+    is_restored.set()
+    assert cluster.wait_until_settled(campaign).verdict.verdict == "blocked"
 
 
 def test_result_that_a_coordinator_cannot_record_does_not_occupy_its_executor(cluster, monkeypatch):

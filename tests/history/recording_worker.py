@@ -46,8 +46,8 @@ def record_acknowledgements() -> None:
         pending[job.task.id].update(find_scenarios(outcome))
         return outcome, cpu_seconds
 
-    async def submit_recorded_result(self: CoordinatorLink, submission: Submission) -> None:
-        await submit_result(self, submission)
+    async def submit_recorded_result(self: CoordinatorLink, submission: Submission):
+        lengths = await submit_result(self, submission)
         time, outcome = get_time(), submission.outcome
         known = set(find_scenarios(outcome))
         if getattr(outcome, "is_final", True):
@@ -56,5 +56,6 @@ def record_acknowledgements() -> None:
         for source in {source for source, _ in known}:
             scenarios = tuple(sorted(scenario for other, scenario in known if other == source))
             recorder.record_event(KnownScenarios(source, time, scenarios))
+        return lengths
 
     ExecutorPool.run_job, CoordinatorLink.submit_result = run_recorded_job, submit_recorded_result

@@ -365,6 +365,7 @@ class Submission(Struct):
     """`attempt` is unique to this run of `task`, so that a repeated request counts once.
 
     `work_seconds` is the executor time that can count toward the duration of a campaign.
+    `required_lengths` is the prefix of the log that holds the earlier submissions of this run.
     """
 
     worker: WorkerName
@@ -374,6 +375,7 @@ class Submission(Struct):
     cpu_seconds: CpuSeconds = 0.0
     unreported_cpu_seconds: CpuSeconds = 0.0
     work_seconds: CpuSeconds = 0.0
+    required_lengths: Lengths = {}
     release: str = RELEASE
 
 

@@ -19,7 +19,7 @@ from forkhunt.cluster.coordinator.recovery import detach_outdated_rerun
 from forkhunt.cluster.coordinator.report_records import MAX_MESSAGE_LENGTH
 from forkhunt.cluster.coordinator.sampling import HitSampler
 from forkhunt.cluster.coordinator.state import CampaignState, CoordinatorState
-from forkhunt.cluster.streams import Position
+from forkhunt.cluster.streams import Position, covers_lengths
 from forkhunt.cluster.tasks import (
     MAX_BATCH_LENGTH,
     Analyzed,
@@ -149,6 +149,9 @@ class _SubmissionWriter:
         # By `HitsOmitted.report_kind`: the reports whose occurrences the unit stands for.
         self._omitted_reports: dict[ReportKind | None, list[Report]] = {}
         self._is_final = not isinstance(submission.outcome, Explored) or submission.outcome.is_final
+        if not self._is_repeated and not covers_lengths(state.applied, submission.required_lengths):
+            # A restore has lost evidence that this run sent ahead, so the task must run again.
+            self._is_final = False
 
     def append_records(self, candidate: Reproduction | None, unreported_cpu_seconds: float) -> None:
         submission, builds = self._submission, self._builds

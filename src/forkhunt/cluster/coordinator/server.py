@@ -28,6 +28,7 @@ from forkhunt.cluster.coordinator.scheduler import Scheduler
 from forkhunt.cluster.coordinator.shedding import QueryShedder
 from forkhunt.cluster.coordinator.state import CampaignState, CoordinatorState
 from forkhunt.cluster.coordinator.tracker import BuildTracker
+from forkhunt.cluster.streams import Lengths
 from forkhunt.cluster.tasks import (
     MAX_SUBMISSION_SIZE,
     RELEASE,
@@ -361,7 +362,7 @@ class Coordinator:
         poll.campaign = poll.campaign and self.state.resolve_campaign_id(poll.campaign)
         return await self.scheduler.serve_poll(poll)
 
-    async def _record_submission(self, call: Call) -> None:
+    async def _record_submission(self, call: Call) -> Lengths:
         call = call._replace(request=call.request.clone(client_max_size=MAX_SUBMISSION_SIZE))
         await _require_same_release(call)
         submission = await call.read_body(Submission)
@@ -376,6 +377,7 @@ class Coordinator:
             _logger.exception("result not recorded", extra={"task": submission.task.id})
             raise RequestError(422, f"the coordinator cannot record it: {error!r}") from None
         self.scheduler.request_pass()
+        return self.state.applied
 
     async def _read_payloads(self, call: Call) -> bytes:
         request = await call.read_body(PayloadRequest)

@@ -16,6 +16,7 @@ from prometheus_client import Metric
 from forkhunt.cluster import tasks
 from forkhunt.cluster.api import MAX_BODY_SIZE, BuildSet
 from forkhunt.cluster.config import Cluster
+from forkhunt.cluster.streams import Lengths, unite_lengths
 from forkhunt.cluster.tasks import Assignment, Explored, ExploreTask, Failed, Outcome
 from forkhunt.cluster.transport.blobs import BlobStore
 from forkhunt.cluster.transport.errors import RequestError
@@ -103,6 +104,8 @@ class Agent:
         self._campaign = campaign
         # The executors that each held task still needs.
         self._demands: dict[str, int] = {}
+        # By held task: `Submission.required_lengths`.
+        self._saved_lengths: dict[str, Lengths] = {}
         self._prefetched_ids: set[str] = set()
         self._failed_build_sets: set[str] = set()
         self._suspended_count = 0
@@ -128,6 +131,7 @@ class Agent:
                 for assignment in reply.assignments:
                     if (task := assignment.task).id not in self._demands:
                         self._demands[task.id] = tasks.count_parts(task)
+                        self._saved_lengths[task.id] = {}
                         self._prefetched_ids.add(task.build_set)
                         group.create_task(self._run_assignment(assignment))
                 for build_set in reply.upcoming_builds:
@@ -170,7 +174,7 @@ class Agent:
         part_count = tasks.count_parts(task)
         parts = await asyncio.gather(*(self._run_part(assignment, part) for part in range(part_count)))
         if len(results := list(filter(None, parts))) < part_count:
-            del self._demands[task.id]
+            del self._demands[task.id], self._saved_lengths[task.id]
             self._has_capacity.set()
             return
         outcomes = [result.outcome for result in results]
@@ -191,7 +195,7 @@ class Agent:
             self._failed_build_sets.discard(task.build_set)
             work_seconds = sum(result.work_seconds for result in results)
             outcome = await self._submit(task, outcome, cpu_seconds, work_seconds)
-        del self._demands[task.id]
+        del self._demands[task.id], self._saved_lengths[task.id]
         self._task_counts[tasks.get_kind(task), "failed" if isinstance(outcome, Failed) else "completed"] += 1
         self._cpu_seconds += cpu_seconds
         if isinstance(outcome, Failed):
@@ -308,10 +312,13 @@ class Agent:
             outcome = structs.replace(outcome, result=structs.replace(outcome.result, coverage=coverage))
         try:
             for part in split_outcome(outcome):
+                attempt, required = secrets.token_hex(8), self._saved_lengths[task.id]
                 submission = tasks.Submission(
-                    self._name, secrets.token_hex(8), task, part, cpu_seconds, unreported, work_seconds
+                    self._name, attempt, task, part, cpu_seconds, unreported, work_seconds, required
                 )
-                await self._link.submit_result(submission)
+                lengths = await self._link.submit_result(submission)
+                # Another part of the unit can have been saved meanwhile.
+                self._saved_lengths[task.id] = unite_lengths([self._saved_lengths[task.id], lengths])
         except RequestError as error:
             if not isinstance(outcome, Failed):
                 return await self._submit(task, Failed(f"the result was rejected: {error}"), cpu_seconds)

@@ -9,7 +9,7 @@ from functools import partial
 from http import HTTPStatus
 from typing import Any, Final, TypeVar
 
-from forkhunt.cluster.streams import covers_lengths
+from forkhunt.cluster.streams import Lengths, covers_lengths
 from forkhunt.cluster.tasks import (
     MAX_SOURCE_WAIT_S,
     FeedPage,
@@ -130,9 +130,9 @@ class CoordinatorLink:
                         await response.read()
                         self._index = min(self._index, index)
 
-    async def submit_result(self, submission: Submission) -> None:
-        """Return once a coordinator has saved `submission`, however long that takes."""
-        await self._post(self._index, "/v1/work/results", submission, type(None))
+    async def submit_result(self, submission: Submission) -> Lengths:
+        """Return a prefix of the log that holds `submission`, however long saving it takes."""
+        return await self._post(self._index, "/v1/work/results", submission, Lengths)
 
     async def fetch_payloads(self, task: Task) -> list[bytes]:
         """Return the encoded inputs of `task`, or raise `ObsoleteTaskError`."""
