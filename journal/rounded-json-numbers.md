@@ -25,6 +25,12 @@ b9eb912. A bundle without a recording gets the new notation. Another tester foun
 the earlier notation is that of doubles (`test_finding_that_has_a_rounded_decimal_still_replays`). The recordings of ba1e568, which
 compared them exactly, cannot be told from those. A finding of that commit with a value beyond a double's precision does not replay.
 
-**Not fixed.** A selected string is compared without its quotes, so `"1"` equals `1`. Within an object or array they differ. Patterns
-and logged votes need the bare text, and marking the type would make a false divergence of two releases that print one 64-bit integer
-in those two forms. It was not attempted.
+**Fourth fault.** A selected string was compared without its quotes, so `"1"` equaled `1`, a missed divergence. Quoting the string
+was rejected: it would make a false divergence between a build that logs its values and one that is queried, and logged votes
+need the bare text. The record keeps its text, and has the JSON type in its argument. The oracle splits a text only if builds that
+select the same fields gave it both types. A build that reads that text in another way is on neither side. The test of a fix
+compares the types too, or it would call the corrected output repeated.
+
+That costs another trace digest for each run with a `field`, and a key `compares_value_types` in a daemon's recorded inputs, which earlier
+releases cannot read. A recording without it replays without types. The tests are `test_string_differs_from_another_type_with_its_text`
+and the four after it, one with a bundle of 091e11e.

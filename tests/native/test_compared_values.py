@@ -136,10 +136,68 @@ def test_error_of_the_host_keeps_an_earlier_divergence(tmp_path, monkeypatch):
     assert DescribedRun(tmp_path, "finalize_and_fail late_fork").result.divergences
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a selected string is compared without quotes")
-def test_string_differs_from_the_number_with_its_text(tmp_path):
-    run = DescribedRun(tmp_path, 'respond Server:test {"result":"1"} {"result":1} $index', daemon=QUERY)
-    assert run.result.divergences
+@pytest.mark.parametrize("text", ["1", "true", "[]", "1" * 80])
+def test_string_differs_from_another_type_with_its_text(tmp_path, capsys, text):
+    run = DescribedRun(
+        tmp_path, f'respond Server:test {{"result":"{text}"}} {{"result":{text}}} $index', daemon=QUERY
+    )
+    [divergence] = run.result.divergences
+    other, string = divergence.sides
+    assert (divergence.height, string.nodes, string.value) == (1, (0,), other.value + b" as a string")
+    bundle = str(tmp_path / "bundle")
+    assert run_command(["simulate", str(run.campaign_path), str(run.scenario_path), "--output", bundle]) == 0
+    assert run_command(["replay", bundle]) == 0
+    assert run_command(["explain", bundle, "--html", str(tmp_path / "page.html")]) == 0
+
+
+def test_types_of_execution_results_are_compared(tmp_path):
+    query = QUERY.replace(" }", ', results = { port = 7000, path = "/$height", field = "code" } }')
+    bodies = '{"result":"block","code":"0"} {"result":"block","code":0}'
+    [divergence] = DescribedRun(
+        tmp_path, f"respond Server:test {bodies} $index", daemon=query
+    ).result.divergences
+    assert [side.value.startswith(b"block with results ") for side in divergence.sides] == [True, True]
+
+
+@pytest.mark.parametrize("selection", ['field = "id"', """field = "result", pattern = '(?P<value>.+)'"""])
+def test_type_is_ignored_for_a_build_that_selects_its_value_differently(tmp_path, selection):
+    daemon = f"""{QUERY}
+        [builds.c]
+        path = "build"
+        runtime = "native"
+        daemon.arguments = ["respond", "Server:test", '{{"result":1,"id":1}}', "0"]
+        daemon.query = {{ port = 7000, path = "/$height", {selection} }}"""
+    run = DescribedRun(tmp_path, 'respond Server:test {"result":"1"} {"result":1} $index', daemon=daemon)
+    assert run.simulator.run(structs.replace(run.scenario, clients=("a", "c"))).divergences == ()
+    result = run.simulator.run(structs.replace(run.scenario, clients=("a", "b", "c"), stakes=(1, 1, 1)))
+    assert [side.clients for side in result.divergences[0].sides] == [("b",), ("a",)]
+
+
+def test_change_of_the_type_is_a_fix(tmp_path, capsys):
+    daemon = f"""{QUERY}
+        [builds.c]
+        path = "build"
+        runtime = "native"
+        daemon.arguments = ["respond", "Server:test", '{{"result":"1"}}', "0"]"""
+    run, bundle = (
+        DescribedRun(tmp_path, 'respond Server:test {"result":1} 0', daemon=daemon),
+        str(tmp_path / "f"),
+    )
+    run.scenario_path.write_text(run.scenario_path.read_text().replace('"b"', '"c"'))
+    assert run_command(["simulate", str(run.campaign_path), str(run.scenario_path), "--output", bundle]) == 0
+    run.campaign_path.write_text(run.campaign_path.read_text().replace('"1"}', "1}"))
+    capsys.readouterr()
+    run_command(["replay", bundle, "--builds", str(run.campaign_path)])
+    assert "Fixed" in capsys.readouterr().out
+
+
+def test_finding_that_ignored_types_still_replays(tmp_path, capsys):
+    # Commit 091e11e saved this divergence of 2 from both "1" and 1.
+    stored, minimized = str(PROGRAMS.parent / "untyped-values.bundle"), str(tmp_path / "bundle")
+    assert run_command(["replay", stored]) == 0
+    assert "as a string" not in capsys.readouterr().out
+    assert run_command(["minimize", stored, "--output", minimized]) == 0
+    assert [run_command(["replay", minimized, *options]) for options in ([], ["--minimized"])] == [0, 0]
 
 
 def test_finding_that_has_a_rounded_decimal_still_replays(capsys):

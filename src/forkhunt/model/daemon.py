@@ -27,6 +27,7 @@ class RpcPlan(NamedTuple):
     variables: Variables = MappingProxyType({})
     # As in `StartPayload`.
     keeps_whole_fractions: bool = False
+    ignores_value_types: bool = False
 
 
 class Launch(NamedTuple):

@@ -22,6 +22,10 @@ TYPE_OFFSET, ROUND_OFFSET, HEIGHT_OFFSET, BODY_OFFSET = 4, 5, 9, 17
 VOTE_HASH_SIZE: Final = 8
 # Follows the decision in a finalized value. Then comes the hash of its execution results, unless pruned.
 RESULTS_SEPARATOR: Final = b" with results "
+# The argument of a FINALIZE record has the JSON type of the decision, and shifted, that of its results.
+# Text from a log, a pattern or a whole response is UNTYPED.
+UNTYPED, STRING, NON_STRING = range(3)
+RESULTS_TYPE_SHIFT: Final = 2
 _POSITION: Final = struct.Struct("<BIQ")
 
 # Flags. A segment with SYN, FIN or data has a sequence number of its own.
@@ -37,8 +41,8 @@ DATA_OFFSET: Final = BODY_OFFSET + SEGMENT_HEADER.size
 class StartPayload(Struct, omit_defaults=True):
     """The JSON payload of START. `nodes` has the template variables of each node, `host` among them.
 
-    With `keeps_whole_fractions`, a queried fraction is a double, and 1.0 differs from 1. Only earlier
-    recordings replay with that.
+    With `keeps_whole_fractions`, a queried fraction is a double, and 1.0 differs from 1. With
+    `ignores_value_types`, every value is UNTYPED. Only earlier recordings replay with those.
     """
 
     heights: int
@@ -46,6 +50,7 @@ class StartPayload(Struct, omit_defaults=True):
     triggers: tuple[EventTrigger, ...] = ()
     variant: int = 0
     keeps_whole_fractions: bool = False
+    ignores_value_types: bool = False
 
 
 def encode_message(message_type: int, height: int, round_number: int, body: bytes) -> bytes:

@@ -21,6 +21,7 @@ from forkhunt.simulator.oracle import FaultModel, Finalization, Judgement, Wipe,
 from forkhunt.simulator.result import Ending, RunResult
 from forkhunt.simulator.run import Run
 from forkhunt.simulator.step_log import KernelStepLog
+from forkhunt.simulator.value_types import find_type_conflicts
 
 # Far beyond any run of the search. At 64 nodes, a height has about 130 of the 8 million records.
 _LONG_RUN_MS: Final = 3_600_000
@@ -42,7 +43,16 @@ def _list_finalizations(run: Run, conflict_height: int) -> list[tuple[int, Final
         (index, decode_finalization(int(row["node"]), run.client_names[row["client"]], read_payload(row)))
         for index, row in zip(np.flatnonzero(is_needed).tolist(), records[is_needed], strict=True)
     ]
-    return _fill_pruned_results(reports) if run.protocol.has_connections else reports
+    if not run.protocol.has_connections:
+        return reports
+    typed_values = find_type_conflicts(memory)
+    return _fill_pruned_results(
+        [
+            (index, report._replace(value=value))
+            for index, report in reports
+            if (value := typed_values.get(index, report.value)) is not None
+        ]
+    )
 
 
 def _fill_pruned_results(reports: list[tuple[int, Finalization]]) -> list[tuple[int, Finalization]]:
@@ -76,7 +86,11 @@ def _create_fault_model(run: Run) -> FaultModel:
 
 def judge_run(run: Run) -> Judgement:
     """Judge the finalizations of `run` so far."""
-    conflict_height = run.memory["any_conflict_height"]
+    # The kernel compares only the text of values.
+    indexes = list(find_type_conflicts(run.memory)) if run.protocol.has_connections else []
+    conflict_height = min(
+        [run.memory["any_conflict_height"], *run.memory.records["height"][indexes].tolist()]
+    )
     if conflict_height == state.HEIGHT_CAPACITY:
         return Judgement()
     # A wipe precedes the record whose index it has, and the sort is stable.

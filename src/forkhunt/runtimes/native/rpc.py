@@ -5,6 +5,7 @@ It is on the node's own host, so no network rule affects it, and it pauses and r
 
 import base64
 import re
+import zlib
 from collections import deque
 from collections.abc import Callable
 from decimal import MAX_PREC, Context, Decimal, Inexact
@@ -25,6 +26,7 @@ from forkhunt.model.events import (
     QUERY_END_EVENT,
     QUERY_START_EVENT,
 )
+from forkhunt.model.segment import NON_STRING, RESULTS_TYPE_SHIFT, STRING, UNTYPED
 from forkhunt.runtimes.interface import StepError
 from forkhunt.runtimes.native.console import Console
 from forkhunt.runtimes.native.described import encode_finalization
@@ -64,10 +66,10 @@ _JSON_DECODERS: Final = {
 }
 
 
-def _select_value(body: bytes, field: str | None, keeps_whole_fractions: bool) -> bytes | None:
-    """Return the `field` of the JSON `body`, in a canonical form. None means that it is absent or null."""
+def _select_value(body: bytes, field: str | None, keeps_whole_fractions: bool) -> tuple[bytes | None, int]:
+    """Return the `field` of the JSON `body` in a canonical form, or None if absent or null, and its type."""
     if field is None:
-        return body
+        return body, UNTYPED
     try:
         value: Any = _JSON_DECODERS[keeps_whole_fractions].decode(body)
         for key in field.split(".") if field else ():
@@ -75,10 +77,12 @@ def _select_value(body: bytes, field: str | None, keeps_whole_fractions: bool) -
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, Inexact):
         raise ClientError("malformed report: the response to the query is not JSON") from None
     except (LookupError, TypeError, ValueError):
-        return None
+        return None, UNTYPED
     if value is None:
-        return None
-    return value.encode() if isinstance(value, str) else msgspec.json.encode(value, order="sorted")
+        return None, UNTYPED
+    if isinstance(value, str):
+        return value.encode(), STRING
+    return msgspec.json.encode(value, order="sorted"), NON_STRING
 
 
 class RpcClient:
@@ -105,9 +109,10 @@ class RpcClient:
         self._height = 1
         # The value at `_height`, while its results are being queried.
         self._value: bytes | None = None
+        self._value_type = UNTYPED
         self._has_applied = False
-        # By height, the hash of the payload that this instance has reported.
-        self._reported: dict[int, bytes] = {}
+        # By height, the hash of the payload and the types that this instance has reported.
+        self._reported: dict[int, tuple[bytes, int]] = {}
         # Set by the final query: the highest height that had an answer before it.
         self._answered_height: int | None = None
         self._retry_end_ns = 0
@@ -115,7 +120,8 @@ class RpcClient:
             self._query: Query = launch.rpc.query
             self._deadlines[self._send_query] = 0
             console.on_applied = self._handle_applied
-            self._add_event(QUERY_START_EVENT)
+            fields = self._query.field, self._query.results and self._query.results.field
+            self._add_event(QUERY_START_EVENT, zlib.crc32(msgspec.json.encode(fields)))
         if self._submission is not None and self._submission.interval_ms is not None:
             self._workload_interval_ns = self._submission.interval_ms * MILLISECOND_NS
             self._deadlines[self._generate_transaction] = 0
@@ -136,8 +142,8 @@ class RpcClient:
         method = request.method or ("GET" if request.body is None else "POST")
         return HttpCall(listener, method, expand(request.path), expand(request.body).encode(), on_end)
 
-    def _add_event(self, event: int) -> None:
-        self._outbox.add_events([(event, EVENT_HEADER.pack(NO_TRIGGER, CURRENT_HEIGHT, 0))])
+    def _add_event(self, event: int, round_number: int = 0) -> None:
+        self._outbox.add_events([(event, EVENT_HEADER.pack(NO_TRIGGER, CURRENT_HEIGHT, round_number))])
 
     def _cancel_query(self) -> None:
         if (call := self._call) is not None:
@@ -175,11 +181,13 @@ class RpcClient:
         delay_ns = _QUERY_TIMEOUT_NS if self._call else self._query.interval_ms * MILLISECOND_NS
         self._deadlines[self._send_query] = self._get_time() + delay_ns
 
-    def _advance_height(self, payload: bytes | None) -> None:
+    def _advance_height(self, payload: bytes | None, results_type: int = UNTYPED) -> None:
         """Report the FINALIZE `payload` of the current height if it is new, and go to the next height."""
-        if payload is not None and self._reported.get(self._height) != (digest := sha256(payload).digest()):
-            self._reported[self._height] = digest
-            self._outbox.add_record(abi.FINALIZE, 0, payload)
+        if payload is not None:
+            types = self._value_type | results_type << RESULTS_TYPE_SHIFT
+            if self._reported.get(self._height) != (key := (sha256(payload).digest(), types)):
+                self._reported[self._height] = key
+                self._outbox.add_record(abi.FINALIZE, types, payload)
         self._height, self._value = self._height + 1, None
 
     def _finish_query(self, call: Call) -> None:
@@ -202,9 +210,11 @@ class RpcClient:
             return MILLISECOND_NS
         # Many command-line clients print nothing for a missing key, and still succeed.
         has_answer = response.is_success and (body or not request.command)
-        value = (
-            _select_value(body, request.field, self._launch.rpc.keeps_whole_fractions) if has_answer else None
-        )
+        plan, value, value_type = self._launch.rpc, None, UNTYPED
+        if has_answer:
+            value, value_type = _select_value(body, request.field, plan.keeps_whole_fractions)
+        if request.pattern is not None or plan.ignores_value_types:
+            value_type = UNTYPED
         if value is not None and request.pattern is not None:
             value = match["value"] if (match := re.search(request.pattern.encode(), value)) else None
         if value is None:
@@ -216,11 +226,12 @@ class RpcClient:
         self._retry_end_ns = self._get_time() + _QUERY_TIMEOUT_NS
         if self._value is None and not value.strip():
             raise StepError(f"daemon.query: the value is empty in the response {body[:LOGGED_BODY_SIZE]!r}")
-        if self._value is None and self._query.results is not None:
-            self._value = value
-        else:
-            parts = (value,) if self._value is None else (self._value, value)
-            self._advance_height(encode_finalization(self._height, *parts))
+        if self._value is not None:
+            self._advance_height(encode_finalization(self._height, self._value, value), value_type)
+            return 0
+        self._value, self._value_type = value, value_type
+        if self._query.results is None:
+            self._advance_height(encode_finalization(self._height, value))
         return 0
 
     def _skip_height(self) -> None:

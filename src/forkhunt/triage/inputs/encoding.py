@@ -73,6 +73,8 @@ class RunInputs(Struct, kw_only=True, omit_defaults=True, forbid_unknown_fields=
     descriptions: dict[bytes, str] = {}
     # False for a daemon's run from before its queries gave whole numbers the form of integers.
     normalizes_numbers: bool = False
+    # False for a daemon's run from before its queries told a string from a number with its text.
+    compares_value_types: bool = False
 
 
 def compute_digest(*values: object) -> bytes:

@@ -65,6 +65,7 @@ class _Recorder:
             has_comparable_outputs=protocol.has_comparable_outputs,
             genesis=protocol.encode_genesis(scenario),
             normalizes_numbers=protocol.has_connections,
+            compares_value_types=protocol.has_connections,
             initial_weights=tuple(protocol.get_initial_weights(scenario)),
             transactions=tuple(protocol.encode_transactions(scenario)) if has_transactions else (),
         )

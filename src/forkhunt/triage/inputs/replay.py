@@ -1,7 +1,7 @@
 """Replays recorded inputs through a wrapper around the installed plug-in, on any builds."""
 
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import cached_property, partial
 from typing import Any, NoReturn
 
@@ -212,15 +212,19 @@ def _disable_payloads(protocol: Protocol, error: InputError) -> Protocol:
     )
 
 
-def _set_number_notation(genesis: bytes, *, keeps_whole_fractions: bool) -> bytes:
-    """Return a daemon's `genesis` with that field of `StartPayload`. Any other genesis stays as it is."""
+def _set_notation(genesis: bytes, fields: Mapping[str, bool]) -> bytes:
+    """Return a daemon's `genesis` with those `fields` of `StartPayload`. Any other genesis stays as it is."""
+    payload = _decode_start_payload(genesis)
+    if payload is None or (changed := msgspec.structs.replace(payload, **fields)) == payload:
+        return genesis
+    return msgspec.json.encode(changed)
+
+
+def _decode_start_payload(genesis: bytes) -> StartPayload | None:
     try:
-        payload = msgspec.json.decode(genesis, type=StartPayload)
+        return msgspec.json.decode(genesis, type=StartPayload)
     except (msgspec.DecodeError, UnicodeDecodeError):
-        return genesis
-    if payload.keeps_whole_fractions == keeps_whole_fractions:
-        return genesis
-    return msgspec.json.encode(msgspec.structs.replace(payload, keeps_whole_fractions=keeps_whole_fractions))
+        return None
 
 
 def load_recorded_inputs(
@@ -234,12 +238,14 @@ def load_recorded_inputs(
     if not inputs:
         return protocol, decode_scenario(encoded, protocol)
     recorded = decode_inputs(inputs)
-    has_earlier_notation = False
-    if protocol.has_connections:
-        # The plug-in never sets the field, so it must not count as a change of the encoding.
-        genesis = _set_number_notation(recorded.genesis, keeps_whole_fractions=False)
-        has_earlier_notation = not recorded.normalizes_numbers or genesis != recorded.genesis
-        recorded.genesis = genesis
+    notation: dict[str, bool] = {}
+    if protocol.has_connections and (payload := _decode_start_payload(recorded.genesis)):
+        notation = {
+            "keeps_whole_fractions": payload.keeps_whole_fractions or not recorded.normalizes_numbers,
+            "ignores_value_types": payload.ignores_value_types or not recorded.compares_value_types,
+        }
+        # The plug-in never sets these fields, so they must not count as a change of the encoding.
+        recorded.genesis = _set_notation(recorded.genesis, dict.fromkeys(notation, False))
     protocol = override_protocol(
         protocol,
         message_types=recorded.message_types,
@@ -259,11 +265,11 @@ def load_recorded_inputs(
     replayer = _Replayer(protocol, scenario, recorded)
 
     def encode_earlier_genesis(scenario: Scenario) -> bytes:
-        return _set_number_notation(replayer.encode_genesis(scenario), keeps_whole_fractions=True)
+        return _set_notation(replayer.encode_genesis(scenario), notation)
 
     wrapper: Protocol = override_protocol(
         protocol,
-        encode_genesis=encode_earlier_genesis if has_earlier_notation else replayer.encode_genesis,
+        encode_genesis=encode_earlier_genesis if any(notation.values()) else replayer.encode_genesis,
         get_initial_weights=replayer.get_initial_weights,
         encode_transactions=replayer.encode_transactions,
         create_adversary=replayer.create_adversary,
