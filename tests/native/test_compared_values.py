@@ -129,11 +129,14 @@ def test_new_finding_replays_with_whole_numbers_as_integers(tmp_path, capsys):
     assert "'1'" in capsys.readouterr().out
 
 
-@pytest.mark.xfail(strict=True, raises=UnsupportedError, reason="the run could differ on another host")
-def test_error_of_the_host_keeps_an_earlier_divergence(tmp_path, monkeypatch):
-    # As for a missing instruction, and for wasmtime's stack limit.
-    monkeypatch.setattr(UnsupportedError, "is_portable", False)
-    assert DescribedRun(tmp_path, "finalize_and_fail late_fork").result.divergences
+def test_error_of_the_host_keeps_an_earlier_divergence(tmp_path, capsys):
+    run, bundle = DescribedRun(tmp_path, "finalize_and_fail instruction"), str(tmp_path / "bundle")
+    assert ([item.height for item in run.result.divergences], run.result.failures) == ([1], ())
+    with pytest.raises(UnsupportedError, match="femms"):
+        run.simulator.run(structs.replace(run.scenario, clients=("b", "b")))
+    assert run_command(["simulate", str(run.campaign_path), str(run.scenario_path), "--output", bundle]) == 0
+    assert [run_command([command, bundle]) for command in ("replay", "explain")] == [0, 0]
+    assert run_command(["minimize", bundle, "--output", str(tmp_path / "minimized")]) == 0
 
 
 @pytest.mark.parametrize("text", ["1", "true", "[]", "1" * 80])

@@ -12,16 +12,23 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+from msgspec import structs
 from packaging.requirements import Requirement
 from wasm_harness import assemble_client, write_build
 
 from forkhunt.cli.main import run_command
+from forkhunt.engine.local import create_engine
 from forkhunt.files.host import HostError, check_system
+from forkhunt.model import abi
+from forkhunt.model.errors import InputError
+from forkhunt.model.scenario import Scenario
 from forkhunt.runtimes.loader import load_runtime
+from forkhunt.triage.reproduction import create_reproduction
 
 ROOT = Path(__file__).parents[2]
 BUNDLE = str(ROOT / "tests/formats/bundles/simulator-1/fork.bundle")
 MAIN = "from forkhunt.cli.main import main; main()"
+WIDE_CALL = "(drop (call $recurse (i32.const 400)))"
 RECURSION = """
 import sys
 from pathlib import Path
@@ -144,20 +151,58 @@ def test_wasmtime_variable_changes_neither_a_run_nor_the_cache(tmp_path, values)
     assert [b"unreachable" in output for output in outputs] == [True]
 
 
-def run_wide_recursion(tmp_path):
+def format_wide_recursion():
     # 400 frames are charged 1.7 of 2 MiB, but each keeps 4,000 operands live across its call.
     loads = " ".join(f"(i64.load (i32.const {8 * index}))" for index in range(4000))
-    function = f"""(func $recurse (param $depth i32) (result i64)
+    return f"""(func $recurse (param $depth i32) (result i64)
         (if (i32.eqz (local.get $depth)) (then (return (i64.const 0))))
         {loads} (call $recurse (i32.sub (local.get $depth) (i32.const 1))) {"(i64.rotl) " * 4000})"""
-    build = write_build(tmp_path, assemble_client("(drop (call $recurse (i32.const 400)))", function))
+
+
+def run_wide_recursion(tmp_path):
+    build = write_build(tmp_path, assemble_client(WIDE_CALL, format_wide_recursion()))
     return run_with_limit("-s 8192", RECURSION, build.path)
 
 
 def test_stack_limit_of_the_host_is_no_client_failure(tmp_path):
     result = run_wide_recursion(tmp_path)
     assert result.stdout == ""
-    assert "InputError: a WebAssembly build has frames" in result.stderr
+    assert "HostLimitError: a WebAssembly build has frames" in result.stderr
+
+
+def write_finalizing_build(directory, value, timer_code=""):
+    """Each step finalizes `value` at height 1 and sets a timer. The second step first runs `timer_code`."""
+    outbox = abi.encode_record(abi.FINALIZE, 0, abi.FINALIZE_HEADER.pack(1, 24, 0) + value * 24)
+    outbox += abi.encode_record(abi.SET_TIMER, 0, (500).to_bytes(8, "little"))
+    data = "".join(f"\\{byte:02x}" for byte in outbox)
+    step = f"(if (global.get $has_started) (then {timer_code})) (global.set $has_started (i32.const 1))"
+    declarations = f'(data (i32.const 0) "{data}") (global $has_started (mut i32) (i32.const 0))'
+    return write_build(
+        directory, assemble_client(step, declarations + format_wide_recursion() * bool(timer_code))
+    )
+
+
+def test_stack_limit_of_the_host_keeps_an_earlier_divergence(tmp_path):
+    builds = {"a": write_finalizing_build(tmp_path, b"a")}
+    builds["b"] = write_finalizing_build(tmp_path, b"b", WIDE_CALL)
+    engine = create_engine("nerova", builds)
+    scenario = Scenario(version=1, protocol="nerova", heights=2, clients=("a", "a", "b"), stakes=(1, 1, 1))
+    result = engine.simulator.run(scenario)
+    assert ([item.height for item in result.divergences], result.failures) == ([1], ())
+    assert engine.simulator.resume(scenario, [1]).divergences == result.divergences
+    with pytest.raises(InputError, match="has frames"):
+        engine.simulator.run(structs.replace(scenario, clients=("b", "b", "b")))
+
+    candidate = create_reproduction(scenario, result, result.divergences[0])
+    analysis = engine.analyze(candidate, ())
+    assert engine.confirm(analysis.minimized, 3).reproduced_count == 3
+    assert not any(report.kind == "client_failure" for report in engine.take_observations().reports)
+    # This stands for a host on which the recursion succeeds.
+    other = create_engine("nerova", builds | {"b": write_finalizing_build(tmp_path, b"b")})
+    assert other.confirm(candidate, 3).reproduced_count == 3
+    other_result = other.simulator.run(scenario)
+    other_candidate = create_reproduction(scenario, other_result, other_result.divergences[0])
+    assert engine.confirm(other_candidate, 3).reproduced_count == 3
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the host's frame sizes decide the depth")

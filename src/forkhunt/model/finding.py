@@ -23,7 +23,7 @@ class Reproduction(Record):
 
     `values` are the distinct finalized values at `height`, in hexadecimal and sorted, and `clients`
     the client names that reported each. `inputs` has the bytes that the plug-in made of the scenario in
-    that run, or is empty if they were not recorded.
+    that run, or is empty if they were not recorded. `trace_digest` is empty if it depends on the host.
     """
 
     scenario: bytes

@@ -48,7 +48,7 @@ def read_outputs(run: Run, node: int) -> list[BuildOutputs]:
                 payload = read_payload(table[row_index]) if has_payload else b""
                 outputs[digest] = Output(node, run.client_names[client], time_ms, height, kind, payload)
         name = run.client_names[run.memory.nodes["client"][index]]
-        failures = run.failures if index == node else run.shadow_failures
+        failures = (*(run.failures if index == node else run.shadow_failures), *run.list_error_stops())
         messages = (item.message for item in failures if (item.node, item.client) == (node, name))
         builds.append(BuildOutputs(outputs, next((text.partition("\n")[0] for text in messages), None)))
     return builds

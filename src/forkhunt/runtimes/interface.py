@@ -16,6 +16,12 @@ class StepError(InputError):
     is_portable = True
 
 
+class HostLimitError(StepError):
+    """A step has met a limit that another host may not have."""
+
+    is_portable = False
+
+
 class Instance(typing.Protocol):
     """One running client.
 

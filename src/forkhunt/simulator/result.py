@@ -63,6 +63,8 @@ class RunResult(NamedTuple):
     output_size: int = 0
     # The run was too long for the rule monitor to read all its steps, or for the simulator to finish it.
     is_truncated: bool = False
+    # A limit of this host stopped a node. On another host, the run can continue differently from there.
+    depends_on_host: bool = False
     # Only after a stall or lag: the highest round of an honest node's messages since the last finalization.
     last_round: int = 0
     # Only after a stall or lag without different values, if the fault budget held at every height.

@@ -74,6 +74,13 @@ class AdversaryCall(NamedTuple):
     messages: list[tuple[int, bytes]]
 
 
+class DeferredError(NamedTuple):
+    """`failure` says which instance `error` stopped, and when. It blames no client."""
+
+    failure: ClientFailure
+    error: StepError
+
+
 def derive_seed(scenario_seed: int, node: int, crash_count: int) -> int:
     """Return the seed of the instance that `node` starts after `crash_count` crashes."""
     key = (node + 1) << 32 | crash_count
@@ -120,8 +127,8 @@ class Run:
         # (index of the next record, node)
         self.wipes: list[tuple[int, int]] = []
         self.failures: list[ClientFailure] = []
-        # If it is a list, a portable error stops only its node, and is appended here.
-        self.deferred_errors: list[StepError] | None = None
+        # If it is a list, an error stops only its node or shadow, and is appended here.
+        self.deferred_errors: list[DeferredError] | None = None
         self.shadow_failures: list[ClientFailure] = []
         self.crashes: list[NodeCrash] = []
         self.adversary_calls: list[AdversaryCall] = []
@@ -225,11 +232,16 @@ class Run:
 
     def add_failure(self, node: int, message: str) -> None:
         """Record a client failure. That of a shadow names the shadowed node."""
-        client = self.client_names[self.memory.nodes["client"][node]]
         failures = self.failures if node < self.memory["instance_count"] else self.shadow_failures
-        failures.append(
-            ClientFailure(self._shadowed_nodes.get(node, node), client, self.memory["now"], message)
-        )
+        failures.append(self._create_failure(node, message))
+
+    def list_error_stops(self) -> list[ClientFailure]:
+        """Return the nodes and shadows that an error has stopped. Their later outputs are unknown."""
+        return [item.failure for item in self.deferred_errors or ()]
+
+    def _create_failure(self, node: int, message: str) -> ClientFailure:
+        client = self.client_names[self.memory.nodes["client"][node]]
+        return ClientFailure(self._shadowed_nodes.get(node, node), client, self.memory["now"], message)
 
     def close(self) -> None:
         """Stop every instance."""
@@ -393,8 +405,8 @@ class Run:
         try:
             self.add_failure(node, _FAILURE_MESSAGES.get(reason) or self.instances[node].get_failure())
         except StepError as error:
-            if self.deferred_errors is None or not error.is_portable:
+            if self.deferred_errors is None:
                 raise
-            self.deferred_errors.append(error)
+            self.deferred_errors.append(DeferredError(self._create_failure(node, str(error)), error))
         if node < self.memory["instance_count"]:
             self._announce_exit(node, _FAILED_DOWN_MS)

@@ -1,7 +1,8 @@
 """The simulator's entry point."""
 
-from collections.abc import Callable, Collection, Mapping, Sequence
-from contextlib import closing
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from contextlib import closing, contextmanager
+from contextvars import ContextVar
 from copy import copy
 from functools import partial
 from types import MappingProxyType
@@ -28,6 +29,7 @@ from forkhunt.simulator.trace import TraceStep, read_step
 SIMULATOR_VERSION: Final = 2
 MAX_BUILDS: Final = 62
 _EVENT_WORK: Final = 0.05
+_suppresses_errors: Final = ContextVar("suppresses_errors", default=False)
 
 # Returns the result with more observations. It may read the run's memory only during the call.
 Observer = Callable[[Run, RunResult], RunResult]
@@ -111,12 +113,9 @@ class Simulator:
             memory["is_single_stepping"] = on_step is not None
             memory["stop_event_count"], memory["stop_height"] = min(stop_event_count, NEVER), NEVER
             advance = partial(self._advance, run, stop_ticks, on_step, traced_node)
-            # An error must not hide a divergence, also if the other nodes reach that height later.
-            run.deferred_errors = None if shadows else []
+            run.deferred_errors = []
             if (reason := advance()) in (state.FINISHED, state.TIMED_OUT) and self.protocol.has_connections:
                 reason = run_final_queries(run, reason, advance)
-            if run.deferred_errors and not judge_run(run).divergences:
-                raise run.deferred_errors[0]
             return _observe_run(run, reason, observers)
 
     def resume(
@@ -144,14 +143,15 @@ class Simulator:
                 checkpoints.pop()
             else:
                 run.start({})
-            memory["stop_event_count"] = NEVER
+            memory["stop_event_count"], run.deferred_errors = NEVER, []
             while True:
                 reached = memory["highest_height"]
                 memory["stop_height"] = min((h for h in checkpoint_heights if h > reached), default=NEVER)
                 reason = self._advance(run, stop_ticks)
                 if reason != state.STOPPED or memory["highest_height"] < memory["stop_height"]:
                     return _observe_run(run, reason, observers)
-                checkpoints.append((Checkpoint(run), run.adversary_calls.copy()))
+                if not run.deferred_errors:
+                    checkpoints.append((Checkpoint(run), run.adversary_calls.copy()))
 
     def _advance(
         self,
@@ -183,8 +183,24 @@ def compute_stop_ticks(work_limit: int | None) -> int:
     return NEVER if work_limit is None else min(NEVER, (read_work() + work_limit) * TICKS_PER_WORK)
 
 
+@contextmanager
+def suppress_step_errors() -> Iterator[None]:
+    """Within the block, a `StepError` stops only its node, also in a run without a divergence."""
+    token = _suppresses_errors.set(True)
+    try:
+        yield
+    finally:
+        _suppresses_errors.reset(token)
+
+
 def _observe_run(run: Run, reason: int, observers: Sequence[Observer]) -> RunResult:
+    errors = [item.error for item in run.deferred_errors or ()]
+    # An error must not hide a divergence, also if the other nodes reach that height later.
+    if errors and not (_suppresses_errors.get() or judge_run(run).divergences):
+        raise errors[0]
     result = summarize_run(run, reason)
+    if not all(error.is_portable for error in errors):
+        result = result._replace(depends_on_host=True)
     for observe in observers:
         result = observe(run, result)
     has_shadows = bool(run.memory["has_shadows"])

@@ -28,7 +28,7 @@ def create_reproduction(scenario: Scenario, result: RunResult, divergence: Diver
         height=divergence.height,
         values=_list_values(divergence),
         clients=tuple(side.clients for side in divergence.sides),
-        trace_digest=result.trace_digest,
+        trace_digest="" if result.depends_on_host else result.trace_digest,
         atom_count=count_atoms(scenario.rules),
         event_count=result.event_count,
         simulator_version=SIMULATOR_VERSION,
@@ -69,8 +69,12 @@ def find_divergence(result: RunResult, reproduction: Reproduction) -> Divergence
 
 
 def is_reproduced(result: RunResult, reproduction: Reproduction) -> bool:
-    """Test a replay on the same builds. Trace digests are comparable within one simulator version."""
-    is_comparable = reproduction.simulator_version == SIMULATOR_VERSION
+    """Test a replay on the same builds.
+
+    Trace digests are comparable within one simulator version, unless a host's limit changed either run.
+    """
+    is_portable = bool(reproduction.trace_digest) and not result.depends_on_host
+    is_comparable = is_portable and reproduction.simulator_version == SIMULATOR_VERSION
     has_equal_trace = not is_comparable or result.trace_digest == reproduction.trace_digest
     return has_equal_trace and find_divergence(result, reproduction) is not None
 

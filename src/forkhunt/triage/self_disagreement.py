@@ -7,7 +7,7 @@ from msgspec import structs
 
 from forkhunt.model.scenario import Submit
 from forkhunt.simulator.result import Hit, SelfDisagreement
-from forkhunt.simulator.simulator import Simulator
+from forkhunt.simulator.simulator import Simulator, suppress_step_errors
 from forkhunt.triage.substitution import create_uniform_scenario
 
 # A value that depends on local state differs only with some timings. Most hits with faults are real forks,
@@ -36,6 +36,8 @@ def find_self_disagreement(
     for trial in range(_SUSPECT_TRIAL_COUNT if is_suspected else _TRIAL_COUNT):
         client = next(clients)
         scenario = create_uniform_scenario(structs.replace(faultless, seed=faultless.seed ^ trial), client)
-        if divergences := simulator.run(scenario).divergences:
+        with suppress_step_errors():
+            divergences = simulator.run(scenario).divergences
+        if divergences:
             return SelfDisagreement(client, scenario, divergences)
     return None

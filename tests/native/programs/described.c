@@ -123,7 +123,10 @@ static void finalize_and_fail(const char *failure, int index) {
     if (!index) return;
     if (!strcmp(failure, "exit")) exit(2);
     if (!strcmp(failure, "fork")) fork();
-    if (!strcmp(failure, "late_fork")) usleep(10000), fork();
+    if (!strcmp(failure, "instruction")) {
+        usleep(10000);
+        __asm__ volatile(".byte 0x0f, 0x0e");  // femms, which no supported processor has.
+    }
     if (!strcmp(failure, "empty")) usleep(10000), dprintf(1, "height=2 value=\n");
     if (!strcmp(failure, "abort")) abort();
     if (!strcmp(failure, "log")) dprintf(2, "FATAL\n");

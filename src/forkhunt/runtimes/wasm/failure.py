@@ -9,7 +9,7 @@ import wasmtime
 from wasmtime import _ffi as ffi
 
 from forkhunt.model.abi import OUTBOX_CAPACITY
-from forkhunt.model.errors import InputError
+from forkhunt.runtimes.interface import HostLimitError
 from forkhunt.runtimes.wasm import layout
 from forkhunt.runtimes.wasm.compiler import describe_error
 from forkhunt.runtimes.wasm.locations import SourceMap
@@ -81,7 +81,7 @@ def _format_frame(frame: _Frame, source_map: SourceMap | None) -> list[str]:
 def _describe_cause(slot: Slot, trap_code: wasmtime.TrapCode | None, frames: list[_Frame]) -> str:
     if trap_code == wasmtime.TrapCode.STACK_OVERFLOW:
         # Another host could have smaller frames, and so another result.
-        raise InputError(
+        raise HostLimitError(
             f"a WebAssembly build has frames that exceed the host's {layout.NATIVE_STACK_LIMIT} bytes of "
             f"stack before the portable limit, in {frames[0].name if frames else 'an unknown function'}; "
             "keep fewer operands live across its recursive calls"

@@ -78,6 +78,8 @@ class WasmInstance:
 
     def get_failure(self) -> str:
         if not self._failure and self._slot.get_field(layout.FAILURE):
+            # If the description raises, the trap is gone too, and `stop` must not describe it again.
+            self._failure = "stopped by an error of the host"
             self._failure = self._runtime.describe_failure(self._slot)
             charge_work(_FAILURE_WORK)
         return self._failure
