@@ -211,12 +211,13 @@ def test_recursion_within_the_portable_stack_limit_succeeds(tmp_path):
 
 
 COMPILATION = """
-import resource, sys
+import re, sys
 from pathlib import Path
 from wasm_harness import load_file
 for path in sys.argv[1:]:
     load_file(Path(path))
-    print(resource.getrusage(resource.RUSAGE_SELF).ru_maxrss)
+    # ru_maxrss would start at the peak of the parent process.
+    print(re.search("VmHWM:[^0-9]*([0-9]+)", Path("/proc/self/status").read_text())[1])
 """
 
 
