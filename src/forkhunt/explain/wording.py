@@ -28,7 +28,7 @@ _PREDICATES: Final[dict[BehaviorKind, str]] = {
     "different_message": "sends a different {}",
     "unjustified_message": "sends an unjustified {}",
     "fork": "forks",
-    "mixed_fork": "agrees with itself here, but a mixed cluster forks",
+    "mixed_fork": "agrees in a cluster of its own, but a mixed cluster forks",
 }
 _STALL_REASONS: Final[dict[StallReason, str]] = {
     "protocol": "",

@@ -212,6 +212,12 @@ int main(int count, char **arguments) {
     } else if (!strcmp(mode, "finalize_and_call")) {
         finalize_and_fail("", getenv("BUILD") != NULL);
         for (int index = 0; getenv("BUILD") && index < atoi(parameter); index++) access("/", F_OK);
+    } else if (!strcmp(mode, "run_ahead")) {
+        // Build b is faster, and has a value of the node's own at height 3.
+        for (int height = 1, is_fast = getenv("BUILD") != NULL;; height++) {
+            usleep(is_fast ? 100000 : 400000);
+            dprintf(1, "height=%d value=%s\n", height, is_fast && height == 3 ? parameter : "0");
+        }
     } else if (!strcmp(mode, "rewrite")) {
         rewrite_value(arguments[2], atoi(parameter));
     } else if (!strcmp(mode, "poll_clock")) {

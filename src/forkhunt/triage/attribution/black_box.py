@@ -9,7 +9,7 @@ from forkhunt.model.evidence import BrokenRule, describe_violation
 from forkhunt.model.finding import Cause
 from forkhunt.model.identity import compute_signature, hash_keys
 from forkhunt.model.protocol import Protocol
-from forkhunt.model.scenario import Scenario
+from forkhunt.model.scenario import MAX_HEIGHTS, Scenario
 from forkhunt.model.triggers import Trigger, create_trigger, describe_scenario
 from forkhunt.model.violation import Violation
 from forkhunt.observers.deviations import run_with_shadows
@@ -209,11 +209,13 @@ def derive_outside_cause(simulator: Simulator, minimal: Hit, suspect: str | None
     A trigger describes the input, and one bug has many. So it is kept only where there is no behavior.
     """
     scenario, _, divergence = minimal
+    # Nodes go on while another lags. In a cluster of one build, the run could end before that height.
+    scenario = structs.replace(scenario, heights=min(max(scenario.heights, divergence.height), MAX_HEIGHTS))
     if violations := list_fork_violations(simulator, minimal):
         return create_rule_cause(simulator, minimal, min(violations, key=lambda item: item.client != suspect))
     is_fork = list_symptoms(simulator.protocol, divergence)[0].is_fork
     if not is_fork:
-        symptom, names = _attribute_execution(simulator, minimal)
+        symptom, names = _attribute_execution(simulator, minimal._replace(scenario=scenario))
         clients, behavior = tuple(sorted(names)), symptom.difference
     elif (
         (deviation := find_causal_deviation(simulator, scenario, divergence))
