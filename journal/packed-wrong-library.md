@@ -18,4 +18,10 @@ executable's indirect ones, whereas the loader finishes the executable first. It
 they must agree on each name. That change first left a needed library out of
 this order if `--library` or `--data` also named it, which the tester of the fix showed. A `--library` that a file of `--data` would hide is an error too, as are two of one name.
 
+Two leads of those testers were real too. Any file of `--data` with a library's name counted as that library, even a text file, so
+the build lacked it and every node failed. It now counts only where the client's loader finds it. A different library of that
+name elsewhere in the data is an error, since the host's could silently replace it. And a `glibc-hwcaps/x86-64-v2` variant,
+which every supported host prefers, was ignored for the baseline, or else for the distribution's library. It is now packed. A directory
+that has only a higher variant is an error.
+
 **Test.** `tests/native/test_library_search.py`, which also runs the executables on the host.

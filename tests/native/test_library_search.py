@@ -161,3 +161,41 @@ def test_two_extra_libraries_of_one_name_are_refused(tmp_path, library, file_nam
     other = compile_library(tmp_path / "other" / file_name, 8)
     with pytest.raises(InputError, match=f"both have the name {NAME}"):
         pack_executable(compile_program(tmp_path / "daemon", library), [library, other])
+
+
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_data_file_outside_the_search_path_does_not_replace_a_library(tmp_path, library, is_copy):
+    program = compile_program(tmp_path / "bin/daemon", library, RUNPATH + str(library.parent))
+    (tmp_path / NAME).write_bytes(library.read_bytes() if is_copy else b"a checksum")
+    assert read_packed_library(program, data=[(tmp_path / NAME, f"/fixtures/{NAME}")]) == library.read_bytes()
+
+
+def test_different_data_library_outside_the_search_path_is_refused(tmp_path, library):
+    program, data = compile_program(tmp_path / "daemon", library), [(library.parent, "/opt")]
+    with pytest.raises(InputError, match="outside its search path"):
+        pack_executable(program, data=data)
+    assert read_packed_library(program, [library], data) == library.read_bytes()
+
+
+@pytest.mark.parametrize("option", [RPATH, RUNPATH])
+def test_data_library_on_the_run_path_is_not_hidden_by_that_of_the_host(tmp_path, library, option):
+    program = compile_program(tmp_path / "daemon", library, option + "$ORIGIN/../private")
+    files = unpack_build(pack_executable(program, data=[(library.parent, "/private")]), "build")
+    assert [path for path in files if path.endswith(NAME)] == [f"/private/{NAME}"]
+
+
+def test_variant_for_the_processor_of_clients_precedes_the_baseline(tmp_path, library):
+    (variants := library.parent / "glibc-hwcaps").mkdir()
+    variant = compile_library(variants / "x86-64-v2" / NAME, 8)
+    program = compile_program(tmp_path / "daemon", library, RUNPATH + "$ORIGIN/lib")
+    assert subprocess.call(program) == 8
+    compile_library(variants / "x86-64-v3" / NAME, 9)
+    assert read_packed_library(program) == variant.read_bytes()
+
+
+def test_library_that_has_only_a_higher_variant_is_refused(tmp_path, library):
+    program = compile_program(tmp_path / "daemon", library, RUNPATH + "$ORIGIN/lib")
+    (variants := library.parent / "glibc-hwcaps/x86-64-v3").mkdir(parents=True)
+    library.rename(variants / NAME)
+    with pytest.raises(InputError, match="for a processor beyond x86-64-v2"):
+        pack_executable(program)

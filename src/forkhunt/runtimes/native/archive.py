@@ -11,7 +11,13 @@ from typing import Final
 
 from forkhunt.model.errors import InputError
 from forkhunt.runtimes.native.elf import ELF_MAGIC, parse_elf
-from forkhunt.runtimes.native.library_search import find_library, list_rpaths
+from forkhunt.runtimes.native.library_search import (
+    expand_build_directories,
+    find_library,
+    is_library,
+    list_rpaths,
+    list_variant_paths,
+)
 
 # Paths in the client's file system.
 EXECUTABLE_PATH: Final = "/client"
@@ -55,17 +61,24 @@ def pack_executable(
             )
     if (size := sum(source.stat().st_size for source in sources.values())) > _MAX_UNPACKED_SIZE:
         raise InputError(f"the files have {size} bytes, expected at most {_MAX_UNPACKED_SIZE}")
-    # A library in a data directory is found there, by the run path of its dependent.
-    provided = {Path(path).name for path in sources.keys() - programs} | {Path(interpreter or "").name}
+    data_paths = sources.keys() - programs
+    interpreter_names = {Path(interpreter or "").name}
     # By path: the first given file that needs it. The executable is the first of those.
     roots: dict[str, str] = {}
     main_rpaths = list_rpaths(main_elf, executable, ())
-    given_paths = {PurePosixPath(path).name: path for path in reversed(sources)}
+    main_build_rpaths = expand_build_directories(
+        [] if main_elf.runpaths else main_elf.rpaths, EXECUTABLE_PATH
+    )
+    given_paths = {PurePosixPath(path).name: path for path in reversed(sources) if path in programs}
+    data_libraries = {
+        PurePosixPath(path).name: path for path in sorted(data_paths) if is_library(sources[path])
+    }
     for root in (path for path in list(sources) if path not in roots):
         roots[root] = root
-        # Each file comes with the executable that loads it, and the DT_RPATH directories of its dependents.
-        pending = [(root, EXECUTABLE_PATH, main_rpaths)]
-        for path, program, inherited_rpaths in pending:
+        # Each file comes with the executable that loads it, and the DT_RPATH directories of its dependents,
+        # on the host and in the build.
+        pending = [(root, EXECUTABLE_PATH, main_rpaths, main_build_rpaths)]
+        for path, program, inherited_rpaths, build_rpaths in pending:
             source = sources[path]
             content = _read_file(source)
             if path not in programs and not content.startswith(ELF_MAGIC):
@@ -73,28 +86,55 @@ def pack_executable(
             elf = parse_elf(content, str(source))
             if elf.interpreter and elf.interpreter not in sources and Path(elf.interpreter).is_file():
                 sources[elf.interpreter] = Path(elf.interpreter)
-                provided.add(Path(elf.interpreter).name)
+                interpreter_names.add(Path(elf.interpreter).name)
             if elf.interpreter and path == root:
-                program, inherited_rpaths = path, []
+                program, inherited_rpaths, build_rpaths = path, [], []
             rpaths = list_rpaths(elf, source, inherited_rpaths)
+            build_rpaths = [
+                *expand_build_directories([] if elf.runpaths else elf.rpaths, path),
+                *build_rpaths,
+            ]
+            # The client's LD_LIBRARY_PATH is LIBRARY_DIRECTORY.
+            directories = [
+                *(() if elf.runpaths else build_rpaths),
+                LIBRARY_DIRECTORY,
+                *expand_build_directories(elf.runpaths, path),
+            ]
             for name in elf.libraries:
                 library_path = str(PurePosixPath(LIBRARY_DIRECTORY, name))
+                candidates = (
+                    item for directory in directories for item in list_variant_paths(directory, name)
+                )
+                data_path = next(
+                    (item for item in candidates if item in data_paths and is_library(sources[item])), None
+                )
                 # A given library takes its turn in the loader's order too.
-                if (given_path := given_paths.get(name, root)) not in roots:
+                if (given_path := data_path or given_paths.get(name, root)) not in roots:
                     roots[given_path] = root
-                    pending.append((given_path, program, rpaths))
+                    pending.append((given_path, program, rpaths, build_rpaths))
                 # A process loads each name once, and its executable's libraries before any plug-in.
                 # Another executable can resolve the name differently, and so can another plug-in.
                 is_loaded = library_path in sources and roots.get(library_path) in (root, program)
-                if is_loaded or name in provided:
+                if is_loaded or data_path or name in interpreter_names:
                     continue
                 try:
                     library = overrides.get(name) or find_library(name, elf, source, rpaths)
                 except InputError:
-                    # A data directory can have plug-ins that the client never loads.
-                    if path in programs and library_path not in sources:
+                    # A data directory can have plug-ins that the client never loads, and libraries that it
+                    # loads by their paths, or through its own LD_LIBRARY_PATH.
+                    if path in programs and library_path not in sources and name not in data_libraries:
                         raise
                     continue
+                if name in data_libraries and _read_file(library) != _read_file(
+                    other := sources[data_libraries[name]]
+                ):
+                    if path not in programs:
+                        continue
+                    # The host's library could silently replace that of the release.
+                    raise InputError(
+                        f"{source} finds {name} at {library}, but --data has {other} outside its search "
+                        "path; pass the latter with --library, or leave it out"
+                    )
                 if library_path in sources:
                     if _read_file(library) != _read_file(sources[library_path]):
                         raise InputError(
@@ -104,7 +144,7 @@ def pack_executable(
                     continue
                 report_progress(f"library: {name} from {library}")
                 sources[library_path], roots[library_path] = library, root
-                pending.append((library_path, program, rpaths))
+                pending.append((library_path, program, rpaths, build_rpaths))
                 if path in programs:
                     programs.add(library_path)
     output = io.BytesIO()

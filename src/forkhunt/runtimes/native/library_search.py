@@ -1,6 +1,7 @@
 """Finds a shared library on the host, in the order of ld.so(8)."""
 
 import os
+import posixpath
 import re
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -20,6 +21,28 @@ _DEFAULT_DIRECTORIES: Final = (
 )
 # ELFCLASS64 at offset 4, and EM_X86_64 at offset 18. The loader skips libraries for other machines.
 _X86_64_HEADER: Final = re.compile(ELF_MAGIC + rb"\x02.{13}\x3e\x00", re.DOTALL)
+# Clients see a processor of this level, whatever the host has.
+_CLIENT_LEVEL: Final = "x86-64-v2"
+_HIGHER_LEVELS: Final = ("x86-64-v3", "x86-64-v4")
+
+
+def is_library(path: Path) -> bool:
+    """Test whether `path` is an ELF file for x86-64."""
+    if not path.is_file():
+        return False
+    with path.open("rb") as file:
+        return _X86_64_HEADER.match(file.read(20)) is not None
+
+
+def list_variant_paths(directory: str, name: str) -> tuple[str, str]:
+    """Return the paths at which a client's loader looks for `name` in `directory`, in order."""
+    return posixpath.join(directory, "glibc-hwcaps", _CLIENT_LEVEL, name), posixpath.join(directory, name)
+
+
+def expand_build_directories(directories: Sequence[str], path: str) -> list[str]:
+    """Return the run path `directories` of the file at `path`, both in the client's file system."""
+    expanded = _substitute_origin(directories, posixpath.dirname(path))
+    return [posixpath.normpath("/" + directory.lstrip("/")) for directory in expanded]
 
 
 def list_rpaths(elf: Elf, source: Path, inherited_rpaths: Sequence[str]) -> list[str]:
@@ -43,15 +66,24 @@ def find_library(name: str, elf: Elf, source: Path, rpaths: Sequence[str]) -> Pa
                 f"{source} needs {name}, and only the loader can expand the search path {directory}; "
                 "pass that library with --library"
             )
-        candidate = Path(directory, name)
-        if candidate.is_file() and _X86_64_HEADER.match(candidate.read_bytes()):
-            return candidate
+        if library := next(filter(is_library, map(Path, list_variant_paths(directory, name))), None):
+            return library
+        variants = (Path(directory, "glibc-hwcaps", level, name) for level in _HIGHER_LEVELS)
+        if variant := next(filter(is_library, variants), None):
+            raise InputError(
+                f"{source} needs {name}, and {variant} is for a processor beyond {_CLIENT_LEVEL}; "
+                "pass a baseline build of that library with --library"
+            )
     raise InputError(f"{source} needs {name}, which is in none of {', '.join(dict.fromkeys(directories))}")
 
 
 def _expand_origin(directories: Sequence[str], elf: Elf, source: Path) -> list[str]:
     # The loader resolves a symbolic link to an executable, but not one to a library.
     origin = str((source.resolve() if elf.interpreter else source.absolute()).parent)
+    return _substitute_origin(directories, origin)
+
+
+def _substitute_origin(directories: Sequence[str], origin: str) -> list[str]:
     return [path.replace("${ORIGIN}", origin).replace("$ORIGIN", origin) for path in directories]
 
 
