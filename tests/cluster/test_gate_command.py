@@ -13,8 +13,13 @@ from forkhunt.cli.main import run_command
 from forkhunt.cluster.admin import gate
 from forkhunt.cluster.admin.campaigns import load_spec
 from forkhunt.cluster.admin.client import ClusterClient
+from forkhunt.cluster.admin.gate_reports import GateReport, format_junit, format_markdown
+from forkhunt.cluster.api import Verdict
 from forkhunt.model.campaign import GateOptions
 from forkhunt.model.work import SearchOptions
+
+CLEAN_REPORT = GateReport(Verdict(verdict="clean"))
+EARLIER_REPORTS = format_junit(CLEAN_REPORT), format_markdown(CLEAN_REPORT)
 
 
 @pytest.fixture
@@ -124,18 +129,28 @@ def test_error_leaves_no_earlier_report(cluster, tmp_path):
 @pytest.mark.parametrize("arguments", [[], ["campaign-1", "campaign-2"], ["campaign-1", "--bogus"]])
 def test_usage_error_leaves_no_earlier_report(tmp_path, arguments):
     paths = tmp_path / "gate.xml", tmp_path / "gate.md"
-    for path in paths:
-        path.write_text("clean")
+    for path, text in zip(paths, EARLIER_REPORTS, strict=True):
+        path.write_text(text)
     assert run_command(["gate", *arguments, "--wait", f"--junit={paths[0]}", f"--markdown={paths[1]}"]) == 2
     assert [path.read_text() for path in paths] == ["", ""]
 
 
 @pytest.mark.parametrize("template", ["--junit {} --timeout", "--timeout --junit {}", "--timeout --junit={}"])
 def test_option_without_a_value_leaves_an_empty_private_report(tmp_path, template):
-    (path := tmp_path / "gate.xml").write_text("clean")
+    (path := tmp_path / "gate.xml").write_text(EARLIER_REPORTS[0])
     path.chmod(0o644)
     assert run_command(["gate", "campaign-1", *(word.format(path) for word in template.split())]) == 2
     assert (path.read_text(), path.stat().st_mode & 0o777) == ("", 0o600)
+
+
+@pytest.mark.parametrize("template", ["--junit {} --wait", "--markdown {}", "--junit --markdown {} --bogus"])
+def test_usage_error_keeps_a_file_that_is_no_report(tmp_path, monkeypatch, template):
+    monkeypatch.chdir(tmp_path)
+    (path := tmp_path / "campaign.toml").write_text("version = 1")
+    path.chmod(0o644)
+    assert run_command(["gate", *template.format(path.name).split()]) == 2
+    assert (path.read_text(), path.stat().st_mode & 0o777) == ("version = 1", 0o644)
+    assert list(tmp_path.iterdir()) == [path]
 
 
 def test_unusable_report_path_leaves_no_other_earlier_report(tmp_path):

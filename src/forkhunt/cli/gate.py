@@ -8,6 +8,7 @@ import typer
 
 from forkhunt.cli import cluster_options as options
 from forkhunt.cli import output
+from forkhunt.cli.report_files import truncate_reports
 from forkhunt.cluster.admin.gate import query_verdict
 from forkhunt.cluster.admin.text import format_verdict
 from forkhunt.cluster.api import EXIT_CODES
@@ -35,6 +36,7 @@ def query_gate(
     as_json: output.JsonOption = False,
 ) -> None:
     """Print the verdict, and exit with 0 (clean), 1 (blocked), 3 (incomplete) or 4 (unavailable)."""
+    truncate_reports(filter(None, (junit_path, markdown_path)))
     timeout_s = parse_duration(timeout) if timeout is not None else math.inf if waits else 0.0
     client = options.create_client(directory, identity, coordinators)
     verdict = query_verdict(client, campaign, timeout_s, junit_path, markdown_path, output.print_progress)

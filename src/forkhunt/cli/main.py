@@ -11,7 +11,7 @@ from typing import Annotated, Final
 import typer
 
 from forkhunt.cli import output
-from forkhunt.cli.report_files import truncate_reports
+from forkhunt.cli.report_files import truncate_earlier_reports
 from forkhunt.files.atomic_file import is_disk_full
 from forkhunt.files.host import HostError, check_resource_limits, check_system
 from forkhunt.model.errors import InputError, UnavailableError
@@ -69,7 +69,7 @@ def run_command(arguments: Sequence[str]) -> int:
     """Run the command line `arguments` and return the exit code. No failure returns 0 or 1."""
     try:
         if arguments and arguments[0] == "gate" and not _HELP_OPTIONS & set(arguments):
-            truncate_reports(arguments)
+            truncate_earlier_reports(arguments)
         _check_host(arguments)
         command = typer.main.get_command(_create_app(arguments[0] if arguments else None))
         # `command.main` is bypassed because it exits with 1 on a broken pipe or an abort.

@@ -1,6 +1,7 @@
 """Empties the report files of `forkhunt gate`, so that no error leaves an earlier `clean` in them."""
 
-from collections.abc import Sequence
+import re
+from collections.abc import Iterable, Sequence
 from contextlib import ExitStack, suppress
 from itertools import pairwise
 from pathlib import Path
@@ -9,17 +10,34 @@ from typing import Final
 from forkhunt.files.atomic_file import PRIVATE_MODE
 
 _OPTIONS: Final = ("--junit", "--markdown")
+_REPORT_START: Final = re.compile(rb'# Release gate: |<\?xml [^>]*>\s*<testsuites name="forkhunt"')
+_START_SIZE: Final = 200
 
 
-def truncate_reports(arguments: Sequence[str]) -> None:
-    """Read `arguments` without the parser, which can fail before it calls back for any option."""
+def truncate_earlier_reports(arguments: Sequence[str]) -> None:
+    """Read `arguments` without the parser, which can fail before it calls back for any option.
+
+    If a value is missing, the next argument can be the campaign file. So only reports are emptied.
+    """
     names = [value for option, value in pairwise(arguments) if option in _OPTIONS]
     pairs = (argument.partition("=") for argument in arguments)
     names += [value for option, _, value in pairs if option in _OPTIONS and value]
+    truncate_reports(filter(_is_report, map(Path, names)))
+
+
+def truncate_reports(paths: Iterable[Path]) -> None:
+    """Leave an empty, private file at each of `paths`."""
     # The stack runs every callback, also after one has failed.
     with ExitStack() as stack:
-        for name in names:
-            stack.callback(_truncate_file, Path(name))
+        for path in paths:
+            stack.callback(_truncate_file, path)
+
+
+def _is_report(path: Path) -> bool:
+    if not path.is_file():
+        return False
+    with path.open("rb") as file:
+        return bool(_REPORT_START.match(file.read(_START_SIZE)))
 
 
 def _truncate_file(path: Path) -> None:
