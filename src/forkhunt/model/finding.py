@@ -1,7 +1,8 @@
 """What a run, and the triage of it, can establish."""
 
+import re
 from collections.abc import Mapping
-from typing import Literal, Self
+from typing import Final, Literal, Self
 
 from msgspec import field, structs
 
@@ -11,6 +12,9 @@ from forkhunt.model.evidence import BrokenRule, CauseLocation, Evidence, Interve
 from forkhunt.model.failures import get_backtrace, list_failure_frames
 from forkhunt.model.scenario import Record
 from forkhunt.model.triggers import Trigger
+
+# The summaries of release 0.1.0 have no such prefix, and their first colon follows the statement.
+_SUMMARY_PREFIX: Final = re.compile(r"(every build|\S+( and \S+)*)(?=: )")
 
 ReportKind = Literal[
     "stall", "lag", "client_failure", "self_contradiction", "self_disagreement", "nondeterminism",
@@ -74,8 +78,8 @@ class Cause(Record):
         """Return this cause with the client names that `names` maps its own to."""
         clients = tuple(sorted({names.get(name, name) for name in self.clients}))
         # A summary starts with the names. That of an earlier release's recheck has those of other builds.
-        _, separator, predicate = self.summary.partition(": ")
-        summary = f"{' and '.join(clients)}: {predicate}" if clients and separator else self.summary
+        prefix = _SUMMARY_PREFIX.match(self.summary)
+        summary = " and ".join(clients) + self.summary[prefix.end() :] if clients and prefix else self.summary
         locations = (
             structs.replace(item, client=names.get(item.client, item.client)) for item in self.locations
         )
