@@ -49,14 +49,21 @@ An independent model tester of this change found three faults in that argument.
 A third model tester then hid a Raft halt behind 50 ms of latency. An allowed stall on any network slower than the default is now tried on the default one too.
 
 The first form of that discount counted injected bytes, and let twins excuse any round. The same tester hid a shared livelock behind three forged proposals, or one twin.
-If up to 120 failed rounds are needed, the cluster now gets another 40 minutes. Beyond that, as with twins among many small stakes, failed rounds do not block.
+The cluster now gets another 40 minutes. If twins would need still more rounds, 40 failed ones block, because nothing shows that the twins failed them.
+The scenario also runs without its injected messages.
 A second tester hid a livelock of 8 and 16 nodes behind one irrelevant twin in that way, so the scenario now also runs without its twins.
 A third tester showed that this run had only the default network, and that reaching the last round excused the 929 before it. It now keeps its network too, and
-those rounds count. A first run that already ends in the last round is still excused.
+those rounds count.
+A fourth showed that this missed Tendermint, whose nodes stop one round later, and a first run that already ends in the last round. Rounds now count
+from the end of the last fault, whichever state they end in, if the plug-in forbids a stall in the round where they began.
 A livelock of seven nodes was still `clean`, because a run ended during a round change, which looked like a lasting split. Such a run is now repeated up to twice, with a later end.
 
 **What remains.** The default of `is_stall_allowed` is true, which daemons and third-party plug-ins keep: nothing says what their protocols
-promise with a wrong clock or a Byzantine node. A shared halt that only ever ends in an allowed state is not seen either.
+promise with a wrong clock or a Byzantine node. A shared halt that only ever ends in an allowed state is not seen either,
+nor a livelock that needs injected votes for nearly all the rounds that a run can reach.
+
+In 32,332 generated scenarios with twins on correct Nerova builds, most with one honest stake of 0.1%, none stalled. Of 6,912 on Tendermint, one did,
+without its twin: the Byzantine node never helped, and only the node of 0.1% could have convinced the others. That stall is real, and blocks.
 
 **Cost.** Three more runs for each stall of the protocol. A state that is not allowed takes up to three more, two of them long, and if it lasts, up to 12 for each build.
 

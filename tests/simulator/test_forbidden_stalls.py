@@ -12,17 +12,22 @@ from forkhunt.files.loading import load_scenario
 from forkhunt.files.plugins import load_protocol
 from forkhunt.model import abi
 from forkhunt.model.protocol import StalledState
-from forkhunt.model.scenario import Inject, Match, Network, Scenario, Submit
+from forkhunt.model.scenario import Drop, Inject, Match, Network, Scenario, Submit
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.protocols.nerova.plugin import Nerova
+from forkhunt.protocols.nerova.wire.codec import PREVOTE
 from forkhunt.protocols.nerova.wire.schema import MAX_ROUND
 from forkhunt.protocols.raft import commands
 from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage import stalls
 from forkhunt.triage.stalls import attribute_stall
 
 pytestmark = pytest.mark.usefixtures("disable_rule_monitor")
 
 INJECTION = Inject(at=Match(time_ms=1), sender=3, data="00")
+INJECTED_VOTES = tuple(
+    structs.replace(INJECTION, data=struct.pack("<BQI", PREVOTE, 2, number).hex()) for number in range(200)
+)
 SCENARIO = Scenario(
     version=1,
     protocol="nerova",
@@ -163,11 +168,13 @@ def test_endless_rounds_of_sixteen_nodes_block_beside_a_twin():
     assert list_blocking_clients(client, clients=("a", "b") * 8, stakes=(1,) * 16, twins=(3,)) == ("a", "b")
 
 
-def list_clients_beside_a_necessary_twin(stakes):
+def list_clients_beside_a_necessary_twin(stakes, **options):
     """The livelock needs a fifth instance."""
     started_nodes = []
     client = create_client(
-        lambda node: 1 if len(started_nodes) > 4 else 2, get_round=lambda item: item.time_ms // 5000
+        lambda node: 1 if len(started_nodes) > 4 else 2,
+        get_round=lambda item: item.time_ms // 5000,
+        **options,
     )
 
     def run_step(item):
@@ -178,18 +185,18 @@ def list_clients_beside_a_necessary_twin(stakes):
     return list_blocking_clients(run_step, twins=(3,), stakes=stakes)
 
 
-def test_endless_rounds_that_need_a_twin_do_not_block_with_a_small_stake():
-    assert list_clients_beside_a_necessary_twin((1,) * 4) == ("a", "b")
-    assert list_clients_beside_a_necessary_twin((333, 333, 1, 333)) is None
+@pytest.mark.parametrize("stakes", [(1,) * 4, (5, 5, 1, 5), (333, 333, 1, 333)])
+def test_endless_rounds_that_need_a_twin_block(stakes):
+    assert list_clients_beside_a_necessary_twin(stakes) == ("a", "b")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the smallest stake would need too many rounds")
-def test_endless_rounds_that_need_a_twin_block_with_unequal_stakes():
-    assert list_clients_beside_a_necessary_twin((5, 5, 1, 5)) == ("a", "b")
+def test_rounds_that_a_twin_can_fail_by_chance_do_not_block():
+    assert list_clients_beside_a_necessary_twin((333, 333, 1, 333), end_ms=2_000_000) is None
 
 
-def test_endless_rounds_block_although_they_reach_the_last_round():
-    client = create_client(get_round=lambda item: min(item.time_ms // 50, MAX_ROUND))
+@pytest.mark.parametrize("last_round", [MAX_ROUND, MAX_ROUND + 1])
+def test_endless_rounds_block_although_they_reach_the_last_round(last_round):
+    client = create_client(get_round=lambda item: min(item.time_ms // 50, last_round))
     assert list_blocking_clients(client) == ("a", "b")
 
 
@@ -208,7 +215,50 @@ def test_endless_rounds_that_need_latency_block_beside_a_twin(monkeypatch, twins
     assert list_blocking_clients(client, **fields) == ("a", "b")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no run shows which faults advanced the rounds")
-def test_endless_rounds_block_although_the_first_run_ends_in_the_last_round():
-    client = create_client(get_round=lambda item: min(item.time_ms, MAX_ROUND))
-    assert list_blocking_clients(client) == ("a", "b")
+def encode_vote(round_number):
+    return abi.encode_record(abi.SEND, abi.BROADCAST, struct.pack("<BQI", PREVOTE, 2, round_number))
+
+
+def create_voting_client(first_round):
+    """Return a client that fails a round every 5 ms, up to the last."""
+
+    def get_round(item):
+        return min(first_round + item.time_ms // 5, MAX_ROUND)
+
+    client = create_client(get_round=get_round)
+
+    def run_step(item):
+        outputs = client(item)
+        if item.kind == abi.TIMER:
+            outputs += [encode_vote(get_round(item)), *[encode_timer(0, 100)] * (get_round(item) < MAX_ROUND)]
+        return outputs
+
+    return run_step
+
+
+@pytest.mark.parametrize(("first_round", "expected"), [(0, ("a", "b")), (MAX_ROUND - 30, None)])
+def test_rounds_that_fail_within_the_first_run_count(first_round, expected):
+    assert list_blocking_clients(create_voting_client(first_round)) == expected
+
+
+def test_rounds_that_fail_during_a_fault_do_not_count():
+    assert list_blocking_clients(create_voting_client(0), rules=(INJECTION, Drop(duration_ms=20_000))) is None
+
+
+def test_endless_rounds_block_beside_injected_votes_for_many_rounds(monkeypatch):
+    # As for a livelock that needs the scenario's genesis.
+    monkeypatch.setattr(stalls, "_find_common_halt", lambda *_: None)
+
+    def run_step(item):
+        if item.kind != abi.TIMER:
+            return [encode_timer(0, 100)] * (item.kind == abi.START)
+        state = abi.encode_record(abi.STATE, 0, struct.pack("<QII", 2, item.time_ms // 20_000, 0))
+        return [encode_finalization(1, b"v"), state, encode_timer(0, 20_000)]
+
+    assert list_blocking_clients(run_step, rules=INJECTED_VOTES) == ("a", "b")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="these votes can fail all rounds of a run")
+def test_endless_rounds_that_need_injected_votes_for_many_rounds_block():
+    client = create_client(get_round=lambda item: item.time_ms // 20_000)
+    assert list_blocking_clients(client, rules=INJECTED_VOTES) == ("a", "b")

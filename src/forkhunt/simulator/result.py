@@ -67,6 +67,8 @@ class RunResult(NamedTuple):
     depends_on_host: bool = False
     # Only after a stall or lag: the highest round of an honest node's messages since the last finalization.
     last_round: int = 0
+    # Only after a stall or lag: by how much that round rose in the final timeout, which has no fault.
+    quiet_round_count: int = 0
     # Only after a stall or lag without different values, if the fault budget held at every height.
     stalled_state: StalledState | None = None
     # An honest node had finalized the last height, and was still down when the run ended.

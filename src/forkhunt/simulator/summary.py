@@ -16,6 +16,7 @@ from forkhunt.model.segment import RESULTS_SEPARATOR
 from forkhunt.simulator import state
 from forkhunt.simulator.daemon_events import read_accepting_nodes, read_daemon_events, read_start_times
 from forkhunt.simulator.history import decode_finalization
+from forkhunt.simulator.kernel import STALL_TIMEOUT_MS
 from forkhunt.simulator.memory import read_payload
 from forkhunt.simulator.oracle import FaultModel, Finalization, Judgement, Wipe, judge_finalizations
 from forkhunt.simulator.result import Ending, RunResult
@@ -155,6 +156,16 @@ def _get_last_round(run: Run, nodes: Collection[int]) -> int:
     return int(records["round_number"][is_sent & is_late].max(initial=0))
 
 
+def _count_quiet_rounds(run: Run, heights: Mapping[int, int]) -> int:
+    """Return how far the round of the messages after the lowest of `heights` rose in the final timeout."""
+    records = run.memory.get_records()
+    is_sent = (records["kind"] == abi.SEND) & (records["input_type"] != state.NONE)
+    is_honest = np.isin(records["node"], [*heights])
+    sent = records[is_sent & is_honest & (records["height"] == min(heights.values(), default=0) + 1)]
+    earlier = sent[sent["time"] <= run.memory["now"] - STALL_TIMEOUT_MS]
+    return int(sent["round_number"].max(initial=0) - earlier["round_number"].max(initial=0))
+
+
 def _count_injected_rounds(run: Run, height: int) -> int:
     """A message of a round's steps affects that round. Any other can hold a vote for each header size."""
     records, protocol = run.memory.get_records(), run.protocol
@@ -226,6 +237,7 @@ def summarize_run(run: Run, reason: int) -> RunResult:
         over_budget_forks=judgement.over_budget_forks,
         is_truncated=is_truncated,
         last_round=_get_last_round(run, heights) if ending in ("lag", "stall") else 0,
+        quiet_round_count=_count_quiet_rounds(run, heights) if ending in ("lag", "stall") else 0,
         stalled_state=_read_stalled_state(run, heights) if ending in ("lag", "stall") else None,
         has_pending_restart=ending == "finished" and bool((nodes["status"][is_counted] == state.DOWN).any()),
         events=read_daemon_events(memory) if run.protocol.has_connections else (),

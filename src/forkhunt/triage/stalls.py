@@ -20,11 +20,14 @@ from forkhunt.model.campaign import MIN_NODES
 from forkhunt.model.errors import InputError
 from forkhunt.model.protocol import Protocol, StalledState
 from forkhunt.model.scenario import (
+    Corrupt,
     Crash,
     Delay,
     Drop,
     Duplicate,
+    Forge,
     Hold,
+    Inject,
     Network,
     Partition,
     Pause,
@@ -345,18 +348,6 @@ def _get_forbidden_state(protocol: Protocol, scenario: Scenario, result: RunResu
     return state if state and is_stalled(result) and not protocol.is_stall_allowed(scenario, state) else None
 
 
-def _get_state_before_last_round(
-    protocol: Protocol, scenario: Scenario, result: RunResult, start_round: int
-) -> StalledState | None:
-    """Return the state one round earlier, if forbidden. The last round excuses none since `start_round`."""
-    if (state := result.stalled_state) is None or not state.heights:
-        return None
-    earlier = state._replace(rounds={node: number - 1 for node, number in state.rounds.items()})
-    if _get_lowest_position(earlier)[1] <= start_round:
-        return None
-    return _get_forbidden_state(protocol, scenario, result._replace(stalled_state=earlier))
-
-
 def _get_lowest_position(state: StalledState) -> tuple[int, int]:
     """Return the lowest height in `state`, and the highest round of the nodes that have it."""
     lowest_height = min(state.heights.values())
@@ -364,17 +355,32 @@ def _get_lowest_position(state: StalledState) -> tuple[int, int]:
     return lowest_height, max(rounds)
 
 
+def _get_start_round(result: RunResult, state: StalledState) -> int:
+    """Return a round that the nodes in `state` had reached when the last fault in `result` was over."""
+    return max(0, _get_lowest_position(state)[1] - result.quiet_round_count)
+
+
+def _count_failed_rounds(protocol: Protocol, scenario: Scenario, result: RunResult, start_round: int) -> int:
+    """Return the rounds since `start_round` that neither latency nor injected votes can have failed.
+
+    A final state that `protocol` allows, such as its last round, excuses none of them.
+    """
+    if (state := result.stalled_state) is None or _has_slow_network(scenario):
+        return 0
+    start_state = state._replace(rounds=dict.fromkeys(state.rounds, start_round))
+    if not _get_forbidden_state(protocol, scenario, result._replace(stalled_state=start_state)):
+        return 0
+    return _get_lowest_position(state)[1] - start_round - state.injected_round_count
+
+
 def _compute_required_rounds(scenario: Scenario, state: StalledState) -> float:
     """Return how many failed rounds show that the cluster in `state` does not fail them by chance."""
-    if _has_slow_network(scenario):
-        return math.inf
-    round_count: float = tuning.FAILED_ROUND_COUNT
-    if scenario.twins:
-        # Twins need never help, and then only one honest proposer may convince all the others.
-        weights = [weight for node, weight in enumerate(state.weights) if weight and node in state.heights]
-        share = min(min(weights, default=1) / max(1, sum(state.weights)), 1 / 3)
-        round_count *= math.log1p(-1 / 3) / math.log1p(-share)
-    return round_count + state.injected_round_count
+    if not scenario.twins:
+        return tuning.FAILED_ROUND_COUNT
+    # Twins need never help, and then only one honest proposer may convince all the others.
+    weights = [weight for node, weight in enumerate(state.weights) if weight and node in state.heights]
+    share = min(min(weights, default=1) / max(1, sum(state.weights)), 1 / 3)
+    return tuning.FAILED_ROUND_COUNT * math.log1p(-1 / 3) / math.log1p(-share)
 
 
 def _has_split_rounds(result: RunResult) -> bool:
@@ -393,30 +399,59 @@ def _run_past_round_change(simulator: Simulator, scenario: Scenario, end_ms: int
     return result
 
 
+def _can_be_forbidden(protocol: Protocol, scenario: Scenario, result: RunResult) -> bool:
+    state = result.stalled_state
+    return state is not None and (
+        _get_forbidden_state(protocol, scenario, result) is not None
+        or _count_failed_rounds(protocol, scenario, result, _get_start_round(result, state))
+        >= tuning.FAILED_ROUND_COUNT
+    )
+
+
 def _is_stall_forbidden(simulator: Simulator, scenario: Scenario) -> bool:
     """Test whether `scenario` stays in a state that its protocol must leave, however long it waits."""
-    result = _run_past_round_change(simulator, scenario)
-    state = _get_forbidden_state(simulator.protocol, scenario, result)
-    last_timeout_ms = tuning.LAST_FAILED_ROUNDS_TIMEOUT_MS
-    for timeout_ms in (tuning.RECOVERY_TIMEOUT_MS, tuning.FAILED_ROUNDS_TIMEOUT_MS, last_timeout_ms):
-        if state is None or (
-            timeout_ms == last_timeout_ms
-            and _compute_required_rounds(scenario, state) > tuning.MAX_FAILED_ROUND_COUNT
-        ):
-            break
+    protocol, result = simulator.protocol, _run_past_round_change(simulator, scenario)
+    if (state := result.stalled_state) is None or not _can_be_forbidden(protocol, scenario, result):
+        return False
+    start_round, failed_count = _get_start_round(result, state), 0
+    # On a slow network no failed round counts, so the longest wait would show nothing.
+    for timeout_ms in tuning.FORBIDDEN_STALL_TIMEOUTS_MS[: -1 if _has_slow_network(scenario) else None]:
         (height, round_number), fired_rules = _get_lowest_position(state), result.fired_rules
         end_ms = result.duration_ms + timeout_ms + round_number * tuning.ROUND_EXTENSION_MS
         result = _run_past_round_change(simulator, scenario, end_ms)
-        state = _get_forbidden_state(simulator.protocol, scenario, result)
+        if result.ending == "stopped":
+            break
+        if (state := result.stalled_state) is None:
+            return False
+        later_height, later_round = _get_lowest_position(state)
+        is_forbidden = _get_forbidden_state(protocol, scenario, result) is not None
         # A rule that starts during the wait is a new fault.
-        has_new_fault = not result.fired_rules <= {*fired_rules, len(scenario.rules)}
-        later = state or _get_state_before_last_round(simulator.protocol, scenario, result, round_number)
-        if later and not has_new_fault:
-            later_height, later_round = _get_lowest_position(later)
-            failed_count = later_round - round_number
-            if later_height == height and not 0 < failed_count < _compute_required_rounds(scenario, later):
-                return True
-    return False
+        if later_height != height or not result.fired_rules <= {*fired_rules, len(scenario.rules)}:
+            start_round = _get_start_round(result, state)
+        elif is_forbidden and later_round <= round_number:
+            return True
+        failed_count = _count_failed_rounds(protocol, scenario, result, start_round)
+        if failed_count >= _compute_required_rounds(scenario, state):
+            return True
+        if not is_forbidden and failed_count < tuning.FAILED_ROUND_COUNT:
+            break
+    # Twins could explain more rounds than a run can reach, but nothing shows that they do.
+    return failed_count >= tuning.FAILED_ROUND_COUNT
+
+
+def _list_variants_without_excuses(
+    protocol: Protocol, scenario: Scenario, state: StalledState
+) -> list[Scenario]:
+    """Latency, a twin or injected votes can excuse a stall that needs none of them."""
+    variants = [scenario]
+    if scenario.network.max_delay_ms > Network().max_delay_ms:
+        variants.append(structs.replace(scenario, network=Network()))
+    if state.injected_round_count:
+        rules = tuple(rule for rule in scenario.rules if not isinstance(rule, Corrupt | Forge | Inject))
+        variants += [structs.replace(variant, rules=rules) for variant in variants]
+    if scenario.twins:
+        variants += filter(None, [remove_twins(protocol, variant) for variant in variants])
+    return variants[1:]
 
 
 def _list_necessary_clients(simulator: Simulator, scenario: Scenario, result: RunResult) -> tuple[str, ...]:
@@ -443,15 +478,9 @@ def _find_forbidden_stall(simulator: Simulator, scenario: Scenario, result: RunR
     """Return a stall that the plug-in rules out. It names a build that has it alone, or that it needs."""
     if result.stalled_state is None:
         return None
-    state = _get_forbidden_state(simulator.protocol, scenario, result)
-    if not ((state or _has_split_rounds(result)) and _is_stall_forbidden(simulator, scenario)):
-        # Latency or a twin can excuse a stall that needs neither.
-        variant = structs.replace(scenario, network=Network())
-        variants = [variant] if scenario.network.max_delay_ms > Network().max_delay_ms else []
-        if scenario.twins:
-            variants += filter(
-                None, [remove_twins(simulator.protocol, item) for item in dict.fromkeys((scenario, variant))]
-            )
+    is_candidate = _can_be_forbidden(simulator.protocol, scenario, result) or _has_split_rounds(result)
+    if not (is_candidate and _is_stall_forbidden(simulator, scenario)):
+        variants = _list_variants_without_excuses(simulator.protocol, scenario, result.stalled_state)
         if not (forbidden := next((item for item in variants if _is_stall_forbidden(simulator, item)), None)):
             return None
         scenario = forbidden
