@@ -204,9 +204,10 @@ class CampaignStatus(Struct):
 
 
 class CampaignList(Struct):
-    """Campaigns, oldest first."""
+    """Campaigns, oldest first. `previous` is the `before` of the page with earlier ones."""
 
     campaigns: list[CampaignStatus]
+    previous: str | None = None
 
 
 class Finding(Struct):

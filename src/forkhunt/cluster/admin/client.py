@@ -24,6 +24,8 @@ READ_TIMING: Final = (5.0, 0.15)
 WRITE_TIMING: Final = (15.0, 0.5)
 VERIFICATION_TIMING: Final = (40.0, 2.0)
 TRANSFER_TIMING: Final = (150.0, 5.0)
+# Each status takes the coordinator time for every build set.
+CAMPAIGN_PAGE_LENGTH: Final = 20
 
 
 class _FileBody:
@@ -62,9 +64,16 @@ class ClusterClient:
         """Return the status of a campaign."""
         return self._get(f"/v1/campaigns/{_quote(campaign)}", api.CampaignStatus)
 
-    def list_campaigns(self) -> list[api.CampaignStatus]:
-        """Return all campaigns, oldest first."""
-        return self._get("/v1/campaigns", api.CampaignList).campaigns
+    def list_campaigns(self, digest_key: str | None = None) -> list[api.CampaignStatus]:
+        """Return all campaigns, or those whose builds have `digest_key`, oldest first."""
+        campaigns: list[api.CampaignStatus] = []
+        before = None
+        while True:
+            query = _encode_query(before=before, limit=str(CAMPAIGN_PAGE_LENGTH), digest_key=digest_key)
+            page = self._get(f"/v1/campaigns?{query}", api.CampaignList)
+            campaigns = page.campaigns + campaigns
+            if (before := page.previous) is None:
+                return campaigns
 
     def list_findings(self, campaign: str | None = None) -> Iterator[api.Finding]:
         """Yield every finding. With a `campaign`, each has its status on that campaign's builds."""

@@ -138,15 +138,17 @@ def _create_file_query(client: ClusterClient, path: Path, accepts_related: bool)
     # A verdict is for the digests of the builds, under any version of the plug-in, which is slow to load.
     campaign, builds = load_campaign(path, validates_protocol=False, needs_distinct_builds=True)
     build_set = create_build_set(campaign.protocol, 0, builds)
+    digest_key = build_set.get_digest_key()
     expected = CampaignSpec(
         build_set, campaign.duration_s, campaign.scenarios, campaign.seed, campaign.search, campaign.gate
     )
 
     def find_file_campaign() -> Reply:
+        # An earlier release ignores the filter.
         related = [
             status
-            for status in client.list_campaigns()
-            if status.spec.build_set.get_digest_key() == build_set.get_digest_key()
+            for status in client.list_campaigns(digest_key)
+            if status.spec.build_set.get_digest_key() == digest_key
         ]
         if matches := [status for status in related if not _list_differences(status.spec, expected)]:
             return max(matches, key=_get_priority)

@@ -9,7 +9,8 @@ from prometheus_client import Metric
 
 from forkhunt.cluster import api
 from forkhunt.cluster.config import READERS, Cluster
-from forkhunt.cluster.coordinator import gate, reruns, tuning, views
+from forkhunt.cluster.coordinator import gate, tuning, views
+from forkhunt.cluster.coordinator.campaign_list import read_statuses
 from forkhunt.cluster.coordinator.finding_index import FindingIndex, GroupQuery
 from forkhunt.cluster.coordinator.health import get_node_statuses
 from forkhunt.cluster.coordinator.log import ReplicatedLog
@@ -71,43 +72,45 @@ class Monitor:
                 self._probe_expires_at = time.monotonic() + tuning.PROBE_INTERVAL_S
         return {"nodes": self._nodes}
 
+    async def _read_status(self, campaign_id: str) -> api.CampaignStatus:
+        verdict = await gate.read_verdict(self._log, self._state, campaign_id)
+        return views.describe_campaign(self._state, self._state.campaigns[campaign_id], verdict, None)
+
     async def _collect_metrics(self) -> list[Metric]:
         unreachable = await self._log.find_unreachable_nodes()
         started_at = time.monotonic()
-        verdicts: list[api.Verdict] | None
+        statuses: list[api.CampaignStatus] | None
         try:
             await self._log.synchronize()
-            verdicts = await asyncio.gather(
-                *(gate.read_verdict(self._log, self._state, key) for key in self._state.campaigns)
-            )
+            statuses = await read_statuses(self._state, list(self._state.campaigns), self._read_status)
         except UnavailableError:
-            verdicts = None  # Without a majority, no verdict is exported: the last one could be stale.
+            statuses = None  # Without a majority, no verdict is exported: the last one could be stale.
         worker_count, executor_count = self._scheduler.count_workers()
         return [
-            create_metric("majority", "Whether two storage nodes answered.", verdicts is not None),
+            create_metric("majority", "Whether two storage nodes answered.", statuses is not None),
             create_metric("unreachable_storage", "Storage nodes that gave no vote.", len(unreachable)),
             create_metric("read_seconds", "Time taken to read the verdicts.", time.monotonic() - started_at),
             create_metric("applied_records", "Records applied.", sum(self._state.applied.values())),
             create_metric("workers", "Workers that poll this coordinator.", worker_count),
             create_metric("executors", "Executors of those workers.", executor_count),
-            *(self._describe_campaigns(verdicts) if verdicts else ()),
+            *(self._describe_campaigns(statuses) if statuses else ()),
         ]
 
-    def _describe_campaigns(self, verdicts: list[api.Verdict]) -> Iterator[Metric]:
+    def _describe_campaigns(self, statuses: list[api.CampaignStatus]) -> Iterator[Metric]:
         state = self._state
-        pairs = [(state.campaigns[verdict.campaign or ""], verdict) for verdict in verdicts]
-        campaigns = [campaign for campaign, _ in pairs]
+        campaigns = [state.campaigns[item.id] for item in statuses]
+        verdicts = [item.verdict for item in statuses]
         names = [name for name in get_args(api.VerdictName) if name != "unavailable"]
         yield create_metric(
             "campaign_verdict",
             "1 for the campaign's verdict.",
-            {(item.id, name): verdict.verdict == name for item, verdict in pairs for name in names},
+            {(item.id, name): item.verdict.verdict == name for item in statuses for name in names},
             ("campaign", "verdict"),
         )
         gauges: dict[tuple[str, str], list[float]] = {
             ("open", "Whether the campaign issues units."): [item.close_reason is None for item in campaigns],
             ("settled", "Whether no task is left that can change the verdict."): [
-                views.describe_campaign(state, item, verdict, None).is_settled for item, verdict in pairs
+                item.is_settled for item in statuses
             ],
             ("elapsed_seconds", "The used part of the duration."): [item.elapsed_s for item in campaigns],
             ("features", "Coverage features in the corpus."): [*map(state.count_features, campaigns)],
@@ -123,9 +126,8 @@ class Monitor:
             ("faults_total", "Rules that fired."): [item.statistics.fired_counts for item in campaigns],
             ("reports", "Distinct reports."): [verdict.report_counts for verdict in verdicts],
             ("tasks", "Unfinished tasks."): [
-                dict.fromkeys(state.builds[item.build_set].tasks, 0)
-                | reruns.count_tasks(state, state.builds[item.build_set])
-                for item in campaigns
+                dict.fromkeys(state.builds[item.build_set].tasks, 0) | status.task_counts
+                for item, status in zip(campaigns, statuses, strict=True)
             ],
         }
         for (name, description), rows in tables.items():

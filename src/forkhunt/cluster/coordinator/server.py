@@ -16,6 +16,7 @@ from forkhunt.cluster import api, records
 from forkhunt.cluster.config import READERS, WORKERS, Cluster, Role
 from forkhunt.cluster.coordinator import checkpoint, decisions, gate, reruns, validation, views
 from forkhunt.cluster.coordinator.builds import BuildCache
+from forkhunt.cluster.coordinator.campaign_list import CampaignQuery, read_statuses, select_campaigns
 from forkhunt.cluster.coordinator.feeds import FeedServer, is_task_feed
 from forkhunt.cluster.coordinator.high_water_mark import HighWaterMark
 from forkhunt.cluster.coordinator.log import ReplicatedLog
@@ -190,10 +191,11 @@ class Coordinator:
         return views.restrict_verdict(self.state, verdict, call.identity.client)
 
     async def _list_campaigns(self, call: Call) -> api.CampaignList:
+        query = call.read_query(CampaignQuery)
         await self.log.synchronize()
-        campaigns = sorted(self.state.campaigns.values(), key=CampaignState.get_start_order)
-        statuses = await asyncio.gather(*(self._read_status(item.id, call) for item in campaigns))
-        return api.CampaignList(statuses)
+        ids, previous = select_campaigns(self.state, query)
+        statuses = await read_statuses(self.state, ids, partial(self._read_status, call=call))
+        return api.CampaignList(statuses, previous)
 
     async def _get_campaign(self, call: Call) -> api.CampaignStatus:
         return await self._read_status(call.request.match_info["campaign"], call)

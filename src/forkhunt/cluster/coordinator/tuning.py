@@ -149,6 +149,8 @@ MAX_FAILED_REGENERATIONS: Final = 16
 
 # A gate query takes several iterations of the event loop, and waits for one step in each.
 FINDINGS_PER_STEP: Final = 25
+# The same for lists of campaigns, each of whose statuses visits every build set. About 30 ms.
+BUILD_SET_VISITS_PER_STEP: Final = 2000
 # Bounds the memory for indexes, each of which covers all findings.
 MAX_CACHED_INDEXES: Final = 8
 # Probing opens a connection to every server, so all readers share one probe.

@@ -12,6 +12,8 @@ import { readClocks, renderVerdict, withdrawVerdict } from "./verdict.js";
 import { createLink, pushView, readView, replaceView } from "./view.js";
 
 const REFRESH_INTERVAL_MS = 2000;
+// Each status takes the coordinator time for every set of builds that it has.
+const MAX_LISTED_CAMPAIGNS = 50;
 
 // Each refresh aborts the previous one, so a late reply cannot overwrite a newer one.
 let controller = new AbortController();
@@ -41,8 +43,15 @@ function showPanels(hasCampaign) {
 /** Show the verdict of the campaign in the URL, or of the latest, and return that campaign. */
 async function updateVerdict(signal) {
   const requestTime = readClocks();
-  const { campaigns } = await fetchJson("campaigns", signal);
+  const { campaigns, previous } = await fetchJson(`campaigns?limit=${MAX_LISTED_CAMPAIGNS}`, signal);
   const requestedId = readView().campaign;
+  if (requestedId && previous && !campaigns.some(({ id }) => id === requestedId)) {
+    try {
+      campaigns.unshift(await fetchJson(`campaigns/${encodeURIComponent(requestedId)}`, signal));
+    } catch (error) {
+      if (error.status !== 404) throw error;
+    }
+  }
   const campaign = requestedId ? campaigns.find(({ id }) => id === requestedId) : campaigns.at(-1);
   setOptions("campaign", campaigns.map((status) => [status.id, formatCampaign(status)]).reverse(), campaign?.id ?? "");
   getElement("campaign").hidden = !campaigns.length;

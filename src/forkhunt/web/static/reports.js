@@ -5,6 +5,8 @@ import { formatCount, formatQuantity } from "./format.js";
 import { createLink } from "./view.js";
 
 const MAX_LISTED_REPORTS = 200;
+// The most findings that a verdict lists.
+const MAX_VERDICT_FINDINGS = 100;
 const OCCURRENCE_LABELS = {
   client_failure_count: "Client failures",
   deviation_count: "Deviations",
@@ -23,7 +25,9 @@ export function getGateEffect({ is_blocking: isBlocking, is_waived: isWaived }) 
 export function selectRootReports(reports, campaign) {
   const blocking = reports.filter((report) => getGateEffect(report) === "blocking");
   const parentIds = new Set([...campaign.verdict.findings, ...blocking.map(({ id }) => id)]);
-  return reports.filter((report) => !report.has_hidden_cause && !parentIds.has(report.merged_into));
+  const isTruncated = campaign.verdict.finding_count > MAX_VERDICT_FINDINGS;
+  const isParent = (id) => parentIds.has(id) || (isTruncated && id?.startsWith("finding-"));
+  return reports.filter((report) => !report.has_hidden_cause && !isParent(report.merged_into));
 }
 
 /** Return the clients that can be at fault, or null if the report names none. */
