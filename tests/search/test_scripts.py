@@ -25,6 +25,7 @@ from forkhunt.protocols.bft.scripts.lock_histories import generate_lock_history
 from forkhunt.protocols.nerova.scripts.recurrences import generate_recurrence
 from forkhunt.runtimes.work_clock import WORK_PER_SECOND, WorkBudget
 from forkhunt.simulator.memory import read_payload
+from forkhunt.simulator.publication import listen_to_runs
 from forkhunt.simulator.simulator import create_simulator
 from forkhunt.simulator.state import NONE
 from forkhunt.triage.reports import is_report_reproduced
@@ -252,7 +253,6 @@ def test_violation_beyond_the_fault_budget_is_stored_without_shadows_or_lifting(
     assert search.builder.sink.reports or search.builder.sink.list_kept_scenarios()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a correct client may stop beyond the budget")
 def test_failure_beyond_the_fault_budget_is_stored_without_shadows(load_bugs):
     simulator = load_bugs(patches=[TESTS / "triage/patches/trap-at-height-2.patch"])
     search = Search(create_simulator(simulator.protocol, {"c": simulator.builds["c"]}))
@@ -260,9 +260,16 @@ def test_failure_beyond_the_fault_budget_is_stored_without_shadows(load_bugs):
     execution = search.executor.run_script(script, Placement("c", "c", "c"), WORK_LIMIT)
     if not execution.result.failures:
         pytest.fail("the script does not reach the trap")
-    search.add_executions([execution])
-    search.builder.sink.finish()
-    assert search.builder.sink.reports or search.builder.sink.list_kept_scenarios()
+    with listen_to_runs(search.builder.sink.add_observation):
+        search.add_executions([execution])
+        search.builder.sink.finish()
+    assert [report.kind for report, _ in search.builder.sink.reports] == ["client_failure"]
+
+
+def test_exploration_passes_on_a_failure_beyond_the_fault_budget(load_bugs):
+    simulator = load_bugs(patches=[TESTS / "triage/patches/trap-at-height-2.patch"])
+    search = Search(create_simulator(simulator.protocol, {"c": simulator.builds["c"]}))
+    assert search.run_until(search.explore_node, lambda: search.builder.sink._scripts, 5)
 
 
 def test_score_prefers_the_fault_budget_and_then_fewer_votes(load_bugs):

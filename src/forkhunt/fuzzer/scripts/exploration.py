@@ -35,7 +35,11 @@ class Explorer:
             self._run_batch(is_within_budget=False) if work == BATCH_WORK else self._run_deep_scripts(work)
         )
         # Another run invalidates the checkpoint, so all continuations come first.
-        return [self._shorten_loops(execution) for execution in [*executions] if execution.observations]
+        return [
+            self._shorten_loops(execution) if execution.observations else execution
+            for execution in [*executions]
+            if execution.observations or execution.result.failures
+        ]
 
     def explore_cluster(self) -> list[Execution]:
         """Run a batch of scripts within the fault budget."""

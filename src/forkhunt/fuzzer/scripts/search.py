@@ -112,6 +112,8 @@ class ScriptSearch:
                 self._counter.add_script(execution.export_scenario(), execution.result)
             for observation in _select_observations(execution):
                 self._add_observation(execution, observation)
+            if execution.result.failures and not execution.script.is_within_budget:
+                self._repeat_within_budget(execution)
         self._counter.counts["script_count"] = self._executor.execution_count
 
     def lift_reproducer(self, state: ReproducerState) -> None:
@@ -152,6 +154,16 @@ class ScriptSearch:
         better_reproducer = lifter.best.create_reproducer() if is_better else None
         self.store.add_attempt(state, "forked" if has_forked else "open", better_reproducer)
         self.add_executions(lifter.other_forks)
+
+    def _repeat_within_budget(self, execution: Execution) -> None:
+        """A correct client may stop beyond the fault budget, but this failure may not need that."""
+        is_observed = any(item.symptom.kind == "failure" for item in execution.observations)
+        if is_observed and self._counter.simulator.protocol.has_comparable_outputs:
+            return
+        script = self._executor.scripting.lower_stake(execution.script)
+        repeated = self._executor.run_script(script, execution.placement, 8 * execution.work)
+        if repeated.result.failures:
+            self._counter.add_script(repeated.export_scenario(), repeated.result)
 
     def _has_evidence(self, execution: Execution) -> bool:
         """Beyond the fault budget, a correct build can stop or differ, unless outputs are prescribed.
