@@ -34,9 +34,19 @@ existing builds, and change stored runs.
 
 ## Recorded inputs over 4 MiB
 
-**Not fixed.** Such a finding replays on any host, but needs a plug-in that encodes the same bytes. A recording travels inside work
-results, log records and manifests, so a higher limit only moves the bound. Removing it needs recordings that are stored like
-builds, in a new version of three formats. That was not attempted.
+**Symptom.** Such a finding replayed on any host, but only with the same version of the plug-in. A daemon's scenario with 6 MB of random
+transactions was enough.
+
+**Partly fixed.** The limit dated from results of at most 32 MiB. Those can now have 96 MiB, so a scenario and its recording can have 32 MiB together,
+and a bundle's manifest 128 MiB. That covers the transactions of any daemon scenario within the limit of a file, if they are ASCII.
+
+**Not fixed.** Forged messages can add up to a run's capacity of 4 GiB, and their signatures do not compress. A recording travels
+inside one work result and one log record, so no such limit covers them. They would have to be stored, repaired, backed up and served like
+builds. That was not attempted.
+
+**Cost.** Earlier releases refuse a manifest over 64 MiB. A scenario of over 28 MiB has less room for its recording than before.
+
+**Test.** `test_large_inputs_are_recorded_for_later_plugin_versions` in `tests/formats/test_recorded_inputs.py`, beside the expected failure.
 
 ## Memory of a compilation
 

@@ -11,6 +11,7 @@ import pytest
 from msgspec import structs
 
 from forkhunt.cli.main import run_command
+from forkhunt.cluster.tasks import MAX_SUBMISSION_SIZE, Analyzed
 from forkhunt.engine.local import LocalEngine, create_engine
 from forkhunt.files.bundle import read_bundle, write_bundle
 from forkhunt.fuzzer.generator import Generator
@@ -19,7 +20,7 @@ from forkhunt.model.errors import InputError
 from forkhunt.model.protocol import HeaderLayout
 from forkhunt.model.scenario import Corrupt, Forge, Inject, Match, Record, Scenario
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
-from forkhunt.model.work import SearchOptions
+from forkhunt.model.work import Analysis, SearchOptions
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.protocols.bft.forgery import ForgedVotes
 from forkhunt.protocols.nerova.plugin import Nerova
@@ -264,11 +265,31 @@ def test_inputs_beyond_a_size_limit_are_neither_written_nor_read(monkeypatch):
         decode_inputs(encoded)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="over 4 MiB of inputs are not recorded")
-def test_large_inputs_are_recorded_for_later_plugin_versions():
-    inputs = structs.replace(
-        decode_inputs(read_bundle(FORK_BUNDLE).original.inputs), genesis=Random(0).randbytes(5 << 20)
-    )
+def create_large_inputs(size):
+    inputs = decode_inputs(read_bundle(FORK_BUNDLE).original.inputs)
+    return structs.replace(inputs, descriptions={b"unused": Random(0).randbytes(size).hex()})
+
+
+def test_large_inputs_are_recorded_for_later_plugin_versions(run_json, monkeypatch, tmp_path):
+    # Both forms have inputs near the limit.
+    bundle, inputs = read_bundle(FORK_BUNDLE), encode_inputs(create_large_inputs(27 << 20))
+    assert len(inputs) > 30 << 20
+    original = structs.replace(bundle.original, inputs=inputs)
+    write_bundle(tmp_path / "a.bundle", dataclasses.replace(bundle, original=original, minimized=original))
+    monkeypatch.setattr(Nerova, "version", 2)
+    monkeypatch.setattr(Nerova, "create_adversary", create_silent_adversary)
+    assert run_json("replay", tmp_path / "a.bundle")["reproduced_count"] == 1
+
+
+def test_two_forms_at_the_size_limit_fit_a_work_result():
+    original = structs.replace(read_bundle(FORK_BUNDLE).original, inputs=bytes(input_format.MAX_ENCODED_SIZE))
+    analysis = Analysis(minimized=original, original=original)
+    assert len(msgspec.json.encode(Analyzed(analysis))) < MAX_SUBMISSION_SIZE
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a recording must fit one log record")
+def test_inputs_beyond_32_mib_are_recorded():
+    inputs = structs.replace(create_large_inputs(0), genesis=Random(0).randbytes(33 << 20))
     assert len(encode_inputs(inputs)) > 0
 
 

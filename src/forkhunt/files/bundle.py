@@ -27,7 +27,8 @@ from forkhunt.model.scenario import Record
 # Version 2 adds the recorded inputs and the minimized scenario of a report.
 BUNDLE_VERSION: Final = 2
 BUNDLE_SUFFIX: Final = ".bundle"
-MAX_MANIFEST_SIZE: Final = 1 << 26
+# Two scenarios with their recorded inputs, in base64.
+MAX_MANIFEST_SIZE: Final = 1 << 27
 
 _CHUNK_SIZE: Final = 1 << 20
 _MANIFEST_NAME: Final = "manifest.json"

@@ -15,8 +15,9 @@ from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import MAX_INSTANCES
 
 INPUTS_VERSION: Final = 1
-# A work result and a bundle's manifest each have to hold several recordings.
-MAX_ENCODED_SIZE: Final = 1 << 22
+# Of a recording and its scenario together. A work result and a bundle's manifest each have to hold two such
+# pairs, in base64.
+MAX_ENCODED_SIZE: Final = 32 << 20
 MAX_DECODED_SIZE: Final = 1 << 28
 
 _DIGEST_SIZE: Final = 8
@@ -82,13 +83,13 @@ def compute_digest(*values: object) -> bytes:
     return hashlib.blake2b(msgspec.json.encode(values), digest_size=_DIGEST_SIZE).digest()
 
 
-def encode_inputs(inputs: RunInputs) -> bytes:
-    """Return the encoding of `inputs`, or b"" (not recorded) if it exceeds a size limit."""
+def encode_inputs(inputs: RunInputs, scenario_size: int = 0) -> bytes:
+    """Return the encoding of `inputs`, or b"" (not recorded) if with its scenario it exceeds a size limit."""
     content = msgspec.msgpack.encode(inputs)
     if len(content) > MAX_DECODED_SIZE:
         return b""
     encoded = bytes([INPUTS_VERSION]) + zlib.compress(content)
-    return encoded if len(encoded) <= MAX_ENCODED_SIZE else b""
+    return encoded if scenario_size + len(encoded) <= MAX_ENCODED_SIZE else b""
 
 
 def decode_inputs(encoded: bytes) -> RunInputs:

@@ -7,6 +7,7 @@ from typing import Any, Final
 
 from forkhunt.model.protocol import Adversary, History, Message, Protocol
 from forkhunt.model.scenario import Forge, Scenario, Submit
+from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.observers.deviations import ALL_NODES, run_with_shadows
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.inputs.encoding import (
@@ -117,4 +118,4 @@ def record_inputs(simulator: Simulator, scenario: Scenario, *, has_shadows: bool
         **{name: partial(recorder.get_description, name) for name in DESCRIPTION_METHODS},
     )
     run_with_shadows(simulator.copy_with_protocol(wrapper), scenario, ALL_NODES if has_shadows else ())
-    return encode_inputs(recorder.inputs)
+    return encode_inputs(recorder.inputs, len(encode_scenario(scenario)))
