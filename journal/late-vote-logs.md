@@ -20,5 +20,10 @@ An independent model tester of this fix showed that cost on CometBFT with half a
 violation, and its stored report no longer replayed. CometBFT logs a vote before it can leave, so the `cometbft` plug-in keeps the
 exact rule (`test_vote_of_cometbft_counts_only_from_its_log_line`).
 
+**No fix is possible for `bft-daemon`.** The expected failure has a peer that sends an opaque segment, and logs its prevote 2 seconds
+later. If that segment held the prevote, the run is correct: a daemon can buffer its log until it decides. If not, the precommit was early.
+The harness sees the same records in both. A bound on the delay that leaves out pauses was considered, and rejected: a partition can
+postpone that decision for any time, so a correct build would block the gate. A fork that the early vote causes is still a finding.
+
 **Test.** `test_rules_on_logged_votes` and `test_vote_of_the_last_second_can_be_missing_from_the_log` in
 `tests/simulator/test_rule_monitor.py`.

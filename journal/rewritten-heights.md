@@ -16,6 +16,13 @@ height, after which one error skipped each later one. Each of those now gets ano
 that stays without an answer has no second value, and is no divergence. Nor is a value seen that changes and is restored or pruned
 before the end: no polling can rule that out.
 
+**Lost heights.** A height that stopped answering had no report. It is now a client failure if it gets errors until its timeout, a later
+height then has an answer, and it gets errors for another 5 seconds. A last pair of requests, for the later height and then for it,
+rules out a second outage. That second query also compares a value that an outage had hidden.
+Three cases have the same responses as a correct daemon, so no check can report them. Without `skip`, lost first heights equal pruning.
+Lost last heights equal a node without a quorum, or a lagging replica. After a restart, a node may have to fetch any height again.
+A daemon whose errors for pruned heights do not all match `skip` now gets this report.
+
 **Cost.** Twice the successful queries. Runs of daemons with a `query` and without a divergence get other trace digests.
 
 **Test.** `tests/native/test_final_query.py`.

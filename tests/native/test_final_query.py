@@ -4,8 +4,10 @@ import pytest
 from described_programs import DescribedRun, format_crash
 
 from forkhunt.cli.main import run_command
+from forkhunt.runtimes.native.lost_heights import LostHeights
 
 QUERY = 'query = { port = 7000, path = "/$height", skip = "pruned" }'
+QUERY_WITHOUT_SKIP = 'query = { port = 7000, path = "/$height" }'
 
 
 def run_daemon(directory, mode, scenario=""):
@@ -37,7 +39,9 @@ def test_rewritten_height_diverges_in_a_stall(tmp_path):
 
 @pytest.mark.parametrize("mode", ["first", "pruned", "absent", "hang"])
 def test_equal_or_missing_answer_is_not_reported(tmp_path, mode):
-    run = run_daemon(tmp_path, mode)
+    # Without `skip`, the error for an absent height can mean that it is pruned.
+    query = QUERY_WITHOUT_SKIP if mode == "absent" else QUERY
+    run = DescribedRun(tmp_path, f"rewrite {mode} $index", daemon=query)
     assert (run.result.ending, run.result.divergences, run.result.failures) == ("finished", (), ())
     assert run.finalized_values == {0: [b"first", b"second"], 1: [b"first", b"second"]}
     assert run.result.duration_ms < (8000 if mode in ("absent", "hang") else 2200)
@@ -51,7 +55,35 @@ def test_rewritten_height_is_saved_and_explained(tmp_path, capsys):
     assert run_command(["explain", bundle, "--html", str(tmp_path / "page.html")]) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an error also means pruning, or no quorum")
-def test_lost_height_is_reported(tmp_path):
-    result = run_daemon(tmp_path, "absent").result
+def test_lost_height_is_reported(tmp_path, capsys):
+    run, bundle = run_daemon(tmp_path, "absent"), str(tmp_path / "bundle")
+    assert [(item.node, item.message[:12]) for item in run.result.failures] == [(0, "lost height:")]
+    assert run_command(["simulate", str(run.campaign_path), str(run.scenario_path), "--output", bundle]) == 0
+    assert run_command(["replay", bundle]) == 0
+
+
+def test_two_outages_are_no_lost_height(tmp_path):
+    result = run_daemon(tmp_path, "flapping").result
+    assert (result.failures, result.divergences, result.duration_ms >= 12_000) == ((), (), True)
+
+
+def test_height_that_returns_after_an_outage_is_compared(tmp_path):
+    result = run_daemon(tmp_path, "outage").result
+    assert (result.failures, [divergence.height for divergence in result.divergences]) == ((), [1])
+
+
+@pytest.mark.parametrize(
+    ("answers", "expected_height"), [("+-+", 2), ("-+", None), ("++-", None), ("-+-+", 3)]
+)
+def test_only_a_gap_is_suspected_without_skip(answers, expected_height):
+    heights = LostHeights(recognizes_pruning=False)
+    for height, answer in enumerate(answers, 1):
+        heights.add_answer(height) if answer == "+" else heights.add_error(height)
+    probe = heights.select_probe()
+    assert (probe and probe.height) == expected_height
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a correct daemon that prunes")
+def test_lost_first_height_is_reported_without_skip(tmp_path):
+    result = DescribedRun(tmp_path, "rewrite absent $index", daemon=QUERY_WITHOUT_SKIP).result
     assert result.failures or result.contradictions or result.violations

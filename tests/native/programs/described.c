@@ -172,6 +172,13 @@ static void rewrite_value(const char *mode, int index) {
         const char *body = read_time_ms() >= 2000 && atoi(request + 5) == 2 ? "second" : "absent";
         if (request[5] == '1') body = !index && read_time_ms() >= 1500 ? mode : "first";
         if (!strcmp(body, "delayed") && read_time_ms() < 3000) body = "absent";
+        if (!strcmp(body, "outage") && read_time_ms() < 9000) body = "absent";
+        // Node 0 has an outage from 1.5 seconds on, except for two answers for height 2.
+        static int second_count;
+        if (!strcmp(mode, "flapping") && !index) {
+            second_count += !strcmp(body, "second");
+            if (!strcmp(body, mode) || second_count > 2) body = "absent";
+        }
         // Node 0 gives one answer in 4 seconds, and changes height 2 after the first.
         static long answer_count;
         if (!strcmp(mode, "limited") && read_time_ms() >= 1500) {

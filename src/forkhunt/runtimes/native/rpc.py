@@ -32,6 +32,7 @@ from forkhunt.runtimes.native.console import Console
 from forkhunt.runtimes.native.described import encode_finalization
 from forkhunt.runtimes.native.errors import ClientError
 from forkhunt.runtimes.native.linux.sockets import Socket
+from forkhunt.runtimes.native.lost_heights import LostHeights
 from forkhunt.runtimes.native.outbox import Outbox
 from forkhunt.runtimes.native.process_group import ProcessGroup
 from forkhunt.runtimes.native.requests import LOGGED_BODY_SIZE, Call, CommandCall, HttpCall, Response
@@ -116,6 +117,7 @@ class RpcClient:
         # Set by the final query: the highest height that had an answer before it.
         self._answered_height: int | None = None
         self._retry_end_ns = 0
+        self._lost_heights = LostHeights(launch.rpc.query is not None and launch.rpc.query.skip is not None)
         if launch.rpc.query is not None:
             self._query: Query = launch.rpc.query
             self._deadlines[self._send_query] = 0
@@ -169,8 +171,13 @@ class RpcClient:
         # A node that skips the last height must report a later one, which the others then need too.
         is_complete = self._height > self._launch.heights and self._query.skip is None
         if self._answered_height is not None and self._height > self._answered_height:
-            self._add_event(QUERY_END_EVENT)
-            is_complete = True
+            if (probe := self._lost_heights.select_probe()) is None:
+                self._add_event(QUERY_END_EVENT)
+                is_complete = True
+            else:
+                self._height = self._answered_height = probe.height
+                self._retry_end_ns = self._get_time() + (_QUERY_TIMEOUT_NS if probe.retries else 0)
+                is_complete = False
         if is_complete:
             del self._deadlines[self._send_query]
             return
@@ -220,10 +227,14 @@ class RpcClient:
         if value is None:
             self._log_error("query", response.summary)
             if self._has_stopped_retrying():
+                if self._value is None and self._height in self._reported:
+                    self._lost_heights.add_error(self._height)
                 self._skip_height()
                 return 0
             return self._query.interval_ms * MILLISECOND_NS
         self._retry_end_ns = self._get_time() + _QUERY_TIMEOUT_NS
+        if self._answered_height is not None:
+            self._lost_heights.add_answer(self._height)
         if self._value is None and not value.strip():
             raise StepError(f"daemon.query: the value is empty in the response {body[:LOGGED_BODY_SIZE]!r}")
         if self._value is not None:
