@@ -50,6 +50,8 @@ class Launch(NamedTuple):
     # Commands that run in order before the first start, and commands that start with the daemon.
     setup: tuple[Command, ...] = ()
     processes: tuple[Command, ...] = ()
+    # As in `StartPayload`.
+    extends_syncs: bool = False
 
 
 class Daemon(ABC):

@@ -42,7 +42,8 @@ class StartPayload(Struct, omit_defaults=True):
     """The JSON payload of START. `nodes` has the template variables of each node, `host` among them.
 
     With `keeps_whole_fractions`, a queried fraction is a double, and 1.0 differs from 1. With
-    `ignores_value_types`, every value is UNTYPED. Only earlier recordings replay with those.
+    `ignores_value_types`, every value is UNTYPED. With `extends_syncs`, a sync also covers the changes
+    that other threads make during it. Only earlier recordings replay with those.
     """
 
     heights: int
@@ -51,6 +52,7 @@ class StartPayload(Struct, omit_defaults=True):
     variant: int = 0
     keeps_whole_fractions: bool = False
     ignores_value_types: bool = False
+    extends_syncs: bool = False
 
 
 def encode_message(message_type: int, height: int, round_number: int, body: bytes) -> bytes:

@@ -86,6 +86,7 @@ class DescribedDaemon(Daemon):
                 decoded.ignores_value_types,
             ),
             triggers=decoded.triggers,
+            extends_syncs=decoded.extends_syncs,
             disks=tuple(map(expand, description.disks)),
             setup=tuple(tuple(map(expand, command)) for command in description.setup),
             processes=tuple(

@@ -4,7 +4,7 @@ import errno
 import posixpath
 import stat
 from abc import ABC, abstractmethod
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from itertools import count
 from typing import Final
 
@@ -33,6 +33,11 @@ class Volume(ABC):
         # The monotonic clock at the current step.
         self.time_ms = 0
         self._initial_inodes = count(_FIRST_INITIAL_INODE)
+        # As in `StartPayload`.
+        self.extends_syncs = False
+        # A crash model can count its operations, and then has the count at the start of the ending sync.
+        self._operation_count = 0
+        self._sync_start_count: int | None = None
 
     @abstractmethod
     def create_disk_file(self, content: bytes = b"", permissions: int = 0o644) -> DiskFile:
@@ -69,6 +74,19 @@ class Volume(ABC):
         """Make the changes since `begin_setup` durable."""
         self.sync_all()
         self._is_in_setup = False
+
+    def start_sync(self, sync: Callable[[], None]) -> Callable[[], None]:
+        """Return the function that ends a sync which starts now. It calls `sync`."""
+        start_count = None if self.extends_syncs else self._operation_count
+
+        def end_sync() -> None:
+            self._sync_start_count = start_count
+            try:
+                sync()
+            finally:
+                self._sync_start_count = None
+
+        return end_sync
 
     def add_disk(self, path: str) -> None:
         """Mount another, empty disk at `path`."""

@@ -76,6 +76,8 @@ class RunInputs(Struct, kw_only=True, omit_defaults=True, forbid_unknown_fields=
     normalizes_numbers: bool = False
     # False for a daemon's run from before its queries told a string from a number with its text.
     compares_value_types: bool = False
+    # False for a daemon's run from before a sync covered only the changes that preceded its start.
+    has_exact_syncs: bool = False
 
 
 def compute_digest(*values: object) -> bytes:

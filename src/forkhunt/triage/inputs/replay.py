@@ -212,7 +212,7 @@ def _disable_payloads(protocol: Protocol, error: InputError) -> Protocol:
     )
 
 
-def _set_notation(genesis: bytes, fields: Mapping[str, bool]) -> bytes:
+def _set_start_fields(genesis: bytes, fields: Mapping[str, bool]) -> bytes:
     """Return a daemon's `genesis` with those `fields` of `StartPayload`. Any other genesis stays as it is."""
     payload = _decode_start_payload(genesis)
     if payload is None or (changed := msgspec.structs.replace(payload, **fields)) == payload:
@@ -238,14 +238,15 @@ def load_recorded_inputs(
     if not inputs:
         return protocol, decode_scenario(encoded, protocol)
     recorded = decode_inputs(inputs)
-    notation: dict[str, bool] = {}
+    earlier_fields: dict[str, bool] = {}
     if protocol.has_connections and (payload := _decode_start_payload(recorded.genesis)):
-        notation = {
+        earlier_fields = {
             "keeps_whole_fractions": payload.keeps_whole_fractions or not recorded.normalizes_numbers,
             "ignores_value_types": payload.ignores_value_types or not recorded.compares_value_types,
+            "extends_syncs": payload.extends_syncs or not recorded.has_exact_syncs,
         }
         # The plug-in never sets these fields, so they must not count as a change of the encoding.
-        recorded.genesis = _set_notation(recorded.genesis, dict.fromkeys(notation, False))
+        recorded.genesis = _set_start_fields(recorded.genesis, dict.fromkeys(earlier_fields, False))
     protocol = override_protocol(
         protocol,
         message_types=recorded.message_types,
@@ -265,11 +266,11 @@ def load_recorded_inputs(
     replayer = _Replayer(protocol, scenario, recorded)
 
     def encode_earlier_genesis(scenario: Scenario) -> bytes:
-        return _set_notation(replayer.encode_genesis(scenario), notation)
+        return _set_start_fields(replayer.encode_genesis(scenario), earlier_fields)
 
     wrapper: Protocol = override_protocol(
         protocol,
-        encode_genesis=encode_earlier_genesis if any(notation.values()) else replayer.encode_genesis,
+        encode_genesis=encode_earlier_genesis if any(earlier_fields.values()) else replayer.encode_genesis,
         get_initial_weights=replayer.get_initial_weights,
         encode_transactions=replayer.encode_transactions,
         create_adversary=replayer.create_adversary,

@@ -83,15 +83,21 @@ class Flush(BaseOperation):
 class Fsync(BaseOperation):
     """Syncs a file or a directory."""
 
+    # The operations just before this one that other threads made during the sync. It does not cover them.
+    overlap_count: int = 0
+
 
 class Fdatasync(BaseOperation):
     """Syncs a regular file's data, and only the metadata that reading it needs."""
+
+    overlap_count: int = 0
 
 
 class Syncfs(BaseOperation):
     """Syncs everything on `disk`."""
 
     disk: int
+    overlap_count: int = 0
 
 
 Operation = (
@@ -109,15 +115,23 @@ Operation = (
     | Syncfs
 )
 ContentOperation = Write | Truncate | Flush
+SyncOperation = Fsync | Fdatasync | Syncfs
 
 _ENCODER: Final = msgspec.msgpack.Encoder()
 _DECODER: Final = msgspec.msgpack.Decoder(list[Operation])
 
 
+def _omit_zero_overlap(operation: Operation) -> object:
+    """Stored trace digests are of syncs without that last field. `omit_defaults` does not apply to arrays."""
+    if isinstance(operation, SyncOperation) and not operation.overlap_count:
+        return operation.__struct_config__.tag, *msgspec.structs.astuple(operation)[:-1]
+    return operation
+
+
 def encode_operations(operations: list[Operation]) -> tuple[int, int, bytes]:
     """Return the kind, argument and payload of one record for `operations`."""
-    kind = abi.SYNC if isinstance(operations[-1], Fsync | Fdatasync | Syncfs) else abi.WRITE
-    return kind, VOLUME_FILE, _OFFSET + _ENCODER.encode(operations)
+    kind = abi.SYNC if isinstance(operations[-1], SyncOperation) else abi.WRITE
+    return kind, VOLUME_FILE, _OFFSET + _ENCODER.encode(list(map(_omit_zero_overlap, operations)))
 
 
 def decode_operations(payload: bytes | memoryview) -> list[Operation]:

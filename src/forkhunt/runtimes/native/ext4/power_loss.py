@@ -4,18 +4,32 @@ from collections.abc import Mapping, Sequence
 from random import Random
 
 from forkhunt.runtimes.native.ext4.journal import Journal
-from forkhunt.runtimes.native.ext4.operations import ContentOperation, Install, Operation
+from forkhunt.runtimes.native.ext4.operations import ContentOperation, Install, Operation, SyncOperation
 from forkhunt.runtimes.native.ext4.tree import Tree, decode_tree
 from forkhunt.runtimes.native.ext4.writeback import Writeback
+
+
+def _move_syncs_to_start(operations: Sequence[Operation]) -> list[Operation]:
+    """A sync is logged when it ends, but Linux promises only the changes from before its start."""
+    positions, install_indexes = [], {}
+    for index, operation in enumerate(operations):
+        position = index, 1
+        if isinstance(operation, Install):
+            install_indexes[operation.number] = index
+        elif isinstance(operation, SyncOperation):
+            # An initial file can enter the tree during its sync.
+            position = max(index - operation.overlap_count, install_indexes.get(operation.number, -1) + 1), 0
+        positions.append(position)
+    return [operations[index] for index in sorted(range(len(operations)), key=positions.__getitem__)]
 
 
 class PowerLoss:
     """A power loss at `time_ms`, after `operations` on the encoded `durable_tree`."""
 
     def __init__(self, durable_tree: bytes, operations: Sequence[Operation], time_ms: int) -> None:
-        self._durable_tree, self._operations = durable_tree, operations
+        self._durable_tree, self._operations = durable_tree, _move_syncs_to_start(operations)
         self.cached_tree = decode_tree(durable_tree)
-        self.journal = Journal(self.cached_tree, operations, time_ms)
+        self.journal = Journal(self.cached_tree, self._operations, time_ms)
 
     def replay_journal(self, commit_ends: Mapping[int, int]) -> tuple[Tree, dict[int, Writeback]]:
         """Return the tree if each disk has committed the first `commit_ends[disk]` operations.

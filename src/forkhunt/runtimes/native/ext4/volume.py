@@ -91,6 +91,9 @@ class Ext4Volume(Volume):
     def log_operation(self, kind: type[operations.Operation], file: File, *fields: Any) -> None:
         """Add the record of an operation on `file`. `fields` are those that `kind` adds to the base class."""
         operation = kind(self.time_ms, self.install_file(file), encode_path(file.get_path()), *fields)
+        if isinstance(operation, operations.SyncOperation) and self._sync_start_count is not None:
+            operation.overlap_count = self._operation_count - self._sync_start_count
+        self._operation_count += 1
         if self._is_in_setup:
             self._setup_operations.append(operation)
         else:

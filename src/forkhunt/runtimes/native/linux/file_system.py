@@ -184,8 +184,10 @@ class FileSystem:
         return 0
 
     def _run_sync(self, sync: Callable[[], None], has_latency: bool) -> int | None:
+        end_sync = self._volume.start_sync(sync)
+
         def finish() -> int:
-            sync()
+            end_sync()
             return 0
 
         if not self._sync_latency_ns or not has_latency:
