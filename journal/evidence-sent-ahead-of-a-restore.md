@@ -1,6 +1,7 @@
 # A restore lost a unit's early candidates, and the unit still completed
 
-**Found by** a model tester of the cluster, as a lead from the code. The model that fixed it reproduced it with a real worker and the fake engine.
+**Found by** a model tester of the cluster, as a lead from the code. The model that fixed it reproduced it with a real worker and the fake engine,
+and an independent model tester of the cluster then did so with 91 real executors.
 
 **Symptom.** A unit is issued, a backup is taken, the unit's candidates become a finding, and the backup is restored while the unit still runs.
 The worker then submits the unit's final result. After the waiver of the restore, the campaign is `clean` with all of its scenarios counted, although one diverged.

@@ -6,6 +6,7 @@ import threading
 from contextlib import closing
 from typing import NamedTuple
 
+import fake_engine
 import msgspec
 import pytest
 from cluster_harness import COORDINATORS, STORAGE_NODES, ScriptedWorker, get_codes, wait_until
@@ -229,6 +230,49 @@ def test_unit_runs_again_if_a_restore_has_lost_its_early_candidates(cluster, tmp
     cluster.admin.make_decision(api.DecisionRequest("1", "waive", subject, "accepted", campaign))
     is_restored.set()
     assert cluster.wait_until_settled(campaign).verdict.verdict == "blocked"
+
+
+class DeduplicatingEngine(fake_engine.FakeEngine):
+    """As in the real engine, a rerun omits the reports that a known one explains."""
+
+    def rerun(self, request):
+        result = super().rerun(request)
+        return msgspec.structs.replace(result, reports=()) if request.known_reports else result
+
+
+def create_deduplicating_engine(protocol, builds):
+    return DeduplicatingEngine(Behavior(traps=("trap",)))
+
+
+def test_rerun_runs_again_if_a_restore_has_lost_the_report_that_it_knew(
+    cluster, worker, tmp_path, monkeypatch
+):
+    cluster.admin.submit_scenarios(worker.run_clean_campaign(), [b"trap"])
+    worker.complete_unit(worker.take_task(tasks.ScenarioTask))
+    campaign = cluster.start_campaign(Behavior(traps=("trap",)), scenario_limit=4)
+    by_kind = {tasks.get_kind(task): task for task in worker.poll_tasks(2)}
+    worker.complete_unit(by_kind["explore"])
+    create_backup(cluster.config, "admin", tmp_path / "backup")
+    report = Report("client_failure", "alpha", "alpha", "a trap", b"other")
+    outcome = tasks.Explored(ExploreResult(Statistics(), reports=(report,)), is_final=False)
+    worker.submit_outcome(by_kind["explore"], outcome)
+    ScriptedWorker(cluster).poll_tasks(0)  # This releases the lease of the rerun.
+    has_result, is_restored = threading.Event(), threading.Event()
+    submit_result = CoordinatorLink.submit_result
+
+    async def delay_result(link, submission):
+        if submission.task.id == by_kind["rerun"].id:
+            has_result.set()
+            await asyncio.to_thread(wait_until, is_restored.is_set)
+        return await submit_result(link, submission)
+
+    monkeypatch.setattr(CoordinatorLink, "submit_result", delay_result)
+    monkeypatch.setattr(fake_engine, "FACTORY", "test_restore:create_deduplicating_engine")
+    cluster.start_worker("worker-0")
+    wait_until(has_result.is_set)
+    restore_alone(cluster, tmp_path / "backup")
+    is_restored.set()
+    assert get_codes(cluster.wait_until_settled(campaign).verdict) == {"restored", "report"}
 
 
 def test_result_that_a_coordinator_cannot_record_does_not_occupy_its_executor(cluster, monkeypatch):

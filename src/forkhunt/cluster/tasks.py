@@ -225,11 +225,15 @@ class Assignment(Struct):
 
 
 class PollReply(Struct):
-    """The worker must poll again within `interval_s`. An idle one downloads `upcoming_builds` meanwhile."""
+    """The worker must poll again within `interval_s`. An idle one downloads `upcoming_builds` meanwhile.
+
+    `lengths` is the prefix of the log on which `assignments` rely.
+    """
 
     assignments: list[Assignment]
     interval_s: float
     upcoming_builds: list[BuildSet] = []
+    lengths: Lengths = {}
 
 
 class PayloadRequest(Struct):
@@ -365,7 +369,7 @@ class Submission(Struct):
     """`attempt` is unique to this run of `task`, so that a repeated request counts once.
 
     `work_seconds` is the executor time that can count toward the duration of a campaign.
-    `required_lengths` is the prefix of the log that holds the earlier submissions of this run.
+    `required_lengths` is the prefix of the log that holds what this run knew, and its earlier submissions.
     """
 
     worker: WorkerName

@@ -150,7 +150,7 @@ class _SubmissionWriter:
         self._omitted_reports: dict[ReportKind | None, list[Report]] = {}
         self._is_final = not isinstance(submission.outcome, Explored) or submission.outcome.is_final
         if not self._is_repeated and not covers_lengths(state.applied, submission.required_lengths):
-            # A restore has lost evidence that this run sent ahead, so the task must run again.
+            # A restore can have lost what this run left out as known or sent ahead, so the task runs again.
             self._is_final = False
 
     def append_records(self, candidate: Reproduction | None, unreported_cpu_seconds: float) -> None:

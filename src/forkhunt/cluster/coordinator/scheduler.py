@@ -100,7 +100,8 @@ class Scheduler:
             for campaign in self._state.campaign_index.open
             if poll.campaign in (None, campaign.id)
         }
-        return PollReply(assignments, interval_s, list(upcoming_builds.values()))
+        lengths = self._state.applied if assignments else {}
+        return PollReply(assignments, interval_s, list(upcoming_builds.values()), lengths)
 
     def request_pass(self) -> None:
         """Let waiting workers have the tasks that have just been added."""

@@ -131,7 +131,7 @@ class Agent:
                 for assignment in reply.assignments:
                     if (task := assignment.task).id not in self._demands:
                         self._demands[task.id] = tasks.count_parts(task)
-                        self._saved_lengths[task.id] = {}
+                        self._saved_lengths[task.id] = reply.lengths
                         self._prefetched_ids.add(task.build_set)
                         group.create_task(self._run_assignment(assignment))
                 for build_set in reply.upcoming_builds:
