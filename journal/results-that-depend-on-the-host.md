@@ -28,7 +28,8 @@ depth that depends on the host's code generator.
 
 **Not fixed.** The run cannot succeed: its frames need 12.8 MB, and a stack has 8 MiB. A portable bound on a frame would have to
 count every value of the function, because Cranelift also keeps common subexpressions across calls. That would lower the depth of
-existing builds, and change stored runs.
+existing builds, and change stored runs. A larger stack only moves the bound: a call is charged at most 4 KiB for its operands, and can keep any
+number of them. The error [no longer discards a divergence](error-after-a-divergence.md) of its run.
 
 **Test.** `test_stack_limit_of_the_host_is_no_client_failure` in `tests/runtimes/test_hosts.py`, beside the expected failure.
 
@@ -53,5 +54,11 @@ builds. That was not attempted.
 **Not fixed.** Cranelift's memory grows with the product of a function's locals and blocks: a module of 29 kB added 214 MiB, and
 one of 65 kB 779 MiB. wasmtime has no setting that limits it, and ending the compilation would leave the build without a verdict.
 An executor that the host kills fails its task, which forbids `clean`.
+
+A second attempt compiled one function with 4,000 locals and 3,500 blocks in other ways. It added 519 MiB by default, 404 MiB without
+optimization, 519 MiB with the single-pass register allocator, and 7 MiB with wasmtime's baseline compiler, Winch. But Winch
+cannot compile tail calls, and charges no fuel for the bytes of `memory.fill`, so it would change the results of stored runs.
+
+The expected failure sometimes passed, because it read `ru_maxrss`, which starts at the peak of the parent process. It now reads `VmHWM`.
 
 **Test.** `test_compilation_takes_at_most_200_mib_for_a_megabyte` in `tests/runtimes/test_hosts.py`, an expected failure.
