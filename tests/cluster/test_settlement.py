@@ -5,9 +5,11 @@ import pytest
 from cluster_harness import ScriptedWorker, wait_until
 from fake_engine import Behavior
 from test_reruns import FIXED, PASSED
+from test_restore import store_entry
 
-from forkhunt.cluster import tasks
-from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster import records, tasks
+from forkhunt.cluster.coordinator import planner, tuning
+from forkhunt.cluster.streams import Entry
 
 
 def submit_to_second_release(cluster, worker) -> tuple[str, tasks.RerunTask]:
@@ -62,4 +64,16 @@ def test_campaign_waits_for_blocked_builds_only_while_they_rerun_scenarios(clust
     assert cluster.admin.get_campaign(campaign).is_settled != is_current
     for task in other_tasks:
         worker.submit_outcome(task, PASSED)
+    assert cluster.admin.get_campaign(campaign).is_settled
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record says that no worker got the unit")
+def test_unit_that_a_cut_off_coordinator_saves_late_leaves_its_campaign_settled(cluster, worker):
+    campaign = cluster.start_campaign(scenario_limit=4)
+    dependencies, stream = cluster.admin.get_health().lengths, 7
+    worker.complete_unit(unit := worker.take_task(tasks.ExploreTask))
+    worker.poll_tasks(0)
+    cluster.wait_until_settled(campaign)
+    late = msgspec.structs.replace(unit, id=planner.compute_unit_id(campaign, stream, 0))
+    store_entry(cluster, Entry(stream, 0, records.encode_entry(records.UnitIssued(late, 0.0), dependencies)))
     assert cluster.admin.get_campaign(campaign).is_settled
