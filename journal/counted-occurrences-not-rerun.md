@@ -13,5 +13,14 @@
   frequent unexplained report repeats that search, as for a frequent divergence. The search around a report ends after 32 untested
   occurrences, since keeping hundreds from each search had once kept three releases from settling. Earlier releases cannot read the records.
 - **Tests:** `tests/cluster/test_counted_occurrences.py`, `tests/cluster/test_waiver_properties.py`.
-- **Still open:** the analysis of a hit from a rerun keeps what its experiments saw only if it finds a new form. Otherwise each kept scenario
-  would give another build set a hit, an analysis and further scenarios. A bound on that chain only moves the gap. The test has an expected failure.
+
+## The analysis of a rerun's hit
+
+It kept what its experiments saw only if it found a new form. Otherwise each kept scenario would give another build set a hit, an analysis
+and further scenarios, for ever. A bound on the length of that chain only moves the gap.
+
+- **Fix:** these scenarios are kept as `derived_hits`, which only builds that are not blocked rerun. No rerun changes the verdict of blocked
+  builds. A hit on the others blocks them, so each build set extends the chain only until its first finding is saved.
+- **Cost:** correct builds rerun more scenarios after two faulty releases. `HitsKept` has the optional field `is_derived`.
+- **Tests:** `test_occurrences_in_the_analysis_of_a_rerun_hit_are_rerun`, and for the end of the chain,
+  `test_blocked_builds_do_not_rerun_what_the_analysis_of_a_rerun_hit_saw`.

@@ -15,7 +15,7 @@ from forkhunt.cluster.worker.executor import _call_engine, derive_seed
 from forkhunt.cluster.worker.jobs import Job
 from forkhunt.cluster.worker.results import split_outcome
 from forkhunt.model.campaign import GateOptions
-from forkhunt.model.work import Analysis, ExploreResult, Observations, Statistics
+from forkhunt.model.work import Analysis, ExploreResult, Observations, RecheckResult, Statistics
 
 SCENARIO_COUNT = 300
 
@@ -129,9 +129,6 @@ def test_occurrences_that_a_failed_search_around_a_report_saw_are_rerun(cluster,
     assert list_rerun_scenarios(cluster, worker, third) == {b"1-0", b"2-0"}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="two build sets would rerun each other's for ever"
-)
 def test_occurrences_in_the_analysis_of_a_rerun_hit_are_rerun(cluster, worker):
     first = worker.run_clean_campaign()
     second = cluster.admin.stop_campaign(cluster.start_campaign(Behavior(salt=1))).id
@@ -145,3 +142,21 @@ def test_occurrences_in_the_analysis_of_a_rerun_hit_are_rerun(cluster, worker):
     worker.submit_outcome(worker.take_task(tasks.AnalyzeTask), outcome)
     assert not cluster.admin.get_campaign(second).task_counts
     assert list_rerun_scenarios(cluster, worker, first) == {b"1-0"}
+
+
+def test_blocked_builds_do_not_rerun_what_the_analysis_of_a_rerun_hit_saw(cluster, worker):
+    """Their hits would give further analyses, and those further scenarios, for ever."""
+    blocked = worker.save_finding("bug")
+    later = cluster.admin.stop_campaign(cluster.start_campaign(Behavior(salt=1))).id
+    worker.submit_outcome(worker.take_task(tasks.RecheckTask), tasks.Rechecked(RecheckResult(Statistics())))
+    hits = (create_reproduction(b"scenario", "bug"),)
+    for task in worker.poll_tasks(8):
+        worker.submit_outcome(task, tasks.Explored(ExploreResult(Statistics(), candidates=hits)))
+    outcome = tasks.Analyzed(
+        Analysis(create_cause("bug")), observations=Observations(hit_scenarios=(b"1-0",))
+    )
+    worker.submit_outcome(worker.take_task(tasks.AnalyzeTask), outcome)
+    assert not any(cluster.admin.get_campaign(item).task_counts for item in (blocked, later))
+    third = cluster.admin.stop_campaign(cluster.start_campaign(Behavior(salt=2))).id
+    worker.submit_outcome(worker.take_task(tasks.RecheckTask), tasks.Rechecked(RecheckResult(Statistics())))
+    assert b"1-0" in list_rerun_scenarios(cluster, worker, third)

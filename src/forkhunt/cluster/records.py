@@ -208,7 +208,8 @@ class HitsKept(BaseRecord):
     """A compressed batch of `hit_count` scenarios that diverged on `build_set`. Copies have one `id`.
 
     `scenario_ids` are those of scenarios that a task ran besides its own. With a `report_kind`, they are
-    occurrences of a report that blocks only through `blocking_reports`.
+    occurrences of a report that blocks only through `blocking_reports`. With `is_derived`, they are from the
+    analysis of a rerun's hit, and blocked builds do not rerun them.
     """
 
     build_set: str
@@ -217,6 +218,7 @@ class HitsKept(BaseRecord):
     id: str | None = None
     scenario_ids: tuple[str, ...] = ()
     report_kind: ReportKind | None = None
+    is_derived: bool = False
 
 
 class HitsOmitted(BaseRecord):

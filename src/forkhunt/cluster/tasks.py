@@ -41,9 +41,16 @@ BuildDigests = Annotated[
 CpuSeconds = Annotated[float, Meta(ge=0, le=1e12)]
 # The payload of a batch of kept scenarios: see `decode_batch`. That of a `unit` is `OmittedHits`.
 BatchKind = Literal[
-    "hits", "unit", "reproduction", "submitted", "report", "minimized_report", "outdated_report"
+    "hits",
+    "unit",
+    "reproduction",
+    "submitted",
+    "report",
+    "minimized_report",
+    "outdated_report",
+    "derived_hits",
 ]
-HIT_KINDS: Final[tuple[BatchKind, ...]] = ("hits", "unit", "reproduction", "outdated_report")
+HIT_KINDS: Final[tuple[BatchKind, ...]] = ("hits", "unit", "reproduction", "outdated_report", "derived_hits")
 REPORT_KINDS: Final[tuple[BatchKind, ...]] = ("report", "minimized_report")
 
 
@@ -416,7 +423,7 @@ def hash_report(report: Report) -> bytes:
 def decode_batch(kind: BatchKind, payload: bytes) -> list[bytes]:
     """Return the scenarios in the encoded `payload`. An agent replaces that of a `unit` with its hits."""
     match kind:
-        case "hits" | "unit":
+        case "hits" | "unit" | "derived_hits":
             return decompress_items(msgspec.msgpack.decode(payload, type=bytes))
         case "submitted":
             return msgspec.msgpack.decode(payload, type=list[bytes])

@@ -11,7 +11,7 @@ from forkhunt.cluster.coordinator.state import BuildState, CoordinatorState
 from forkhunt.cluster.coordinator.waivers import has_equal_code
 from forkhunt.cluster.records import CHECK_VERSION, HitsKept, HitsOmitted, ReportAdded, ReportMinimized
 from forkhunt.cluster.streams import Position
-from forkhunt.cluster.tasks import AnalyzeTask, MinimizeTask, RerunTask, ScenarioTask, Task
+from forkhunt.cluster.tasks import AnalyzeTask, BatchKind, MinimizeTask, RerunTask, ScenarioTask, Task
 from forkhunt.model.finding import KnownReport, Report, ReportForm
 from forkhunt.model.grouping import compare_causes
 
@@ -159,7 +159,8 @@ def add_hits(state: CoordinatorState, position: Position, record: HitsKept | Hit
     builds = state.builds[record.build_set if isinstance(record, HitsKept) else record.hits.unit.build_set]
     inactive_count = len(builds.inactive_series)
     if isinstance(record, HitsKept):
-        reruns.keep_batch(builds, "hits", position[0], record.scenarios, record.hit_count, record.report_kind)
+        kind: BatchKind = "derived_hits" if record.is_derived else "hits"
+        reruns.keep_batch(builds, kind, position[0], record.scenarios, record.hit_count, record.report_kind)
     else:
         reruns.keep_batch(builds, "unit", position[0], position, record.hits.hit_count, record.report_kind)
     if len(builds.inactive_series) > inactive_count:

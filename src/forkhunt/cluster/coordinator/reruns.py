@@ -127,13 +127,13 @@ def find_reruns(
     """Yield the unquarantined reruns of stored scenarios that `builds` owes, or None for a leased one."""
     for task_id, task in builds.get_tasks(RerunTask).items():
         yield task if isinstance(task, RerunTask) and task_id not in leased_ids else None
-    origins = list(find_origins(state, builds))
+    origins, kinds = list(find_origins(state, builds)), _get_owed_kinds(state, builds)
     # The scheduler asks in every pass, and most build sets owe nothing.
     for origin in (
         origins if sum(item.kept_batch_count for item in origins) > builds.rerun_batch_count else ()
     ):
         for series_id, series in origin.series.items():
-            if series.kind != "unit":
+            if series.kind in kinds:
                 yield from _find_open_tasks(builds, origin, series_id, leased_ids)
 
 
@@ -219,10 +219,10 @@ def is_regeneration(task: Task) -> TypeGuard[RerunTask]:
 
 def count_tasks(state: CoordinatorState, builds: BuildState) -> dict[str, int]:
     """Return the numbers of unfinished tasks of `builds` by kind, without those in quarantine."""
-    origins = find_origins(state, builds)
-    rerun_count = sum(count_open_chunks(builds, origin, _STORED_KINDS) for origin in origins)
+    origins, kinds = find_origins(state, builds), _get_owed_kinds(state, builds)
+    rerun_count = sum(count_open_chunks(builds, origin, kinds) for origin in origins)
     rerun_count -= sum(
-        is_chunk_task(task) and task.batch_kind in _STORED_KINDS for task in builds.quarantined.values()
+        is_chunk_task(task) and task.batch_kind in kinds for task in builds.quarantined.values()
     )
     rerun_count += len(builds.get_tasks(RerunTask))
     regenerations = (item for item in list_regenerations(state, builds) if not item.is_abandoned)
@@ -247,21 +247,22 @@ def delays_settlement(state: CoordinatorState, builds: BuildState, origin: Build
     """
     if builds is origin or builds.build_set.protocol != origin.build_set.protocol:
         return False
-    single_tasks = builds.get_tasks(RerunTask).values()
+    single_tasks, kinds = builds.get_tasks(RerunTask).values(), _get_owed_kinds(state, builds)
     has_rerun = any(isinstance(task, RerunTask) and task.origin == origin.id for task in single_tasks) or any(
         any(_find_open_tasks(builds, origin, series_id, ()))
         for series_id, series in origin.series.items()
-        if series.kind in _STORED_KINDS
+        if series.kind in kinds
     )
     return has_rerun and not (
         _is_blocked(state, origin) or is_superseded(state, builds, find_current_keys(state))
     )
 
 
-def has_open_hits(builds: BuildState, origin: BuildState) -> bool:
+def has_open_hits(state: CoordinatorState, builds: BuildState, origin: BuildState) -> bool:
     """Test whether a stored hit of `origin` is yet to run on `builds`, even if its task is quarantined."""
     tasks = chain(builds.get_tasks(RerunTask).values(), builds.quarantined.values())
-    return bool(count_open_chunks(builds, origin, _STORED_KINDS.intersection(HIT_KINDS))) or any(
+    kinds = _get_owed_kinds(state, builds).intersection(HIT_KINDS)
+    return bool(count_open_chunks(builds, origin, kinds)) or any(
         isinstance(task, RerunTask) and (task.origin, task.batch_kind) == (origin.id, "hits")
         for task in tasks
     )
@@ -321,6 +322,11 @@ def find_current_keys(state: CoordinatorState) -> set[str]:
 def is_superseded(state: CoordinatorState, builds: BuildState, current_keys: Collection[str]) -> bool:
     """Return whether `builds` is blocked and no longer current, so that no rerun on it matters."""
     return builds.digest_key not in current_keys and _is_blocked(state, builds)
+
+
+def _get_owed_kinds(state: CoordinatorState, builds: BuildState) -> frozenset[BatchKind]:
+    """Two blocked build sets would otherwise derive further hits from each other's for ever."""
+    return _STORED_KINDS - {"derived_hits"} if _is_blocked(state, builds) else _STORED_KINDS
 
 
 def _is_blocked(state: CoordinatorState, builds: BuildState) -> bool:

@@ -223,6 +223,9 @@ class _SubmissionWriter:
         # Otherwise two build sets would go on rerunning each other's hits. New occurrences soon end.
         if self._has_new_occurrence or not self._is_derived_from_rerun():
             self._keep_incidental_hits(observations.hit_scenarios)
+        elif isinstance(submission.task, AnalyzeTask):
+            # Only builds that are not blocked rerun these, and a hit there blocks them. So that ends too.
+            self._keep_incidental_hits(observations.hit_scenarios, is_derived=True)
         candidates = (*candidates, *observations.candidates)
         cpu_seconds = sum(builds.cpu_seconds.values()) + submission.cpu_seconds + unreported_cpu_seconds
         candidate_ids = tuple(
@@ -293,20 +296,22 @@ class _SubmissionWriter:
     def _keep_hits(self, scenarios: Iterable[bytes]) -> None:
         self._keep_batches(create_hit_batches(scenarios))
 
-    def _keep_incidental_hits(self, scenarios: Iterable[bytes]) -> None:
+    def _keep_incidental_hits(self, scenarios: Iterable[bytes], *, is_derived: bool = False) -> None:
         """Each new executor runs the same ones to fill its caches, and one copy is rerun on all builds."""
         clients = self._builds.build_set.protocol, sorted(self._builds.build_set.builds)
         by_id = {compute_id("hit", clients, scenario): scenario for scenario in scenarios}
         new_ids = [key for key in by_id if key not in self._state.hints.recent_batches]
         for start in range(0, len(new_ids), MAX_BATCH_LENGTH):
             ids = tuple(new_ids[start : start + MAX_BATCH_LENGTH])
-            self._keep_batches(create_hit_batches(by_id[key] for key in ids), ids)
+            self._keep_batches(create_hit_batches(by_id[key] for key in ids), ids, is_derived=is_derived)
 
     def _keep_batches(
         self,
         batches: Iterable[HitBatch],
         scenario_ids: tuple[str, ...] = (),
         report_kind: ReportKind | None = None,
+        *,
+        is_derived: bool = False,
     ) -> None:
         for batch in batches:
             batch_id = compute_id("batch", self._builds.id, batch.data, *filter(None, [report_kind]))
@@ -314,7 +319,13 @@ class _SubmissionWriter:
                 position = self._log.append_payload(batch.data)
                 self._log.append_record(
                     records.HitsKept(
-                        self._builds.id, position, batch.hit_count, batch_id, scenario_ids, report_kind
+                        self._builds.id,
+                        position,
+                        batch.hit_count,
+                        batch_id,
+                        scenario_ids,
+                        report_kind,
+                        is_derived,
                     )
                 )
 

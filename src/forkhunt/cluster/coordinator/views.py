@@ -293,7 +293,7 @@ def get_finding_status(state: CoordinatorState, builds: BuildState, finding: str
     if _list_inconclusive_reasons(state, builds, finding):
         return "inconclusive"
     origins = _list_hit_origins(state, builds, finding)
-    has_reruns = any(reruns.has_open_hits(builds, origin) for origin in origins)
+    has_reruns = any(reruns.has_open_hits(state, builds, origin) for origin in origins)
     omitting_ids = {item.origin.id for item in reruns.list_regenerations(state, builds) if not item.waiver}
     has_reruns = has_reruns or any(origin.id in omitting_ids for origin in origins)
     return "pending" if has_reruns or _list_unexplained_reruns(builds, origins) else "fixed"
