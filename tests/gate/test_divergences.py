@@ -138,13 +138,21 @@ def test_wait_on_a_superset_outlasts_the_triage_of_the_subset(gate, workspace):
 def test_submitted_upgrade_is_not_silently_omitted_on_renamed_builds(gate, workspace):
     builds = workspace.build_clients()
     previous = workspace.rebuild_client(builds["c"])
-    scenario = workspace.write_scenario('[[rules]]\naction = "crash"\nnodes = [2]\nclient = "c-2"\n')
+    rule = (
+        '[[rules]]\naction = "crash"\nat = { height = 1, type = "finalize" }\nnodes = [2]\nclient = "c-2"\n'
+    )
+    scenario = workspace.write_scenario(rule)
     path = workspace.write_campaign(builds | {"c-2": previous})
     gate.assert_verdict(gate.complete_campaign(path, scenario), "clean")
 
     older = workspace.rebuild_client(previous)
     renamed = {"go": builds["go"], "rust": builds["rust"], "y": workspace.rebuild_client(older), "x": older}
+    gate.assert_verdict(gate.start_campaign(workspace.write_campaign(renamed)), "clean")
+
+    # It cannot read the files of `x`.
+    renamed["y"] = workspace.build_clients("trap-on-old-format")["c"]
     verdict = gate.assert_verdict(gate.start_campaign(workspace.write_campaign(renamed)), "incomplete")
     assert [reason["code"] for reason in verdict["reasons"]] == ["rejected"]
+    renamed["y"] = workspace.build_clients("second-disk-format")["c"]
     path = workspace.write_campaign(renamed, tables='[search]\nupgrades = [["x", "y"]]\n')
     gate.assert_verdict(gate.start_campaign(path), "clean")

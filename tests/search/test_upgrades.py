@@ -1,8 +1,10 @@
 """No generated, mutated, substituted or rebound scenario restarts a node into a build that was not paired."""
 
+from pathlib import Path
 from random import Random
 
 import pytest
+from msgspec import structs
 
 from forkhunt.engine.local import create_engine
 from forkhunt.files.build_settings import apply_settings
@@ -11,13 +13,14 @@ from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.header import assign_clients
 from forkhunt.fuzzer.mutators import Mutator
 from forkhunt.model.build import Build, compute_file_digest
-from forkhunt.model.scenario import Crash, Scenario
+from forkhunt.model.scenario import Crash, Match, Scenario
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.settings import BuildSettings
 from forkhunt.model.work import RerunRequest, SearchOptions
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.substitution import replace_client, substitute_client
 
+GATE_INPUTS = Path(__file__).parents[1] / "gate" / "inputs"
 UPGRADING = Scenario(
     version=1,
     protocol="nerova",
@@ -101,26 +104,53 @@ def create_release(build, directory, tag, **settings):
 
 
 @pytest.mark.parametrize(
-    ("releases", "is_omitted"),
+    ("releases", "is_unchecked"),
     [
-        ({"x": ("c", None), "y": ("c", None)}, True),
-        ({"x": ("c", None), "y": ("c", None), "go-new": ("go", "go")}, True),
-        ({"x": ("c", None), "y": ("c", "x")}, False),
-        ({"c-1": ("c", None), "c-2": ("c", None)}, False),
+        ({"x": ("c", None), "y": ("trap", None)}, True),
+        ({"x": ("trap", None), "y": ("c", None)}, True),
+        ({"x": ("c", None), "y": ("trap", None), "go-new": ("go", "go")}, True),
+        ({"x": ("old target", None), "y": ("trap", None)}, True),
+        ({"x": ("c", None), "y": ("next format", None)}, True),
+        ({"x": ("old target", None), "y": ("next format", None)}, False),
+        ({"x": ("c", None), "y": ("c", None)}, False),
+        ({"x": ("c", None), "y": ("next format", "x")}, False),
+        ({"c-1": ("c", None), "c-2": ("next format", None)}, False),
         ({"x": ("c", None)}, False),
     ],
-    ids=["renamed", "pair of another client", "declared", "same names", "one release"],
+    ids=[
+        "renamed",
+        "other order",
+        "pair of another client",
+        "next release fails",
+        "one unknown direction",
+        "next release",
+        "both directions",
+        "declared",
+        "same names",
+        "one release",
+    ],
 )
-def test_omitted_upgrade_forbids_clean_if_its_client_still_has_two_builds(
-    clean_simulator, tmp_path, releases, is_omitted
+def test_omitted_upgrade_forbids_clean_unless_each_possible_pair_passes(
+    clean_simulator, build_clients, load_engine, tmp_path, releases, is_unchecked
 ):
     clean = clean_simulator.builds
+    sources = dict(clean) | {
+        name: load_engine(build_clients(patches=[GATE_INPUTS / f"{patch}.patch"])).simulator.builds["c"]
+        for name, patch in (("trap", "trap-on-old-format"), ("next format", "second-disk-format"))
+    }
     old_builds = {"c-1": create_release(clean["c"], tmp_path, "o"), "c-2": clean["c"], "go": clean["go"]}
     builds = {
-        name: create_release(clean[client], tmp_path, str(index), upgrades_from=(source,) if source else ())
+        name: apply_settings(clean["c"], BuildSettings(release_of="y"))
+        if client == "old target"
+        else create_release(sources[client], tmp_path, str(index), upgrades_from=(source,) if source else ())
         for index, (name, (client, source)) in enumerate(releases.items())
     }
     digests = {name: build.digest for name, build in old_builds.items()}
-    request = RerunRequest((encode_scenario(UPGRADING),), digests, old_builds=old_builds)
+    scenario = structs.replace(
+        UPGRADING, heights=5, rules=(Crash(at=Match(2, type="precommit"), nodes=(0, 1), client="c-2"),)
+    )
+    request = RerunRequest((encode_scenario(scenario),), digests, old_builds=old_builds)
     result = create_engine("nerova", builds | {"go": clean["go"]}).rerun(request)
-    assert result.statistics.rejected_scenario_count == is_omitted
+    assert result.statistics.rejected_scenario_count == is_unchecked
+    # No campaign has said that a build of an undeclared pair must read the other's files.
+    assert not result.reports and not result.candidates

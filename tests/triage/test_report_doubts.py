@@ -157,3 +157,32 @@ def test_upgrade_of_another_client_does_not_test_that_of_a_finding(load_builds, 
     )
     [reason] = recheck_scenario(old, new, scenario).inconclusive_reasons
     assert "have no such pair" in reason
+
+
+def create_release_pair(previous, current):
+    return current | {"c-previous": apply_settings(previous, BuildSettings(release_of="c"))}
+
+
+@pytest.mark.parametrize("patch", ["trap-on-old-format", "second-disk-format"])
+def test_upgrade_between_rebuilds_of_the_faulty_build_is_no_fix_of_a_trap(load_builds, rebuild_client, patch):
+    faulty = load_builds("trap-on-old-format")
+    old = create_release_pair(load_builds()["c"], faulty)
+    current = load_builds(patch)
+    new = create_release_pair(
+        rebuild_client(faulty["c"], b"y"), current | {"c": rebuild_client(current["c"])}
+    )
+    doubts = list_doubts(find_report(old, UPGRADE, "client_failure"), old, new)
+    assert ["files of the old" in doubt for doubt in doubts] == [True] * (patch == "trap-on-old-format")
+
+
+@pytest.mark.parametrize("patch", ["reward-on-old-format", "second-disk-format"])
+def test_upgrade_between_rebuilds_of_the_faulty_build_is_no_fix_of_a_finding(
+    load_builds, rebuild_client, patch
+):
+    faulty, current = load_builds("reward-on-old-format"), load_builds(patch)
+    old = create_release_pair(load_builds()["c"], faulty)
+    new = create_release_pair(
+        rebuild_client(faulty["c"], b"y"), current | {"c": rebuild_client(current["c"])}
+    )
+    reasons = recheck_scenario(old, new, UPGRADE).inconclusive_reasons
+    assert ["files of the old" in reason for reason in reasons] == [True] * (patch == "reward-on-old-format")

@@ -25,6 +25,7 @@ _REASONS: Final[dict[FixReasonKind, str]] = {
     "missed_nodes": "the run no longer gets as far on {nodes}",
     "missed_rules": "rules {rules} fire only on the old builds",
     "missed_upgrade": "the scenario restarts a node into another build, and these builds have no such pair",
+    "failed_upgrade": "{clients} still shows the bug after a restart on the files of the old release",
     "unreproduced": "on this version of forkhunt, the old builds do not diverge either",
     "unreproduced_report": "on this version of forkhunt, the old builds do not show it either",
     "repeated_output": "on the inputs of the old run, {clients} still does what the faulty build did",

@@ -58,6 +58,17 @@ def list_bindings(old_digests: Mapping[str, str], new_digests: Mapping[str, str]
     return [binding for index, binding in enumerate(bindings) if binding not in bindings[:index]]
 
 
+def apply_binding(scenario: Scenario, binding: Binding) -> Scenario:
+    """Return `scenario` with the client names of `binding`. The caller must restrict its upgrades."""
+    rules = tuple(
+        structs.replace(rule, client=binding[rule.client])
+        if isinstance(rule, Crash) and rule.client
+        else rule
+        for rule in scenario.rules
+    )
+    return structs.replace(scenario, clients=tuple(binding[name] for name in scenario.clients), rules=rules)
+
+
 def bind_scenario(
     simulator: Simulator, old_digests: Mapping[str, str], scenario: Scenario, bindings: Sequence[Binding]
 ) -> dict[Scenario, Binding]:
@@ -74,15 +85,7 @@ def bind_scenario(
     )
     variants: dict[Scenario, Binding] = {}
     for binding in (*bindings, *upgrading):
-        rules = tuple(
-            structs.replace(rule, client=binding[rule.client])
-            if isinstance(rule, Crash) and rule.client
-            else rule
-            for rule in scenario.rules
-        )
-        variant = structs.replace(
-            scenario, clients=tuple(binding[name] for name in scenario.clients), rules=rules
-        )
+        variant = apply_binding(scenario, binding)
         allowed = {pair for pairs in counterparts.values() for pair in pairs}
         for configured in _list_configurations(simulator, restrict_upgrades(variant, allowed)):
             variants.setdefault(configured, binding)

@@ -37,6 +37,7 @@ from forkhunt.triage.stalls import attribute_stall, is_stalled
 from forkhunt.triage.succession import Succession
 from forkhunt.triage.timing_variants import MissedInputs, TimingVariants
 from forkhunt.triage.unit_result import UnitResultBuilder, extend_to_restart
+from forkhunt.triage.upgrade_checks import list_failing_upgrade_targets
 
 # `explain/replay.py` has the meaning of each.
 FixReasonKind = Literal[
@@ -297,8 +298,15 @@ class FixVerifier:
         if is_uncontested:
             return [FixReason("uncontested_output")]
         variants = [case.scenario for case in cases if case.is_smallest]
-        is_missed = self._lineage.has_untested_upgrade(smallest.scenario, variants)
-        return [FixReason("missed_upgrade")] if is_missed else []
+        if self._lineage.has_untested_upgrade(smallest.scenario, variants):
+            return [FixReason("missed_upgrade")]
+        targets = list_failing_upgrade_targets(
+            self._succession,
+            smallest.simulator,
+            smallest.scenario,
+            lambda simulator, variant, _: bool(simulator.run(variant).divergences),
+        )
+        return [FixReason("failed_upgrade", targets)] if targets else []
 
     def _compare_timings(
         self,

@@ -3,9 +3,9 @@
 import hashlib
 import re
 import zlib
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from functools import lru_cache
-from itertools import chain, product
+from itertools import chain, permutations, product
 from typing import Final, NamedTuple
 
 import msgspec
@@ -15,7 +15,7 @@ from forkhunt.files.build_settings import split_build
 from forkhunt.model.build import Build
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.settings import ExecutionOptions
-from forkhunt.model.upgrades import list_upgrades
+from forkhunt.model.upgrades import Upgrade, list_upgrades
 from forkhunt.triage.binding import Binding, complete_binding, list_bindings
 
 _FRAGMENT: Final = re.compile(rb"[^\0]{8,}")
@@ -92,14 +92,29 @@ class Lineage:
             for new in self.list_successors(old_name)
         )
 
-    def has_omitted_upgrade(self, scenario: Scenario, variants: Iterable[Scenario]) -> bool:
-        """Test whether an upgrade of the old `scenario` has two successors, and none of `variants` a pair.
+    def is_closer_to(self, new_name: str, old_name: str, other_name: str) -> bool:
+        """Test whether the current `new_name` descends from `old_name`, rather than from `other_name`."""
+        similarity, other_similarity = (self._similarities[name, new_name] for name in (old_name, other_name))
+        return new_name in self.list_copies(old_name) or similarity > other_similarity
 
-        Content does not show which of them can read the other's files, so that pair cannot be run.
+    def list_omitted_upgrades(
+        self, scenario: Scenario, variants: Iterable[Scenario]
+    ) -> Iterator[tuple[Upgrade, Upgrade]]:
+        """Yield each upgrade of the old `scenario` that `variants` lack, with each pair that it can now be.
+
+        Content does not show which of two changed builds reads the other's files, so both orders count.
         """
         pairs = set().union(*map(list_upgrades, variants))
-        families = (set(chain(*map(self.list_successors, upgrade))) for upgrade in list_upgrades(scenario))
-        return any(len(family) > 1 and not any(map(family.issuperset, pairs)) for family in families)
+        for upgrade in sorted(list_upgrades(scenario)):
+            family = set(chain(*map(self.list_successors, upgrade)))
+            if not any(map(family.issuperset, pairs)):
+                # The old source precedes the old target, and both precede a changed build.
+                ranks = dict.fromkeys(family, len(upgrade))
+                ranks |= {new: index for index, old in enumerate(upgrade) for new in self.list_copies(old)}
+                ordered = (
+                    pair for pair in permutations(sorted(family), 2) if ranks[pair[0]] <= ranks[pair[1]]
+                )
+                yield from ((upgrade, (source, target)) for source, target in ordered)
 
     def has_untested_upgrade(self, scenario: Scenario, variants: Iterable[Scenario]) -> bool:
         """Test whether an upgrade of the old `scenario` has no pair of its own successors in `variants`."""

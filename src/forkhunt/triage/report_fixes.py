@@ -27,6 +27,7 @@ from forkhunt.triage.reports import (
     STALL_KINDS,
     find_report_evidence,
     is_report_shown,
+    list_evident_reports,
     list_stall_references,
     run_report_scenario,
 )
@@ -35,13 +36,14 @@ from forkhunt.triage.stalls import Stall, attribute_stall, is_stalled, is_waitin
 from forkhunt.triage.succession import Succession
 from forkhunt.triage.timing_variants import MissedInputs, TimingVariants
 from forkhunt.triage.unit_result import UnitResultBuilder
+from forkhunt.triage.upgrade_checks import list_failing_upgrade_targets
 
 # `explain/replay.py` has the meaning of each.
 ReportDoubt = Literal[
     "repeated_output", "disputed_output", "uncontested_output", "rare_timing", "removed_suspect",
     "stalled_variant", "rejected_transactions",
     "missed_events", "missing_sanitizer", "unchanged_reported_client", "missed_upgrade",
-    "unreproduced_report",
+    "unreproduced_report", "failed_upgrade",
 ]  # fmt: skip
 
 
@@ -122,6 +124,11 @@ def _generate_doubts(
     ):
         yield Doubt("unchanged_reported_client", report.named_clients)
         showing |= copies
+    if compares_timings:
+        old_run = apply_recorded_inputs(succession.old_simulator, *_get_smallest_form(report))
+        targets = list_failing_upgrade_targets(succession, *old_run, partial(_has_report_kind, report))
+        if targets := tuple(name for name in targets if name not in showing):
+            yield Doubt("failed_upgrade", targets)
     # The report or the doubt on one successor can be waived, so each of the others needs its own evidence.
     remaining: Succession | None = succession
     while remaining:
@@ -193,12 +200,17 @@ def _list_showing_clients(
     return clients
 
 
+def _get_smallest_form(report: Report) -> tuple[bytes, bytes]:
+    """Return the scenario and the recorded inputs of the minimized form, or else of the original."""
+    if report.minimized_scenario:
+        return report.minimized_scenario, report.minimized_inputs
+    return report.scenario, report.inputs
+
+
 def _check_reported_output(
     succession: Succession, report: Report, showing: set[str], compares_timings: bool
 ) -> _OutputResult:
-    encoded, inputs = report.scenario, report.inputs
-    if report.minimized_scenario:
-        encoded, inputs = report.minimized_scenario, report.minimized_inputs
+    encoded, inputs = _get_smallest_form(report)
     simulator, scenario = apply_recorded_inputs(succession.old_simulator, encoded, inputs)
     if compares_timings and not showing and _is_upgrade_missed(succession, report, scenario):
         return _create_doubt("missed_upgrade")
@@ -239,6 +251,16 @@ def _is_upgrade_missed(succession: Succession, report: Report, scenario: Scenari
     """Test whether `scenario` restarts a node into another build only on the old builds."""
     variants = succession.bind_scenario(scenario, report.named_clients)
     return succession.lineage.has_untested_upgrade(scenario, variants)
+
+
+def _has_report_kind(report: Report, simulator: Simulator, variant: Scenario, binding: Binding) -> bool:
+    """Test whether `variant` shows `report`, or another of its kind: a rebuild can change the message."""
+    bound = _bind_report(report, binding)
+    result = run_report_scenario(simulator, variant, bound)
+    if report.kind in STALL_KINDS:
+        return is_stalled(result)
+    kinds = (identity.kind for identity, _ in list_evident_reports(result))
+    return bool(result.divergences) or report.kind in kinds or is_report_shown(variant, result, bound)
 
 
 def _is_old_hit(old_simulator: Simulator, report: Report, variant: Scenario) -> bool:

@@ -22,6 +22,7 @@ from forkhunt.triage import tuning
 from forkhunt.triage.binding import bind_scenario, list_bindings
 from forkhunt.triage.lineage import Lineage
 from forkhunt.triage.unit_result import UnitResultBuilder
+from forkhunt.triage.upgrade_checks import has_unchecked_upgrade
 
 # A report that has recurred is not fixed, and all other builds must rerun each untested occurrence near it.
 MAX_DEFERRED_NEIGHBOR_COUNT: Final = 32
@@ -114,7 +115,8 @@ def rerun_scenarios(builder: UnitResultBuilder, request: RerunRequest) -> None:
             scenario = decode_scenario(encoded, simulator.protocol)
             variants = bind_scenario(simulator, request.digests, scenario, bindings)
             if lineage and list_upgrades(scenario):
-                builder.counts["rejected_scenario_count"] += lineage.has_omitted_upgrade(scenario, variants)
+                is_unchecked = has_unchecked_upgrade(simulator, lineage, scenario, variants)
+                builder.counts["rejected_scenario_count"] += is_unchecked
             for index, variant in enumerate([item for item in variants if item not in parents]):
                 # The shadows of the first variant have given each node's inputs to every build.
                 if index and are_all_comparable(simulator) and not request.has_shadows:

@@ -1,0 +1,16 @@
+# An upgrade between two rebuilds of the faulty code passed for a fix
+
+**Found by** an independent model tester, as a lead.
+
+**How it showed.** `c` trapped on the files of `c-previous`. In the next release, both were rebuilds of the faulty `c`. The report passed its
+test of a fix, although `c` still trapped on those files. A divergence after an upgrade was `fixed` in the same way.
+
+**Cause.** The rerun had an upgrade between two successors, but its source no longer wrote the old format.
+
+**Fix.** Unless a current source is closer to the old source than to the old target, the old source itself restarts into each current target,
+in the minimized form and its timing variants. A hit that needs this upgrade makes the result `inconclusive`. It is no finding, since no campaign
+says that the new build must read those files.
+
+**Cost.** A second comparison of timings for such bugs. A release that drops the old format on purpose needs a waiver.
+
+**Tests.** `test_upgrade_between_rebuilds_of_the_faulty_build_is_no_fix_of_a_trap` and `..._of_a_finding` in `tests/triage/test_report_doubts.py`.
