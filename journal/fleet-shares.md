@@ -30,6 +30,9 @@ The short history check failed once in CI, on a busy machine. Its log showed tha
 were in the smallest share, where the reruns of nine blocked sets had less CPU time and so came first: in 160 s, they completed 29 tasks and fell 84 behind. The checks of blocked builds now come last in that share.
 A model tester showed that this starved a new campaign on blocked builds, whose first unit waits for its rechecks. Those keep their turn.
 
+Blocked builds also keep their turn while a closed campaign on other builds waits for their reruns. Otherwise its `clean` did not settle
+for as long as any search gave the older builds new hits. The blocked builds' own `is_settled` still waits, which is an expected failure.
+
 **Cost.** Triage gets less than the whole fleet while other builds have work. In a busy fleet, the other checks of blocked builds wait until older builds have finished theirs.
 
 **Tests.** `tests/cluster/test_fleet_shares.py`, and [the long history check](history-check.md).

@@ -209,3 +209,34 @@ def test_reruns_of_older_builds_do_not_starve_the_rechecks_that_a_campaign_waits
     state.hints.add_cpu_seconds(Queue("settled"), 1.0)
     queues = [Queue("settled"), Queue("blocked", has_only_checks=True)]
     assert min(queues, key=Shares(state, Fleet()).get_usage) == queues[1]
+
+
+def create_releases(directory, *names: str) -> CoordinatorState:
+    """Return a state with a campaign for each of `names`. "old" has settled and "blocked" has a finding."""
+    state = CoordinatorState()
+    for index, name in enumerate(names):
+        spec = create_spec(fake_engine.write_builds(directory, Behavior(salt=index)))
+        apply_record(state, (1, index), records.CampaignStarted(name, name, spec, "admin", index))
+    apply_record(state, (1, len(names)), records.CampaignClosed("old", "stopped", 0.0))
+    apply_record(state, (1, len(names) + 1), records.CampaignClosed(names[-1], "stopped", 0.0))
+    state.builds["blocked"].saved.add("finding")
+    state.hints.add_cpu_seconds(Queue("old"), 1.0)
+    return state
+
+
+def test_reruns_of_older_builds_do_not_starve_those_that_a_clean_verdict_waits_for(tmp_path):
+    """The open campaign on the blocked builds gives the older ones further reruns for as long as it runs."""
+    state = create_releases(tmp_path, "old", "blocked", "candidate")
+    queues = [Queue("old"), Queue("blocked", has_only_checks=True)]
+    assert min(queues, key=Shares(state, Fleet()).get_usage) == queues[0]
+    apply_record(state, (2, 1), records.HitsKept("candidate", (2, 0), 1))
+    assert min(queues, key=Shares(state, Fleet()).get_usage) == queues[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="older builds precede them to stay `clean`")
+def test_reruns_of_older_builds_do_not_delay_the_settlement_of_blocked_builds(tmp_path):
+    state = create_releases(tmp_path, "old", "blocked")
+    apply_record(state, (2, 1), records.HitsKept("old", (2, 0), 1))
+    state.hints.add_cpu_seconds(Queue("old"), 600.0)
+    queues = [Queue("old"), Queue("blocked", has_only_checks=True)]
+    assert min(queues, key=Shares(state, Fleet()).get_usage) == queues[1]

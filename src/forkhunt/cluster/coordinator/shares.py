@@ -50,7 +50,7 @@ class Shares:
             self.names[main] = name if self.is_awaited(builds) else _OLD_SHARE
             self.names.setdefault(checks, _OLD_SHARE)
             # The first unit of a campaign waits for its rechecks, and older builds can get reruns for ever.
-            if builds.saved and not (self.is_awaited(builds) and builds.get_tasks(RecheckTask)):
+            if builds.saved and not (self.is_awaited(builds) and self._is_needed_now(state, builds)):
                 self._last_queues.add(checks)
             self.add_executors(checks, rerun_counts[builds.id])
             for kind, tasks in builds.tasks.items():
@@ -63,6 +63,15 @@ class Shares:
     def is_awaited(self, builds: BuildState) -> bool:
         """Return whether `builds` is current, or has not settled since its last campaign closed."""
         return builds.digest_key in self.current_keys or builds.id in self._hints.unsettled_ids
+
+    def _is_needed_now(self, state: CoordinatorState, builds: BuildState) -> bool:
+        """Test whether the blocked `builds` has rechecks, or reruns for which a closed campaign waits."""
+        return bool(builds.get_tasks(RecheckTask)) or any(
+            reruns.delays_settlement(state, builds, origin)
+            for origin in reruns.find_origins(state, builds)
+            if origin.kept_batch_count and not origin.saved and origin.id not in self.open_campaigns
+            if self.is_awaited(origin)
+        )
 
     def add_executors(self, queue: Queue, executor_count: int) -> None:
         """Count `executor_count` further executors as working for `queue`."""
