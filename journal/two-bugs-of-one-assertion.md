@@ -23,9 +23,25 @@
 | Require equal sets of sites | One bug's nodes differed in 2 to 29 sites, by their role and by the growth of buffers. So any branch may run in a function that a cluster without rules calls. |
 | Disable the form's code, and see whether the failure stays | A harmless transfer that is made to fail also ends the faulty bond of its batch. |
 
+## Covered failures were forgotten
+
+A covered occurrence was neither counted nor kept. A later release that fixed only the waived bug never ran the second bug's scenario, and was
+`clean` without any waiver. Covered failures are now kept like hits. The cost is one rerun of each on each other build set.
+The test is `test_later_builds_rerun_a_failure_that_a_waiver_covers`.
+
 ## What has no fix
 
 Two faults in the same straight-line code give one path, one backtrace and one switch. The build is then also that of a single bug whose
 condition is the union of the two, so no experiment on it can tell them apart. Only a waiver that covers no other scenario at all would be safe.
 The test has an expected failure for this. Faults in different branches of functions that every cluster runs are not told apart either,
 unless one has a switch of its own.
+
+The proof needs only that a rule for coverage is a function of the build, the waived scenario and the other scenario. `same-code.patch` adds
+`f(amount)` and `g(amount)` to one sum. A source with the one line `sum += h(amount)`, where `h` combines both, can compile to the same bytes. With two lines,
+promise "no other bug" needs the amount `3 << 16` to be uncovered. With one line, "a waiver accepts one cause" needs it to be covered, as
+`test_cause_of_the_first_bug_explains_only_its_occurrences` asserts. The function has equal arguments in both cases, so it is wrong in one.
+
+| Option | Why not |
+|---|---|
+| Compare the operands of the failed comparison | One overflow gives many differences, and two faults can give one. |
+| Cover only the waived scenario | The rest becomes one `unexplained` reason, whose waiver accepts the second bug with no more information. |

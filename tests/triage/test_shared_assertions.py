@@ -96,6 +96,15 @@ def test_equal_backtrace_of_a_build_without_switches_explains_nothing(engine):
     )
 
 
+def test_later_builds_rerun_a_failure_that_a_waiver_covers(build_clients, load_engine):
+    engine = load_engine(build_clients(patches=[PATCHES / "same-code.patch"]))
+    first, second_bug = minimize_steps(engine, FAULTY_TRANSFER), encode_step(BatchStep(amount=3 << 16))
+    known = structs.replace(first.identity, id="first", form=first.form)
+    engine.take_observations()
+    engine.rerun(RerunRequest((second_bug,), engine.simulator.digests, known_reports=(known,)))
+    assert second_bug in engine.take_observations().hit_scenarios
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="both bugs run the same instructions")
 def test_second_bug_in_the_same_straight_line_code_is_not_explained(build_clients, load_engine):
     engine = load_engine(build_clients(patches=[PATCHES / "same-code.patch"]))
