@@ -12,11 +12,20 @@
 
 **Test.** `test_fix_of_a_frequent_trap_does_not_prove_that_of_a_rare_one`.
 
-## What has no fix
+## Two bugs without an intervention
 
-A model tester of this fix gave one build two stalls with one symptom, and without a branch. Nothing inside the build tells them apart, so
-they are one bug whose condition is a union. The next release kept the rare half and changed every block, so neither the old inputs nor
-any variant reached it. Every run of that release is then the same as one of a complete fix.
+A model tester of this fix gave one build two stalls with one symptom, and without a branch. The next release kept the rare one and changed every
+block, so neither the old inputs nor any variant reached it. Two conditions of one assertion had the same effect.
 
-The only safe answer would be `inconclusive` for every fix of a report without an intervention, which includes all those of daemons.
-Requiring the height of the original does not help, since the frequent stall occurs there too. `tests/triage/test_report_doubts.py` has an expected failure.
+The first attempt concluded that no run of that release differs from one of a complete fix. That holds only for runs from the genesis.
+
+**Fix.** Once the timing variants pass, the old builds run up to their last heights, and their nodes then restart into the successors, which so get
+the old chain. A stall or failure there is a doubt. A build that cannot read the old files stops on any chain, so the same restart must pass in one of 8 timing variants.
+
+**Cost.** Two to twelve further runs for each such report and binding. A true fix is `inconclusive` if the old build had written the cause of its halt to its files, without a crash in the scenario.
+
+**Tests.** `test_fix_of_a_frequent_stall_does_not_prove_that_of_a_rare_one_without_interventions`, and `..._of_a_rare_one_of_its_assertion`.
+
+**What has no fix.** A release can change every block and also refuse the old files, or the bug can need state that no file has. Then nothing
+leads the new build to the trigger, and its runs equal those of a complete fix. The only safe answer would be `inconclusive` for every fix of a report without an
+intervention. Scenarios with crashes or twins are not restarted either. `tests/triage/test_report_doubts.py` has an expected failure.

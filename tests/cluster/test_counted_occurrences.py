@@ -160,3 +160,16 @@ def test_blocked_builds_do_not_rerun_what_the_analysis_of_a_rerun_hit_saw(cluste
     third = cluster.admin.stop_campaign(cluster.start_campaign(Behavior(salt=2))).id
     worker.submit_outcome(worker.take_task(tasks.RecheckTask), tasks.Rechecked(RecheckResult(Statistics())))
     assert b"1-0" in list_rerun_scenarios(cluster, worker, third)
+
+
+def test_occurrence_that_each_rerun_of_a_report_returns_is_kept_once(cluster, worker):
+    driver = Driver(cluster, worker)
+    driver.submit_result(tasks.ExploreTask, create_report("none", 1, 0))
+    driver.settle_campaign()
+    for salt in (1, 2, 3):
+        campaign = cluster.admin.stop_campaign(cluster.start_campaign(Behavior(salt=salt))).id
+        while "rerun" in cluster.admin.get_campaign(campaign).task_counts:
+            for task in worker.poll_tasks():
+                batches = tasks.create_hit_batches([b"1-1"] * bool(task.event_budget))
+                worker.submit_outcome(task, tasks.Explored(ExploreResult(Statistics()), hit_batches=batches))
+    assert sum(record.hit_count for record in list_records(cluster, records.HitsKept)) == 1

@@ -1,5 +1,6 @@
 """No generated, mutated, substituted or rebound scenario restarts a node into a build that was not paired."""
 
+from itertools import islice
 from pathlib import Path
 from random import Random
 
@@ -14,11 +15,15 @@ from forkhunt.fuzzer.header import assign_clients
 from forkhunt.fuzzer.mutators import Mutator
 from forkhunt.model.build import Build, compute_file_digest
 from forkhunt.model.scenario import Crash, Match, Scenario
-from forkhunt.model.scenario_codec import encode_scenario
+from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.model.settings import BuildSettings
+from forkhunt.model.upgrades import list_upgrades
 from forkhunt.model.work import RerunRequest, SearchOptions
 from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage.lineage import Lineage
+from forkhunt.triage.rerun import generate_neighbors
 from forkhunt.triage.substitution import replace_client, substitute_client
+from forkhunt.triage.timing_variants import TimingVariants
 
 GATE_INPUTS = Path(__file__).parents[1] / "gate" / "inputs"
 UPGRADING = Scenario(
@@ -154,3 +159,117 @@ def test_omitted_upgrade_forbids_clean_unless_each_possible_pair_passes(
     assert result.statistics.rejected_scenario_count == is_unchecked
     # No campaign has said that a build of an undeclared pair must read the other's files.
     assert not result.reports and not result.candidates
+
+
+def create_chain(trigger_type):
+    rules = (
+        Crash(at=Match(height, type=trigger_type), nodes=(0,), client=name)
+        for height, name in ((2, "c-2"), (4, "c-3"))
+    )
+    return structs.replace(UPGRADING, heights=6, clients=("c-1", "go", "go", "go"), rules=tuple(rules))
+
+
+def list_rerun_scenarios(monkeypatch, old_builds, builds, scenario):
+    """Return the count of unchecked scenarios, and every scenario that the rerun of `scenario` runs."""
+    scenarios, create_run = [], Simulator.create_run
+    monkeypatch.setattr(
+        Simulator, "create_run", lambda self, item: scenarios.append(item) or create_run(self, item)
+    )
+    digests = {name: build.digest for name, build in old_builds.items()}
+    request = RerunRequest((encode_scenario(scenario),), digests, old_builds=old_builds)
+    return create_engine("nerova", builds).rerun(request).statistics.rejected_scenario_count, scenarios
+
+
+def create_releases(build, directory, client, tags, *, is_declared=True):
+    """Return a release named CLIENT-1, CLIENT-2 and so on for each of `tags`. Each follows the last."""
+    return {
+        f"{client}-{number}": create_release(
+            build, directory, tag, upgrades_from=(f"{client}-{number - 1}",) * (is_declared and number > 1)
+        )
+        for number, tag in enumerate(tags, 1)
+    }
+
+
+def list_targets(scenario):
+    return [rule.client for rule in scenario.rules if isinstance(rule, Crash) and rule.client]
+
+
+@pytest.mark.parametrize("trigger_type", ["finalize", "precommit"])
+def test_rerun_keeps_both_upgrades_of_one_node(clean_simulator, tmp_path, monkeypatch, trigger_type):
+    clean = clean_simulator.builds
+    old, new = (
+        create_releases(clean["c"], tmp_path, "c", tags) | {"go": clean["go"]} for tags in ("abc", "bcd")
+    )
+    count, scenarios = list_rerun_scenarios(monkeypatch, old, new, create_chain(trigger_type))
+    assert count == 0 and create_chain(trigger_type) in scenarios
+
+
+@pytest.mark.parametrize("trigger_type", ["finalize", "precommit"])
+def test_variants_of_two_upgrades_of_one_node_neither_swap_nor_skip_one(clean_simulator, trigger_type):
+    chain, builds = create_chain(trigger_type), clean_simulator.builds
+    names = {"c-1": "c", "c-2": "c", "c-3": "c", "go": "go"}
+    simulator = Simulator(
+        clean_simulator.protocol, {name: clean_simulator.runtimes[names[name]] for name in names}, builds
+    )
+    neighbors = (item for _, item in islice(generate_neighbors(simulator, [chain], 0), 500))
+    for variant in (*neighbors, *islice(TimingVariants(chain, lambda _: False, 0), 200)):
+        upgrading = tuple(rule for rule in variant.rules if isinstance(rule, Crash) and rule.client)
+        if (upgrading, variant.clients) != (chain.rules, chain.clients):
+            assert list_upgrades(variant) <= {("c-1", "c-2"), ("c-2", "c-3")}
+
+
+@pytest.mark.parametrize("is_declared", [True, False])
+def test_rerun_keeps_the_upgrades_of_two_clients_in_one_variant(
+    clean_simulator, tmp_path, monkeypatch, is_declared
+):
+    clean = clean_simulator.builds
+    old = create_releases(clean["c"], tmp_path, "c", "ab") | create_releases(
+        clean["go"], tmp_path, "go", "ab"
+    )
+    new = create_releases(clean["c"], tmp_path, "x", "bc", is_declared=is_declared)
+    new |= create_releases(clean["go"], tmp_path, "y", "bc", is_declared=is_declared)
+    rules = Crash(nodes=(0,), client="c-2"), Crash(nodes=(1,), client="go-2")
+    scenario = structs.replace(UPGRADING, clients=("c-1", "go-1", "c-2", "go-2"), rules=rules)
+    count, scenarios = list_rerun_scenarios(monkeypatch, old, new, scenario)
+    assert count == 0 and ["x-2", "y-2"] in map(list_targets, scenarios)
+    halves = [item for item in scenarios if len(list_targets(item)) == 1]
+    assert Lineage(old, new).has_untested_upgrade(scenario, halves)
+    assert not Lineage(old, new).has_untested_upgrade(scenario, scenarios)
+
+
+def test_declared_pairs_stand_for_an_upgrade_between_the_two_oldest_of_three_releases(
+    clean_simulator, build_clients, load_engine, tmp_path, monkeypatch
+):
+    """The last release cannot read the files of the first, and no campaign asks it to."""
+    clean = clean_simulator.builds
+    second, last = (
+        load_engine(build_clients(patches=[GATE_INPUTS / f"{patch}.patch"])).simulator.builds["c"]
+        for patch in ("second-disk-format", "trap-on-old-format")
+    )
+
+    def create_campaign(*releases):
+        return {"go": clean["go"]} | {
+            f"c-{number}": create_release(
+                build, tmp_path, tag, upgrades_from=(f"c-{number - 1}",) * (number > 1)
+            )
+            for number, (build, tag) in enumerate(releases, 1)
+        }
+
+    releases = (clean["c"], "a"), (clean["c"], "b"), (second, "c"), (last, "d")
+    old, new = create_campaign(*releases[:3]), create_campaign(*releases[1:])
+    scenario = structs.replace(create_chain("finalize"), rules=create_chain("finalize").rules[:1])
+    count, scenarios = list_rerun_scenarios(monkeypatch, old, new, scenario)
+    assert count == 0 and not Lineage(old, new).has_untested_upgrade(scenario, scenarios)
+
+
+def test_minimization_does_not_skip_the_first_upgrade_of_a_node(clean_simulator, build_clients, load_engine):
+    clean = clean_simulator.builds
+    faulty = load_engine(build_clients(patches=[GATE_INPUTS / "trap-on-old-format.patch"])).simulator.builds
+    second = load_engine(build_clients(patches=[GATE_INPUTS / "second-disk-format.patch"])).simulator.builds
+    engine = create_engine(
+        "nerova", {"c-1": clean["c"], "c-2": second["c"], "c-3": faulty["c"], "go": clean["go"]}
+    )
+    reports = engine.run_scenarios([encode_scenario(create_chain("finalize"))], ()).reports
+    report = engine.minimize_report(next(item for item in reports if item.kind == "client_failure"))
+    minimized = decode_scenario(report.minimized_scenario, engine.simulator.protocol)
+    assert list_upgrades(minimized) == {("c-1", "c-2"), ("c-2", "c-3")}

@@ -128,7 +128,12 @@ def test_fix_of_a_stall_whose_variants_have_other_reasons_is_conclusive(load_bui
     assert not list_doubts(find_report(old), old, load_builds())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no experiment tells the two stalls apart")
+@pytest.mark.parametrize("patch", ["later-timestamp", "other-checksum-key", "trap-on-old-format"])
+def test_fix_of_a_stall_is_conclusive_with_other_blocks_or_files(load_builds, patch):
+    old = load_builds("two-stalls")
+    assert not list_doubts(find_report(old), old, load_builds(patch))
+
+
 def test_fix_of_a_frequent_stall_does_not_prove_that_of_a_rare_one_without_interventions(load_builds):
     old = load_builds("two-stalls")
     assert list_doubts(find_report(old), old, load_builds("rare-stall", "later-timestamp"))
@@ -186,3 +191,41 @@ def test_upgrade_between_rebuilds_of_the_faulty_build_is_no_fix_of_a_finding(
     )
     reasons = recheck_scenario(old, new, UPGRADE).inconclusive_reasons
     assert ["files of the old" in reason for reason in reasons] == [True] * (patch == "reward-on-old-format")
+
+
+@pytest.mark.parametrize("has_fixed_successor", [False, True])
+def test_search_around_a_report_needs_a_successor_that_does_not_show_it(
+    load_builds, rebuild_client, has_fixed_successor
+):
+    """Every other release would rerun its occurrences, so their number would grow with the square."""
+    old = load_builds("parent-id-trap")
+    report, digests = find_report(old), {name: build.digest for name, build in old.items()}
+    new = old | {"c": rebuild_client(old["c"])}
+    new |= {"c-next": load_builds()["c"]} if has_fixed_successor else {}
+    request = RerunRequest((report.scenario,), digests, has_shadows=True, reports=(report,), old_builds=old)
+    without_search, with_search = (
+        create_engine("nerova", new).rerun(structs.replace(request, event_budget=budget))
+        for budget in (0, 100_000)
+    )
+    assert with_search.reports
+    is_searched = with_search.statistics.scenario_count > without_search.statistics.scenario_count
+    assert is_searched == has_fixed_successor
+
+
+@pytest.mark.parametrize("is_fixed", [False, True])
+def test_fix_of_a_frequent_trap_does_not_prove_that_of_a_rare_one_of_its_assertion(load_builds, is_fixed):
+    old = load_builds("two-trap-conditions")
+    new = load_builds("later-timestamp", *["rare-trap-condition"] * (not is_fixed))
+    report = next(
+        item for item in submit_scenarios(create_engine("nerova", old), RARE_ID) if item.is_blocking
+    )
+    doubts = list_doubts(structs.replace(report, minimized_scenario=report.scenario), old, new)
+    assert ["c still does" in doubt for doubt in doubts] == [True] * (not is_fixed)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no run gets the new build to the old chain")
+def test_rare_stall_is_not_fixed_by_a_release_with_other_blocks_that_refuses_the_old_files(load_builds):
+    old = load_builds("two-stalls")
+    assert list_doubts(
+        find_report(old), old, load_builds("rare-stall", "later-timestamp", "trap-on-old-format")
+    )

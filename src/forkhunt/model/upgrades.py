@@ -1,44 +1,72 @@
 """Restarts into another build. A build can read only some builds' files, so no variant may add a pair."""
 
 from collections import defaultdict
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Sequence
+from itertools import pairwise
 
 from msgspec import structs
 
-from forkhunt.model.scenario import Crash, Scenario
+from forkhunt.model.scenario import Crash, Match, Scenario
 
 # The client names of a node before and after a restart.
 Upgrade = tuple[str, str]
 
 
-def _list_node_upgrades(first_client: str, targets: set[str]) -> set[Upgrade]:
-    """Rules can fire in any order."""
+def _group_restarts(scenario: Scenario) -> dict[int, list[Crash]]:
+    """Return, by node, the rules that restart it into a named client."""
+    restarts = defaultdict[int, list[Crash]](list)
+    for rule in scenario.rules:
+        if isinstance(rule, Crash) and rule.client:
+            for node in rule.nodes:
+                restarts[node].append(rule)
+    return restarts
+
+
+def _has_fixed_order(restarts: Sequence[Crash]) -> bool:
+    """A node finalizes its heights in order. Any other trigger can fire late or never."""
+    heights = {rule.at.height for rule in restarts if rule.at == Match(rule.at.height, type="finalize")}
+    return len({rule.client for rule in restarts}) == 1 or len(heights - {None}) == len(restarts)
+
+
+def _list_consecutive_upgrades(first_client: str, restarts: Sequence[Crash]) -> set[Upgrade]:
+    ordered = sorted(restarts, key=lambda rule: (rule.at.height or 0, rule.at.time_ms))
+    clients = first_client, *filter(None, (rule.client for rule in ordered))
+    return {(old, new) for old, new in pairwise(clients) if old != new}
+
+
+def _list_node_upgrades(first_client: str, restarts: Sequence[Crash]) -> set[Upgrade]:
+    if _has_fixed_order(restarts):
+        return _list_consecutive_upgrades(first_client, restarts)
+    targets = {rule.client for rule in restarts if rule.client}
     return {(old, new) for old in (first_client, *targets) for new in targets if old != new}
 
 
 def list_upgrades(scenario: Scenario) -> set[Upgrade]:
     """Return the upgrades that a run of `scenario` can have."""
-    targets = defaultdict[int, set[str]](set)
-    for rule in scenario.rules:
-        if isinstance(rule, Crash) and rule.client:
-            for node in rule.nodes:
-                targets[node].add(rule.client)
-    clients = _list_first_clients(scenario)
-    return {upgrade for node in targets for upgrade in _list_node_upgrades(clients[node], targets[node])}
+    clients, restarts = list_first_clients(scenario), _group_restarts(scenario)
+    return {item for node in restarts for item in _list_node_upgrades(clients[node], restarts[node])}
+
+
+def list_intended_upgrades(scenario: Scenario) -> set[Upgrade]:
+    """Return the upgrades of a run in which all restarts occur, in the order of their heights and times."""
+    clients, restarts = list_first_clients(scenario), _group_restarts(scenario)
+    return {item for node in restarts for item in _list_consecutive_upgrades(clients[node], restarts[node])}
 
 
 def restrict_upgrades(scenario: Scenario, allowed: Container[Upgrade]) -> Scenario:
     """Return `scenario` with a plain restart instead of each one that needs an upgrade outside `allowed`."""
-    clients, rules = _list_first_clients(scenario), list(scenario.rules)
-    targets = defaultdict[int, set[str]](set)
+    if all(upgrade in allowed for upgrade in list_upgrades(scenario)):
+        return scenario
+    clients, rules = list_first_clients(scenario), list(scenario.rules)
+    restarts = defaultdict[int, list[Crash]](list)
     for index, rule in enumerate(rules):
         if isinstance(rule, Crash) and rule.client:
-            extended = {node: targets[node] | {rule.client} for node in rule.nodes}
+            extended = {node: [*restarts[node], rule] for node in rule.nodes}
             upgrades = (
                 item for node in extended for item in _list_node_upgrades(clients[node], extended[node])
             )
             if all(upgrade in allowed for upgrade in upgrades):
-                targets.update(extended)
+                restarts.update(extended)
             else:
                 rules[index] = structs.replace(rule, client=None)
     return structs.replace(scenario, rules=tuple(rules))
@@ -49,5 +77,6 @@ def replace_first_clients(scenario: Scenario, clients: Iterable[str]) -> Scenari
     return restrict_upgrades(structs.replace(scenario, clients=tuple(clients)), list_upgrades(scenario))
 
 
-def _list_first_clients(scenario: Scenario) -> tuple[str, ...]:
+def list_first_clients(scenario: Scenario) -> tuple[str, ...]:
+    """Return the client with which each node starts. The twins are last."""
     return *scenario.clients, *(scenario.clients[node] for node in scenario.twins)

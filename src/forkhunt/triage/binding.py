@@ -92,6 +92,15 @@ def bind_scenario(
     return variants
 
 
+def list_allowed_upgrades(
+    simulator: Simulator, old_digests: Mapping[str, str], scenario: Scenario
+) -> set[Upgrade]:
+    """Return the current pairs between which a variant of the old `scenario` may restart a node."""
+    return {
+        pair for item in list_upgrades(scenario) for pair in _list_counterparts(simulator, old_digests, item)
+    }
+
+
 @lru_cache(maxsize=256)
 def _count_daemon_variants(build: Build) -> int:
     description = read_settings(build).daemon

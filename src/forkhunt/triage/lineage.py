@@ -3,9 +3,9 @@
 import hashlib
 import re
 import zlib
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from functools import lru_cache
-from itertools import chain, permutations, product
+from itertools import chain, islice, permutations, product
 from typing import Final, NamedTuple
 
 import msgspec
@@ -13,15 +13,31 @@ import numpy as np
 
 from forkhunt.files.build_settings import split_build
 from forkhunt.model.build import Build
-from forkhunt.model.scenario import Scenario
+from forkhunt.model.scenario import Crash, Scenario
+from forkhunt.model.scenario_validation import validate_clients
 from forkhunt.model.settings import ExecutionOptions
-from forkhunt.model.upgrades import Upgrade, list_upgrades
-from forkhunt.triage.binding import Binding, complete_binding, list_bindings
+from forkhunt.model.upgrades import (
+    Upgrade,
+    list_first_clients,
+    list_intended_upgrades,
+    list_upgrades,
+    restrict_upgrades,
+)
+from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage.binding import (
+    Binding,
+    apply_binding,
+    complete_binding,
+    list_allowed_upgrades,
+    list_bindings,
+)
 
 _FRAGMENT: Final = re.compile(rb"[^\0]{8,}")
 _SKETCH_LENGTH: Final = 4096
 # A build is another client's if it is this many times as similar to that one (journal/test-of-a-fix.md).
 _OTHER_CLIENT_FACTOR: Final = 4
+# For one scenario. If it has more, it counts as unchecked.
+MAX_UPGRADE_BINDING_COUNT: Final = 256
 
 
 class _Content(NamedTuple):
@@ -30,6 +46,8 @@ class _Content(NamedTuple):
     digest: str
     execution: ExecutionOptions
     sketch: frozenset[int]
+    # The builds of its `release_of` and of the `upgrades` into it.
+    linked_names: tuple[str, ...]
 
 
 @lru_cache(maxsize=64)
@@ -39,13 +57,32 @@ def _read_content(build: Build) -> _Content:
     digest.update(msgspec.json.encode(settings.daemon, order="deterministic"))
     hashes = np.fromiter((zlib.crc32(match[0]) for match in _FRAGMENT.finditer(content)), np.uint32)
     sketch = frozenset(np.unique(hashes)[:_SKETCH_LENGTH].tolist())
-    return _Content(digest.hexdigest(), settings.execution, sketch)
+    linked_names = *filter(None, [settings.release_of]), *settings.upgrades_from
+    return _Content(digest.hexdigest(), settings.execution, sketch, linked_names)
 
 
 def _estimate_similarity(left: _Content, right: _Content) -> float:
     """Return the MinHash estimate of the share of their fragments that both builds have."""
     lowest = sorted(left.sketch | right.sketch)[:_SKETCH_LENGTH]
     return len(left.sketch.intersection(right.sketch, lowest)) / max(1, len(lowest))
+
+
+def _combine_pairs(choices: Mapping[Upgrade, Sequence[Upgrade]]) -> Iterator[Binding]:
+    """Yield partial bindings with one of the `choices` for each old upgrade, or else for one at a time."""
+
+    def extend_binding(binding: Binding, upgrades: Sequence[Upgrade]) -> Iterator[Binding]:
+        if not upgrades:
+            yield binding
+            return
+        for pair in choices[upgrades[0]]:
+            extended = binding | dict(zip(upgrades[0], pair, strict=True))
+            if binding.items() <= extended.items() and len(set(extended.values())) == len(extended):
+                yield from extend_binding(extended, upgrades[1:])
+
+    upgrades = [upgrade for upgrade in choices if choices[upgrade]]
+    is_possible = any(extend_binding({}, upgrades))
+    for group in [upgrades] if is_possible else [[upgrade] for upgrade in upgrades]:
+        yield from extend_binding({}, group)
 
 
 class Lineage:
@@ -63,9 +100,11 @@ class Lineage:
             (old, new): _estimate_similarity(self._old[old], self._new[new])
             for old, new in product(self._old, self._new)
         }
-        self._all_bindings = list_bindings(
-            *({name: build.digest for name, build in builds.items()} for builds in (old_builds, new_builds))
+        self._old_digests, new_digests = (
+            {name: build.digest for name, build in builds.items()} for builds in (old_builds, new_builds)
         )
+        self._all_bindings = list_bindings(self._old_digests, new_digests)
+        self._old_links = [{name, *content.linked_names} for name, content in self._old.items()]
 
     def list_copies(self, old_name: str, *, has_equal_execution: bool = False) -> list[str]:
         """Return the current builds with the file of `old_name`. A `release_of` changes only the digest."""
@@ -97,34 +136,58 @@ class Lineage:
         similarity, other_similarity = (self._similarities[name, new_name] for name in (old_name, other_name))
         return new_name in self.list_copies(old_name) or similarity > other_similarity
 
-    def list_omitted_upgrades(
-        self, scenario: Scenario, variants: Iterable[Scenario]
-    ) -> Iterator[tuple[Upgrade, Upgrade]]:
-        """Yield each upgrade of the old `scenario` that `variants` lack, with each pair that it can now be.
+    def list_upgrade_bindings(self, simulator: Simulator, scenario: Scenario) -> list[Binding]:
+        """Return the bindings in which all upgrades of the old `scenario` have allowed pairs of their own."""
+        if not list_upgrades(scenario):
+            return []
+        validate_clients(scenario, self._old_digests)
+        choices = self._list_allowed_pairs(simulator, scenario)
+        partials = islice(_combine_pairs(choices), MAX_UPGRADE_BINDING_COUNT)
+        return [self.list_bindings(())[0] | partial for partial in partials]
 
-        Content does not show which of two changed builds reads the other's files, so both orders count.
+    def generate_upgrade_variants(self, simulator: Simulator, scenario: Scenario) -> Iterator[Scenario]:
+        """Yield the old `scenario` with its upgrades between all builds that they can now be meant for.
+
+        Unless a pair is allowed, content does not show which of two changed builds reads the other's files.
         """
-        pairs = set().union(*map(list_upgrades, variants))
-        for upgrade in sorted(list_upgrades(scenario)):
-            family = set(chain(*map(self.list_successors, upgrade)))
-            if not any(map(family.issuperset, pairs)):
-                # The old source precedes the old target, and both precede a changed build.
-                ranks = dict.fromkeys(family, len(upgrade))
+        choices = self._list_allowed_pairs(simulator, scenario)
+        for upgrade in (upgrade for upgrade in choices if not choices[upgrade]):
+            # The old source precedes the old target, and both precede a changed build.
+            ranks = dict.fromkeys(chain(*map(self.list_successors, upgrade)), len(upgrade))
+            if upgrade[::-1] not in choices:
                 ranks |= {new: index for index, old in enumerate(upgrade) for new in self.list_copies(old)}
-                ordered = (
-                    pair for pair in permutations(sorted(family), 2) if ranks[pair[0]] <= ranks[pair[1]]
-                )
-                yield from ((upgrade, (source, target)) for source, target in ordered)
+            choices[upgrade] = [(old, new) for old, new in permutations(ranks, 2) if ranks[old] <= ranks[new]]
+        for partial in _combine_pairs(choices):
+            pairs = {
+                (partial[old], partial[new])
+                for old, new in list_upgrades(scenario)
+                if old in partial and new in partial
+                if (old, new) not in choices or (partial[old], partial[new]) in choices[old, new]
+            }
+            variant = restrict_upgrades(apply_binding(scenario, self.list_bindings(())[0] | partial), pairs)
+            if list_upgrades(variant):
+                yield variant
 
     def has_untested_upgrade(self, scenario: Scenario, variants: Iterable[Scenario]) -> bool:
-        """Test whether an upgrade of the old `scenario` has no pair of its own successors in `variants`."""
-        pairs = set().union(*map(list_upgrades, variants))
-        for source, target in list_upgrades(scenario):
-            targets = self.list_successors(target)
-            sources = {*targets, *self.list_successors(source)}
-            if not any(old in sources and new in targets for old, new in pairs):
-                return True
-        return False
+        """Test whether none of `variants` has every upgrade of the old `scenario`, into its own successor."""
+        upgrades = list_intended_upgrades(scenario)
+
+        def has_all_upgrades(variant: Scenario) -> bool:
+            names = [*zip(list_first_clients(scenario), list_first_clients(variant), strict=True)]
+            names += (
+                (old.client, new.client or "")
+                for old, new in zip(scenario.rules, variant.rules, strict=True)
+                if isinstance(old, Crash) and isinstance(new, Crash) and old.client
+            )
+            binding = dict(names)
+            return all(new for _, new in names) and all(
+                binding[source] != binding[target]
+                and binding[source] in self._list_releases((source, target))
+                and binding[target] in self.list_successors(target)
+                for source, target in upgrades
+            )
+
+        return bool(upgrades) and not any(map(has_all_upgrades, variants))
 
     def list_bindings(self, suspects: Collection[str]) -> list[Binding]:
         """Return the likeliest binding, and others in which each successor of a suspect has its role."""
@@ -150,6 +213,21 @@ class Lineage:
             if all(binding[old] in successors[old] for old in successors)
         )
         return [binding for index, binding in enumerate(bindings) if binding not in bindings[:index]]
+
+    def _list_allowed_pairs(self, simulator: Simulator, scenario: Scenario) -> dict[Upgrade, list[Upgrade]]:
+        """Return, by upgrade of the old `scenario`, the allowed pairs of current builds of its client."""
+        allowed = sorted(list_allowed_upgrades(simulator, self._old_digests, scenario))
+        return {
+            upgrade: list(filter(self._list_releases(upgrade).issuperset, allowed))
+            for upgrade in sorted(list_intended_upgrades(scenario))
+        }
+
+    def _list_releases(self, old_names: Iterable[str]) -> set[str]:
+        """Return the successors of `old_names`, and of the old builds that their campaign linked to them."""
+        names = set(old_names)
+        for _ in self._old:
+            names.update(*(link for link in self._old_links if link & names))
+        return {new for old in names & self._old.keys() for new in self.list_successors(old)}
 
     def _list_changed_builds(self) -> list[str]:
         old_digests = {content.digest for content in self._old.values()}

@@ -34,6 +34,7 @@ from forkhunt.triage.reports import (
 from forkhunt.triage.rerun import skip_rejected_scenario
 from forkhunt.triage.stalls import Stall, attribute_stall, is_stalled, is_waiting_for_timeouts
 from forkhunt.triage.succession import Succession
+from forkhunt.triage.successor_restarts import list_affected_successors
 from forkhunt.triage.timing_variants import MissedInputs, TimingVariants
 from forkhunt.triage.unit_result import UnitResultBuilder
 from forkhunt.triage.upgrade_checks import list_failing_upgrade_targets
@@ -226,9 +227,7 @@ def _check_reported_output(
         case Finalization() | Divergence():
             check = UNKNOWN
         case Stall() if report.is_attributed and compares_timings and not showing:
-            return _compare_stalls(
-                succession, report, succession.apply_current_clock(simulator), scenario, result
-            )
+            return _compare_runs(succession, report, simulator, scenario, result)
         case None if compares_timings and not showing and _is_from_other_simulator(report):
             return _create_doubt("unreproduced_report")
         case _:
@@ -239,7 +238,23 @@ def _check_reported_output(
         return _create_doubt("uncontested_output")
     if check.outcome != "unknown" or showing or not compares_timings:
         return _OutputResult()
-    return _compare_timings(succession, report, succession.apply_current_clock(simulator), scenario, result)
+    return _compare_runs(succession, report, simulator, scenario, result)
+
+
+def _compare_runs(
+    succession: Succession, report: Report, old_simulator: Simulator, scenario: Scenario, result: RunResult
+) -> _OutputResult:
+    """Compare timings. Unless a mask tied the old hits to the bug of `report`, also try its own chain."""
+    compare = _compare_stalls if report.kind in STALL_KINDS else _compare_timings
+    outcome = compare(succession, report, succession.apply_current_clock(old_simulator), scenario, result)
+    # The mask of a failure can be that of an assertion, which hides any bug.
+    is_ambiguous = report.kind == "client_failure" or (
+        report.kind in STALL_KINDS and not report.form.is_exact
+    )
+    if outcome == _OutputResult() and is_ambiguous:
+        clients = list_affected_successors(succession, report, old_simulator, scenario)
+        return _create_doubt("repeated_output", clients) if clients else outcome
+    return outcome
 
 
 def _is_from_other_simulator(report: Report) -> bool:

@@ -1,7 +1,7 @@
 """Runs scenarios of earlier builds on the current ones, and searches around them."""
 
 import logging
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from itertools import count
 from random import Random
@@ -12,9 +12,10 @@ from msgspec import structs
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.mutators import Mutator
 from forkhunt.model.errors import InputError
+from forkhunt.model.finding import KnownReport, Report
 from forkhunt.model.scenario import Match, Scenario
 from forkhunt.model.scenario_codec import decode_scenario
-from forkhunt.model.upgrades import list_upgrades
+from forkhunt.model.upgrades import list_intended_upgrades, list_upgrades
 from forkhunt.model.work import RerunRequest, SearchOptions
 from forkhunt.simulator.releases import are_all_comparable
 from forkhunt.simulator.simulator import Simulator
@@ -37,7 +38,7 @@ def generate_neighbors(
     random = Random(seed)
     # Variants of the smallest parents are the cheapest, and have the least to break.
     weights = [1 / (len(parent.clients) ** 2 * parent.heights) for parent in parents]
-    options = SearchOptions(upgrades=tuple(sorted(set().union(*map(list_upgrades, parents)))))
+    options = SearchOptions(upgrades=tuple(sorted(set().union(*map(list_intended_upgrades, parents)))))
     mutator = Mutator(Generator(random, simulator.protocol, simulator.client_names, options))
     for run_index in count():
         index = random.choices(range(len(parents)), weights)[0]
@@ -84,13 +85,28 @@ def skip_rejected_scenario(builder: UnitResultBuilder) -> Iterator[None]:
         _logger.warning("skipped a stored scenario that the plug-in rejects: %s", error)
 
 
+def _list_recurrences(builder: UnitResultBuilder, reports: Iterable[Report]) -> list[KnownReport]:
+    """Return the identities that the runs so far have shown with the symptom of one of `reports`."""
+    report_filter = builder.sink.report_filter
+    # A key starts with client names, which can have changed.
+    symptoms = {(report.kind, report.key.partition(": ")[2]) for report in reports}
+    identities = report_filter.confirmed_identities.union(report_filter.untested_counts)
+    return [item for item in identities if (item.kind, item.key.partition(": ")[2]) in symptoms]
+
+
+def _is_shown_by_all_successors(builder: UnitResultBuilder, lineage: Lineage, report: Report) -> bool:
+    """Test whether no build is left on which a search could refute a fix of `report`."""
+    successors = {new for old in report.named_clients for new in lineage.list_successors(old)}
+    recurrences = _list_recurrences(builder, [report])
+    return bool(successors) and successors <= {
+        name for item in recurrences for name in (item.client, *item.suspects)
+    }
+
+
 def _count_deferred_occurrences(builder: UnitResultBuilder, request: RerunRequest) -> int:
     """Return the untested occurrences of any symptom, or 0 until a report of `request` has recurred."""
     report_filter = builder.sink.report_filter
-    # A key starts with client names, which can have changed.
-    symptoms = {(report.kind, report.key.partition(": ")[2]) for report in request.reports}
-    identities = report_filter.confirmed_identities.union(report_filter.untested_counts)
-    if symptoms.isdisjoint((item.kind, item.key.partition(": ")[2]) for item in identities):
+    if not _list_recurrences(builder, request.reports):
         return 0
     deferred_count = sum(len(report.other_scenarios) for report, _ in report_filter.reports)
     return deferred_count + report_filter.untested_counts.total()
@@ -113,7 +129,8 @@ def rerun_scenarios(builder: UnitResultBuilder, request: RerunRequest) -> None:
             builder.sink.start_submitted_scenario()
         with skip_rejected_scenario(builder):
             scenario = decode_scenario(encoded, simulator.protocol)
-            variants = bind_scenario(simulator, request.digests, scenario, bindings)
+            joint_bindings = lineage.list_upgrade_bindings(simulator, scenario) if lineage else []
+            variants = bind_scenario(simulator, request.digests, scenario, [*bindings, *joint_bindings])
             if lineage and list_upgrades(scenario):
                 is_unchecked = has_unchecked_upgrade(simulator, lineage, scenario, variants)
                 builder.counts["rejected_scenario_count"] += is_unchecked
@@ -124,6 +141,10 @@ def rerun_scenarios(builder: UnitResultBuilder, request: RerunRequest) -> None:
                 else:
                     builder.add_rerun(variant, simulator.run(variant))
                 parents[variant] = None
+    # All other builds would rerun each occurrence of the search, for each release that keeps the bug.
+    reports = request.reports
+    if lineage and reports and all(_is_shown_by_all_successors(builder, lineage, item) for item in reports):
+        return
     cost_limit = builder.compute_cost() + request.event_budget
     neighbors = generate_neighbors(simulator, list(parents), request.seed)
     # One divergence settles the verdict, and every further hit would have to run on all other builds.

@@ -86,7 +86,9 @@ class Succession:
 
     def bind_scenario(self, scenario: Scenario, suspects: Collection[str]) -> dict[Scenario, Binding]:
         """Return the variants of the old `scenario` in which each successor of `suspects` has its role."""
-        return bind_scenario(self.simulator, self.old_digests, scenario, self.lineage.list_bindings(suspects))
+        bindings = self.lineage.list_bindings(suspects)
+        bindings += self.lineage.list_upgrade_bindings(self.simulator, scenario)
+        return bind_scenario(self.simulator, self.old_digests, scenario, bindings)
 
     def apply_current_clock(self, old_simulator: Simulator) -> Simulator:
         """Return `old_simulator` with the current clock settings, which can hide a bug from any build."""

@@ -13,6 +13,7 @@ from msgspec import structs
 
 from forkhunt.fuzzer.header import generate_seed
 from forkhunt.model.scenario import Match, Scenario, Skew
+from forkhunt.model.upgrades import list_intended_upgrades, restrict_upgrades
 from forkhunt.simulator.result import RunResult
 from forkhunt.triage import tuning
 from forkhunt.triage.binding import Binding
@@ -48,6 +49,9 @@ class TimingVariants:
         if rules and random.getrandbits(1):
             index = random.randrange(len(rules))
             rules[index] = structs.replace(rules[index], at=self._move_trigger(rules[index].at))
+            # A node's upgrades must keep their order.
+            moved = structs.replace(scenario, rules=tuple(rules))
+            rules = list(restrict_upgrades(moved, list_intended_upgrades(scenario)).rules)
         # Other timestamps give other block ids, which a seed alone need not.
         skew = Skew(
             nodes=tuple(range(len(scenario.clients))), offset_ms=random.randint(1, tuning.MAX_VARIANT_SKEW_MS)

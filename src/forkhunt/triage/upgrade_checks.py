@@ -9,11 +9,11 @@ from itertools import chain
 from typing import Final
 
 from forkhunt.model.scenario import Scenario
-from forkhunt.model.upgrades import list_upgrades, restrict_upgrades
+from forkhunt.model.upgrades import list_intended_upgrades, list_upgrades, restrict_upgrades
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.binding import Binding, apply_binding
 from forkhunt.triage.deviation_checks import has_equal_inputs
-from forkhunt.triage.lineage import Lineage
+from forkhunt.triage.lineage import MAX_UPGRADE_BINDING_COUNT, Lineage
 from forkhunt.triage.reports import list_evident_reports
 from forkhunt.triage.sink import add_deviations
 from forkhunt.triage.substitution import has_exact_shadows
@@ -28,15 +28,13 @@ _SOURCE_NAME: Final = "upgrade source"
 def has_unchecked_upgrade(
     simulator: Simulator, lineage: Lineage, scenario: Scenario, variants: Collection[Scenario]
 ) -> bool:
-    """Test whether `variants` omit an upgrade of the old `scenario`, and one of its possible pairs fails."""
-    binding = lineage.list_bindings(())[0]
-    for upgrade, pair in lineage.list_omitted_upgrades(scenario, variants):
-        bound = apply_binding(scenario, binding | dict(zip(upgrade, pair, strict=True)))
-        variant = restrict_upgrades(bound, {pair})
-        trial_simulator = simulator.copy_with_runtimes({_SOURCE_NAME: simulator.runtimes[pair[0]]})
-        if not list_upgrades(variant) or _has_problem(trial_simulator, variant):
-            return True
-    return False
+    """Test whether the old `scenario` fails with possible pairs of builds that `variants` omit."""
+    trial_simulator = simulator.copy_with_runtimes({_SOURCE_NAME: next(iter(simulator.runtimes.values()))})
+    return any(
+        index >= MAX_UPGRADE_BINDING_COUNT
+        or (variant not in variants and _has_problem(trial_simulator, variant))
+        for index, variant in enumerate(lineage.generate_upgrade_variants(simulator, scenario))
+    )
 
 
 def _has_problem(simulator: Simulator, scenario: Scenario) -> bool:
@@ -105,7 +103,7 @@ def list_failing_upgrade_targets(
 
 def _list_replaced_sources(succession: Succession, scenario: Scenario) -> Iterator[tuple[str, Binding, str]]:
     """Yield each old source that has no current build of its own, a binding that keeps it, and its target."""
-    if not (upgrades := sorted(list_upgrades(scenario))):
+    if not (upgrades := sorted(list_intended_upgrades(scenario))):
         return
     lineage = succession.lineage
     pairs = sorted(set().union(*map(list_upgrades, succession.bind_scenario(scenario, ()))))

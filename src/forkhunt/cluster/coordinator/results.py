@@ -43,6 +43,7 @@ from forkhunt.cluster.tasks import (
     Submission,
     compress_items,
     create_hit_batches,
+    decompress_items,
     get_kind,
     hash_report,
 )
@@ -281,7 +282,12 @@ class _SubmissionWriter:
     def _add_packed_hits(self, outcome: Explored) -> None:
         for signature, count in outcome.unsampled_counts.items():
             self._count_hits(signature, count)
-        if self._rerun_of is None:
+        if self._rerun_of is None and isinstance(self._submission.task, RerunTask):
+            # Every release that keeps the bug of a report returns the same variants of its scenario.
+            self._keep_incidental_hits(
+                scenario for batch in outcome.hit_batches for scenario in decompress_items(batch.data)
+            )
+        elif self._rerun_of is None:
             self._keep_batches(outcome.hit_batches)
         if outcome.omitted_digests:
             self._omitted_reports.setdefault(None, [])
