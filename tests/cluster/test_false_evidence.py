@@ -3,27 +3,30 @@
 import pytest
 from cluster_harness import create_spec
 from fake_engine import Behavior, write_builds
+from msgspec import structs
 from test_blocking_reports import FAILURE, submit_reports
 from test_reruns import PASSED
 
 from forkhunt.cluster import api, tasks
-from forkhunt.model.work import RecheckResult, Statistics
+from forkhunt.explain.replay import format_report_doubt
+from forkhunt.model.work import Observations, RecheckResult, Statistics
+from forkhunt.triage.report_fixes import Doubt
 
-pytestmark = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it cannot be told from a true one that no longer reproduces"
-)
 UNREPRODUCED = "on this version of forkhunt, the old builds do not diverge either"
 
 
-def waive_reasons(cluster, worker, campaign):
+def waive_reasons(cluster, worker, campaign, recheck_reasons=(UNREPRODUCED,), rerun_reasons=()):
     """Complete the tasks of `campaign`, and return how many waivers it then needs."""
     while not cluster.admin.get_campaign(campaign).is_settled:
         for task in worker.poll_tasks():
             if isinstance(task, tasks.ExploreTask):
                 worker.complete_unit(task)
             elif isinstance(task, tasks.RecheckTask):
-                result = RecheckResult(Statistics(), inconclusive_reasons=(UNREPRODUCED,))
+                result = RecheckResult(Statistics(), inconclusive_reasons=recheck_reasons)
                 worker.submit_outcome(task, tasks.Rechecked(result))
+            elif isinstance(task, tasks.RerunTask):
+                observations = Observations(inconclusive_reasons=rerun_reasons)
+                worker.submit_outcome(task, structs.replace(PASSED, observations=observations))
             else:
                 worker.submit_outcome(
                     task, tasks.Minimized(FAILURE) if isinstance(task, tasks.MinimizeTask) else PASSED
@@ -43,6 +46,25 @@ def test_finding_that_no_longer_reproduces_needs_one_waiver(cluster, worker):
     assert counts == [1, 0]
 
 
+def test_waiver_of_an_unreproduced_finding_is_shown_and_covers_no_other_doubt(cluster, worker):
+    worker.save_finding("false")
+    campaigns = (cluster.start_campaign(Behavior(salt=salt), scenario_limit=4) for salt in range(1, 5))
+    assert waive_reasons(cluster, worker, next(campaigns)) == 1
+    assert waive_reasons(cluster, worker, later := next(campaigns)) == 0
+    assert len(cluster.admin.get_verdict(later).waivers) == 1
+    for campaign in campaigns:
+        assert waive_reasons(cluster, worker, campaign, (UNREPRODUCED, "alpha stalls")) == 1
+
+
+@pytest.mark.parametrize(("kind", "expected"), [("unreproduced_report", [1, 0]), ("rare_timing", [1, 1])])
+def test_report_that_its_replaced_builds_no_longer_show_needs_one_waiver(cluster, worker, kind, expected):
+    waive_reasons(cluster, worker, submit_reports(cluster, worker, FAILURE))
+    campaigns = (cluster.start_campaign(Behavior(salt=salt), scenario_limit=4) for salt in (1, 2))
+    reasons = (format_report_doubt(FAILURE, Doubt(kind)),)
+    assert [waive_reasons(cluster, worker, item, rerun_reasons=reasons) for item in campaigns] == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a report follows the digest that it names")
 def test_report_that_no_longer_reproduces_needs_one_waiver(cluster, worker):
     first = submit_reports(cluster, worker, FAILURE)
     builds = write_builds(cluster.directory / "inputs", Behavior())

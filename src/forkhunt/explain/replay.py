@@ -7,6 +7,7 @@ from forkhunt.explain.steps import RecordDecoder
 from forkhunt.explain.wording import add_report_message
 from forkhunt.model.finding import Report
 from forkhunt.model.formatter import format_indexes, format_nodes
+from forkhunt.model.inheritance import UNREPRODUCED_FINDING, UNREPRODUCED_REPORT
 from forkhunt.model.scenario import Scenario
 from forkhunt.simulator.result import ClientFailure, RunResult
 from forkhunt.simulator.simulator import SIMULATOR_VERSION
@@ -26,8 +27,8 @@ _REASONS: Final[dict[FixReasonKind, str]] = {
     "missed_rules": "rules {rules} fire only on the old builds",
     "missed_upgrade": "the scenario restarts a node into another build, and these builds have no such pair",
     "failed_upgrade": "{clients} still shows the bug after a restart on the files of the old release",
-    "unreproduced": "on this version of forkhunt, the old builds do not diverge either",
-    "unreproduced_report": "on this version of forkhunt, the old builds do not show it either",
+    "unreproduced": UNREPRODUCED_FINDING,
+    "unreproduced_report": UNREPRODUCED_REPORT,
     "repeated_output": "on the inputs of the old run, {clients} still does what the faulty build did",
     "disputed_output": "on the inputs of the old run, {clients} fails or still disagrees with the others",
     "uncontested_output": "the builds that contradicted the suspect were removed instead of fixed",

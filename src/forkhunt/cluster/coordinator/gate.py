@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from itertools import groupby, islice
 from typing import Final
 
-from forkhunt.cluster.api import Reason, Verdict, compute_id, format_report_title
+from forkhunt.cluster.api import Decision, Reason, Verdict, compute_id, format_report_title
 from forkhunt.cluster.coordinator import reruns
 from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.reports import count_reports, find_reports, find_unexplained_occurrences
@@ -15,8 +15,12 @@ from forkhunt.cluster.coordinator.state import BuildState, CampaignState, Coordi
 from forkhunt.cluster.coordinator.waivers import classify_report
 from forkhunt.cluster.records import ReportAdded
 from forkhunt.cluster.tasks import AnalyzeTask, ConfirmTask, MinimizeTask, RecheckTask, RerunTask
+from forkhunt.model.inheritance import UNREPRODUCED_FINDING, UNREPRODUCED_REPORT
 
 MAX_LISTED_ITEMS: Final = 100
+# The kind of subject for evidence that its own builds no longer show. No later builds can prove its fix.
+_UNTESTABLE_KIND: Final = "untestable"
+_SHARED_WAIVER_NOTE: Final = "; a waiver holds for all builds"
 
 
 async def read_verdict(log: ReplicatedLog, state: CoordinatorState, campaign_id: str) -> Verdict:
@@ -41,6 +45,7 @@ def evaluate_gate(state: CoordinatorState, campaign: CampaignState) -> Verdict:
     shared_waivers = {item.subject: item.waiver for item in regenerations if item.waiver}
     unsaved = [reason.subject for reason in _find_unsaved_divergences(state, all_builds[0]) if reason.subject]
     shared_waivers |= {key: waiver for key in unsaved if (waiver := reruns.find_shared_waiver(state, key))}
+    shared_waivers |= _find_untestable_waivers(state, all_builds[0])
     waivers = ChainMap(state.waivers.get(all_builds[0].digest_key, {}), shared_waivers)
     shown_waivers = {
         *waivers.values(),
@@ -107,7 +112,7 @@ def find_blocking_reasons(state: CoordinatorState, campaign: CampaignState) -> I
         yield from _find_omitted_hits(state, builds, campaign.peak_fleet[1])
         yield from _find_dropped_hits(state, builds)
         yield from _find_unresolved_divergences(builds)
-        yield from _find_inconclusive_rechecks(builds)
+        yield from _find_inconclusive_rechecks(state, builds)
         yield from _find_inconclusive_reruns(state, builds)
     yield from _find_unsaved_divergences(state, state.builds[campaign.build_set])
     for report, client, is_blocking, message in find_reports(state, campaign):
@@ -139,22 +144,43 @@ def _find_early_close(campaign: CampaignState) -> Iterator[Reason]:
         yield Reason("stopped", f"the campaign {event} after {progress}", subject)
 
 
-def _find_inconclusive_rechecks(builds: BuildState) -> Iterator[Reason]:
+def _find_untestable_waivers(state: CoordinatorState, builds: BuildState) -> dict[str, Decision]:
+    """Return, by subject, the waivers on other builds of evidence that no longer reproduces."""
+    return {
+        subject: waiver
+        for key in sorted({origin.digest_key for origin in reruns.find_origins(state, builds)})
+        for subject, waiver in state.waivers.get(key, {}).items()
+        if subject.startswith(_UNTESTABLE_KIND)
+    }
+
+
+def _find_inconclusive_rechecks(state: CoordinatorState, builds: BuildState) -> Iterator[Reason]:
+    waivers = state.waivers.get(builds.digest_key, {})
     for finding, recheck in builds.rechecks.items():
         if recheck.inconclusive_reasons:
             reasons = sorted(recheck.inconclusive_reasons)
             message = f"the recheck of {finding} is inconclusive: {'; '.join(reasons)}"
-            yield Reason("inconclusive", message, compute_id("inconclusive", builds.id, finding, reasons))
+            subject = compute_id("inconclusive", builds.id, finding, reasons)
+            # An earlier release can have stored a waiver of that subject.
+            if reasons == [UNREPRODUCED_FINDING] and subject not in waivers:
+                subject = compute_id(_UNTESTABLE_KIND, finding, sorted(state.reproductions[finding]))
+                message += _SHARED_WAIVER_NOTE
+            yield Reason("inconclusive", message, subject)
 
 
 def _find_inconclusive_reruns(state: CoordinatorState, builds: BuildState) -> Iterator[Reason]:
     """Reports share a subject only if they are shown to have one cause."""
-    waivers = state.waivers.get(builds.digest_key, {})
+    waivers = ChainMap(state.waivers.get(builds.digest_key, {}), _find_untestable_waivers(state, builds))
     for reason, task_ids in builds.inconclusive_reruns.items():
         reports = {}
         for task_id in task_ids:
             report = reruns.find_rerun_report(state, builds, task_id)
-            reports[compute_id("inconclusive", builds.id, reason, report.id if report else task_id)] = report
+            subject = compute_id("inconclusive", builds.id, reason, report.id if report else task_id)
+            if reason.endswith(UNREPRODUCED_REPORT) and subject not in waivers:
+                subject = compute_id(
+                    _UNTESTABLE_KIND, report.id if report else task_id.removesuffix(builds.id)
+                )
+            reports[subject] = report
         listed: list[ReportAdded] = []
         for subject in sorted(reports, key=lambda item: (item not in waivers, item)):
             if report := reports[subject]:
@@ -162,6 +188,7 @@ def _find_inconclusive_reruns(state: CoordinatorState, builds: BuildState) -> It
                     continue
                 listed.append(report)
             message = f"the rerun of {report.id if report else 'an earlier report'} is inconclusive: {reason}"
+            message += _SHARED_WAIVER_NOTE * subject.startswith(_UNTESTABLE_KIND)
             yield Reason("inconclusive", message, subject)
 
 
