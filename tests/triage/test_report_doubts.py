@@ -229,3 +229,16 @@ def test_rare_stall_is_not_fixed_by_a_release_with_other_blocks_that_refuses_the
     assert list_doubts(
         find_report(old), old, load_builds("rare-stall", "later-timestamp", "trap-on-old-format")
     )
+
+
+@pytest.mark.parametrize("has_bug", [True, False])
+def test_rollback_to_the_previous_release_needs_evidence_of_a_fix(load_builds, monkeypatch, has_bug):
+    monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 20)
+    for bug in ("parent-id-reward", "parent-id-trap"):
+        previous = (load_builds(bug, "later-timestamp") if has_bug else load_builds())["c"]
+        old, new = create_release_pair(previous, load_builds(bug)), load_builds() | {"c": previous}
+        if bug == "parent-id-reward":
+            reasons = recheck_scenario(old, new).inconclusive_reasons
+        else:
+            reasons = list_doubts(find_report(load_builds(bug)), old, new)
+        assert bool(reasons) == has_bug

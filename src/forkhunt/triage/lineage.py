@@ -116,6 +116,15 @@ class Lineage:
         ]
 
     def list_successors(self, old_name: str) -> list[str]:
+        """Return the builds that can descend from `old_name`, or else its client's remaining releases."""
+        return self._list_descendants(old_name) or [
+            new
+            for new in self._new
+            if _OTHER_CLIENT_FACTOR * self._similarities[old_name, new] >= 1
+            or any(new in self.list_copies(other) for other in self._list_linked_builds([old_name]))
+        ]
+
+    def _list_descendants(self, old_name: str) -> list[str]:
         """Return the copies of `old_name`, and each changed build that is not evidently another client's."""
         return self.list_copies(old_name) + [
             new
@@ -128,7 +137,7 @@ class Lineage:
         """Test whether a current build descends from `old_name`, rather than from one of `other_names`."""
         return bool(self.list_copies(old_name)) or any(
             all(self._similarities[old_name, new] > self._similarities[other, new] for other in other_names)
-            for new in self.list_successors(old_name)
+            for new in self._list_descendants(old_name)
         )
 
     def is_closer_to(self, new_name: str, old_name: str, other_name: str) -> bool:
@@ -224,10 +233,13 @@ class Lineage:
 
     def _list_releases(self, old_names: Iterable[str]) -> set[str]:
         """Return the successors of `old_names`, and of the old builds that their campaign linked to them."""
+        return {new for old in self._list_linked_builds(old_names) for new in self.list_successors(old)}
+
+    def _list_linked_builds(self, old_names: Iterable[str]) -> set[str]:
         names = set(old_names)
         for _ in self._old:
             names.update(*(link for link in self._old_links if link & names))
-        return {new for old in names & self._old.keys() for new in self.list_successors(old)}
+        return names & self._old.keys()
 
     def _list_changed_builds(self) -> list[str]:
         old_digests = {content.digest for content in self._old.values()}

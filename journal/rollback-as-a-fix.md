@@ -1,0 +1,14 @@
+# A rollback to a release with the same bug was `fixed`
+
+**Found by** an independent model tester of the verdicts.
+
+**How it showed.** `c` and `c-previous` had one rare bug, and proposed different timestamps. The finding named `c`. The next campaign had only the file of
+`c-previous`, and the finding was `fixed`. Without `c-previous` in the first campaign, it was `inconclusive`.
+
+**Cause.** A build with an old file was the successor of that old build only. So `c` had none, and the test of each successor passed vacuously.
+
+**Fix.** An old build without a copy or a changed successor is succeeded by the remaining releases of its client.
+
+**Cost.** A rollback to a correct release needs the evidence of any fix. It is `inconclusive` if the bug is rare and that release leaves the old run.
+
+**Test.** `test_rollback_to_the_previous_release_needs_evidence_of_a_fix` in `tests/triage/test_report_doubts.py`.
