@@ -23,8 +23,6 @@ Now the scenario must have no crash, each old build must give its value on those
 **What remains.** A fork, vote, failure or recovery that needs one exact timing, if an unrelated change takes the successor off the run, or outputs are not comparable.
 No run then reaches the faulty code, in a fixed build or in one that only moved the bug, so no test of outputs can tell them apart.
 
-Two of three findings of `malachite-lock.patch` that a model tester saved stay `inconclusive` on the unpatched builds, since their variants rarely diverge.
-
 **Cost.** For the minimized form, up to one run for each node and old or new build, and six times that for the node that shows the fix.
 
 **Test.** `test_fix_of_a_bug_of_one_block_beside_a_change_to_every_block_is_fixed`.

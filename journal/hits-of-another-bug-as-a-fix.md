@@ -13,10 +13,23 @@ removes that too. A fork must also break one of the original's rules, in the sam
 The first version gave correct builds a false `value_difference`, which a rerun of the tester's script showed. The diagnosis records the old builds through
 a wrapper that did not name its build, so the sink took those runs for the current builds'. The wrapper names it now.
 
-**What remains.** Without a mask, as with daemons or a single release of a Raft or Tendermint client, two bugs that break one rule in one client, or none, still count for each other.
-A second model tester showed that with native builds, where the gate was `clean`. From outside, the hits of both bugs have one client and symptom, as those of a single
-frequent bug have. Requiring the original's height would not help, since the frequent bug hits there too. Refusing every timing test without a mask would leave no daemon's fix `fixed`.
+A second model tester showed the same with native builds, which have no mask, and the gate was `clean`. From outside, the hits of both bugs have one client and
+symptom, so only the rare bug's own input can tell. The old run is now repeated, and one node restarts into each current build just before the height. That build
+has the old chain, whatever it would have proposed. If the builds execute the block differently, the finding or report is
+`inconclusive`. This needs no shadow. Every stored form gets this test, so it also covers two bugs that share a finding, of which only the smallest form had evidence.
 
-**Cost.** One diagnosis, and one masked run for each old hit.
+For Tendermint, a successor that repeats the faulty vote as a shadow now rules out a fix, even if its other outputs differ.
 
-**Tests.** `test_hits_of_another_fixed_bug_do_not_show_a_fix`, `test_hits_of_its_own_bug_show_a_fix_beside_another_bug`.
+**What remains.** Without a mask, two bugs with one symptom still count for each other if the release takes the successor off the old run, and no restart can
+bring it back: in daemons and Raft, in forks, and where the bug needs state that a restart discards. The same holds for a second bug in a larger form of one finding.
+
+| Option | Why not |
+|---|---|
+| Require the original's height | The frequent bug hits there too. |
+| Restart a daemon or a Raft node into the successor | Its files can already have the old build's fault, and no other client can supply correct ones, so true fixes would be `inconclusive`. |
+| Refuse every timing test without a mask | No daemon's fix would be `fixed`. |
+
+**Cost.** One diagnosis, and one masked run for each old hit. Up to 15 core-seconds of restarts for each form that shadows do not decide.
+
+**Tests.** `test_hits_of_another_fixed_bug_do_not_show_a_fix` and `..._without_a_mask`, `test_hits_of_its_own_bug_show_a_fix_beside_another_bug`, and
+the tests of frequent bugs and of two forms in `tests/triage/test_moved_bugs.py`.

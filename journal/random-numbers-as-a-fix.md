@@ -14,9 +14,7 @@ A second model tester showed the same with a bug that depends on the client's ow
 1 to 5 ms ahead in those runs. The wall clock is exempt in a step in which the node sends more than votes: a shadow that proposes another timestamp leaves the run, and
 true fixes would be `inconclusive`. Comparing the timers that the builds request was rejected for the same reason, since a true fix can change a timeout too.
 
-**What remains.** A bug that depends only on a constant which the rebuild changes, and on no input, is moved and not seen. No run of the old build varies that constant.
-A third model tester showed the same for a bug that needs one lateness of a timer, which is a rule's duration minus such a constant
-(`test_longer_timeout_is_no_fix_for_a_bug_of_one_lateness`). Varying the durations of rules in timing variants has not been tried.
+**What remains.** A rebuild can also change a constant on which the bug depends (`longer-timeout-as-a-fix.md`).
 
 **Cost.** Five more runs with shadows for each corrected form. The true fix of a rare bug that depends on random numbers or deadlines is `inconclusive`, since no
 run tells it from this rebuild.

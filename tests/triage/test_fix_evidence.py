@@ -354,7 +354,6 @@ def test_fix_of_a_rare_bug_of_random_numbers_is_fixed(load_builds, monkeypatch):
     assert not recheck_scenario(load_builds("jitter-state-root"), load_builds()).inconclusive_reasons
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without a mask, only the symptom is known")
 def test_hits_of_another_fixed_bug_do_not_show_a_fix_without_a_mask(load_builds, monkeypatch):
     monkeypatch.setattr("forkhunt.triage.old_hits.get_inspectors", lambda _: {})
     monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 100)
@@ -362,7 +361,6 @@ def test_hits_of_another_fixed_bug_do_not_show_a_fix_without_a_mask(load_builds,
     assert recheck_scenario(old, load_builds("parent-id-reward", "later-timestamp")).inconclusive_reasons
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither shadows nor variants vary a duration")
 def test_longer_timeout_is_no_fix_for_a_bug_of_one_lateness(load_builds, monkeypatch):
     monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 100)
     old, new = load_builds("timer-lateness"), load_builds("timer-lateness", "longer-pause")

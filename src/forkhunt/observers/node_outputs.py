@@ -1,5 +1,7 @@
 """Reads what a node, and each of its shadows, sent and finalized."""
 
+from collections.abc import Mapping
+from types import MappingProxyType
 from typing import NamedTuple
 
 import numpy as np
@@ -27,6 +29,8 @@ class BuildOutputs(NamedTuple):
     outputs: dict[int, Output]
     # The first line of its message, if the build failed.
     failure: str | None
+    # The delay that a shadow had requested, by expiry time and id of each timer that no clock skew affected.
+    unskewed_timeouts: Mapping[tuple[int, int], int] = MappingProxyType({})
 
 
 def read_outputs(run: Run, node: int) -> list[BuildOutputs]:
@@ -34,7 +38,7 @@ def read_outputs(run: Run, node: int) -> list[BuildOutputs]:
     records, vote_types = run.memory.get_records(), run.protocol.header_layout.vote_types
     is_output = (records["kind"] == abi.SEND) | (records["kind"] == abi.FINALIZE)
     is_output &= records["input_type"] != NONE
-    builds = []
+    timers, builds = records[records["kind"] == abi.SET_TIMER], []
     for index in (node, *run.get_shadows(node)):
         outputs: dict[int, Output] = {}
         table = records[is_output & (records["node"] == index)]
@@ -50,5 +54,9 @@ def read_outputs(run: Run, node: int) -> list[BuildOutputs]:
         name = run.client_names[run.memory.nodes["client"][index]]
         failures = (*(run.failures if index == node else run.shadow_failures), *run.list_error_stops())
         messages = (item.message for item in failures if (item.node, item.client) == (node, name))
-        builds.append(BuildOutputs(outputs, next((text.partition("\n")[0] for text in messages), None)))
+        failure = next((text.partition("\n")[0] for text in messages), None)
+        timeouts = timers[timers["node"] == index][["time", "round_number", "height"]].tolist()
+        builds.append(
+            BuildOutputs(outputs, failure, {(time, timer): delay for time, timer, delay in timeouts})
+        )
     return builds

@@ -24,7 +24,7 @@ from forkhunt.simulator.outputs import (
     has_valid_outbox,
     store_failed_outbox,
 )
-from forkhunt.simulator.shadows import store_shadow_outputs
+from forkhunt.simulator.shadows import store_shadow_outputs, store_unskewed_timeout
 from forkhunt.simulator.state import (
     DELIVERY,
     EXHAUSTED,
@@ -79,6 +79,14 @@ def start_node(
 
 
 @compile_function
+def _compute_shadow_skew(state: KernelState) -> int:
+    """Return how many milliseconds the clocks of the shadows are now ahead of their nodes'."""
+    client_ms, exponent = state.now * state.time_scale, state.shadow_rate_exponent
+    shadow_ms = client_ms << exponent if exponent >= 0 else client_ms >> -exponent
+    return min(shadow_ms, max(client_ms, EPOCH_MS)) - client_ms + state.shadow_skew_ms
+
+
+@compile_function
 def call_client(state: KernelState, node_index: int, length: int, skew_ms: int) -> bool:
     """Step an instance on its filled inbox. Return whether it survived.
 
@@ -87,7 +95,7 @@ def call_client(state: KernelState, node_index: int, length: int, skew_ms: int) 
     node = state.nodes[node_index]
     # Some language runtimes take a monotonic clock of 0 for a broken one.
     client_ms = state.now * state.time_scale
-    shadow_skew_ms = state.shadow_skew_ms if node_index >= state.instance_count else 0
+    shadow_skew_ms = _compute_shadow_skew(state) if node_index >= state.instance_count else 0
     monotonic_ns = (client_ms + 1 + shadow_skew_ms) * _NANOSECONDS_PER_MS
     wall_ns = min(max(EPOCH_MS + client_ms + skew_ms, 0), 4 * EPOCH_MS) * _NANOSECONDS_PER_MS
     result_address = state.scratch_address
@@ -179,14 +187,18 @@ def _step_node(state: KernelState, node_index: int) -> None:
         store_failed_outbox(state, node_index)
     _log_step(state, node_index, first_record)
     # A shadow that proposed another timestamp would leave the run. A crash can have cut off the proposal.
+    is_skewed = False
     if state.shadow_skew_ms and node.status == RUNNING and _has_sent_only_votes(state, first_record):
-        skew_ms += state.shadow_skew_ms
+        is_skewed = True
+        skew_ms += _compute_shadow_skew(state)
     for shadow_index in range(node.first_shadow, node.first_shadow + node.shadow_count):
         shadow = state.nodes[shadow_index]
         if shadow.status == RUNNING:
             copy_memory(shadow.inbox_address, inbox_copy, length)
             if call_client(state, shadow_index, length, skew_ms) or shadow.outbox_length:
                 store_shadow_outputs(state, shadow_index, node, finalized_height)
+            if state.shadow_skew_ms:
+                store_unskewed_timeout(state, shadow_index, load_int64(inbox_copy), is_skewed)
     if state.step_count < STEP_DIGEST_CAPACITY:
         state.step_digests[state.step_count] = state.digest & 0xFFFF
     state.step_count += 1

@@ -6,9 +6,10 @@ A shadow sends nothing and sets no timer, but it has its own disk and crashes wi
 from forkhunt.model import abi
 from forkhunt.runtimes.compilation import compile_function
 from forkhunt.runtimes.pointers import load_int64, load_uint32
+from forkhunt.simulator.events import store_record
 from forkhunt.simulator.network import store_message
 from forkhunt.simulator.outputs import get_record_size, store_disk_record, store_finalization
-from forkhunt.simulator.state import FAILED, RUNNING, KernelState, Node
+from forkhunt.simulator.state import FAILED, NONE, RUNNING, KernelState, Node
 
 _BYTE_MASK, _SYNC_MASK = (1 << 26) - 1, (1 << 40) - 1
 
@@ -23,6 +24,27 @@ def _advance_progress(progress: int, address: int, finalized_height: int) -> int
     if kind == abi.SYNC:
         return (progress | _BYTE_MASK) + 1
     return progress + (header >> 32) - 8 if kind == abi.WRITE else progress
+
+
+@compile_function
+def store_unskewed_timeout(state: KernelState, shadow_index: int, header: int, is_skewed: bool) -> None:
+    """Store the timer that starts the inbox (`header`), if the wall clock `is_skewed` at neither of its ends.
+
+    The record has the timer's id as its round, and the delay that the shadow had requested as its height.
+    """
+    shadow, timer = state.nodes[shadow_index], (header >> 16 & 0xFFFF) % abi.TIMER_COUNT
+    if header & 0xFFFF == abi.TIMER and not is_skewed and shadow.timer_deadlines[timer]:
+        record_index = store_record(state, shadow_index, abi.SET_TIMER, 0, shadow.inbox_address)
+        if record_index != NONE:
+            record = state.records[record_index]
+            record.round_number, record.height = timer, shadow.timer_deadlines[timer]
+    address = shadow.outbox_address
+    while address < shadow.outbox_address + shadow.outbox_length:
+        output_header = load_int64(address)
+        if output_header & 0xFFFF == abi.SET_TIMER:
+            # A shadow has no deadlines, so that table holds its delays.
+            shadow.timer_deadlines[output_header >> 16 & 0xFFFF] = 0 if is_skewed else load_int64(address + 8)
+        address += get_record_size(output_header)
 
 
 @compile_function

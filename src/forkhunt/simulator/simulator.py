@@ -89,6 +89,7 @@ class Simulator:
         *,
         shadows: Mapping[int, Sequence[str]] = MappingProxyType({}),
         shadow_skew_ms: int = 0,
+        shadow_rate_exponent: int = 0,
         collects_features: bool = False,
         observers: Sequence[Observer] = (),
         on_step: Callable[[TraceStep], None] | None = None,
@@ -99,7 +100,8 @@ class Simulator:
         """Run `scenario` from the start.
 
         `shadows` names, by node, the builds that also get its inputs; any entry changes the trace digest.
-        Their clocks are `shadow_skew_ms` ahead, except for the wall clock in a step that can propose.
+        With `shadow_skew_ms`, their clocks start that far ahead, and run at `2 ** shadow_rate_exponent` times
+        the rate, except for the wall clock in a step that can propose.
         `on_step` streams the steps of `traced_node`, or by default of all nodes.
         The run stops early after the step that reaches `stop_event_count`, or with which its clients and
         faults have taken `work_limit` (runtimes/work_clock.py).
@@ -110,6 +112,7 @@ class Simulator:
             if collects_features:
                 memory.seen_features[:] = 0
             memory["collects_features"], memory["shadow_skew_ms"] = collects_features, shadow_skew_ms
+            memory["shadow_rate_exponent"] = shadow_rate_exponent
             memory["is_single_stepping"] = on_step is not None
             memory["stop_event_count"], memory["stop_height"] = min(stop_event_count, NEVER), NEVER
             advance = partial(self._advance, run, stop_ticks, on_step, traced_node)

@@ -241,6 +241,8 @@ class KernelState:
     has_shadows: int
     # The clocks of all shadows are this far ahead of their nodes'.
     shadow_skew_ms: int
+    # They run at 2 to this power times the rate of their nodes'.
+    shadow_rate_exponent: int
     collects_features: int
     feature_count: int
     ready: Annotated[list[int], MAX_INSTANCES]

@@ -10,8 +10,10 @@ from typing import Final, Literal, NamedTuple
 
 from forkhunt.model import abi
 from forkhunt.model.behavior import Deviation
-from forkhunt.model.scenario import Scenario
-from forkhunt.model.violation import Violation
+from forkhunt.model.scenario import PLAIN_STAKE, Scenario
+from forkhunt.model.scenario_codec import encode_scenario
+from forkhunt.model.upgrades import list_upgrades
+from forkhunt.model.violation import FINALIZE_QUORUM, Violation
 from forkhunt.observers.node_outputs import BuildOutputs, Output
 from forkhunt.observers.symptoms import compare_values, is_fork
 from forkhunt.simulator.history import decode_finalization
@@ -20,10 +22,14 @@ from forkhunt.simulator.result import ClientFailure, Hit
 from forkhunt.simulator.run import NEVER, get_crashing_nodes
 from forkhunt.triage import tuning
 from forkhunt.triage.attribution.behaviors import list_needed_violations
+from forkhunt.triage.budgets import take_within_work
+from forkhunt.triage.inputs.replay import load_recorded_inputs
 from forkhunt.triage.succession import NodeComparison, Succession
 
 # For each client on each side. A shadow can leave the run on a node that proposes, and follow it on another.
 _COMPARED_NODE_COUNT: Final = 4
+# A cluster without faults has this many nodes and heights, so that each node proposes.
+_PLAIN_NODE_COUNT: Final = 4
 
 # Finalized values by node and client name.
 _Values = dict[tuple[int, str], bytes]
@@ -36,7 +42,8 @@ class OutputCheck(NamedTuple):
     - "disputed": they disagree there in another way, or one fails. `clients` are the likeliest at fault.
     - "uncontested": all make it, and no build descends from one that did not.
     - "corrected": every build that can descend from the faulty one reaches `output`, and does not make it.
-    - "unknown": the inputs of the old run show none of these.
+    - "unknown": the inputs of the old run show none of these. With `output`, every successor reaches and
+      omits it, but no correct build is comparable. Timing variants must then still pass, but can be rare.
     """
 
     outcome: Literal["repeated", "disputed", "uncontested", "unknown", "corrected"]
@@ -72,6 +79,11 @@ def _list_times(build: BuildOutputs) -> dict[int, int]:
     return {key: item.time_ms for key, item in build.outputs.items()}
 
 
+def _list_vote_times(build: BuildOutputs, end_time_ms: int) -> dict[int, int]:
+    """Return the time of each of `_list_votes`, by digest."""
+    return {key: build.outputs[key].time_ms for key in _list_votes(build, end_time_ms)}
+
+
 def _select_nodes(scenario: Scenario, nodes: Iterable[int]) -> list[int]:
     by_client: dict[str, list[int]] = {}
     for node in nodes:
@@ -84,16 +96,14 @@ def _create_repetition(clients: Iterable[str]) -> OutputCheck | None:
     return OutputCheck("repeated", names) if names else None
 
 
-def _confirm_correction(run_trial: Callable[[int], OutputCheck]) -> OutputCheck:
-    """Return the check of trial 0. A correction must also hold with other random numbers and clocks.
-
-    A rebuild can derive other values from the same ones, and so omit a faulty output that depends on them.
-    """
-    first = run_trial(0)
-    if first.outcome != "corrected":
-        return first
-    checks = map(run_trial, range(1, tuning.RESEEDED_SHADOW_COUNT + 1))
-    return next((check for check in checks if check.outcome != "corrected"), first)
+def _find_timeout_change(old: BuildOutputs, new: BuildOutputs) -> int:
+    """Return when an unskewed timer first expires for which `new`, still on the run, set another delay."""
+    delays_ms = old.unskewed_timeouts
+    changes = (
+        key for key, delay_ms in new.unskewed_timeouts.items() if delays_ms.get(key, delay_ms) != delay_ms
+    )
+    time_ms = min(changes, default=(NEVER,))[0]
+    return time_ms if _list_votes(old, time_ms) == _list_votes(new, time_ms) else NEVER
 
 
 class OutputChecker:
@@ -105,6 +115,8 @@ class OutputChecker:
         self._succession, self._lineage = succession, succession.lineage
         self._encoded, self._inputs, self._suspects = encoded, inputs, set(suspects)
         self._is_comparable = succession.simulator.protocol.has_comparable_outputs
+        # From this time on, a successor has measured another lateness of a timer than its predecessor.
+        self._timeout_change_ms = NEVER
 
     def check_divergence(self, hit: Hit) -> OutputCheck:
         """Check the violations that the fork `hit` needs, or else its finalized values."""
@@ -116,7 +128,7 @@ class OutputChecker:
         if self._is_comparable and not is_forking:
             nodes = [node for side in sides for node in _select_nodes(hit.scenario, side.nodes)]
             height = hit.divergence.height
-            return _confirm_correction(
+            return self._confirm_correction(
                 lambda trial: self._check_values(self._compare_nodes(nodes, trial), height)
             )
         # Without comparable outputs, either side of a difference in execution can be the faulty one.
@@ -136,22 +148,73 @@ class OutputChecker:
             for node in (
                 node for side in divergence.sides for node in _select_nodes(hit.scenario, side.nodes)
             ):
-                check = _confirm_correction(partial(self._check_restart, divergence, node))
+                check = self._confirm_correction(partial(self._check_restart, divergence, node))
                 if check.outcome == "corrected":
                     return check
         return UNKNOWN
 
+    def find_restart_dispute(self, hit: Hit) -> OutputCheck | None:
+        """Return the current builds that execute the height of `hit` differently after a restart before it.
+
+        They then have the old chain, which no timing variant has. The hits of a more frequent bug with the
+        same symptom can make those conclusive.
+        """
+        if is_fork(self._succession.simulator.protocol, hit.divergence):
+            return None
+        return self._find_restart_dispute(hit.divergence.height)
+
     def check_violations(self, violations: Sequence[Violation]) -> OutputCheck:
         """Check the votes or decisions with which nodes broke a safety rule."""
-        return _confirm_correction(partial(self._check_violations, violations))
+        check = self._confirm_correction(partial(self._check_violations, violations))
+        is_unconfirmed = check.outcome == "corrected" and not self._is_comparable
+        return check._replace(outcome="unknown") if is_unconfirmed else check
 
     def check_deviation(self, deviation: Deviation) -> OutputCheck:
         """Check an output that only some old builds make. Either those or the others are faulty."""
-        return _confirm_correction(partial(self._check_deviation, deviation))
+        check = self._confirm_correction(partial(self._check_deviation, deviation), deviation.time_ms)
+        if check.outcome == "unknown" and deviation.behavior.kind == "different_value":
+            return self._find_restart_dispute(deviation.height) or check
+        return check
 
     def check_failure(self, failure: ClientFailure) -> OutputCheck:
         """Check whether a build that can descend from the failed one fails as it did."""
-        return _confirm_correction(partial(self._check_failure, failure))
+        return self._confirm_correction(partial(self._check_failure, failure), failure.time_ms)
+
+    def _confirm_correction(self, run_trial: Callable[[int], OutputCheck], time_ms: int = 0) -> OutputCheck:
+        """Return the check of trial 0. A correction must also hold with other random numbers and clocks.
+
+        A rebuild can derive other values from the same ones, and so omit a faulty output that depends on
+        them. The same holds for a timeout that those clocks cannot vary. `time_ms` is that of the fault, for
+        a check without an `output`.
+        """
+        first = run_trial(0)
+        if first.outcome != "corrected":
+            return first
+        for check in map(run_trial, range(1, tuning.RESEEDED_SHADOW_COUNT + 1)):
+            if check.outcome != "corrected":
+                return check
+        is_same_input = self._timeout_change_ms > (first.output.time_ms if first.output else time_ms)
+        return first if is_same_input else UNKNOWN
+
+    def _decode_scenario(self) -> Scenario:
+        return load_recorded_inputs(self._succession.simulator.protocol, self._encoded, self._inputs)[1]
+
+    def _find_restart_dispute(self, height: int) -> OutputCheck | None:
+        if not self._is_comparable or height == 1:
+            return None
+        scenario = self._decode_scenario()
+        honest = (node for node in range(len(scenario.clients)) if node not in scenario.byzantine)
+        # The files of the suspects can have the old build's fault, so their nodes come last.
+        nodes = sorted(
+            _select_nodes(scenario, honest), key=lambda node: scenario.clients[node] in self._suspects
+        )
+        for node in take_within_work(nodes, tuning.MAX_RESTART_WORK):
+            builds = self._succession.run_restarts(self._encoded, self._inputs, node, height)
+            # A build need not be able to read the files of another, so a failure shows nothing.
+            new = {name: build._replace(failure=None) for name, build in builds.items()}
+            if disputing := self._list_disputing(NodeComparison(BuildOutputs({}, None), {}, new), height):
+                return OutputCheck("disputed", tuple(sorted(disputing)))
+        return None
 
     def _check_restart(self, divergence: Divergence, node: int, trial: int) -> OutputCheck:
         succession, height = self._succession, divergence.height
@@ -237,7 +300,15 @@ class OutputChecker:
         return OutputCheck("corrected") if is_corrected else UNKNOWN
 
     def _compare_nodes(self, nodes: Iterable[int], trial: int = 0) -> dict[int, NodeComparison]:
-        return self._succession.compare_nodes(self._encoded, self._inputs, sorted(set(nodes)), trial)
+        comparisons = self._succession.compare_nodes(self._encoded, self._inputs, sorted(set(nodes)), trial)
+        changes_ms = (
+            _find_timeout_change(old[name], new[successor])
+            for _, old, new in comparisons.values()
+            for name in self._suspects.intersection(old) or old
+            for successor in new.keys() & self._lineage.list_successors(name)
+        )
+        self._timeout_change_ms = min([self._timeout_change_ms, *changes_ms])
+        return comparisons
 
     def _list_successors(self, old_names: Iterable[str]) -> set[str]:
         return {new for old in old_names for new in self._lineage.list_successors(old)}
@@ -318,13 +389,70 @@ class OutputChecker:
         history = _list_votes(actual, end_time_ms)
         faulty = history - _list_votes(actual, violation.time_ms)
         # Other protocols also have rules on what a node stores, and its votes in that step can be right.
-        if not (faulty and self._is_comparable):
+        is_output_faulty = self._is_comparable or violation.vote_type or violation.rule == FINALIZE_QUORUM
+        if not (faulty and is_output_faulty):
             return self._check_all_outputs([comparison])
+        if not self._is_comparable:
+            return self._check_monitored_output(comparison, violation, faulty)
         repeating = (name for name in new if history <= _list_votes(new[name], end_time_ms))
         clients = violation.client, *violation.other_suspects
         return _create_repetition(repeating) or self._check_omission(
             comparison, faulty, violation.time_ms, clients
         )
+
+    def _check_monitored_output(
+        self, comparison: NodeComparison, violation: Violation, faulty: set[int]
+    ) -> OutputCheck:
+        """Check the `faulty` outputs without a correct build to compare. The rule monitor judges instead."""
+        actual, old, new = comparison
+        time_ms = violation.time_ms
+        history = _list_vote_times(actual, time_ms + 1)
+        repeating = (name for name in new if _list_vote_times(new[name], time_ms + 1) == history)
+        if repetition := _create_repetition(repeating):
+            return repetition
+        successors = self._list_successors([violation.client])
+        if (
+            violation.other_suspects
+            or list_upgrades(self._decode_scenario())
+            or _list_vote_times(old[violation.client], time_ms + 1) != history
+            or not successors
+        ):
+            return UNKNOWN
+        for name in successors:
+            build = new[name]
+            if (
+                build.failure
+                or _list_vote_times(build, time_ms) != _list_vote_times(actual, time_ms)
+                or faulty <= _list_votes(build, time_ms + 1)
+                or _list_vote_times(build, time_ms + 1) != self._list_lawful_votes(violation, name)
+            ):
+                return UNKNOWN
+        omitted = faulty - _list_votes(new[min(successors)], time_ms + 1)
+        return OutputCheck(
+            "corrected", output=next(item for key, item in actual.outputs.items() if key in omitted)
+        )
+
+    def _list_lawful_votes(self, violation: Violation, name: str) -> dict[int, int] | None:
+        """Return the votes up to `violation` of the current build `name`, as the node that broke the rule.
+
+        Return None if it fails or breaks a rule in that run. Also if it votes at other times than its
+        predecessor without any fault: it may then have only postponed the faulty vote.
+        """
+        succession, node, scenario = self._succession, violation.node, self._decode_scenario()
+        build, result = succession.run_substitute(self._encoded, self._inputs, node, name)
+        if build.failure or any(node in (item.node, *item.violating_nodes) for item in result.violations):
+            return None
+        plain = Scenario(
+            version=scenario.version,
+            protocol=scenario.protocol,
+            heights=_PLAIN_NODE_COUNT,
+            clients=(violation.client,) * _PLAIN_NODE_COUNT,
+            stakes=(PLAIN_STAKE,) * _PLAIN_NODE_COUNT,
+        )
+        actual, _, new = succession.compare_nodes(encode_scenario(plain), b"", [0])[0]
+        if _list_vote_times(new[name], NEVER) != _list_vote_times(actual, NEVER):
+            return None
+        return _list_vote_times(build, violation.time_ms + 1)
 
     def _check_omission(
         self, comparison: NodeComparison, faulty: set[int], time_ms: int, clients: Iterable[str]

@@ -6,7 +6,7 @@ instead, and no build that can descend from the faulty one still makes the fault
 
 from collections.abc import Container, Mapping, Sequence
 from functools import partial
-from itertools import chain, islice
+from itertools import chain, islice, starmap
 from typing import Literal, NamedTuple, cast
 
 from msgspec import structs
@@ -123,6 +123,8 @@ class FixVerifier:
         self._old_differences: set[Behavior] = set()
         # Another bug that diverges in one of these can mask the finding, whatever its symptom.
         self._smallest_scenarios: set[Scenario] = set()
+        # The forms whose faulty output no shadow has reached.
+        self._undecided_hits: list[tuple[OutputChecker, Hit]] = []
         self._unrelated_count = 0
         self._diverging_seed: int | None = None
 
@@ -170,14 +172,19 @@ class FixVerifier:
 
         if all(case.list_missed_nodes(result) for case, result in runs):
             reasons.append(FixReason("missed_nodes"))
-        has_fired_rules = any(case.fired_rules <= result.fired_rules for case, result in runs)
-        if not (has_fired_rules or simulator.protocol.has_comparable_outputs):
-            reasons.append(FixReason("missed_rules"))
         diverging = {case.reproduction for case, result in runs if result.divergences}
         output_check = self._check_outputs(cause, old_runs, diverging)
+        has_fired_rules = any(case.fired_rules <= result.fired_rules for case, result in runs)
+        if not (has_fired_rules or output_check.output or simulator.protocol.has_comparable_outputs):
+            reasons.append(FixReason("missed_rules"))
         reasons += self._list_output_reasons(cause, old_runs[0], cases, output_check)
         if output_check.outcome == "unknown" and not reasons:
             reasons += self._compare_timings(builder, old_runs[0], cases, self._list_suspects(cause)[0], seed)
+            if output_check.output and reasons == [FixReason("rare_timing")]:
+                reasons.clear()
+        if not reasons:
+            disputes = filter(None, starmap(OutputChecker.find_restart_dispute, self._undecided_hits))
+            reasons += (FixReason("disputed_output", check.clients) for check in islice(disputes, 1))
 
         builder.add_incidental_hits()
         if builder.hits.duplicates:
@@ -260,8 +267,10 @@ class FixVerifier:
                     suspects & self._succession.old_digests.keys(),
                 )
                 check = checker.check_divergence(hit := Hit(run.scenario, run.result, divergence))
-                if check.outcome == "unknown" and not checks:
+                if check == UNKNOWN and not checks:
                     check = checker.check_restarts(hit)
+                if check.outcome == "unknown" and run.reproduction not in diverging:
+                    self._undecided_hits.append((checker, hit))
             if check.outcome == "repeated" or (
                 check.outcome == "disputed" and run.reproduction not in diverging
             ):

@@ -238,7 +238,8 @@ def _check_reported_output(
         return _create_doubt("uncontested_output")
     if check.outcome != "unknown" or showing or not compares_timings:
         return _OutputResult()
-    return _compare_runs(succession, report, simulator, scenario, result)
+    outcome = _compare_runs(succession, report, simulator, scenario, result)
+    return _OutputResult() if check.output and outcome.doubt == Doubt("rare_timing") else outcome
 
 
 def _compare_runs(

@@ -22,9 +22,12 @@ from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.run import Run, derive_seed
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.simulator.state import MAX_SHADOWS
+from forkhunt.triage import tuning
+from forkhunt.triage.attribution.behaviors import truncate_scenario
 from forkhunt.triage.binding import Binding, bind_scenario
 from forkhunt.triage.inputs.replay import apply_recorded_inputs
 from forkhunt.triage.lineage import Lineage
+from forkhunt.triage.substitution import replace_client
 
 
 class NodeComparison(NamedTuple):
@@ -58,6 +61,30 @@ def _load_with_clock(simulator: Simulator, reference: Simulator) -> dict[str, Ru
             variant = replace_settings(build, structs.replace(read_settings(build), execution=options))
             runtimes[name] = load_runtime(variant, daemon=simulator.protocol.daemon)
     return runtimes
+
+
+def _add_restart(scenario: Scenario, node: int, height: int, client: str) -> Scenario:
+    """Return `scenario` in which `node` restarts into `client`, on its files, just before `height`."""
+    at = Match(height - 1, type="finalize")
+    return add_rules(scenario, [Crash(at=at, nodes=(node,), down_ms=1, disk="keep", client=client)])
+
+
+def _has_restarted(build: BuildOutputs, height: int, client: str) -> bool:
+    """Test whether `client` made all outputs from `height` on. An earlier crash can prevent a restart."""
+    return all(item.client == client for item in build.outputs.values() if item.height >= height)
+
+
+def _run_node(simulator: Simulator, scenario: Scenario, node: int) -> tuple[BuildOutputs, RunResult]:
+    """Run `scenario` without shadows, and return the outputs of `node` too."""
+    builds: list[BuildOutputs] = []
+
+    def observe_outputs(run: Run, result: RunResult) -> RunResult:
+        builds.extend(read_outputs(run, node))
+        return result
+
+    # Records have digests only in a run with an entry in `shadows`.
+    result = simulator.run(scenario, shadows={node: ()}, observers=[observe_outputs])
+    return builds[0], result
 
 
 class Succession:
@@ -115,18 +142,44 @@ class Succession:
         """
         simulator, scenario, names = self._prepare_trial(encoded, inputs, trial)
         name = names[digest]
-        at = Match(height - 1, type="finalize")
-        scenario = add_rules(scenario, [Crash(at=at, nodes=(node,), down_ms=1, disk="keep", client=name)])
+        scenario = _add_restart(scenario, node, height, name)
         old_names = {key: names[key] for key in self.old_digests.values()}
         if not (outputs := self._read_shadows(simulator, scenario, [node], old_names, trial).get(node)):
             return None
-        # An earlier crash can have kept the node from that restart.
-        own = outputs[None]
-        if any(item.client != name for item in own.outputs.values() if item.height >= height):
+        if not _has_restarted(own := outputs[None], height, name):
             return None
         old = {old_name: outputs[key] for old_name, key in self.old_digests.items()}
         new = {new_name: own for new_name, key in self.simulator.digests.items() if key == digest}
         return NodeComparison(own, old, new)
+
+    def run_restarts(self, encoded: bytes, inputs: bytes, node: int, height: int) -> dict[str, BuildOutputs]:
+        """Return the outputs of `node` in an old run, by the current build into which it restarts.
+
+        As in `compare_restart`, the restart precedes `height`. No shadow is needed, so any runtime will do.
+        """
+        simulator, scenario, names = self._prepare_trial(encoded, inputs, 0)
+        if not self._can_mix_builds(simulator):
+            return {}
+        scenario, builds = truncate_scenario(scenario, height), {}
+        for name, digest in self.simulator.digests.items():
+            build, _ = _run_node(simulator, _add_restart(scenario, node, height, names[digest]), node)
+            if _has_restarted(build, height, names[digest]):
+                builds[name] = build
+        return builds
+
+    def run_substitute(
+        self, encoded: bytes, inputs: bytes, node: int, name: str
+    ) -> tuple[BuildOutputs, RunResult]:
+        """Repeat an old run in which only `node` has the current build `name`. Return its outputs too."""
+        simulator, scenario, names = self._prepare_trial(encoded, inputs, 0)
+        client = names[self.simulator.digests[name]]
+        return _run_node(simulator, replace_client(scenario, [node], client), node)
+
+    @staticmethod
+    def _can_mix_builds(simulator: Simulator) -> bool:
+        """A run has one clock for all its builds, and daemons have neither shadows nor comparable files."""
+        clocks = {item.execution.clock for item in simulator.runtimes.values()}
+        return len(clocks) == 1 and not simulator.protocol.has_connections
 
     def _prepare_trial(
         self, encoded: bytes, inputs: bytes, trial: int
@@ -153,9 +206,7 @@ class Succession:
     ) -> dict[int, dict[str | None, BuildOutputs]]:
         """Return outputs by node, and by the digests in `names`. The key None has the node itself."""
         nodes = [node for node in nodes if node < len(scenario.clients)]
-        # A run has one clock for all its builds.
-        clocks = {item.execution.clock for item in simulator.runtimes.values()}
-        if simulator.protocol.has_connections or len(clocks) > 1 or not nodes:
+        if not (nodes and self._can_mix_builds(simulator)):
             return {}
         outputs: dict[int, dict[str | None, BuildOutputs]] = {node: {} for node in nodes}
         remaining = list(names)
@@ -171,6 +222,7 @@ class Succession:
                 scenario,
                 shadows=dict.fromkeys(nodes, shadows),
                 shadow_skew_ms=trial,
+                shadow_rate_exponent=tuning.SHADOW_RATE_EXPONENTS[trial],
                 observers=[observe_outputs],
             )
             del remaining[:MAX_SHADOWS]

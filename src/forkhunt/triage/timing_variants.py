@@ -2,6 +2,7 @@
 
 The old and the current builds run the same variants of a scenario. If a change only moves the bug to other
 timings, the next variant that shows it is as likely to do so on the current builds as on the old ones.
+That needs every variant to scale the scenario's times: a bug can depend on one of them minus a timeout.
 """
 
 from collections.abc import Callable, Iterable, Iterator
@@ -12,15 +13,39 @@ from typing import Final
 from msgspec import structs
 
 from forkhunt.fuzzer.header import generate_seed
-from forkhunt.model.scenario import Match, Scenario, Skew
+from forkhunt.model.scenario import EPOCH_MS, Match, Network, Rule, Scenario, Skew
 from forkhunt.model.upgrades import list_intended_upgrades, restrict_upgrades
 from forkhunt.simulator.result import RunResult
 from forkhunt.triage import tuning
 from forkhunt.triage.binding import Binding
 from forkhunt.triage.budgets import take_within_work
 
-# The limit of `Match.time_ms`.
+# The limits of `Milliseconds`, and of the fields of `Network`.
 _MAX_TIME_MS: Final = 86_400_000
+_MAX_LATENCY_MS: Final = 60_000
+
+
+def _scale_time(time_ms: int, scale: float, limit_ms: int = _MAX_TIME_MS) -> int:
+    """Return `time_ms` times `scale`, within `limit_ms` of 0. Only 0 gives 0, which can disable a rule."""
+    magnitude_ms = min(max(1, round(abs(time_ms) * scale)), limit_ms)
+    return magnitude_ms * ((time_ms > 0) - (time_ms < 0))
+
+
+def _scale_rule(rule: Rule, scale: float) -> Rule:
+    """Return `rule` with its start time and durations multiplied by `scale`."""
+    limit_ms = EPOCH_MS if isinstance(rule, Skew) else _MAX_TIME_MS
+    names = (name for name in rule.__struct_fields__ if name.endswith("_ms"))
+    times_ms = {name: _scale_time(getattr(rule, name), scale, limit_ms) for name in names}
+    at = structs.replace(rule.at, time_ms=_scale_time(rule.at.time_ms, scale))
+    return structs.replace(rule, at=at, **times_ms)
+
+
+def _scale_network(network: Network, scale: float) -> Network:
+    return structs.replace(
+        network,
+        latency_ms=_scale_time(network.latency_ms, scale, _MAX_LATENCY_MS),
+        jitter_ms=_scale_time(network.jitter_ms, scale, _MAX_LATENCY_MS),
+    )
 
 
 class TimingVariants:
@@ -41,11 +66,19 @@ class TimingVariants:
             yield variant
             self.hit_count += self._is_old_hit(variant)
             if self.is_conclusive:
+                # These keep the network, since correct builds can stall on a much slower one.
+                yield from map(self._create_variant, tuning.WIDE_TIME_SCALES if self._scenario.rules else ())
                 return
 
     def _draw_variant(self) -> Scenario:
+        scale = 2 ** self._random.uniform(-1, 1)
+        variant = self._create_variant(scale)
+        return structs.replace(variant, network=_scale_network(variant.network, scale))
+
+    def _create_variant(self, scale: float) -> Scenario:
+        """One `scale` for all rules keeps their order."""
         random, scenario = self._random, self._scenario
-        rules = list(scenario.rules)
+        rules = [_scale_rule(rule, scale) for rule in scenario.rules]
         if rules and random.getrandbits(1):
             index = random.randrange(len(rules))
             rules[index] = structs.replace(rules[index], at=self._move_trigger(rules[index].at))
@@ -61,7 +94,7 @@ class TimingVariants:
     def _move_trigger(self, at: Match) -> Match:
         """Another release can have one more output before the trigger, or reach it later."""
         random, has_selector = self._random, at != Match(time_ms=at.time_ms)
-        time_ms = min(round(at.time_ms * 2 ** random.uniform(-1, 1)), _MAX_TIME_MS)
+        time_ms = _scale_time(at.time_ms, 2 ** random.uniform(-1, 1))
         return structs.replace(
             at, time_ms=time_ms, skip=max(0, at.skip + has_selector * random.randint(-1, 1))
         )

@@ -1,0 +1,117 @@
+"""A release that only moves the trigger of a bug is no fix, and the true fix of the same bug is one."""
+
+from pathlib import Path
+
+import pytest
+from msgspec import structs
+from test_causes import find_candidates
+from test_fix_evidence import C_CAUSE, GATE_INPUTS, RARE_ID, recheck_scenario
+
+from forkhunt.builder.recipes import CLIENTS_DIRECTORY
+from forkhunt.engine.local import create_engine
+from forkhunt.files.loading import load_scenario
+from forkhunt.model.finding import Cause
+from forkhunt.model.scenario import Submit
+from forkhunt.model.work import RecheckRequest
+from forkhunt.protocols.nerova.inputs.transaction_types import BatchStep, Transaction
+from forkhunt.triage import tuning
+
+TENDERMINT_INPUTS = Path(__file__).parents[1] / "tendermint"
+QUORUM_PATCH = CLIENTS_DIRECTORY / "tendermint" / "patches" / "malachite-quorum.patch"
+
+
+def create_transfer_scenario(amount):
+    transfer = Submit(transaction=Transaction(steps=(BatchStep(amount=amount),)))
+    return structs.replace(RARE_ID, rules=(transfer,))
+
+
+def is_fixed(result):
+    return not (result.inconclusive_reasons or result.reproduction or result.candidates)
+
+
+@pytest.fixture
+def load_builds(build_clients, load_engine):
+    def load_patched(*patches, **options):
+        """Each of `patches` is a path, or the name of one in `GATE_INPUTS`."""
+        paths = [GATE_INPUTS / f"{item}.patch" if isinstance(item, str) else item for item in patches]
+        return dict(load_engine(build_clients(patches=paths, **options)).simulator.builds)
+
+    return load_patched
+
+
+@pytest.fixture
+def edit_patch(tmp_path_factory):
+    def replace_text(name, old_text, new_text):
+        content, path = (GATE_INPUTS / f"{name}.patch").read_text(), tmp_path_factory.mktemp("patch") / name
+        path.write_text(content.replace(old_text, new_text))
+        return path.rename(path.with_suffix(".patch"))
+
+    return replace_text
+
+
+@pytest.mark.parametrize(
+    ("condition", "pause_ms"),
+    [("lateness > 1150 && lateness < 1300", 400), ("lateness > 1000", 1200), ("lateness > 500", 4000)],
+    ids=["window", "threshold", "distant_threshold"],
+)
+@pytest.mark.parametrize("stakes", [(10, 10, 10, 10), (1, 1, 1000, 1)], ids=["equal", "sole_proposer"])
+def test_longer_timeout_is_no_fix(load_builds, edit_patch, condition, pause_ms, stakes):
+    lateness = "node->timers.pause_lateness_ms"
+    bug = edit_patch(
+        "timer-lateness", f"{lateness} == 1237", condition.replace("lateness", f"(int64_t){lateness}")
+    )
+    timeout = edit_patch("longer-pause", "{130, 0}", f"{{{pause_ms}, 0}}")
+    scenario = structs.replace(load_scenario(GATE_INPUTS / "pause-1337.toml"), stakes=stakes)
+    assert not is_fixed(recheck_scenario(load_builds(bug), load_builds(bug, timeout), scenario))
+    assert is_fixed(recheck_scenario(load_builds(bug), load_builds(timeout), scenario))
+
+
+def test_fix_of_a_frequent_bug_is_no_fix_of_a_rare_one_in_native_builds(load_builds, edit_patch):
+    # Native builds have another timing, and so other block ids.
+    bug = edit_patch("parent-id-reward", "0xFC6028", "0x97B4A8")
+    old = load_builds(bug, "timestamp-reward", runtime="native")
+    result = recheck_scenario(old, load_builds(bug, "later-timestamp", runtime="native"))
+    assert "c fails or still disagrees" in " ".join(result.inconclusive_reasons)
+    assert is_fixed(recheck_scenario(old, load_builds("later-timestamp", runtime="native")))
+
+
+def test_fix_of_one_form_is_no_fix_of_another_bug_in_the_same_finding(load_builds):
+    old = load_builds("parent-id-reward", "rare-credit")
+    forms = tuple(
+        find_candidates(create_engine("nerova", old), scenario)[0]
+        for scenario in (create_transfer_scenario(9173), RARE_ID)
+    )
+    unfixed, fixed = (
+        create_engine("nerova", load_builds(*patches, "later-timestamp")).recheck(
+            RecheckRequest(C_CAUSE, forms, 1, 0), old
+        )
+        for patches in (["parent-id-reward"], [])
+    )
+    assert (is_fixed(unfixed), is_fixed(fixed)) == (False, True)
+
+
+@pytest.mark.parametrize(
+    ("patches", "is_expected_fixed"),
+    [([], True), ([QUORUM_PATCH, TENDERMINT_INPUTS / "late-precommit.patch"], False)],
+    ids=["true_fix", "postponed_vote"],
+)
+def test_rule_monitor_shows_the_fix_of_a_script_of_one_seed(
+    load_builds, monkeypatch, patches, is_expected_fixed
+):
+    monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 20)
+    old, new = (load_builds(*items, protocol="tendermint") for items in ([QUORUM_PATCH], patches))
+    scenario = load_scenario(TENDERMINT_INPUTS / "quorum-script.toml")
+    result = recheck_scenario(old, new, scenario, Cause("", "", ("malachite",), is_fork=True))
+    assert is_fixed(result) == is_expected_fixed
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="on every input tried, it acts as a true fix does"
+)
+def test_other_constant_is_no_fix_for_a_bug_of_one_amount(load_builds, edit_patch):
+    amount = 123_457
+    digest = (amount * 0x9E3779B97F4A7C15 % (1 << 64) >> 17) ^ amount
+    new = load_builds(edit_patch("rare-credit", "31775541635117", str(digest)))
+    if not create_engine("nerova", new).simulator.run(create_transfer_scenario(amount)).divergences:
+        pytest.fail(f"the new builds must diverge for the amount {amount}")
+    assert not is_fixed(recheck_scenario(load_builds("rare-credit"), new, create_transfer_scenario(9173)))
