@@ -1,5 +1,6 @@
 """A release that only moves the trigger of a bug is no fix, and the true fix of the same bug is one."""
 
+import hashlib
 from pathlib import Path
 
 import pytest
@@ -10,8 +11,9 @@ from test_fix_evidence import C_CAUSE, GATE_INPUTS, RARE_ID, recheck_scenario
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
 from forkhunt.engine.local import create_engine
 from forkhunt.files.loading import load_scenario
+from forkhunt.model.build import Build
 from forkhunt.model.finding import Cause
-from forkhunt.model.scenario import Submit
+from forkhunt.model.scenario import Drop, Match, Scenario, Submit
 from forkhunt.model.work import RecheckRequest
 from forkhunt.protocols.nerova.inputs.transaction_types import BatchStep, Transaction
 from forkhunt.triage import tuning
@@ -102,6 +104,36 @@ def test_rule_monitor_shows_the_fix_of_a_script_of_one_seed(
     old, new = (load_builds(*items, protocol="tendermint") for items in ([QUORUM_PATCH], patches))
     scenario = load_scenario(TENDERMINT_INPUTS / "quorum-script.toml")
     result = recheck_scenario(old, new, scenario, Cause("", "", ("malachite",), is_fork=True))
+    assert is_fixed(result) == is_expected_fixed
+
+
+@pytest.mark.parametrize("is_expected_fixed", [True, False], ids=["true_fix", "rebuild_of_the_correct_one"])
+def test_fix_of_one_of_the_alternative_suspects_of_a_violation_is_fixed(
+    load_builds, monkeypatch, tmp_path, is_expected_fixed
+):
+    old, new = (load_builds(*items, protocol="tendermint") for items in ([QUORUM_PATCH], []))
+    if not is_expected_fixed:
+        (path := tmp_path / "cometbft.wasm").write_bytes(
+            content := old["cometbft"].path.read_bytes() + b"\0\2\1x"
+        )
+        new = old | {"cometbft": Build(hashlib.sha256(content).hexdigest(), "wasm", path)}
+    protocol_type = type(create_engine("tendermint", old).simulator.protocol)
+    find_violations = protocol_type.find_violations
+
+    def add_suspect(*arguments):
+        """Any voter can be at fault, as with the single leader rule of a daemon."""
+        return [structs.replace(item, other_suspects=("cometbft",)) for item in find_violations(*arguments)]
+
+    monkeypatch.setattr(protocol_type, "find_violations", add_suspect)
+    scenario = Scenario(
+        version=1,
+        protocol="tendermint",
+        heights=1,
+        clients=("malachite",) * 2,
+        stakes=(1, 1),
+        rules=(Drop(at=Match(height=1), duration_ms=9000),),
+    )
+    result = recheck_scenario(old, new, scenario, Cause("", "", ("cometbft", "malachite"), is_fork=True))
     assert is_fixed(result) == is_expected_fixed
 
 

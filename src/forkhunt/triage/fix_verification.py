@@ -24,6 +24,7 @@ from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.result import ClientFailure, Hit, RunResult
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
+from forkhunt.triage.attribution.behaviors import list_needed_violations
 from forkhunt.triage.binding import Binding, bind_scenario
 from forkhunt.triage.failure_checks import is_failure_blocking
 from forkhunt.triage.faulty_outputs import UNKNOWN, OutputCheck, OutputChecker
@@ -295,8 +296,12 @@ class FixVerifier:
             and not any(self._lineage.is_represented(name, suspects) for name in others)
         )
         unchanged = tuple(filter(self._lineage.list_copies, suspects))
-        # Of the builds that one node ran, only one has to be at fault.
-        is_each_faulty = cause and cause.clients and not list_upgrades(smallest.scenario)
+        # Of the builds that one node ran, or the suspects of one violation, only one has to be at fault.
+        violations = list_needed_violations(
+            smallest.simulator, Hit(smallest.scenario, smallest.result, smallest.divergence)
+        )
+        has_alternatives = list_upgrades(smallest.scenario) or any(item.other_suspects for item in violations)
+        is_each_faulty = cause and cause.clients and not has_alternatives
         # A change to another build can hide a fork, but not a difference in execution from that build.
         if (is_forking or is_uncontested) and unchanged and (is_each_faulty or unchanged == suspects):
             return [FixReason("unchanged_suspect", unchanged)]
