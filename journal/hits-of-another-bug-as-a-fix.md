@@ -16,7 +16,7 @@ a wrapper that did not name its build, so the sink took those runs for the curre
 A second model tester showed the same with native builds, which have no mask, and the gate was `clean`. From outside, the hits of both bugs have one client and
 symptom, so only the rare bug's own input can tell. The old run is now repeated, and one node restarts into each current build just before the height. That build
 has the old chain, whatever it would have proposed. If the builds execute the block differently, the finding or report is
-`inconclusive`. This needs no shadow. Every stored form gets this test, so it also covers two bugs that share a finding, of which only the smallest form had evidence.
+`inconclusive`. That does not count for a build that also differs after a restart at another height: it misreads the files. The test needs no shadow. Every stored form gets this test, so it also covers two bugs that share a finding, of which only the smallest form had evidence.
 
 For Tendermint, a successor that repeats the faulty vote as a shadow now rules out a fix, even if its other outputs differ.
 

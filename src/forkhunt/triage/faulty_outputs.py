@@ -209,12 +209,20 @@ class OutputChecker:
             _select_nodes(scenario, honest), key=lambda node: scenario.clients[node] in self._suspects
         )
         for node in take_within_work(nodes, tuning.MAX_RESTART_WORK):
-            builds = self._succession.run_restarts(self._encoded, self._inputs, node, height)
-            # A build need not be able to read the files of another, so a failure shows nothing.
-            new = {name: build._replace(failure=None) for name, build in builds.items()}
-            if disputing := self._list_disputing(NodeComparison(BuildOutputs({}, None), {}, new), height):
+            if disputing := self._list_disputing_after_restart(node, height):
+                # A build that misreads the files of another does so at any height.
+                disputing -= self._list_disputing_after_restart(
+                    node, height - 1 if height > 2 else height + 1
+                )
+            if disputing:
                 return OutputCheck("disputed", tuple(sorted(disputing)))
         return None
+
+    def _list_disputing_after_restart(self, node: int, height: int) -> set[str]:
+        builds = self._succession.run_restarts(self._encoded, self._inputs, node, height)
+        # A build need not be able to read the files of another, so a failure shows nothing.
+        new = {name: build._replace(failure=None) for name, build in builds.items()}
+        return set(self._list_disputing(NodeComparison(BuildOutputs({}, None), {}, new), height))
 
     def _check_restart(self, divergence: Divergence, node: int, trial: int) -> OutputCheck:
         succession, height = self._succession, divergence.height

@@ -11,7 +11,7 @@ from msgspec import structs
 
 from forkhunt.files.build_settings import read_settings, replace_settings
 from forkhunt.model.build import Build
-from forkhunt.model.scenario import Crash, Match, Scenario, add_rules
+from forkhunt.model.scenario import MAX_HEIGHTS, Crash, Match, Scenario, add_rules
 from forkhunt.observers.node_outputs import BuildOutputs, read_outputs
 from forkhunt.runtimes.interface import Instance, Runtime
 from forkhunt.runtimes.loader import load_runtime
@@ -23,7 +23,6 @@ from forkhunt.simulator.run import Run, derive_seed
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.simulator.state import MAX_SHADOWS
 from forkhunt.triage import tuning
-from forkhunt.triage.attribution.behaviors import truncate_scenario
 from forkhunt.triage.binding import Binding, bind_scenario
 from forkhunt.triage.inputs.replay import apply_recorded_inputs
 from forkhunt.triage.lineage import Lineage
@@ -160,7 +159,7 @@ class Succession:
         simulator, scenario, names = self._prepare_trial(encoded, inputs, 0)
         if not self._can_mix_builds(simulator):
             return {}
-        scenario, builds = truncate_scenario(scenario, height), {}
+        scenario, builds = structs.replace(scenario, heights=min(height + 1, MAX_HEIGHTS)), {}
         for name, digest in self.simulator.digests.items():
             build, _ = _run_node(simulator, _add_restart(scenario, node, height, names[digest]), node)
             if _has_restarted(build, height, names[digest]):
