@@ -22,7 +22,7 @@ from forkhunt.cluster.worker import results as worker_results
 from forkhunt.cluster.worker.link import CoordinatorLink
 from forkhunt.model.errors import UnavailableError
 from forkhunt.model.finding import Report
-from forkhunt.model.work import DuplicateHits, ExploreResult, RecheckResult, Statistics
+from forkhunt.model.work import DuplicateHits, ExploreResult, Observations, RecheckResult, Statistics
 
 LOST_STREAM = 7
 LOST_ENTRY = Entry(LOST_STREAM, 0, records.encode_entry(records.Payload(b""), {}))
@@ -273,6 +273,31 @@ def test_rerun_runs_again_if_a_restore_has_lost_the_report_that_it_knew(
     restore_alone(cluster, tmp_path / "backup")
     is_restored.set()
     assert get_codes(cluster.wait_until_settled(campaign).verdict) == {"restored", "report"}
+
+
+def test_inconclusive_rerun_of_a_report_that_a_restore_has_lost_leaves_the_gate_readable(
+    cluster, worker, tmp_path
+):
+    campaign = worker.run_clean_campaign()
+    cluster.start_campaign(Behavior(salt=1), scenario_limit=1)
+    unit = worker.take_task(tasks.ExploreTask)
+
+    def take_report_rerun(scenario):
+        report = Report("client_failure", scenario.decode(), "alpha", "a trap", scenario)
+        outcome = tasks.Explored(ExploreResult(Statistics(), reports=(report,)), is_final=False)
+        ScriptedWorker(cluster).submit_outcome(unit, outcome)
+        [rerun] = [task for task in worker.poll_tasks(8) if isinstance(task, tasks.RerunTask)]
+        return rerun
+
+    first = take_report_rerun(b"first")
+    worker.submit_outcome(first, passed := tasks.Explored(ExploreResult(Statistics())))
+    create_backup(cluster.config, "admin", tmp_path / "backup")
+    second = take_report_rerun(b"second")
+    assert (second.series, second.chunk) == (first.series, 1)
+    restore_alone(cluster, tmp_path / "backup")
+    observations = Observations(inconclusive_reasons=("a doubt",))
+    worker.submit_outcome(second, msgspec.structs.replace(passed, observations=observations))
+    assert get_codes(cluster.admin.get_verdict(campaign)) == {"restored", "inconclusive"}
 
 
 def test_result_that_a_coordinator_cannot_record_does_not_occupy_its_executor(cluster, monkeypatch):

@@ -286,7 +286,8 @@ def find_rerun_report(state: CoordinatorState, builds: BuildState, task_id: str)
     """Return the report that the rerun `task_id` tested, unless an earlier release stored it."""
     index, series_id = _parse_task_id(builds, task_id)
     for origin in find_origins(state, builds):
-        if series := origin.series.get(series_id):
+        # A restore can have lost the chunk of a rerun that was in flight.
+        if (series := origin.series.get(series_id)) and int(index) < series.count_chunks():
             payload = series.payload_stream, series.get_chunk(int(index))[0]
             return origin.reports.get(origin.report_ids.get(payload, ""))
     return None
