@@ -210,3 +210,15 @@ def test_waiver_does_not_cover_a_bug_that_shares_only_one_of_its_repairs(
     [subject] = list_subjects()
     cluster.admin.make_decision(api.DecisionRequest("1", "waive", subject, "a reason", campaign))
     assert len(list_subjects()) == expected_count
+
+
+def test_verdict_lists_its_latest_waivers_and_counts_all(cluster, worker, monkeypatch):
+    monkeypatch.setattr("forkhunt.cluster.coordinator.gate.MAX_LISTED_ITEMS", 2)
+    reports = (Report("client_failure", key, "alpha", "a trap", b"scenario") for key in "abc")
+    campaign = submit_reports(cluster, worker, *reports)
+    subjects = sorted(report.id for report in cluster.admin.list_reports(campaign))
+    for subject in subjects:
+        cluster.admin.make_decision(api.DecisionRequest(subject, "waive", subject, "accepted", campaign))
+    verdict = cluster.admin.get_verdict(campaign)
+    assert [waiver.subject for waiver in verdict.waivers] == subjects[1:]
+    assert verdict.waiver_count == 3

@@ -176,6 +176,8 @@ class Verdict(Struct):
     slow_builds: dict[str, int] = {}
     # By state of a described daemon: the scenarios of this campaign that reached it.
     state_counts: dict[str, int] = {}
+    # `waivers` has the latest of these.
+    waiver_count: int = 0
 
 
 class CampaignStatus(Struct):

@@ -101,7 +101,9 @@ def format_markdown(report: GateReport) -> str:
     blocks += _format_table("States reached", ["State", "Scenarios"], sorted(verdict.state_counts.items()))
     blocks += _format_table("Not covered by the verdict", ["Runs", "Count"], list_notices(verdict))
     blocks += _format_table(
-        "Waivers",
+        "Waivers"
+        if verdict.waiver_count <= len(verdict.waivers)
+        else f"Latest of {verdict.waiver_count:,} waivers",
         ["Subject", "Admin", "Reason"],
         ([item.subject, item.actor, item.reason] for item in verdict.waivers),
     )

@@ -70,6 +70,10 @@ def format_verdict(verdict: Verdict, *, lists_items: bool = True) -> str:
         lines.append(f"  scenarios by state reached: {states}")
     lines += [f"  coverage of {name}: {format_coverage(item)}" for name, item in verdict.coverage.items()]
     lines += [f"  waived by {waiver.actor}: {waiver.subject}: {waiver.reason}" for waiver in verdict.waivers]
+    if verdict.waiver_count > len(verdict.waivers):
+        lines.append(
+            f"  earlier waivers that are not listed: {verdict.waiver_count - len(verdict.waivers):,}"
+        )
     return "\n".join(lines)
 
 

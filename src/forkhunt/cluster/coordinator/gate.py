@@ -62,9 +62,10 @@ def evaluate_gate(state: CoordinatorState, campaign: CampaignState) -> Verdict:
         ),
         finding_count=len(saved),
         report_counts=count_reports(state, campaign),
-        waivers=heapq.nsmallest(
+        waivers=heapq.nlargest(
             MAX_LISTED_ITEMS, shown_waivers, key=lambda item: (item.created_at, item.id, item.subject)
-        ),
+        )[::-1],
+        waiver_count=len(shown_waivers),
         over_budget_fork_count=sum(builds.over_budget_fork_count for builds in all_builds),
         dropped_hit_count=sum(
             builds.dropped_hit_count for builds in (all_builds[0], *reruns.find_origins(state, all_builds[0]))
