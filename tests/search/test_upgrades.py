@@ -273,3 +273,23 @@ def test_minimization_does_not_skip_the_first_upgrade_of_a_node(clean_simulator,
     report = engine.minimize_report(next(item for item in reports if item.kind == "client_failure"))
     minimized = decode_scenario(report.minimized_scenario, engine.simulator.protocol)
     assert list_upgrades(minimized) == {("c-1", "c-2"), ("c-2", "c-3")}
+
+
+@pytest.mark.parametrize(
+    ("patches", "is_unchecked"), [([], False), (["second-disk-format"], True)], ids=["readable", "unreadable"]
+)
+def test_declared_upgrade_does_not_stand_for_a_stored_downgrade(
+    clean_simulator, build_clients, load_engine, tmp_path, monkeypatch, patches, is_unchecked
+):
+    clean = clean_simulator.builds
+    old, new = (
+        create_releases(clean["c"], tmp_path, "c", tags) | {"go": clean["go"]} for tags in ("ab", "bc")
+    )
+    last = load_engine(build_clients(patches=[GATE_INPUTS / f"{name}.patch" for name in patches])).simulator
+    new["c-2"] = create_release(last.builds["c"], tmp_path, "c", upgrades_from=("c-1",))
+    rule = Crash(at=Match(2, type="precommit"), nodes=(0, 1), client="c-1")
+    scenario = structs.replace(UPGRADING, heights=5, clients=("c-2", "c-2", "c-1", "go"), rules=(rule,))
+    count, scenarios = list_rerun_scenarios(monkeypatch, old, new, scenario)
+    assert count == is_unchecked and scenario in scenarios
+    declared = [item for item in scenarios if list_upgrades(item) == {("c-1", "c-2")}]
+    assert declared and Lineage(old, new).has_untested_upgrade(scenario, declared)

@@ -46,8 +46,8 @@ class _Content(NamedTuple):
     digest: str
     execution: ExecutionOptions
     sketch: frozenset[int]
-    # The builds of its `release_of` and of the `upgrades` into it.
-    linked_names: tuple[str, ...]
+    release_of: str | None
+    upgrades_from: tuple[str, ...]
 
 
 @lru_cache(maxsize=64)
@@ -57,8 +57,9 @@ def _read_content(build: Build) -> _Content:
     digest.update(msgspec.json.encode(settings.daemon, order="deterministic"))
     hashes = np.fromiter((zlib.crc32(match[0]) for match in _FRAGMENT.finditer(content)), np.uint32)
     sketch = frozenset(np.unique(hashes)[:_SKETCH_LENGTH].tolist())
-    linked_names = *filter(None, [settings.release_of]), *settings.upgrades_from
-    return _Content(digest.hexdigest(), settings.execution, sketch, linked_names)
+    return _Content(
+        digest.hexdigest(), settings.execution, sketch, settings.release_of, settings.upgrades_from
+    )
 
 
 def _estimate_similarity(left: _Content, right: _Content) -> float:
@@ -104,7 +105,13 @@ class Lineage:
             {name: build.digest for name, build in builds.items()} for builds in (old_builds, new_builds)
         )
         self._all_bindings = list_bindings(self._old_digests, new_digests)
-        self._old_links = [{name, *content.linked_names} for name, content in self._old.items()]
+        self._old_links = [
+            {name, content.release_of or name, *content.upgrades_from} for name, content in self._old.items()
+        ]
+        self._old_upgrades, self._new_upgrades = (
+            {(source, name) for name, content in contents.items() for source in content.upgrades_from}
+            for contents in (self._old, self._new)
+        )
 
     def list_copies(self, old_name: str, *, has_equal_execution: bool = False) -> list[str]:
         """Return the current builds with the file of `old_name`. A `release_of` changes only the digest."""
@@ -163,7 +170,11 @@ class Lineage:
         for upgrade in (upgrade for upgrade in choices if not choices[upgrade]):
             # The old source precedes the old target, and both precede a changed build.
             ranks = dict.fromkeys(chain(*map(self.list_successors, upgrade)), len(upgrade))
-            if upgrade[::-1] not in choices:
+            releases = self._list_releases(upgrade)
+            if self._is_undeclared(upgrade) and any(map(releases.issuperset, self._new_upgrades)):
+                choices[upgrade] = self._list_undeclared_pairs(upgrade)
+                continue
+            if upgrade[::-1] not in choices and not self._is_undeclared(upgrade):
                 ranks |= {new: index for index, old in enumerate(upgrade) for new in self.list_copies(old)}
             choices[upgrade] = [(old, new) for old, new in permutations(ranks, 2) if ranks[old] <= ranks[new]]
         for partial in _combine_pairs(choices):
@@ -193,6 +204,7 @@ class Lineage:
                 binding[source] != binding[target]
                 and binding[source] in self._list_releases((source, target))
                 and binding[target] in self.list_successors(target)
+                and self._can_replace((source, target), (binding[source], binding[target]))
                 for source, target in upgrades
             )
 
@@ -227,9 +239,39 @@ class Lineage:
         """Return, by upgrade of the old `scenario`, the allowed pairs of current builds of its client."""
         allowed = sorted(list_allowed_upgrades(simulator, self._old_digests, scenario))
         return {
-            upgrade: list(filter(self._list_releases(upgrade).issuperset, allowed))
+            upgrade: [
+                pair
+                for pair in filter(self._list_releases(upgrade).issuperset, allowed)
+                if self._can_replace(upgrade, pair)
+            ]
             for upgrade in sorted(list_intended_upgrades(scenario))
         }
+
+    def _is_undeclared(self, upgrade: Upgrade) -> bool:
+        """Test whether the old campaign had other `upgrades` for these builds, as with a downgrade."""
+        return upgrade not in self._old_upgrades and not set(upgrade).isdisjoint(chain(*self._old_upgrades))
+
+    def _can_replace(self, upgrade: Upgrade, pair: Upgrade) -> bool:
+        """A declared pair tests a downgrade or a skipped release only if it has that one's names or files."""
+        return (
+            not self._is_undeclared(upgrade)
+            or pair not in self._new_upgrades
+            or pair[::-1] in self._new_upgrades
+            or (pair == upgrade and self._old_upgrades <= self._new_upgrades)
+            or all(new in self.list_copies(old) for old, new in zip(upgrade, pair, strict=True))
+        )
+
+    def _list_undeclared_pairs(self, upgrade: Upgrade) -> list[Upgrade]:
+        """Return the current pairs that reverse a declared one, or skip a release, as `upgrade` did."""
+        old_pairs, new_pairs = self._old_upgrades, self._new_upgrades
+        if upgrade[::-1] not in old_pairs:
+            old_pairs, new_pairs = (
+                {(first, last) for (first, middle), (other, last) in product(pairs, pairs) if middle == other}
+                for pairs in (old_pairs, new_pairs)
+            )
+        pairs = new_pairs if upgrade in old_pairs else {(target, source) for source, target in new_pairs}
+        releases = self._list_releases(upgrade)
+        return sorted(pair for pair in pairs if pair[0] != pair[1] and releases.issuperset(pair))
 
     def _list_releases(self, old_names: Iterable[str]) -> set[str]:
         """Return the successors of `old_names`, and of the old builds that their campaign linked to them."""
