@@ -23,6 +23,7 @@ from forkhunt.triage.attribution.occurrences import Occurrence
 from forkhunt.triage.binding import Binding
 from forkhunt.triage.faulty_outputs import UNKNOWN, OutputChecker
 from forkhunt.triage.inputs.replay import apply_recorded_inputs
+from forkhunt.triage.moved_triggers import MovedTriggers, list_moved_triggers, replace_triggers
 from forkhunt.triage.reports import (
     STALL_KINDS,
     find_report_evidence,
@@ -44,7 +45,7 @@ ReportDoubt = Literal[
     "repeated_output", "disputed_output", "uncontested_output", "rare_timing", "removed_suspect",
     "stalled_variant", "rejected_transactions",
     "missed_events", "missing_sanitizer", "unchanged_reported_client", "missed_upgrade",
-    "unreproduced_report", "failed_upgrade",
+    "unreproduced_report", "failed_upgrade", "missed_votes",
 ]  # fmt: skip
 
 
@@ -304,15 +305,38 @@ def _is_old_hit(old_simulator: Simulator, report: Report, variant: Scenario) -> 
 def _compare_timings(
     succession: Succession, report: Report, old_simulator: Simulator, scenario: Scenario, result: RunResult
 ) -> _OutputResult:
-    missed = MissedInputs(scenario, result, succession.lineage.list_bindings(report.named_clients))
+    evidence = find_report_evidence(scenario, result, report)
+    bindings = succession.lineage.list_bindings(report.named_clients)
+    missed = MissedInputs(scenario, result, bindings, evidence if isinstance(evidence, Violation) else None)
+    moved = _list_moved_triggers(succession, report, scenario, result)
     variants = TimingVariants(scenario, partial(_is_old_hit, old_simulator, report), 0)
     for variant in variants:
-        if showing := _list_showing_clients(succession, report, [variant], missed.add_run):
+        scenarios = (replace_triggers(variant, triggers) for triggers in moved)
+        if showing := _list_showing_clients(succession, report, scenarios, missed.add_run):
             return _OutputResult(affected=frozenset(showing))
+    return _conclude_comparison(variants, missed)
+
+
+def _list_moved_triggers(
+    succession: Succession, report: Report, scenario: Scenario, result: RunResult
+) -> list[MovedTriggers]:
+    """Return the triggers with which each variant runs on the current builds. The first moves none."""
+    moved: list[MovedTriggers] = [{}]
+    if any(rule.at.path for rule in scenario.rules):
+        for variant in succession.bind_scenario(scenario, report.named_clients):
+            alternatives = list_moved_triggers(succession.simulator, variant, result)
+            moved += [triggers for triggers in alternatives if triggers not in moved]
+    return moved
+
+
+def _conclude_comparison(variants: TimingVariants, missed: MissedInputs) -> _OutputResult:
+    """Return the doubt that remains once the current builds have passed all `variants`."""
     if missed.rejecting_clients:
         return _create_doubt("rejected_transactions", missed.rejecting_clients)
     if missed.rules:
         return _create_doubt("missed_events")
+    if missed.votes:
+        return _create_doubt("missed_votes", (client for client, _ in missed.votes))
     return _OutputResult() if variants.is_conclusive else _create_doubt("rare_timing")
 
 
@@ -332,13 +356,20 @@ def _compare_stalls(
     """Correct builds can stall too, so a variant counts only if it stalls on the old builds alone."""
     simulator = succession.simulator
 
-    def list_stalls(variant: Scenario) -> list[Stall]:
-        runs = (
-            (bound, simulator.run(bound)) for bound in succession.bind_scenario(variant, report.named_clients)
-        )
+    missed = MissedInputs(scenario, result, succession.lineage.list_bindings(report.named_clients))
+    moved = _list_moved_triggers(succession, report, scenario, result)
+
+    def list_stalls(variant: Scenario, alternatives: Iterable[MovedTriggers]) -> list[Stall]:
+        runs = [
+            (bound, simulator.run(bound))
+            for triggers in alternatives
+            for bound in succession.bind_scenario(replace_triggers(variant, triggers), report.named_clients)
+        ]
+        for run in runs:
+            missed.add_run(*run)
         return [attribute_stall(simulator, *run) for run in runs if is_stalled(run[1])]
 
-    stalls = list_stalls(scenario)
+    stalls = list_stalls(scenario, [{}])
     if blocking := [stall for stall in stalls if stall.reason != "protocol"]:
         # The rerun has the same bindings, and reports these.
         return _OutputResult(affected=frozenset(name for stall in blocking for name in stall.suspects))
@@ -348,7 +379,7 @@ def _compare_stalls(
         scenario, lambda variant: not stalls and _is_old_hit(old_simulator, report, variant), 0
     )
     for variant in variants:
-        for stall in (stalls := list_stalls(variant)):
+        for stall in (stalls := list_stalls(variant, moved)):
             if stall.reason != "protocol" or not _is_stall_excused(
                 succession, old_simulator, report, variant, stall
             ):
@@ -358,4 +389,4 @@ def _compare_stalls(
                 return _create_doubt(
                     "stalled_variant", stall.suspects or successors or simulator.client_names
                 )
-    return _OutputResult() if variants.is_conclusive else _create_doubt("rare_timing")
+    return _conclude_comparison(variants, missed)

@@ -5,7 +5,8 @@ timings, the next variant that shows it is as likely to do so on the current bui
 That needs every variant to scale the scenario's times: a bug can depend on one of them minus a timeout.
 """
 
-from collections.abc import Callable, Iterable, Iterator
+import re
+from collections.abc import Callable, Iterator, Sequence
 from itertools import islice
 from random import Random
 from typing import Final
@@ -13,8 +14,10 @@ from typing import Final
 from msgspec import structs
 
 from forkhunt.fuzzer.header import generate_seed
-from forkhunt.model.scenario import EPOCH_MS, Match, Network, Rule, Scenario, Skew
-from forkhunt.model.upgrades import list_intended_upgrades, restrict_upgrades
+from forkhunt.model.events import get_trigger
+from forkhunt.model.scenario import EPOCH_MS, Crash, Match, Network, Rule, Scenario, Skew
+from forkhunt.model.upgrades import list_first_clients, list_intended_upgrades, restrict_upgrades
+from forkhunt.model.violation import Violation
 from forkhunt.simulator.result import RunResult
 from forkhunt.triage import tuning
 from forkhunt.triage.binding import Binding
@@ -23,6 +26,8 @@ from forkhunt.triage.budgets import take_within_work
 # The limits of `Milliseconds`, and of the fields of `Network`.
 _MAX_TIME_MS: Final = 86_400_000
 _MAX_LATENCY_MS: Final = 60_000
+# The log patterns that the rule monitor reads.
+_VOTE_EVENT: Final = re.compile(r"prevote|precommit|leader|vote\d+")
 
 
 def _scale_time(time_ms: int, scale: float, limit_ms: int = _MAX_TIME_MS) -> int:
@@ -103,22 +108,41 @@ class TimingVariants:
 class MissedInputs:
     """What an old run got from a daemon's description, and no run on the current builds has got yet.
 
-    A release can move its endpoint or reword a log line, and then never gets the transaction or the fault.
+    A release can move its endpoint, rename a file or reword a log line. It then never gets the transaction
+    or the fault, or the rule monitor never sees a vote like that of `violation`.
     """
 
-    def __init__(self, scenario: Scenario, result: RunResult, bindings: Iterable[Binding]) -> None:
+    def __init__(
+        self,
+        scenario: Scenario,
+        result: RunResult,
+        bindings: Sequence[Binding],
+        violation: Violation | None = None,
+    ) -> None:
         accepting = _list_accepting_clients(scenario, result)
         self.rejecting_clients = {binding[name] for binding in bindings for name in accepting}
-        self.rules = {
-            index
-            for index in result.fired_rules
-            if scenario.rules[index].at.event or scenario.rules[index].at.log
+        self.rules = {index for index in result.fired_rules if get_trigger(scenario.rules[index].at)}
+        # Each is a client name and the name of a log pattern.
+        self.votes = {
+            (binding[violation.client], event.name)
+            for event in result.events
+            if violation and (event.node, event.time_ms) == (violation.node, violation.time_ms)
+            if _VOTE_EVENT.fullmatch(event.name)
+            for binding in bindings
         }
 
     def add_run(self, scenario: Scenario, result: RunResult) -> None:
         """Remove what a variant has got on the current builds."""
         self.rejecting_clients -= _list_accepting_clients(scenario, result)
         self.rules -= result.fired_rules
+        if self.votes:
+            clients = list(enumerate(list_first_clients(scenario)))
+            restarts = (rule for rule in scenario.rules if isinstance(rule, Crash))
+            clients += ((node, rule.client) for rule in restarts if rule.client for node in rule.nodes)
+            events = {(event.node, event.name) for event in result.events}
+            self.votes -= {
+                (client, name) for node, client in clients for other, name in events if other == node
+            }
 
 
 def _list_accepting_clients(scenario: Scenario, result: RunResult) -> set[str]:

@@ -1,0 +1,56 @@
+// Usage: releases MODE NAME HEIGHT. Finalizes 16 heights. The modes that start with "faulty" have a bug.
+// *-checkpoint: writes the file NAME at HEIGHT. A crash right after its creation keeps the faulty modes from
+// starting again: one aborts, and one hangs. *-vote: logs a vote as NAME. The faulty mode does not sync it.
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/random.h>
+#include <unistd.h>
+
+static void write_checkpoint(const char *path, int height, int is_faulty) {
+    const char *first_path = is_faulty ? path : "/data/temporary";
+    int file = open(first_path, O_WRONLY | O_CREAT, 0644);
+    write(file, &height, sizeof height);
+    fsync(file);
+    rename(first_path, path);
+}
+
+static void cast_vote(const char *text, int height, int is_faulty) {
+    unsigned value = 0;
+    int file = open("/data/votes", O_RDWR | O_CREAT, 0644);
+    pread(file, &value, sizeof value, height * sizeof value);
+    if (!value) {
+        getrandom(&value, sizeof value, 0);
+        pwrite(file, &value, sizeof value, height * sizeof value);
+    }
+    if (!is_faulty) {
+        fsync(file);
+    }
+    close(file);
+    printf("%s height=%d value=%x\n", text, height, value);
+}
+
+int main(int argument_count, char **arguments) {
+    const char *mode = arguments[1], *name = arguments[2];
+    int is_faulty = strstr(mode, "faulty") != NULL, height = 0, file = open(name, O_RDONLY);
+    setvbuf(stdout, NULL, _IOLBF, 0);
+    if (file >= 0 && read(file, &height, sizeof height) != sizeof height) {
+        while (strstr(mode, "hanging")) {
+            sleep(1000);
+        }
+        abort();
+    }
+    for (; height < 16; usleep(20000)) {
+        height++;
+        if (strstr(mode, "vote")) {
+            cast_vote(name, height, is_faulty);
+        } else if (height == atoi(arguments[3])) {
+            write_checkpoint(name, height, is_faulty);
+        }
+        printf("finalized height=%d value=%d\n", height, height);
+    }
+    for (;;) {
+        sleep(1000);
+    }
+}

@@ -1,0 +1,77 @@
+"""A release that only hides a reported bug from the stored scenario or the log patterns is no fix."""
+
+from pathlib import Path
+
+import pytest
+from msgspec import structs
+from program_builds import compile_c
+
+from forkhunt.engine.local import create_engine
+from forkhunt.files.loading import load_campaign
+from forkhunt.model.scenario import Crash, Match, Scenario
+from forkhunt.model.scenario_codec import encode_scenario
+from forkhunt.model.work import RerunRequest
+
+CAMPAIGN = r"""
+version = 1
+protocol = "daemon"
+[daemon]
+directories = ["/data"]
+log.finalized = 'finalized height=(?P<height>\d+) value=(?P<value>\w+)'
+log.votes = ['voted height=(?P<height>\d+) value=(?P<value>\w+)']
+[builds]
+old = {{ path = "{path}", runtime = "native", daemon.arguments = ["correct", "/data/old", "0"] }}
+new = {{ path = "{path}", runtime = "native", daemon.arguments = {arguments} }}
+"""
+
+
+@pytest.fixture
+def list_reasons(tmp_path):
+    program = compile_c(Path(__file__).with_name("programs") / "releases.c")
+
+    def load_engine(arguments):
+        path = tmp_path / "campaign.toml"
+        path.write_text(CAMPAIGN.format(path=program, arguments=arguments.split()))
+        return create_engine("daemon", load_campaign(path)[1])
+
+    def rerun_report(rule, old_arguments, arguments):
+        """Return the blocking reports and the doubts of the release with `arguments`."""
+        old, new = load_engine(old_arguments), load_engine(arguments)
+        clients, rules = ("new", "old", "old"), (rule,)
+        scenario = Scenario(
+            version=1, protocol="daemon", heights=12, clients=clients, stakes=(1,) * 3, rules=rules
+        )
+        [report] = (
+            item for item in old.run_scenarios([encode_scenario(scenario)], ()).reports if item.is_blocking
+        )
+        report = structs.replace(report, minimized_scenario=report.scenario)
+        request = RerunRequest(
+            (report.scenario,), old.simulator.digests, reports=(report,), old_builds=old.simulator.builds
+        )
+        kinds = [item.kind for item in new.rerun(request).reports if item.is_blocking]
+        return [*kinds, *new.take_observations().inconclusive_reasons]
+
+    return rerun_report
+
+
+@pytest.mark.parametrize("mode", ["faulty-checkpoint", "faulty-hanging-checkpoint"])
+@pytest.mark.parametrize(
+    ("arguments", "is_fixed"),
+    [
+        ("{mode} /data/renamed 4", False),
+        ("{mode} /data/state 9", False),
+        ("{mode} /data/state 99", False),
+        ("correct-checkpoint /data/state 4", True),
+    ],
+)
+def test_crash_at_a_file_operation_must_still_occur(list_reasons, mode, arguments, is_fixed):
+    rule = Crash(at=Match(4, type="create", path="/data/state"), nodes=(0,), disk="cache")
+    assert bool(list_reasons(rule, f"{mode} /data/state 4", arguments.format(mode=mode))) != is_fixed
+
+
+@pytest.mark.parametrize(
+    ("arguments", "is_fixed"), [("faulty-vote signed", False), ("correct-vote voted", True)]
+)
+def test_successor_must_still_log_the_votes_of_a_violation(list_reasons, arguments, is_fixed):
+    rule = Crash(at=Match(3, type="finalize"), nodes=(0,))
+    assert bool(list_reasons(rule, "faulty-vote voted", arguments)) != is_fixed
