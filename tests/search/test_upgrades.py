@@ -211,10 +211,14 @@ def test_variants_of_two_upgrades_of_one_node_neither_swap_nor_skip_one(clean_si
     simulator = Simulator(
         clean_simulator.protocol, {name: clean_simulator.runtimes[names[name]] for name in names}, builds
     )
+
+    def describe_upgrades(scenario):
+        restarts = (rule for rule in scenario.rules if isinstance(rule, Crash) and rule.client)
+        return scenario.clients, [(rule.at, rule.nodes, rule.client) for rule in restarts]
+
     neighbors = (item for _, item in islice(generate_neighbors(simulator, [chain], 0), 500))
     for variant in (*neighbors, *islice(TimingVariants(chain, lambda _: False, 0), 200)):
-        upgrading = tuple(rule for rule in variant.rules if isinstance(rule, Crash) and rule.client)
-        if (upgrading, variant.clients) != (chain.rules, chain.clients):
+        if describe_upgrades(variant) != describe_upgrades(chain):
             assert list_upgrades(variant) <= {("c-1", "c-2"), ("c-2", "c-3")}
 
 
