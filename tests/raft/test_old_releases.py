@@ -3,13 +3,14 @@
 from pathlib import Path
 
 import pytest
+from msgspec import structs
 
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
 from forkhunt.files.loading import load_scenario
-from forkhunt.model.finding import Cause
+from forkhunt.model.finding import Cause, Report
 from forkhunt.model.scenario import Crash, Match, Scenario, Submit
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
-from forkhunt.model.work import ExploreRequest, RecheckRequest, SearchOptions
+from forkhunt.model.work import ExploreRequest, RecheckRequest, RerunRequest, SearchOptions
 from forkhunt.observers.deviations import observe_deviations, run_with_shadows
 from forkhunt.protocols.raft.commands import Change
 from forkhunt.protocols.raft.genesis import RaftGenesis
@@ -124,3 +125,15 @@ def test_releases_that_sync_differently_do_not_deviate_after_a_power_loss(build_
     shadows = dict.fromkeys(crash.nodes, ("rust-unpatched",))
     assert simulator.run(scenario, shadows=shadows, observers=[observe_deviations]).deviations
     assert run_with_shadows(simulator, scenario).deviations == ()
+
+
+def test_stored_contradiction_after_a_fork_does_not_delay_the_fix(load_release):
+    """The first release of forkhunt stored such a report beside the finding."""
+    old, fixed = load_release("raft-0.4.0").simulator, load_release()
+    scenario = load_scenario(Path(__file__).with_name("contradiction-after-a-fork.toml"))
+    result = old.run(scenario)
+    assert result.contradictions[0].height >= result.divergences[0].height
+    report = Report("self_contradiction", "rust", "rust", "", encode_scenario(scenario), simulator_version=1)
+    report = structs.replace(report, minimized_scenario=report.scenario)
+    fixed.rerun(RerunRequest((report.scenario,), old.digests, reports=(report,), old_builds=dict(old.builds)))
+    assert fixed.take_observations().inconclusive_reasons == ()

@@ -108,8 +108,9 @@ def test_rule_monitor_shows_the_fix_of_a_script_of_one_seed(
 
 
 @pytest.mark.parametrize("is_expected_fixed", [True, False], ids=["true_fix", "rebuild_of_the_correct_one"])
+@pytest.mark.parametrize("clients", [("cometbft", "malachite"), ("cometbft",)])
 def test_fix_of_one_of_the_alternative_suspects_of_a_violation_is_fixed(
-    load_builds, monkeypatch, tmp_path, is_expected_fixed
+    load_builds, monkeypatch, tmp_path, clients, is_expected_fixed
 ):
     old, new = (load_builds(*items, protocol="tendermint") for items in ([QUORUM_PATCH], []))
     if not is_expected_fixed:
@@ -122,7 +123,10 @@ def test_fix_of_one_of_the_alternative_suspects_of_a_violation_is_fixed(
 
     def add_suspect(*arguments):
         """Any voter can be at fault, as with the single leader rule of a daemon."""
-        return [structs.replace(item, other_suspects=("cometbft",)) for item in find_violations(*arguments)]
+        violations = find_violations(*arguments)
+        return [
+            structs.replace(item, client="cometbft", other_suspects=("malachite",)) for item in violations
+        ]
 
     monkeypatch.setattr(protocol_type, "find_violations", add_suspect)
     scenario = Scenario(
@@ -133,7 +137,7 @@ def test_fix_of_one_of_the_alternative_suspects_of_a_violation_is_fixed(
         stakes=(1, 1),
         rules=(Drop(at=Match(height=1), duration_ms=9000),),
     )
-    result = recheck_scenario(old, new, scenario, Cause("", "", ("cometbft", "malachite"), is_fork=True))
+    result = recheck_scenario(old, new, scenario, Cause("", "", clients, is_fork=True))
     assert is_fixed(result) == is_expected_fixed
 
 

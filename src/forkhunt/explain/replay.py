@@ -37,6 +37,7 @@ _REASONS: Final[dict[FixReasonKind, str]] = {
     "missed_votes": "no line of {clients} matches the log pattern that showed the violation",
     "stalled_variant": "with other timing, {clients} still stalls",
     "rare_timing": "other timings rarely show the bug on the old builds, so these can only have moved it",
+    "uncovered_hits": "where the old builds diverge, these do not get the same faults or report that value",
     "unchanged_suspect": "the finding names {clients}, whose build is unchanged",
     "unchanged_reported_client": "the report names {clients}, whose build is unchanged",
     "removed_suspect": "one suspect is unchanged, and another was removed instead of fixed",

@@ -22,7 +22,7 @@ from forkhunt.observers.node_outputs import Output
 from forkhunt.observers.symptoms import is_fork, list_symptoms
 from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.result import ClientFailure, Hit, RunResult
-from forkhunt.simulator.simulator import Simulator
+from forkhunt.simulator.simulator import Observer, Simulator
 from forkhunt.triage import tuning
 from forkhunt.triage.attribution.behaviors import list_needed_violations
 from forkhunt.triage.binding import Binding, bind_scenario
@@ -39,11 +39,12 @@ from forkhunt.triage.succession import Succession
 from forkhunt.triage.timing_variants import MissedInputs, TimingVariants
 from forkhunt.triage.unit_result import UnitResultBuilder, extend_to_restart
 from forkhunt.triage.upgrade_checks import list_failing_upgrade_targets
+from forkhunt.triage.variant_runs import VariantRuns, copy_triggers
 
 # `explain/replay.py` has the meaning of each.
 FixReasonKind = Literal[
     "same_cause", "other_cause", "divergence", "stall", "unfinished", "missed_nodes", "missed_rules",
-    "missed_upgrade", "unreproduced", "unchanged_suspect", "rejected", ReportDoubt,
+    "missed_upgrade", "unreproduced", "unchanged_suspect", "rejected", "uncovered_hits", ReportDoubt,
 ]  # fmt: skip
 
 
@@ -180,8 +181,8 @@ class FixVerifier:
             reasons.append(FixReason("missed_rules"))
         reasons += self._list_output_reasons(cause, old_runs[0], cases, output_check)
         if output_check.outcome == "unknown" and not reasons:
-            reasons += self._compare_timings(builder, old_runs[0], cases, self._list_suspects(cause)[0], seed)
-            if output_check.output and reasons == [FixReason("rare_timing")]:
+            reasons += self._compare_timings(builder, old_runs[0], cases, self._list_suspects(cause), seed)
+            if output_check.output and reasons in ([FixReason("rare_timing")], [FixReason("uncovered_hits")]):
                 reasons.clear()
         if not reasons:
             disputes = filter(None, starmap(OutputChecker.find_restart_dispute, self._undecided_hits))
@@ -300,10 +301,11 @@ class FixVerifier:
         violations = list_needed_violations(
             smallest.simulator, Hit(smallest.scenario, smallest.result, smallest.divergence)
         )
-        has_alternatives = list_upgrades(smallest.scenario) or any(item.other_suspects for item in violations)
-        is_each_faulty = cause and cause.clients and not has_alternatives
+        alternatives = {name for violation in violations for name in violation.other_suspects}
+        is_each_faulty = cause and cause.clients and not (alternatives or list_upgrades(smallest.scenario))
+        is_unchanged = all(map(self._lineage.list_copies, alternatives.union(suspects)))
         # A change to another build can hide a fork, but not a difference in execution from that build.
-        if (is_forking or is_uncontested) and unchanged and (is_each_faulty or unchanged == suspects):
+        if (is_forking or is_uncontested) and unchanged and (is_each_faulty or is_unchanged):
             return [FixReason("unchanged_suspect", unchanged)]
         if check.outcome == "repeated":
             return [FixReason("repeated_output", check.clients)]
@@ -327,7 +329,7 @@ class FixVerifier:
         builder: UnitResultBuilder,
         smallest: _OldRun,
         cases: Sequence[_BoundCase],
-        suspect: str,
+        suspects: Sequence[str],
         seed: int,
     ) -> list[FixReason]:
         """Run timing variants of `smallest` until one diverges, or return why their success shows no fix."""
@@ -335,13 +337,26 @@ class FixVerifier:
         bindings = [case.binding for case in cases]
         old_simulator = self._succession.apply_current_clock(smallest.simulator)
         original = Hit(smallest.scenario, smallest.result, cast("Divergence", smallest.divergence))
-        old_hits = OldHitFilter(smallest.simulator, original, suspect)
-        variants = TimingVariants(smallest.scenario, partial(old_hits.is_old_hit, old_simulator), seed)
+        old_hits = OldHitFilter(smallest.simulator, original, suspects[0])
+        uncovered_count = 0
+
+        def is_covered_hit(variant: Scenario) -> bool:
+            nonlocal uncovered_count
+            if (hit := old_hits.find_old_hit(old_simulator, variant)) is None:
+                return False
+            is_covered = runs.covers_hit(hit)
+            uncovered_count += not is_covered
+            return is_covered
+
+        variants = TimingVariants(smallest.scenario, is_covered_hit, seed)
         missed = MissedInputs(smallest.scenario, smallest.result, bindings)
         for variant in variants:
-            bound = bind_scenario(self._simulator, self._succession.old_digests, variant, bindings)
-            for scenario, binding in bound.items():
-                result, _ = self._run_variant(builder, scenario, cases[bindings.index(binding)])
+            runs = VariantRuns(self._simulator.protocol, smallest.result.fired_rules)
+            for scenario, case in self._bind_variant(variant, smallest.scenario, cases).items():
+                successors = tuple(case.binding[name] for name in suspects)
+                result, _ = self._run_variant(
+                    builder, scenario, case, [partial(runs.observe_run, successors)]
+                )
                 if result.divergences:
                     # A build that disagrees with itself gets a report instead of a hit.
                     height = result.divergences[0].height
@@ -349,12 +364,31 @@ class FixVerifier:
                         [] if self._list_other_causes(builder) else [FixReason("divergence", height=height)]
                     )
                 missed.add_run(scenario, result)
+            if uncovered_count >= tuning.MAX_UNCOVERED_HIT_COUNT and not variants.hit_count:
+                break
         if missed.rejecting_clients:
             return [FixReason("rejected_transactions", tuple(sorted(missed.rejecting_clients)))]
-        return [] if variants.is_conclusive else [FixReason("rare_timing")]
+        if variants.is_conclusive:
+            return []
+        return [FixReason("uncovered_hits" if uncovered_count > variants.hit_count else "rare_timing")]
+
+    def _bind_variant(
+        self, variant: Scenario, original: Scenario, cases: Sequence[_BoundCase]
+    ) -> dict[Scenario, _BoundCase]:
+        """Return the timing `variant` of `original` under the bindings and the triggers of `cases`."""
+        bindings, bound = [case.binding for case in cases], {}
+        variants = bind_scenario(self._simulator, self._succession.old_digests, variant, bindings)
+        for scenario, binding in variants.items():
+            for case in (case for case in cases if case.binding == binding):
+                bound[copy_triggers(scenario, original, case.scenario)] = case
+        return bound
 
     def _run_variant(
-        self, builder: UnitResultBuilder, scenario: Scenario, case: _BoundCase | None
+        self,
+        builder: UnitResultBuilder,
+        scenario: Scenario,
+        case: _BoundCase | None,
+        observers: Sequence[Observer] = (),
     ) -> tuple[RunResult, Cause | None]:
         """Run and count `scenario`. If only its timing differs from `case`, it gets the recorded bytes."""
         simulator = self._simulator
@@ -362,7 +396,7 @@ class FixVerifier:
             simulator, _ = apply_recorded_inputs(
                 simulator, case.reproduction.scenario, case.reproduction.inputs
             )
-        result = simulator.run(scenario)
+        result = simulator.run(scenario, observers=observers)
         if longer := extend_to_restart(scenario, result):
             simulator.run(longer)  # The sink takes its divergences and failures.
         if result.divergences and self._diverging_seed is None:

@@ -26,15 +26,17 @@ class OldHitFilter:
         self._simulator, self._original, self._suspect = simulator, original, suspect
         self._symptom_keys = _list_symptom_keys(simulator, original)
 
-    def is_old_hit(self, simulator: Simulator, variant: Scenario) -> bool:
-        """Test whether `variant` has the finding's symptom and, if a mask removes that, also its cause."""
+    def find_old_hit(self, simulator: Simulator, variant: Scenario) -> Hit | None:
+        """Return a hit of `variant` with the finding's symptom and, if a mask removes that, its cause."""
         result = simulator.run(variant)
         hits = (Hit(variant, result, divergence) for divergence in result.divergences)
-        return any(
-            not self._symptom_keys.isdisjoint(_list_symptom_keys(simulator, hit))
-            and (not self._mask or self._is_removed(simulator, hit, self._mask))
+        own_hits = (
+            hit
             for hit in hits
+            if not self._symptom_keys.isdisjoint(_list_symptom_keys(simulator, hit))
+            and (not self._mask or self._is_removed(simulator, hit, self._mask))
         )
+        return next(own_hits, None)
 
     @cached_property
     def _mask(self) -> Mask:

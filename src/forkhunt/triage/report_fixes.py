@@ -229,6 +229,10 @@ def _check_reported_output(
             check = UNKNOWN
         case Stall() if report.is_attributed and compares_timings and not showing:
             return _compare_runs(succession, report, simulator, scenario, result)
+        case None if report.kind == "self_contradiction" and any(
+            item.client == report.client for item in result.contradictions
+        ):
+            return _OutputResult()  # It follows a fork, for which only earlier releases stored a report too.
         case None if compares_timings and not showing and _is_from_other_simulator(report):
             return _create_doubt("unreproduced_report")
         case _:

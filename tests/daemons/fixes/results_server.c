@@ -1,0 +1,28 @@
+// Finalizes a height every 200 ms, and serves GET /v/HEIGHT (the decision) and /r/HEIGHT (its execution results).
+// -DWRONG_RESULTS is the bug, at height 3. -DDISCARD_RESULTS answers "pruned" for all results.
+#include <arpa/inet.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <time.h>
+#include <unistd.h>
+int main(void) {
+    printf("release %d\n", RELEASE);
+    struct sockaddr_in address = {AF_INET, htons(8080), {htonl(INADDR_LOOPBACK)}};
+    int listener = socket(AF_INET, SOCK_STREAM, 0);
+    if (bind(listener, (void *)&address, sizeof address) || listen(listener, 8)) return 1;
+    for (char request[4096];;) {
+        int connection = accept(listener, NULL, NULL);
+        long height = read(connection, request, sizeof request) > 7 ? atol(request + 7) : 0, results = 7 * height;
+        struct timespec now;
+        clock_gettime(CLOCK_MONOTONIC, &now);
+#ifdef WRONG_RESULTS
+        results += (height == 3) * WRONG_RESULTS;
+#endif
+        if (height > now.tv_sec * 5 + now.tv_nsec / 200000000) dprintf(connection, "HTTP/1.1 404 Not Found\r\n\r\n");
+#ifdef DISCARD_RESULTS
+        else if (request[5] == 'r') dprintf(connection, "HTTP/1.1 410 Gone\r\n\r\npruned");
+#endif
+        else dprintf(connection, "HTTP/1.1 200 OK\r\n\r\n{\"result\":%ld}", request[5] == 'r' ? results : height);
+        close(connection);
+    }
+}
