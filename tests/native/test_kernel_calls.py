@@ -99,6 +99,14 @@ def test_replay_explains_a_false_report_of_simulator_version_1(capsys):
     assert "The bundle is from simulator version 1" in capsys.readouterr().out
 
 
+def test_finding_of_simulator_version_1_replays_with_its_failing_mremap(tmp_path):
+    # Commit b9eb912 saved this divergence, whose value is the clock after a `realloc`.
+    stored, minimized = str(PROGRAMS.parent / "refused-remap.bundle"), str(tmp_path / "bundle")
+    assert run_command(["replay", stored]) == 0
+    assert run_command(["minimize", stored, "--output", minimized]) == 0
+    assert [run_command(["replay", minimized, *options]) for options in ([], ["--minimized"])] == [0, 0]
+
+
 def test_comparison_of_a_large_mapping_is_no_busy_loop(start_probe, monkeypatch):
     # Each comparison takes one second of the supervisor's CPU time.
     durations = []

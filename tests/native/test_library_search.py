@@ -8,6 +8,7 @@ from program_builds import find_tool
 
 from forkhunt.model.errors import InputError
 from forkhunt.runtimes.native.archive import pack_executable, unpack_build
+from forkhunt.runtimes.native.image import ExecutableImage
 
 # Each distribution has a library of this name.
 NAME = "libz.so.1"
@@ -199,3 +200,13 @@ def test_library_that_has_only_a_higher_variant_is_refused(tmp_path, library):
     library.rename(variants / NAME)
     with pytest.raises(InputError, match="for a processor beyond x86-64-v2"):
         pack_executable(program)
+
+
+def test_object_file_and_library_for_another_machine_are_plain_data(tmp_path, library):
+    program = compile_program(tmp_path / "daemon", library, RUNPATH + str(library.parent))
+    object_file = compile_source(tmp_path / "data/value.o", "int value = 1;", "-c")
+    content = library.read_bytes()
+    (tmp_path / "data/other.so").write_bytes(content[:18] + b"\xb7" + content[19:])
+    image = ExecutableImage(pack_executable(program, data=[(object_file.parent, "/data")]), "build")
+    assert image.files["/data/value.o"].content == object_file.read_bytes()
+    assert image.files["/data/other.so"].elf is None

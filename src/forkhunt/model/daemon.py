@@ -52,6 +52,7 @@ class Launch(NamedTuple):
     processes: tuple[Command, ...] = ()
     # As in `StartPayload`.
     extends_syncs: bool = False
+    refuses_remaps: bool = False
 
 
 class Daemon(ABC):

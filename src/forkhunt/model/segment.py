@@ -43,7 +43,8 @@ class StartPayload(Struct, omit_defaults=True):
 
     With `keeps_whole_fractions`, a queried fraction is a double, and 1.0 differs from 1. With
     `ignores_value_types`, every value is UNTYPED. With `extends_syncs`, a sync also covers the changes
-    that other threads make during it. Only earlier recordings replay with those.
+    that other threads make during it. With `refuses_remaps`, `mremap` of anonymous memory fails, so that
+    `realloc` copies. Only earlier recordings replay with those.
     """
 
     heights: int
@@ -53,6 +54,7 @@ class StartPayload(Struct, omit_defaults=True):
     keeps_whole_fractions: bool = False
     ignores_value_types: bool = False
     extends_syncs: bool = False
+    refuses_remaps: bool = False
 
 
 def encode_message(message_type: int, height: int, round_number: int, body: bytes) -> bytes:

@@ -422,7 +422,10 @@ class FixVerifier:
 
     def _repeat_old_run(self, reproduction: Reproduction) -> _OldRun:
         simulator, scenario = apply_recorded_inputs(
-            self._succession.old_simulator, reproduction.scenario, reproduction.inputs
+            self._succession.old_simulator,
+            reproduction.scenario,
+            reproduction.inputs,
+            reproduction.simulator_version,
         )
         run = _OldRun(reproduction, simulator, scenario, simulator.run(scenario))
         symptoms = list_symptoms(simulator.protocol, run.divergence) if run.divergence else ()

@@ -73,6 +73,7 @@ def use_bundle(
 def _decode_bundle(
     path: Path, bundle: Bundle, *, prefers_minimized: bool, needs_payloads: bool
 ) -> OpenBundle:
+    from forkhunt.simulator.simulator import SIMULATOR_VERSION
     from forkhunt.triage.inputs.replay import load_recorded_inputs
 
     reproduction, report = (bundle.minimized if prefers_minimized else None) or bundle.original, bundle.report
@@ -91,7 +92,10 @@ def _decode_bundle(
             f"{bundle.protocol_version}, `forkhunt minimize` writes a bundle that every version replays"
         )
     try:
-        protocol, scenario = load_recorded_inputs(protocol, encoded, inputs, needs_payloads=needs_payloads)
+        version = SIMULATOR_VERSION if reproduction is None else reproduction.simulator_version
+        protocol, scenario = load_recorded_inputs(
+            protocol, encoded, inputs, version, needs_payloads=needs_payloads
+        )
         validate_clients(scenario, bundle.builds)
     except InputError as error:
         raise InputError(f"bundle {path} has an invalid scenario: {error}") from None

@@ -10,7 +10,7 @@ from pathlib import Path, PurePosixPath
 from typing import Final
 
 from forkhunt.model.errors import InputError
-from forkhunt.runtimes.native.elf import ELF_MAGIC, parse_elf
+from forkhunt.runtimes.native.elf import ELF_MAGIC, is_loadable, parse_elf
 from forkhunt.runtimes.native.library_search import (
     expand_build_directories,
     find_library,
@@ -81,7 +81,7 @@ def pack_executable(
         for path, program, inherited_rpaths, build_rpaths in pending:
             source = sources[path]
             content = _read_file(source)
-            if path not in programs and not content.startswith(ELF_MAGIC):
+            if path not in programs and not is_loadable(content):
                 continue
             elf = parse_elf(content, str(source))
             if elf.interpreter and elf.interpreter not in sources and Path(elf.interpreter).is_file():

@@ -1,6 +1,7 @@
 """Reads what the loader and the packer need from an ELF file."""
 
 import io
+import re
 from typing import Final, NamedTuple
 
 from elftools.common.exceptions import ELFError
@@ -11,6 +12,8 @@ from elftools.elf.elffile import ELFFile
 from forkhunt.model.errors import InputError
 
 ELF_MAGIC: Final = b"\x7fELF"
+# ELFCLASS64 at offset 4, ET_EXEC or ET_DYN at offset 16, and EM_X86_64 at offset 18.
+_LOADABLE_HEADER: Final = re.compile(ELF_MAGIC + rb"\x02.{11}[\x02\x03]\x00\x3e\x00", re.DOTALL)
 
 
 class Segment(NamedTuple):
@@ -37,6 +40,11 @@ class Elf(NamedTuple):
     sonames: list[str]
     rpaths: list[str]
     runpaths: list[str]
+
+
+def is_loadable(content: bytes) -> bool:
+    """Test whether `content` starts as an executable or a shared library for x86-64."""
+    return _LOADABLE_HEADER.match(content) is not None
 
 
 def parse_elf(content: bytes, name: str) -> Elf:

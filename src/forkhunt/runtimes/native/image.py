@@ -10,7 +10,7 @@ from typing import Final, NamedTuple
 from forkhunt.model.errors import InputError
 from forkhunt.runtimes.memory_files import MFD_ALLOW_SEALING, MFD_EXEC, create_memory_file
 from forkhunt.runtimes.native.archive import EXECUTABLE_PATH, unpack_build
-from forkhunt.runtimes.native.elf import ELF_MAGIC, Elf, parse_elf
+from forkhunt.runtimes.native.elf import Elf, is_loadable, parse_elf
 from forkhunt.runtimes.native.errors import SandboxError
 from forkhunt.runtimes.native.processor import replace_instructions
 from forkhunt.runtimes.native.stub import PAGE_SIZE, build_stub
@@ -56,7 +56,7 @@ class ExecutableImage:
                 offset = file.tell()
                 file.writelines([content, bytes(-len(content) % PAGE_SIZE)])
                 elf = None
-                if path == EXECUTABLE_PATH or content.startswith(ELF_MAGIC):
+                if path == EXECUTABLE_PATH or is_loadable(content):
                     elf = parse_elf(content, name if path == EXECUTABLE_PATH else f"{path} in {name}")
                     for start, end in elf.code_ranges:
                         file.seek(offset + min(start, len(content)))

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Final
 
 from forkhunt.model.errors import InputError
-from forkhunt.runtimes.native.elf import ELF_MAGIC, Elf
+from forkhunt.runtimes.native.elf import Elf, is_loadable
 
 LOADER_CONFIG_PATH: Final = Path("/etc/ld.so.conf")
 
@@ -19,19 +19,17 @@ _DEFAULT_DIRECTORIES: Final = (
     "/usr/lib",
     "/lib",
 )
-# ELFCLASS64 at offset 4, and EM_X86_64 at offset 18. The loader skips libraries for other machines.
-_X86_64_HEADER: Final = re.compile(ELF_MAGIC + rb"\x02.{13}\x3e\x00", re.DOTALL)
 # Clients see a processor of this level, whatever the host has.
 _CLIENT_LEVEL: Final = "x86-64-v2"
 _HIGHER_LEVELS: Final = ("x86-64-v3", "x86-64-v4")
 
 
 def is_library(path: Path) -> bool:
-    """Test whether `path` is an ELF file for x86-64."""
+    """Test whether `path` is a loadable file. The loader skips libraries for other machines."""
     if not path.is_file():
         return False
     with path.open("rb") as file:
-        return _X86_64_HEADER.match(file.read(20)) is not None
+        return is_loadable(file.read(20))
 
 
 def list_variant_paths(directory: str, name: str) -> tuple[str, str]:

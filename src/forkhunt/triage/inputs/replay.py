@@ -13,7 +13,7 @@ from forkhunt.model.protocol import Adversary, HeaderLayout, History, Message, P
 from forkhunt.model.scenario import Forge, Scenario, Submit
 from forkhunt.model.scenario_codec import decode_scenario
 from forkhunt.model.segment import StartPayload
-from forkhunt.simulator.simulator import Simulator
+from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator
 from forkhunt.triage.inputs.encoding import ForgeryCall, Observation, RunInputs, compute_digest, decode_inputs
 from forkhunt.triage.inputs.recording import (
     DESCRIPTION_METHODS,
@@ -228,12 +228,18 @@ def _decode_start_payload(genesis: bytes) -> StartPayload | None:
 
 
 def load_recorded_inputs(
-    protocol: Protocol, encoded: bytes, inputs: bytes, *, needs_payloads: bool = True
+    protocol: Protocol,
+    encoded: bytes,
+    inputs: bytes,
+    simulator_version: int = SIMULATOR_VERSION,
+    *,
+    needs_payloads: bool = True,
 ) -> tuple[Protocol, Scenario]:
     """Return a wrapper of `protocol` that replays `inputs`, and the scenario that `encoded` holds.
 
     With empty `inputs` it returns `protocol` itself. Unless the caller `needs_payloads`, to mutate them or
     to forge new messages, the scenario may have payloads that the plug-in's types no longer accept.
+    `simulator_version` is the one that recorded `inputs`.
     """
     if not inputs:
         return protocol, decode_scenario(encoded, protocol)
@@ -244,6 +250,7 @@ def load_recorded_inputs(
             "keeps_whole_fractions": payload.keeps_whole_fractions or not recorded.normalizes_numbers,
             "ignores_value_types": payload.ignores_value_types or not recorded.compares_value_types,
             "extends_syncs": payload.extends_syncs or not recorded.has_exact_syncs,
+            "refuses_remaps": payload.refuses_remaps or simulator_version == 1,
         }
         # The plug-in never sets these fields, so they must not count as a change of the encoding.
         recorded.genesis = _set_start_fields(recorded.genesis, dict.fromkeys(earlier_fields, False))
@@ -282,11 +289,13 @@ def load_recorded_inputs(
     return wrapper, scenario
 
 
-def apply_recorded_inputs(simulator: Simulator, encoded: bytes, inputs: bytes) -> tuple[Simulator, Scenario]:
+def apply_recorded_inputs(
+    simulator: Simulator, encoded: bytes, inputs: bytes, simulator_version: int = SIMULATOR_VERSION
+) -> tuple[Simulator, Scenario]:
     """Return a copy of `simulator` that replays `inputs`, and the scenario that `encoded` holds.
 
     The builds can be any. The scenario gets the recorded genesis and transactions, also with another
     seed, other clients or fewer rules, and the live adversary once the run differs from the recording.
     """
-    protocol, scenario = load_recorded_inputs(simulator.protocol, encoded, inputs)
+    protocol, scenario = load_recorded_inputs(simulator.protocol, encoded, inputs, simulator_version)
     return simulator.copy_with_protocol(protocol), scenario

@@ -15,7 +15,7 @@ from forkhunt.runtimes.native.linux.arguments import limit_size, to_int32
 from forkhunt.runtimes.native.linux.descriptions import DescriptorTable
 from forkhunt.runtimes.native.linux.files import OpenFile
 from forkhunt.runtimes.native.linux.mappings import Mapping, Mappings
-from forkhunt.runtimes.native.pages import CHARGED, PageFlags
+from forkhunt.runtimes.native.pages import CHARGED, READABLE, PageFlags
 from forkhunt.runtimes.native.processor import has_cpuid_faulting
 from forkhunt.runtimes.native.sandbox import Sandbox
 from forkhunt.runtimes.native.stub import CLIENT_END, CLIENT_START, PAGE_SIZE
@@ -44,8 +44,9 @@ def _is_client_range(start: int, end: int) -> bool:
 class Memory:
     """Tracks which ranges are mapped, and forwards changes to the host's kernel."""
 
-    def __init__(self, sandbox: Sandbox, descriptors: DescriptorTable) -> None:
+    def __init__(self, sandbox: Sandbox, descriptors: DescriptorTable, refuses_remaps: bool) -> None:
         self._sandbox = sandbox
+        self._refuses_remaps = refuses_remaps
         self._descriptors = descriptors
         # The sorted starts and ends of the mapped ranges: an odd insertion point is inside one.
         self._bounds: list[int] = []
@@ -158,6 +159,8 @@ class Memory:
         return 0
 
     def sys_mremap(self, address: int, old_size: int, size: int, flags: int, *_: int) -> int:
+        if self._refuses_remaps and not any(self.mappings.find_overlapping(address, address + 1)):
+            return -errno.ENOMEM if self._sandbox.pages.has_any(address, 1, READABLE) else -errno.EFAULT
         if to_int32(flags) & ~_MREMAP_MAYMOVE or not old_size:
             raise DeniedCallError(f"flags {to_int32(flags):#x} and old size {old_size}")
         if address % PAGE_SIZE or not 0 < size < CLIENT_END:
