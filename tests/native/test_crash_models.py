@@ -73,6 +73,12 @@ def test_rename_survives_a_later_fsync_on_the_same_disk(tmp_path, arguments, exp
             ["read: Connection reset by peer at 2 s", "connect: ok at 2 s"],
         ),
         ("keepalive", format_crash("lose", 4000), ["read: Operation timed out at 4 s", "connect: ok at 5 s"]),
+        (
+            "early_keepalive",
+            format_crash("lose", 900),
+            ["read: Connection reset by peer at 2 s", "connect: ok at 2 s"],
+        ),
+        ("early_keepalive", format_crash("cache") + WEAK, []),
         ("linger", "", ["read: Connection reset by peer at 0 s", "connect: ok at 0 s"]),
     ],
 )

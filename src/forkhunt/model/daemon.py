@@ -53,6 +53,7 @@ class Launch(NamedTuple):
     # As in `StartPayload`.
     extends_syncs: bool = False
     refuses_remaps: bool = False
+    ignores_early_keepalive: bool = False
 
 
 class Daemon(ABC):

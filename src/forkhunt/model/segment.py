@@ -41,10 +41,13 @@ DATA_OFFSET: Final = BODY_OFFSET + SEGMENT_HEADER.size
 class StartPayload(Struct, omit_defaults=True):
     """The JSON payload of START. `nodes` has the template variables of each node, `host` among them.
 
-    With `keeps_whole_fractions`, a queried fraction is a double, and 1.0 differs from 1. With
-    `ignores_value_types`, every value is UNTYPED. With `extends_syncs`, a sync also covers the changes
-    that other threads make during it. With `refuses_remaps`, `mremap` of anonymous memory fails, so that
-    `realloc` copies. Only earlier recordings replay with those.
+    Only earlier recordings replay with the flags:
+
+    - `keeps_whole_fractions`: a queried fraction is a double, and 1.0 differs from 1.
+    - `ignores_value_types`: every value is UNTYPED.
+    - `extends_syncs`: a sync also covers the changes that other threads make during it.
+    - `refuses_remaps`: `mremap` of anonymous memory fails, so that `realloc` copies.
+    - `ignores_early_keepalive`: a socket sends no probe if keepalive was set before `connect`.
     """
 
     heights: int
@@ -55,6 +58,7 @@ class StartPayload(Struct, omit_defaults=True):
     ignores_value_types: bool = False
     extends_syncs: bool = False
     refuses_remaps: bool = False
+    ignores_early_keepalive: bool = False
 
 
 def encode_message(message_type: int, height: int, round_number: int, body: bytes) -> bytes:

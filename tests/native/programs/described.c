@@ -57,6 +57,18 @@ static void rename_file(int (*sync_log)(int), const char *log_path) {
     write(log, "unsynced", 8);
 }
 
+static void enable_keepalive(int descriptor) {
+    setsockopt(descriptor, SOL_SOCKET, SO_KEEPALIVE, &(int){1}, sizeof(int));
+    setsockopt(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, &(int){1}, sizeof(int));
+    setsockopt(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, &(int){1}, sizeof(int));
+    setsockopt(descriptor, IPPROTO_TCP, TCP_KEEPCNT, &(int){3}, sizeof(int));
+}
+
+static int connect_with_keepalive(int descriptor, const struct sockaddr *address, socklen_t size) {
+    enable_keepalive(descriptor);
+    return connect(descriptor, address, size);
+}
+
 // Node 0 accepts one connection. Node 1 reads from it, and then connects again.
 static void watch_connection(const char *mode, int index) {
     int one = 1;
@@ -73,13 +85,8 @@ static void watch_connection(const char *mode, int index) {
         }
         return;
     }
-    int connection = open_socket(connect, "10.0.0.1");
-    if (!strcmp(mode, "keepalive")) {
-        setsockopt(connection, SOL_SOCKET, SO_KEEPALIVE, &one, sizeof one);
-        setsockopt(connection, IPPROTO_TCP, TCP_KEEPIDLE, &one, sizeof one);
-        setsockopt(connection, IPPROTO_TCP, TCP_KEEPINTVL, &one, sizeof one);
-        setsockopt(connection, IPPROTO_TCP, TCP_KEEPCNT, &(int){3}, sizeof one);
-    }
+    int connection = open_socket(strcmp(mode, "early_keepalive") ? connect : connect_with_keepalive, "10.0.0.1");
+    if (!strcmp(mode, "keepalive")) enable_keepalive(connection);
     log_result("read", read(connection, &one, 1));
     log_result("connect", open_socket(connect, "10.0.0.1"));
 }

@@ -88,6 +88,7 @@ class DescribedDaemon(Daemon):
             triggers=decoded.triggers,
             extends_syncs=decoded.extends_syncs,
             refuses_remaps=decoded.refuses_remaps,
+            ignores_early_keepalive=decoded.ignores_early_keepalive,
             disks=tuple(map(expand, description.disks)),
             setup=tuple(tuple(map(expand, command)) for command in description.setup),
             processes=tuple(

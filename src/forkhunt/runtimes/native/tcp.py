@@ -31,6 +31,9 @@ _WINDOW_UPDATE_SIZE: Final = BUFFER_SIZE // 4
 class Stack(typing.Protocol):
     """What a connection needs from its host."""
 
+    # As in `StartPayload`.
+    ignores_early_keepalive: bool
+
     def get_time(self) -> int:
         """Return the monotonic clock in nanoseconds."""
 
@@ -233,6 +236,8 @@ class Connection(Link):
             self.socket.is_connecting = False
             self.socket.notify()
             self._send(0)
+            if not self._stack.ignores_early_keepalive:
+                self.check_keepalive()
         self._remove_if_finished()
 
     def _handle_acknowledgment(self, expected: int, read_size: int) -> None:

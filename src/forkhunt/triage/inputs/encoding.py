@@ -78,6 +78,8 @@ class RunInputs(Struct, kw_only=True, omit_defaults=True, forbid_unknown_fields=
     compares_value_types: bool = False
     # False for a daemon's run from before a sync covered only the changes that preceded its start.
     has_exact_syncs: bool = False
+    # False for a daemon's run from before keepalive could be set before `connect`.
+    has_early_keepalive: bool = False
 
 
 def compute_digest(*values: object) -> bytes:
