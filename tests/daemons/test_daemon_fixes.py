@@ -60,10 +60,10 @@ def load_daemons(tmp_path_factory):
     return compile_pair
 
 
-def recheck_first_hit(old, new, scenarios):
+def recheck_first_hit(old, new, scenarios, clients=("new",)):
     hit = next(item for item in scenarios if old.simulator.run(item).divergences)
     forms = old.run_scenarios([encode_scenario(hit)], ()).candidates
-    return new.recheck(RecheckRequest(Cause("", "", ("new",)), forms, 1, 0), old.simulator.builds)
+    return new.recheck(RecheckRequest(Cause("", "", clients), forms, 1, 0), old.simulator.builds)
 
 
 @pytest.mark.parametrize(("macros", "is_fixed"), [("", False), ("CHECK_STATE", True)], ids=["moved", "fixed"])
@@ -91,9 +91,17 @@ def test_pruned_results_are_no_fix(load_daemons, macros, reason_count):
     assert ["report that value" in reason for reason in reasons] == [True] * reason_count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the order of the values breaks the tie")
-def test_difference_between_two_builds_names_the_faulty_one_too(load_daemons):
-    for error in range(1, 4):
-        engine = load_daemons("results_server", "", f"RELEASE=2 WRONG_RESULTS={error}")
-        [candidate] = engine.run_scenarios([encode_scenario(PLAIN)], ()).candidates
-        assert "new" in engine.analyze(candidate, ()).cause.clients
+@pytest.mark.parametrize("error", [1, 2, 3])
+def test_difference_between_two_builds_names_both(load_daemons, error):
+    engine = load_daemons("results_server", "", f"RELEASE=2 WRONG_RESULTS={error}")
+    [candidate] = engine.run_scenarios([encode_scenario(PLAIN)], ()).candidates
+    assert engine.analyze(candidate, ()).cause.clients == ("new", "old")
+
+
+@pytest.mark.parametrize("is_fixed", [True, False], ids=["fixed", "correct_build_removed"])
+def test_finding_that_names_both_builds_needs_a_successor_of_each(load_daemons, is_fixed):
+    faulty = "WRONG_RESULTS=1 HAS_NEW_FEATURE"
+    old = load_daemons("results_server", "", f"RELEASE=2 {faulty}")
+    macros = ("", "RELEASE=3 HAS_NEW_FEATURE") if is_fixed else (faulty, f"RELEASE=3 {faulty}")
+    result = recheck_first_hit(old, load_daemons("results_server", *macros), [PLAIN], ("new", "old"))
+    assert ["removed instead" in reason for reason in result.inconclusive_reasons] == [True] * (not is_fixed)

@@ -291,11 +291,12 @@ class FixVerifier:
         suspects = tuple(self._list_suspects(cause))
         is_forking = is_fork(smallest.simulator.protocol, smallest.divergence)
         others = self._succession.old_digests.keys() - set(suspects)
-        is_uncontested = check.outcome == "uncontested" or (
-            not is_forking
-            and others
-            and not any(self._lineage.is_represented(name, suspects) for name in others)
-        )
+        if others:
+            is_removed = not any(self._lineage.is_represented(name, suspects) for name in others)
+        else:
+            # A finding that names every build does not say which one is correct, so each must remain.
+            is_removed = bool(cause and cause.clients) and any(map(self._lineage.is_replaced, suspects))
+        is_uncontested = check.outcome == "uncontested" or (not is_forking and is_removed)
         unchanged = tuple(filter(self._lineage.list_copies, suspects))
         # Of the builds that one node ran, or the suspects of one violation, only one has to be at fault.
         violations = list_needed_violations(

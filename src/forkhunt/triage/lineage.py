@@ -147,6 +147,13 @@ class Lineage:
             for new in self._list_descendants(old_name)
         )
 
+    def is_replaced(self, old_name: str) -> bool:
+        """Test whether every current build resembles another old build more than it does `old_name`."""
+        return not self.list_copies(old_name) and all(
+            self._similarities[old_name, new] < max(self._similarities[other, new] for other in self._old)
+            for new in self._new
+        )
+
     def is_closer_to(self, new_name: str, old_name: str, other_name: str) -> bool:
         """Test whether the current `new_name` descends from `old_name`, rather than from `other_name`."""
         similarity, other_similarity = (self._similarities[name, new_name] for name in (old_name, other_name))

@@ -5,6 +5,15 @@
 #include <stdlib.h>
 #include <time.h>
 #include <unistd.h>
+#ifdef HAS_NEW_FEATURE
+// 256 distinct strings, so that the builds with the feature resemble each other most.
+#define QUOTE(text) #text
+#define TEXT(index) "text of the new feature " QUOTE(index),
+#define TEXTS_4 TEXT(__COUNTER__) TEXT(__COUNTER__) TEXT(__COUNTER__) TEXT(__COUNTER__)
+#define TEXTS_16 TEXTS_4 TEXTS_4 TEXTS_4 TEXTS_4
+#define TEXTS_64 TEXTS_16 TEXTS_16 TEXTS_16 TEXTS_16
+const char *feature_texts[] = {TEXTS_64 TEXTS_64 TEXTS_64 TEXTS_64};
+#endif
 int main(void) {
     printf("release %d\n", RELEASE);
     struct sockaddr_in address = {AF_INET, htons(8080), {htonl(INADDR_LOOPBACK)}};

@@ -160,7 +160,10 @@ def _attribute_execution(simulator: Simulator, hit: Hit) -> tuple[Symptom, set[s
         best = min(options, key=lambda option: len(option[1]))
         if all(clients == best[1] or len(clients) > len(best[1]) for _, clients in options):
             break
-    return best
+    if not simulator.protocol.has_connections:
+        return best
+    # A daemon has no reference model, so nothing tells sides with equally many builds apart.
+    return best[0], set().union(*(clients for _, clients in options if len(clients) == len(best[1])))
 
 
 def _create_trigger_cause(

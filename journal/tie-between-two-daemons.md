@@ -1,0 +1,17 @@
+# A hash decided which of two daemons a finding named
+
+**Found by** an independent model tester of the daemons.
+
+**How it showed.** One of two builds had wrong execution results. For two of three amounts of the error, the finding named only the correct build. A revert was then
+`inconclusive` with the reason that this build was unchanged.
+
+**Cause.** Of sides with equally many builds, attribution took the first, and sides are sorted by value.
+
+**Fix.** For daemons, the finding names the builds of all those sides. Its fix needs a successor of each, as that of a report with several suspects does.
+
+**What remains.** A revert after which the faulty build resembles the other one more than its predecessor is `inconclusive`. From outside it equals the removal of the
+correct build in favor of a second faulty one.
+
+**Cost.** Such a finding has another signature, so a bug that an earlier release of forkhunt stored gets a second finding if it recurs.
+
+**Tests.** `test_difference_between_two_builds_names_both`, `test_finding_that_names_both_builds_needs_a_successor_of_each`.
