@@ -21,7 +21,8 @@ has the old chain, whatever it would have proposed. If the builds execute the bl
 For Tendermint, a successor that repeats the faulty vote as a shadow now rules out a fix, even if its other outputs differ.
 
 **What remains.** Without a mask, two bugs with one symptom still count for each other if the release takes the successor off the old run, and no restart can
-bring it back: in daemons and Raft, in forks, and where the bug needs state that a restart discards. The same holds for a second bug in a larger form of one finding.
+bring it back: in daemons and Raft, in forks, and where the bug needs state that a restart discards (`test_fix_of_a_frequent_bug_is_no_fix_of_a_rare_one_that_needs_uptime`, an expected failure).
+The same holds for a second bug in a larger form of one finding.
 
 | Option | Why not |
 |---|---|

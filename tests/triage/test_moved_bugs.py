@@ -151,3 +151,19 @@ def test_other_constant_is_no_fix_for_a_bug_of_one_amount(load_builds, edit_patc
     if not create_engine("nerova", new).simulator.run(create_transfer_scenario(amount)).divergences:
         pytest.fail(f"the new builds must diverge for the amount {amount}")
     assert not is_fixed(recheck_scenario(load_builds("rare-credit"), new, create_transfer_scenario(9173)))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a restart discards the state that the rare bug needs"
+)
+def test_fix_of_a_frequent_bug_is_no_fix_of_a_rare_one_that_needs_uptime(
+    load_builds, edit_patch, monkeypatch
+):
+    monkeypatch.setattr("forkhunt.triage.old_hits.get_inspectors", lambda _: {})
+    statement = "uint64_t pool = ledger->genesis->block_reward + "
+    bug = edit_patch(
+        "parent-id-reward", statement, f"static int block_count; {statement}(++block_count > 5) * "
+    )
+    assert not is_fixed(
+        recheck_scenario(load_builds(bug, "timestamp-reward"), load_builds(bug, "later-timestamp"))
+    )
