@@ -9,6 +9,10 @@
 
 **Fix.** An old build without a copy or a changed successor is succeeded by the remaining releases of its client.
 
+The tester then fixed only the named release, and kept the other's file. In a protocol with comparable outputs, each unchanged release of the suspect's
+client must now reach the faulty step too, or timing decides. Other protocols do not get this: there, an unchanged release in the suspect's role would
+fire the rules that the changed one misses, and so excuse it.
+
 **Cost.** A rollback to a correct release needs the evidence of any fix. It is `inconclusive` if the bug is rare and that release leaves the old run.
 
-**Test.** `test_rollback_to_the_previous_release_needs_evidence_of_a_fix` in `tests/triage/test_report_doubts.py`.
+**Test.** `test_rollback_to_the_previous_release_needs_evidence_of_a_fix` and `test_unchanged_release_of_the_suspect_needs_evidence_too` in `tests/triage/test_report_doubts.py`.

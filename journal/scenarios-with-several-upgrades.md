@@ -10,8 +10,11 @@
 | With three releases of a client, correct builds got `rejected`. | A build with the file of the newest old release was no successor of the two older ones. | The `release_of` and `upgrades` of the old campaign say which old builds are one client's. |
 | A stored downgrade was replaced by the declared upgrade, and a release that forks in it was `clean`. | Any declared pair of the client passed for it. | If the old campaign declared other pairs, the new ones are reversed or chained in the same way, as a trial. A finding that needs such a pair is `inconclusive` until it is declared. |
 
+With other triggers than `finalize`, bindings, substitutions and minimization still had the downgrade, as the retest showed. They now keep such a
+chain only unchanged (`remove_added_upgrades`).
+
 Ordering all triggers by height was not safe: a node can send a message of an old height at any time, or never.
 
 **Cost.** Further variants for each scenario with an upgrade. One with over 256 combinations of pairs counts as unchecked.
 
-**Tests.** The last seven in `tests/search/test_upgrades.py`.
+**Tests.** The last eight in `tests/search/test_upgrades.py`.

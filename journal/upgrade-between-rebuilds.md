@@ -11,6 +11,9 @@ test of a fix, although `c` still trapped on those files. A divergence after an 
 in the minimized form and its timing variants. A hit that needs this upgrade makes the result `inconclusive`. It is no finding, since no campaign
 says that the new build must read those files.
 
+A model tester of this fix found that undoing a format change no longer fixed a downgrade. Its source is a candidate that never shipped, so a pair that the old
+`upgrades` or `release_of` show to be a downgrade is exempt (`test_undoing_a_format_change_fixes_a_downgrade`).
+
 **Cost.** A second comparison of timings for such bugs. A release that drops the old format on purpose needs a waiver.
 
 **Tests.** `test_upgrade_between_rebuilds_of_the_faulty_build_is_no_fix_of_a_trap` and `..._of_a_finding` in `tests/triage/test_report_doubts.py`.

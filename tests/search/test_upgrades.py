@@ -1,6 +1,6 @@
 """No generated, mutated, substituted or rebound scenario restarts a node into a build that was not paired."""
 
-from itertools import islice
+from itertools import islice, pairwise
 from pathlib import Path
 from random import Random
 
@@ -297,3 +297,22 @@ def test_declared_upgrade_does_not_stand_for_a_stored_downgrade(
     assert count == is_unchecked and scenario in scenarios
     declared = [item for item in scenarios if list_upgrades(item) == {("c-1", "c-2")}]
     assert declared and Lineage(old, new).has_untested_upgrade(scenario, declared)
+
+
+def test_experiments_and_bindings_add_no_pair_to_upgrades_without_a_fixed_order(
+    clean_simulator, tmp_path, monkeypatch
+):
+    chain, clean = create_chain("precommit"), clean_simulator.builds
+    old, new = (
+        create_releases(clean["c"], tmp_path, "c", tags, is_declared=False) | {"go": clean["go"]}
+        for tags in ("abc", "def")
+    )
+    _, scenarios = list_rerun_scenarios(monkeypatch, old, new, chain)
+    scenarios += [replace_client(chain, [0], "c-3"), substitute_client(chain, "c-2", "c-1")]
+    assert chain in scenarios and list_targets(replace_client(chain, [1], "c-3")) == ["c-2", "c-3"]
+    for scenario in scenarios:
+        clients = scenario.clients[0], *list_targets(scenario)
+        assert {(old, new) for old, new in pairwise(clients) if old != new} <= {
+            ("c-1", "c-2"),
+            ("c-2", "c-3"),
+        }

@@ -242,3 +242,32 @@ def test_rollback_to_the_previous_release_needs_evidence_of_a_fix(load_builds, m
         else:
             reasons = list_doubts(find_report(load_builds(bug)), old, new)
         assert bool(reasons) == has_bug
+
+
+@pytest.mark.parametrize("has_bug", [True, False])
+def test_unchanged_release_of_the_suspect_needs_evidence_too(
+    load_builds, rebuild_client, monkeypatch, has_bug
+):
+    monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 20)
+    for bug in ("parent-id-reward", "parent-id-trap"):
+        previous = (load_builds(bug, "later-timestamp") if has_bug else load_builds())["c"]
+        old = create_release_pair(previous, load_builds(bug))
+        new = old | {"c": rebuild_client(load_builds()["c"])}
+        if bug == "parent-id-reward":
+            reasons = recheck_scenario(old, new).inconclusive_reasons
+        else:
+            reasons = list_doubts(find_report(load_builds(bug)), old, new)
+        assert bool(reasons) == has_bug
+
+
+def test_undoing_a_format_change_fixes_a_downgrade(load_builds, rebuild_client):
+    """The source of a downgrade is the candidate, so no validator has its files."""
+    previous = load_builds("trap-on-old-format")
+    old = create_release_pair(previous["c"], load_builds())
+    new = create_release_pair(
+        rebuild_client(previous["c"], b"y"), previous | {"c": rebuild_client(previous["c"])}
+    )
+    rules = (structs.replace(UPGRADE.rules[0], client="c-previous"),)
+    assert not list_doubts(
+        find_report(old, structs.replace(RARE_ID, rules=rules), "client_failure"), old, new
+    )

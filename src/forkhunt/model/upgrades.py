@@ -72,9 +72,22 @@ def restrict_upgrades(scenario: Scenario, allowed: Container[Upgrade]) -> Scenar
     return structs.replace(scenario, rules=tuple(rules))
 
 
+def remove_added_upgrades(variant: Scenario, original: Scenario) -> Scenario:
+    """Return `variant` without the upgrades that `original` did not intend, or has at other triggers."""
+    intended = list_intended_upgrades(original)
+    is_unchanged = list_intended_upgrades(variant) == intended and _list_triggers(variant) == _list_triggers(
+        original
+    )
+    return variant if is_unchanged else restrict_upgrades(variant, intended)
+
+
+def _list_triggers(scenario: Scenario) -> list[tuple[Match, str]]:
+    return [(rule.at, rule.client) for rule in scenario.rules if isinstance(rule, Crash) and rule.client]
+
+
 def replace_first_clients(scenario: Scenario, clients: Iterable[str]) -> Scenario:
     """Return `scenario` whose nodes start with `clients`, without any upgrade that it did not have."""
-    return restrict_upgrades(structs.replace(scenario, clients=tuple(clients)), list_upgrades(scenario))
+    return remove_added_upgrades(structs.replace(scenario, clients=tuple(clients)), scenario)
 
 
 def list_first_clients(scenario: Scenario) -> tuple[str, ...]:

@@ -12,7 +12,7 @@ from forkhunt.model.build import Build
 from forkhunt.model.description import MAX_VARIANTS
 from forkhunt.model.scenario import Crash, Scenario
 from forkhunt.model.scenario_validation import validate_clients
-from forkhunt.model.upgrades import Upgrade, list_upgrades, restrict_upgrades
+from forkhunt.model.upgrades import Upgrade, list_intended_upgrades, restrict_upgrades
 from forkhunt.simulator.releases import list_declared_upgrades
 from forkhunt.simulator.simulator import Simulator
 
@@ -76,18 +76,27 @@ def bind_scenario(
     validate_clients(scenario, old_digests)
     counterparts = {
         upgrade: _list_counterparts(simulator, old_digests, upgrade)
-        for upgrade in sorted(list_upgrades(scenario))
+        for upgrade in sorted(list_intended_upgrades(scenario))
     }
     upgrading = (
         bindings[0] | dict(zip(upgrade, counterpart, strict=True))
         for upgrade in counterparts
         for counterpart in counterparts[upgrade]
     )
+    allowed = {pair for pairs in counterparts.values() for pair in pairs}
+
+    def is_same_upgrade(binding: Binding, upgrade: Upgrade) -> bool:
+        return (binding[upgrade[0]], binding[upgrade[1]]) in counterparts[upgrade] and all(
+            binding[name] == name or simulator.digests[binding[name]] == old_digests[name] for name in upgrade
+        )
+
     variants: dict[Scenario, Binding] = {}
     for binding in (*bindings, *upgrading):
         variant = apply_binding(scenario, binding)
-        allowed = {pair for pairs in counterparts.values() for pair in pairs}
-        for configured in _list_configurations(simulator, restrict_upgrades(variant, allowed)):
+        # With the old names or builds, upgrades without a fixed order run as they did.
+        if not all(is_same_upgrade(binding, upgrade) for upgrade in counterparts):
+            variant = restrict_upgrades(variant, allowed)
+        for configured in _list_configurations(simulator, variant):
             variants.setdefault(configured, binding)
     return variants
 
@@ -97,7 +106,9 @@ def list_allowed_upgrades(
 ) -> set[Upgrade]:
     """Return the current pairs between which a variant of the old `scenario` may restart a node."""
     return {
-        pair for item in list_upgrades(scenario) for pair in _list_counterparts(simulator, old_digests, item)
+        pair
+        for item in list_intended_upgrades(scenario)
+        for pair in _list_counterparts(simulator, old_digests, item)
     }
 
 

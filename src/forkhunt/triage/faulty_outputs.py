@@ -276,7 +276,7 @@ class OutputChecker:
         return OutputCheck("corrected" if self._is_contested(dissenters) else "uncontested")
 
     def _check_failure(self, failure: ClientFailure, trial: int) -> OutputCheck:
-        successors = self._lineage.list_successors(failure.client)
+        successors = self._list_possibly_faulty([failure.client])
         if (comparison := self._compare_nodes([failure.node], trial).get(failure.node)) is None:
             return UNKNOWN
         _, old, new = comparison
@@ -320,6 +320,12 @@ class OutputChecker:
 
     def _list_successors(self, old_names: Iterable[str]) -> set[str]:
         return {new for old in old_names for new in self._lineage.list_successors(old)}
+
+    def _list_possibly_faulty(self, old_names: Iterable[str]) -> set[str]:
+        """Another release of a faulty build can have its bug, and have left the old run before it."""
+        names = list(old_names)
+        releases = map(self._lineage.list_unchanged_releases, names) if self._is_comparable else ()
+        return self._list_successors(names).union(*releases)
 
     def _is_contested(self, changed: Collection[str]) -> bool:
         """Test whether the old builds `changed`, with which no current one agrees, were not just removed."""
@@ -372,7 +378,7 @@ class OutputChecker:
             return OutputCheck("uncontested")
         for old_name in changed_names:
             nodes = [node for node, name in changed if name == old_name]
-            for successor in self._lineage.list_successors(old_name):
+            for successor in self._list_possibly_faulty([old_name]):
                 if not any(new.get((node, successor)) in values for node in nodes):
                     return UNKNOWN
         return OutputCheck("corrected", output=_find_finalization(comparisons[faulty[0][0]].actual, height))
@@ -476,7 +482,7 @@ class OutputChecker:
         # Otherwise the fault depends on something that no shadow has, such as the files of another build.
         is_reproduced = len(omitting) < len(old)
         expected = list(map(describe_behavior, omitting))
-        behaviors = (describe_behavior(new[name]) for name in self._list_successors(clients))
+        behaviors = (describe_behavior(new[name]) for name in self._list_possibly_faulty(clients))
         if not (omitting and is_reproduced and all(behavior in expected for behavior in behaviors)):
             return UNKNOWN
         omitted = faulty - _list_votes(omitting[0], time_ms + 1)

@@ -124,9 +124,15 @@ class Lineage:
 
     def list_successors(self, old_name: str) -> list[str]:
         """Return the builds that can descend from `old_name`, or else its client's remaining releases."""
-        return self._list_descendants(old_name) or [
+        return self._list_descendants(old_name) or self.list_unchanged_releases(old_name)
+
+    def list_unchanged_releases(self, old_name: str) -> list[str]:
+        """Return the current builds with the file of an old release of the client of `old_name`."""
+        changed = self._list_changed_builds()
+        return [
             new
             for new in self._new
+            if new not in changed
             if _OTHER_CLIENT_FACTOR * self._similarities[old_name, new] >= 1
             or any(new in self.list_copies(other) for other in self._list_linked_builds([old_name]))
         ]
@@ -153,6 +159,13 @@ class Lineage:
             self._similarities[old_name, new] < max(self._similarities[other, new] for other in self._old)
             for new in self._new
         )
+
+    def is_downgrade(self, upgrade: Upgrade) -> bool:
+        """Test whether the old campaign had the source of `upgrade` as the later release."""
+        is_declared, is_reverse_declared = (pair in self._old_upgrades for pair in (upgrade, upgrade[::-1]))
+        if is_declared != is_reverse_declared:
+            return is_reverse_declared
+        return self._old[upgrade[1]].release_of == upgrade[0]
 
     def is_closer_to(self, new_name: str, old_name: str, other_name: str) -> bool:
         """Test whether the current `new_name` descends from `old_name`, rather than from `other_name`."""

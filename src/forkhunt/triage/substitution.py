@@ -5,7 +5,7 @@ from collections.abc import Collection
 from msgspec import structs
 
 from forkhunt.model.scenario import Crash, Scenario
-from forkhunt.model.upgrades import list_upgrades, restrict_upgrades
+from forkhunt.model.upgrades import remove_added_upgrades
 from forkhunt.simulator.releases import list_comparable_groups
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
@@ -29,7 +29,7 @@ def replace_client(scenario: Scenario, nodes: Collection[int], client: str) -> S
         for rule in scenario.rules
     )
     clients = tuple(client if node in nodes else name for node, name in enumerate(scenario.clients))
-    return restrict_upgrades(structs.replace(scenario, clients=clients, rules=rules), list_upgrades(scenario))
+    return remove_added_upgrades(structs.replace(scenario, clients=clients, rules=rules), scenario)
 
 
 def substitute_client(scenario: Scenario, old: str, new: str) -> Scenario:
@@ -39,7 +39,7 @@ def substitute_client(scenario: Scenario, old: str, new: str) -> Scenario:
         for rule in scenario.rules
     )
     clients = tuple(new if name == old else name for name in scenario.clients)
-    return restrict_upgrades(structs.replace(scenario, clients=clients, rules=rules), list_upgrades(scenario))
+    return remove_added_upgrades(structs.replace(scenario, clients=clients, rules=rules), scenario)
 
 
 def create_uniform_scenario(scenario: Scenario, client: str) -> Scenario:
