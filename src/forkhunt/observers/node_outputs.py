@@ -4,8 +4,6 @@ from collections.abc import Mapping
 from types import MappingProxyType
 from typing import NamedTuple
 
-import numpy as np
-
 from forkhunt.model import abi
 from forkhunt.simulator.memory import read_payload
 from forkhunt.simulator.run import Run
@@ -42,9 +40,6 @@ def read_outputs(run: Run, node: int) -> list[BuildOutputs]:
     for index in (node, *run.get_shadows(node)):
         outputs: dict[int, Output] = {}
         table = records[is_output & (records["node"] == index)]
-        if run.protocol.has_connections:
-            # The argument has the JSON types of a value, which can be all that a fix changes.
-            table["digest"] ^= np.where(table["kind"] == abi.FINALIZE, table["header"] >> 16 & 0xFFFF, 0)
         rows = table[["digest", "client", "time", "height", "kind", "type"]].tolist()
         for row_index, (digest, client, time_ms, height, kind, message_type) in enumerate(rows):
             if digest not in outputs:
