@@ -12,6 +12,9 @@
 coordinator can save a copy of a record at any later time, and only those ids make it harmless. Nothing limits an executor during one job:
 ending it would leave large builds without any verdict.
 
+A second look measured 524 bytes for each completed analysis, in the reducer alone, over 50,000 of them. The documented 4 GiB would thus hold several million, and the samples of a class
+grow only with the square root of its hits. An id can be dropped only once no stream can still add its record, and nothing ends a paused coordinator's stream.
+
 **Cost.** Two copies of one result can add two audits.
 
 **Test.** `tests/cluster/test_resource_bounds.py`.

@@ -11,6 +11,7 @@ prefers another coordinator. By then, the workers have returned to the first one
 **Not fixed.** Two coordinators that keep their workers can still reserve the same scenarios. Withdrawing a unit is unsafe, because a third
 coordinator may have handed it out. The campaign then runs more scenarios, never fewer.
 The log has no order between streams, so choosing one of two concurrent reservations is consensus, which its reads and writes cannot give without waiting for the other scheduler.
+Waiting would stop the campaign whenever one coordinator is cut off. [A unit that is saved late](unit-saved-after-settlement.md) also exceeds the limit.
 
 **Cost.** Such a campaign gets no new unit for 2 s after a failover.
 
