@@ -29,6 +29,8 @@ Only the search around the finding, or the campaign, can find the new trigger (`
 The same holds for a timeout that moves a bug beyond those factors.
 
 **Cost.** Up to 12 more variants for each timing test. The true fix of a bug that needs one exact lateness is `inconclusive`, since the old build rarely shows it
-in the variants. No stored scenario runs differently.
+in the variants. Scaled variants also hit less often. For a raftkv fork with a second leader, 11% diverged instead of 18%, and 3 of 373 with that rule instead of 11 of 268,
+which made its true fix `inconclusive`. So for a daemon's fork, ten scaled forks without any broken rule also suffice, and unscaled variants then give the ten hits with the rule,
+within a work limit of their own (`test_variants_keep_their_times_after_enough_similar_hits`). Other findings and reports just need more variants. No stored scenario runs differently.
 
 **Tests.** `test_longer_timeout_is_no_fix_for_a_bug_of_one_lateness`, `test_longer_timeout_is_no_fix`.

@@ -17,6 +17,7 @@ from forkhunt.model.scenario import Drop, Match, Scenario, Submit
 from forkhunt.model.work import RecheckRequest
 from forkhunt.protocols.nerova.inputs.transaction_types import BatchStep, Transaction
 from forkhunt.triage import tuning
+from forkhunt.triage.timing_variants import TimingVariants
 
 TENDERMINT_INPUTS = Path(__file__).parents[1] / "tendermint"
 QUORUM_PATCH = CLIENTS_DIRECTORY / "tendermint" / "patches" / "malachite-quorum.patch"
@@ -66,6 +67,17 @@ def test_longer_timeout_is_no_fix(load_builds, edit_patch, condition, pause_ms, 
     scenario = structs.replace(load_scenario(GATE_INPUTS / "pause-1337.toml"), stakes=stakes)
     assert not is_fixed(recheck_scenario(load_builds(bug), load_builds(bug, timeout), scenario))
     assert is_fixed(recheck_scenario(load_builds(bug), load_builds(timeout), scenario))
+
+
+@pytest.mark.parametrize("has_similar_hits", [True, False])
+def test_variants_keep_their_times_after_enough_similar_hits(monkeypatch, has_similar_hits):
+    monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 100)
+    scenario = load_scenario(GATE_INPUTS / "pause-1337.toml")
+    variants = TimingVariants(
+        scenario, lambda variant: variant.rules[0].duration_ms == 1337, 0, lambda _: has_similar_hits
+    )
+    durations_ms = [variant.rules[0].duration_ms for variant in variants]
+    assert (variants.is_conclusive, 1337 in durations_ms[:10]) == (has_similar_hits, False)
 
 
 def test_fix_of_a_frequent_bug_is_no_fix_of_a_rare_one_in_native_builds(load_builds, edit_patch):

@@ -303,7 +303,10 @@ class FixVerifier:
             smallest.simulator, Hit(smallest.scenario, smallest.result, smallest.divergence)
         )
         alternatives = {name for violation in violations for name in violation.other_suspects}
-        is_each_faulty = cause and cause.clients and not (alternatives or list_upgrades(smallest.scenario))
+        is_tie = not (is_forking or others)
+        is_each_faulty = (
+            cause and cause.clients and not (alternatives or is_tie or list_upgrades(smallest.scenario))
+        )
         is_unchanged = all(map(self._lineage.list_copies, alternatives.union(suspects)))
         # A change to another build can hide a fork, but not a difference in execution from that build.
         if (is_forking or is_uncontested) and unchanged and (is_each_faulty or is_unchanged):
@@ -349,7 +352,10 @@ class FixVerifier:
             uncovered_count += not is_covered
             return is_covered
 
-        variants = TimingVariants(smallest.scenario, is_covered_hit, seed)
+        def is_similar_hit(_: Scenario) -> bool:
+            return (hit := old_hits.find_unexplained_fork()) is not None and runs.covers_hit(hit)
+
+        variants = TimingVariants(smallest.scenario, is_covered_hit, seed, is_similar_hit)
         missed = MissedInputs(smallest.scenario, smallest.result, bindings)
         for variant in variants:
             runs = VariantRuns(self._simulator.protocol, smallest.result.fired_rules)

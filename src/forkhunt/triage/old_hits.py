@@ -4,7 +4,7 @@ from functools import cached_property
 
 from forkhunt.model.evidence import Mask
 from forkhunt.model.scenario import Scenario
-from forkhunt.observers.symptoms import list_symptoms
+from forkhunt.observers.symptoms import is_fork, list_symptoms
 from forkhunt.simulator.result import Hit
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.attribution.behaviors import list_fork_violations
@@ -25,18 +25,30 @@ class OldHitFilter:
     def __init__(self, simulator: Simulator, original: Hit, suspect: str) -> None:
         self._simulator, self._original, self._suspect = simulator, original, suspect
         self._symptom_keys = _list_symptom_keys(simulator, original)
+        self._last_hits: list[Hit] = []
 
     def find_old_hit(self, simulator: Simulator, variant: Scenario) -> Hit | None:
         """Return a hit of `variant` with the finding's symptom and, if a mask removes that, its cause."""
         result = simulator.run(variant)
-        hits = (Hit(variant, result, divergence) for divergence in result.divergences)
+        self._last_hits = [Hit(variant, result, divergence) for divergence in result.divergences]
         own_hits = (
             hit
-            for hit in hits
+            for hit in self._last_hits
             if not self._symptom_keys.isdisjoint(_list_symptom_keys(simulator, hit))
             and (not self._mask or self._is_removed(simulator, hit, self._mask))
         )
         return next(own_hits, None)
+
+    def find_unexplained_fork(self) -> Hit | None:
+        """Return a fork of the last variant that breaks no rule, if the finding is a daemon's fork.
+
+        A daemon's log shows the broken rule in only some forks of one bug.
+        """
+        protocol = self._simulator.protocol
+        if not (protocol.has_connections and is_fork(protocol, self._original.divergence)):
+            return None
+        forks = (hit for hit in self._last_hits if is_fork(protocol, hit.divergence))
+        return next((hit for hit in forks if not list_fork_violations(self._simulator, hit)), None)
 
     @cached_property
     def _mask(self) -> Mask:

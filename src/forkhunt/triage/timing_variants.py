@@ -2,7 +2,7 @@
 
 The old and the current builds run the same variants of a scenario. If a change only moves the bug to other
 timings, the next variant that shows it is as likely to do so on the current builds as on the old ones.
-That needs every variant to scale the scenario's times: a bug can depend on one of them minus a timeout.
+That needs variants that scale the scenario's times: a bug can depend on one of them minus a timeout.
 """
 
 import re
@@ -53,11 +53,27 @@ def _scale_network(network: Network, scale: float) -> Network:
     )
 
 
-class TimingVariants:
-    """Yields variants of `scenario` for the current builds, until enough are `is_old_hit`."""
+def _limit_variants(draw_variant: Callable[[], Scenario]) -> Iterator[Scenario]:
+    variants = islice(iter(draw_variant, None), tuning.MAX_TIMING_VARIANT_COUNT)
+    return take_within_work(variants, tuning.MAX_TIMING_VARIANT_WORK)
 
-    def __init__(self, scenario: Scenario, is_old_hit: Callable[[Scenario], bool], seed: int) -> None:
+
+class TimingVariants:
+    """Yields variants of `scenario` for the current builds, until enough are `is_old_hit`.
+
+    Scaled times make a hit rarer. So once enough variants were `is_similar_hit` or old hits, the others keep
+    the times of `scenario`.
+    """
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        is_old_hit: Callable[[Scenario], bool],
+        seed: int,
+        is_similar_hit: Callable[[Scenario], bool] = lambda _: False,
+    ) -> None:
         self._scenario, self._is_old_hit, self._random = scenario, is_old_hit, Random(seed)
+        self._is_similar_hit = is_similar_hit
         self.hit_count = 0
 
     @property
@@ -66,14 +82,24 @@ class TimingVariants:
         return self.hit_count >= tuning.CONCLUSIVE_HIT_COUNT
 
     def __iter__(self) -> Iterator[Scenario]:
-        variants = islice(iter(self._draw_variant, None), tuning.MAX_TIMING_VARIANT_COUNT)
-        for variant in take_within_work(variants, tuning.MAX_TIMING_VARIANT_WORK):
+        similar_count = 0
+        for variant in _limit_variants(self._draw_variant):
+            yield variant
+            is_hit = self._is_old_hit(variant)
+            self.hit_count += is_hit
+            similar_count += is_hit or self._is_similar_hit(variant)
+            if similar_count >= tuning.CONCLUSIVE_HIT_COUNT:
+                break
+        else:
+            return
+        for variant in () if self.is_conclusive else _limit_variants(lambda: self._create_variant(1)):
             yield variant
             self.hit_count += self._is_old_hit(variant)
             if self.is_conclusive:
-                # These keep the network, since correct builds can stall on a much slower one.
-                yield from map(self._create_variant, tuning.WIDE_TIME_SCALES if self._scenario.rules else ())
-                return
+                break
+        if self.is_conclusive and self._scenario.rules:
+            # These keep the network, since correct builds can stall on a much slower one.
+            yield from map(self._create_variant, tuning.WIDE_TIME_SCALES)
 
     def _draw_variant(self) -> Scenario:
         scale = 2 ** self._random.uniform(-1, 1)
