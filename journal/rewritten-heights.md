@@ -23,6 +23,11 @@ Three cases have the same responses as a correct daemon, so no check can report 
 Lost last heights equal a node without a quorum, or a lagging replica. After a restart, a node may have to fetch any height again.
 A daemon whose errors for pruned heights do not all match `skip` now gets this report.
 
+An independent model tester of this check found three faults. A correct compaction between two requests of the final query looked like a
+gap, so without `skip` an earlier height must now have an answer after the last error. Lost `results` counted as pruned, and now count as a lost
+height. And the added requests changed the trace digest of stored findings, so recordings without the key `checks_lost_heights` omit them.
+A height whose request hangs still gets no report: a timeout does not show that a daemon lacks the value.
+
 **Cost.** Twice the successful queries. Runs of daemons with a `query` and without a divergence get other trace digests.
 
 **Test.** `tests/native/test_final_query.py`.

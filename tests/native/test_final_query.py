@@ -2,6 +2,8 @@
 
 import pytest
 from described_programs import DescribedRun, format_crash
+from msgspec import structs
+from program_builds import PROGRAMS
 
 from forkhunt.cli.main import run_command
 from forkhunt.runtimes.native.lost_heights import LostHeights
@@ -60,6 +62,20 @@ def test_lost_height_is_reported(tmp_path, capsys):
     assert [(item.node, item.message[:12]) for item in run.result.failures] == [(0, "lost height:")]
     assert run_command(["simulate", str(run.campaign_path), str(run.scenario_path), "--output", bundle]) == 0
     assert run_command(["replay", bundle]) == 0
+
+
+@pytest.mark.parametrize(("mode", "failure_count"), [("compaction", 0), ("decision", 2), ("results", 2)])
+def test_gap_is_a_lost_height_unless_the_earlier_heights_are_gone_too(tmp_path, mode, failure_count):
+    query = 'query = { port = 7000, path = "/v/$height", results = { port = 7000, path = "/r/$height" } }'
+    run = DescribedRun(tmp_path, f"history {mode}", daemon=query)
+    result = run.simulator.run(structs.replace(run.scenario, heights=4))
+    assert [failure.message[:12] for failure in result.failures] == ["lost height:"] * failure_count
+    assert result.divergences == ()
+
+
+def test_finding_from_before_the_check_of_lost_heights_still_replays():
+    # Commit 091e11e saved this divergence, of the mode `gap`.
+    assert run_command(["replay", str(PROGRAMS.parent / "skipped-height.bundle")]) == 0
 
 
 def test_two_outages_are_no_lost_height(tmp_path):

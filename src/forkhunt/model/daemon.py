@@ -28,6 +28,7 @@ class RpcPlan(NamedTuple):
     # As in `StartPayload`.
     keeps_whole_fractions: bool = False
     ignores_value_types: bool = False
+    ignores_lost_heights: bool = False
 
 
 class Launch(NamedTuple):

@@ -48,6 +48,7 @@ class StartPayload(Struct, omit_defaults=True):
     - `extends_syncs`: a sync also covers the changes that other threads make during it.
     - `refuses_remaps`: `mremap` of anonymous memory fails, so that `realloc` copies.
     - `ignores_early_keepalive`: a socket sends no probe if keepalive was set before `connect`.
+    - `ignores_lost_heights`: the final query does not return to a height that had only errors.
     """
 
     heights: int
@@ -59,6 +60,7 @@ class StartPayload(Struct, omit_defaults=True):
     extends_syncs: bool = False
     refuses_remaps: bool = False
     ignores_early_keepalive: bool = False
+    ignores_lost_heights: bool = False
 
 
 def encode_message(message_type: int, height: int, round_number: int, body: bytes) -> bytes:

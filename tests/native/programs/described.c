@@ -205,6 +205,21 @@ static void rewrite_value(const char *mode, int index) {
     }
 }
 
+// Answers heights 1 to 4 on two paths. From its second request for height 2 on, it lacks some answers.
+static void serve_history(const char *mode) {
+    int listener = open_socket(bind, "0.0.0.0"), request_count = 0;
+    listen(listener, 1);
+    for (char request[4096];;) {
+        int connection = accept(listener, NULL, NULL);
+        read(connection, request, sizeof request);
+        int height = atoi(request + 7), is_results = request[5] == 'r';
+        request_count += height == 2 && !is_results;
+        int is_lost = !strcmp(mode, "compaction") ? height <= 2 : height == 2 && is_results == !strcmp(mode, "results");
+        dprintf(connection, "HTTP/1.1 %d OK\r\n\r\nvalue", height > 4 || (request_count > 1 && is_lost) ? 500 : 200);
+        close(connection);
+    }
+}
+
 int main(int count, char **arguments) {
     const char *mode = arguments[1], *parameter = arguments[count - 1];
     if (!strcmp(mode, "request")) return send_request(parameter);
@@ -232,6 +247,8 @@ int main(int count, char **arguments) {
             usleep(is_fast ? 100000 : 400000);
             dprintf(1, "height=%d value=%s\n", height, is_fast && height == 3 ? parameter : "0");
         }
+    } else if (!strcmp(mode, "history")) {
+        serve_history(parameter);
     } else if (!strcmp(mode, "rewrite")) {
         rewrite_value(arguments[2], atoi(parameter));
     } else if (!strcmp(mode, "poll_clock")) {

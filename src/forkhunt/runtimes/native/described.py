@@ -84,6 +84,7 @@ class DescribedDaemon(Daemon):
                 variables,
                 decoded.keeps_whole_fractions,
                 decoded.ignores_value_types,
+                decoded.ignores_lost_heights,
             ),
             triggers=decoded.triggers,
             extends_syncs=decoded.extends_syncs,

@@ -18,10 +18,12 @@ class LostHeights:
     """A height is lost if it keeps getting errors, also just before and after an answer for a later one.
 
     Unless the description `recognizes_pruning`, errors for the first heights can mean that they are pruned.
+    An earlier height must then still have an answer after the last error.
     """
 
     def __init__(self, recognizes_pruning: bool) -> None:
-        self._counts_errors = recognizes_pruning
+        self._recognizes_pruning = recognizes_pruning
+        self._first_answered_height: int | None = None
         self._failed_heights: list[int] = []
         # Each failed height, with a later one that had an answer.
         self._suspects: deque[tuple[int, int]] = deque()
@@ -34,12 +36,13 @@ class LostHeights:
         self._outcome = height, True
         if not self._probes:
             self._suspects += ((failed, height) for failed in self._failed_heights)
-            self._failed_heights, self._counts_errors = [], True
+            self._failed_heights = []
+            self._first_answered_height = self._first_answered_height or height
 
     def add_error(self, height: int) -> None:
         """Note that `height`, which once had a value, got errors until its timeout."""
         self._outcome = height, False
-        if self._counts_errors and not self._probes:
+        if (self._recognizes_pruning or self._first_answered_height) and not self._probes:
             self._failed_heights.append(height)
 
     def select_probe(self) -> Probe | None:
@@ -60,4 +63,6 @@ class LostHeights:
                 Probe(later_height, retries=False, is_answered=True),
                 Probe(height, retries=False, is_answered=False),
             )
+            if not self._recognizes_pruning and self._first_answered_height:
+                self._probes.append(Probe(self._first_answered_height, retries=False, is_answered=True))
         return self._probes[0] if self._probes else None

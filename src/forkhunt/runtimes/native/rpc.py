@@ -227,13 +227,13 @@ class RpcClient:
         if value is None:
             self._log_error("query", response.summary)
             if self._has_stopped_retrying():
-                if self._value is None and self._height in self._reported:
+                if self._height in self._reported and not plan.ignores_lost_heights:
                     self._lost_heights.add_error(self._height)
                 self._skip_height()
                 return 0
             return self._query.interval_ms * MILLISECOND_NS
         self._retry_end_ns = self._get_time() + _QUERY_TIMEOUT_NS
-        if self._answered_height is not None:
+        if self._answered_height is not None and (self._value is not None or self._query.results is None):
             self._lost_heights.add_answer(self._height)
         if self._value is None and not value.strip():
             raise StepError(f"daemon.query: the value is empty in the response {body[:LOGGED_BODY_SIZE]!r}")

@@ -80,6 +80,8 @@ class RunInputs(Struct, kw_only=True, omit_defaults=True, forbid_unknown_fields=
     has_exact_syncs: bool = False
     # False for a daemon's run from before keepalive could be set before `connect`.
     has_early_keepalive: bool = False
+    # False for a daemon's run from before the final query returned to the heights that had only errors.
+    checks_lost_heights: bool = False
 
 
 def compute_digest(*values: object) -> bytes:

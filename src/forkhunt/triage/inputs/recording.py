@@ -69,6 +69,7 @@ class _Recorder:
             compares_value_types=protocol.has_connections,
             has_exact_syncs=protocol.has_connections,
             has_early_keepalive=protocol.has_connections,
+            checks_lost_heights=protocol.has_connections,
             initial_weights=tuple(protocol.get_initial_weights(scenario)),
             transactions=tuple(protocol.encode_transactions(scenario)) if has_transactions else (),
         )
