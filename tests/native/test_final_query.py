@@ -74,8 +74,13 @@ def test_gap_is_a_lost_height_unless_the_earlier_heights_are_gone_too(tmp_path, 
 
 
 def test_finding_from_before_the_check_of_lost_heights_still_replays():
-    # Commit 091e11e saved this divergence, of the mode `gap`.
+    # Commit 091e11e saved this divergence, in which a build rewrites height 3 and has lost height 2.
     assert run_command(["replay", str(PROGRAMS.parent / "skipped-height.bundle")]) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a timeout does not show that a value is gone")
+def test_height_whose_request_hangs_is_reported(tmp_path):
+    assert run_daemon(tmp_path, "hang").result.failures
 
 
 def test_two_outages_are_no_lost_height(tmp_path):
