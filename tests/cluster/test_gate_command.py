@@ -153,9 +153,10 @@ def test_usage_error_keeps_a_file_that_is_no_report(tmp_path, monkeypatch, templ
     assert list(tmp_path.iterdir()) == [path]
 
 
-def test_unusable_report_path_leaves_no_other_earlier_report(tmp_path):
-    (path := tmp_path / "gate.md").write_text("clean")
-    assert run_command(["gate", "campaign-1", "--junit", str(tmp_path), "--markdown", str(path)]) == 2
+@pytest.mark.parametrize("name", ["", "n" * 300], ids=["directory", "long_name"])
+def test_unusable_report_path_leaves_no_other_earlier_report(tmp_path, name):
+    (path := tmp_path / "gate.md").write_text(EARLIER_REPORTS[1])
+    assert run_command(["gate", "campaign-1", "--junit", str(tmp_path / name), "--markdown", str(path)]) == 2
     assert path.read_text() == ""
 
 

@@ -1,7 +1,7 @@
 """Empties the report files of `forkhunt gate`, so that no error leaves an earlier `clean` in them."""
 
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import ExitStack, suppress
 from itertools import pairwise
 from pathlib import Path
@@ -22,22 +22,26 @@ def truncate_earlier_reports(arguments: Sequence[str]) -> None:
     names = [value for option, value in pairwise(arguments) if option in _OPTIONS]
     pairs = (argument.partition("=") for argument in arguments)
     names += [value for option, _, value in pairs if option in _OPTIONS and value]
-    truncate_reports(filter(_is_report, map(Path, names)))
+    _apply_to_all(_truncate_report, map(Path, names))
 
 
 def truncate_reports(paths: Iterable[Path]) -> None:
     """Leave an empty, private file at each of `paths`."""
+    _apply_to_all(_truncate_file, paths)
+
+
+def _apply_to_all(function: Callable[[Path], None], paths: Iterable[Path]) -> None:
     # The stack runs every callback, also after one has failed.
     with ExitStack() as stack:
         for path in paths:
-            stack.callback(_truncate_file, path)
+            stack.callback(function, path)
 
 
-def _is_report(path: Path) -> bool:
-    if not path.is_file():
-        return False
-    with path.open("rb") as file:
-        return bool(_REPORT_START.match(file.read(_START_SIZE)))
+def _truncate_report(path: Path) -> None:
+    if path.is_file():
+        with path.open("rb") as file:
+            if _REPORT_START.match(file.read(_START_SIZE)):
+                _truncate_file(path)
 
 
 def _truncate_file(path: Path) -> None:
