@@ -241,8 +241,23 @@ def test_rounds_that_fail_within_the_first_run_count(first_round, expected):
     assert list_blocking_clients(create_voting_client(first_round)) == expected
 
 
-def test_rounds_that_fail_during_a_fault_do_not_count():
-    assert list_blocking_clients(create_voting_client(0), rules=(INJECTION, Drop(duration_ms=20_000))) is None
+@pytest.mark.parametrize(
+    "faults",
+    [(Drop(duration_ms=20_000),), tuple(Drop(at=Match(time_ms=500 * index)) for index in range(40))],
+    ids=["long", "many"],
+)
+def test_endless_rounds_block_although_a_fault_outlasts_the_last_round(faults):
+    assert list_blocking_clients(create_voting_client(0), rules=(INJECTION, *faults)) == ("a", "b")
+
+
+def test_rounds_that_a_fault_fails_do_not_count():
+    client = create_voting_client(0)
+
+    def run_step(item):
+        has_vote = item.kind == abi.MESSAGE and len(item.payload) > 1 and item.time_ms < 5 * MAX_ROUND
+        return [encode_finalization(2, b"v")] if has_vote else client(item)
+
+    assert list_blocking_clients(run_step, rules=(INJECTION, Drop(duration_ms=20_000))) is None
 
 
 def test_endless_rounds_block_beside_injected_votes_for_many_rounds(monkeypatch):

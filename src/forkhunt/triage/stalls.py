@@ -28,6 +28,7 @@ from forkhunt.model.scenario import (
     Forge,
     Hold,
     Inject,
+    Isolate,
     Network,
     Partition,
     Pause,
@@ -100,6 +101,11 @@ def _select_rules(scenario: Scenario, *rule_types: type) -> Scenario:
         if isinstance(rule, rule_types) and not has_twin and not is_wipe:
             rules.append(rule)
     return structs.replace(scenario, rules=tuple(rules), byzantine=(), twins=())
+
+
+def _remove_rules(scenario: Scenario, *rule_types: type) -> Scenario:
+    rules = (rule for rule in scenario.rules if not isinstance(rule, rule_types))
+    return structs.replace(scenario, rules=tuple(rules))
 
 
 def _remove_unreached_rules(scenario: Scenario, result: RunResult) -> Scenario:
@@ -439,19 +445,29 @@ def _is_stall_forbidden(simulator: Simulator, scenario: Scenario) -> bool:
     return failed_count >= tuning.FAILED_ROUND_COUNT
 
 
+def _shorten_faults(scenario: Scenario) -> Scenario:
+    def shorten_rule(rule: Rule) -> Rule:
+        names = {"duration_ms", "delay_ms", "down_ms"}.intersection(rule.__struct_fields__)
+        limit_ms = tuning.SHORT_FAULT_MS
+        return structs.replace(rule, **{name: min(getattr(rule, name), limit_ms) for name in names})
+
+    return structs.replace(scenario, rules=tuple(map(shorten_rule, scenario.rules)))
+
+
 def _list_variants_without_excuses(
     protocol: Protocol, scenario: Scenario, state: StalledState
 ) -> list[Scenario]:
-    """Latency, a twin or injected votes can excuse a stall that needs none of them."""
+    """Latency, a twin, injected votes or long faults can excuse a stall that needs none of them."""
     variants = [scenario]
+    if _get_lowest_position(state)[1] >= tuning.FAILED_ROUND_COUNT:
+        variants += [_shorten_faults(scenario), _remove_rules(scenario, *_TRANSIENT_FAULTS, Isolate)]
     if scenario.network.max_delay_ms > Network().max_delay_ms:
-        variants.append(structs.replace(scenario, network=Network()))
+        variants += [structs.replace(variant, network=Network()) for variant in variants]
     if state.injected_round_count:
-        rules = tuple(rule for rule in scenario.rules if not isinstance(rule, Corrupt | Forge | Inject))
-        variants += [structs.replace(variant, rules=rules) for variant in variants]
+        variants += [_remove_rules(variant, Corrupt, Forge, Inject) for variant in variants]
     if scenario.twins:
         variants += filter(None, [remove_twins(protocol, variant) for variant in variants])
-    return variants[1:]
+    return [variant for index, variant in enumerate(variants) if variant not in variants[:index]][1:]
 
 
 def _list_necessary_clients(simulator: Simulator, scenario: Scenario, result: RunResult) -> tuple[str, ...]:
