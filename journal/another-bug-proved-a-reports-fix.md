@@ -22,7 +22,10 @@ The first attempt concluded that no run of that release differs from one of a co
 **Fix.** Once the timing variants pass, the old builds run up to their last heights, and their nodes then restart into the successors, which so get
 the old chain. A stall or failure there is a doubt. A build that cannot read the old files stops on any chain, so the same restart must pass in one of 8 timing variants.
 
-**Cost.** Two to twelve further runs for each such report and binding. A true fix is `inconclusive` if the old build had written the cause of its halt to its files, without a crash in the scenario.
+**Cost.** Two to twelve further runs for each such report and binding.
+
+A model tester of this fix showed that it doubted the true fix of a daemon that had stored an invalid record. The stall or failure must now also recur
+once the files of each named build are erased, so that it gets only the chain. A daemon may be unable to rejoin then, so only protocols with comparable outputs get this test.
 
 **Tests.** `test_fix_of_a_frequent_stall_does_not_prove_that_of_a_rare_one_without_interventions`, and `..._of_a_rare_one_of_its_assertion`.
 

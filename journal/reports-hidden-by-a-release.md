@@ -7,9 +7,12 @@
 | A release kept a failure or a lag after a crash at one file operation, renamed the file, and was `clean`. | Only `event` and `log` triggers had to fire again, and for a stall none. | `path` triggers must fire too, also for a stall. |
 | A release kept an equivocation, reworded its vote line, and was `clean`. | The monitor saw no vote of the new build, so no variant could show the violation. | Each successor must log the kind of vote that broke the rule. |
 
-A true fix often moves the operation too, such as to a temporary file. So a trigger that no longer fires moves to the same operation on each path
-that the old run did not have, or to the nearest height of its own path. Each timing variant runs with all of these.
+A true fix often moves the operation too, such as to a temporary file. So a trigger that no longer fires moves to the nearest height of its own path,
+and to each operation that is new at its old height, preferably of its type. Each timing variant runs with all of these.
 
-**Cost.** Up to 8 times as many runs of the new builds for such a report. A fix that removes the operation is `inconclusive`, as for a finding.
+The first version took its type on any new path. A model tester showed that a pid file then excused a bug that had moved beyond the run, and that
+replacing a truncation by a rename was `inconclusive`.
+
+**Cost.** Up to 8 times as many runs of the new builds for such a report. A fix that removes the operation without any replacement is `inconclusive`, as for a finding.
 
 **Tests.** `tests/native/test_moved_reports.py`.

@@ -8,7 +8,7 @@ from program_builds import compile_c
 
 from forkhunt.engine.local import create_engine
 from forkhunt.files.loading import load_campaign
-from forkhunt.model.scenario import Crash, Match, Scenario
+from forkhunt.model.scenario import Crash, Match, Scenario, Skew
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.work import RerunRequest
 
@@ -61,6 +61,7 @@ def list_reasons(tmp_path):
         ("{mode} /data/renamed 4", False),
         ("{mode} /data/state 9", False),
         ("{mode} /data/state 99", False),
+        ("{mode}-pid /data/state 99", False),
         ("correct-checkpoint /data/state 4", True),
     ],
 )
@@ -75,3 +76,12 @@ def test_crash_at_a_file_operation_must_still_occur(list_reasons, mode, argument
 def test_successor_must_still_log_the_votes_of_a_violation(list_reasons, arguments, is_fixed):
     rule = Crash(at=Match(3, type="finalize"), nodes=(0,))
     assert bool(list_reasons(rule, "faulty-vote voted", arguments)) != is_fixed
+
+
+def test_fix_can_replace_a_truncation_by_other_operations(list_reasons):
+    rule = Crash(at=Match(type="truncate", path="/data/state"), nodes=(0,), disk="cache")
+    assert not list_reasons(rule, "faulty-twice /data/state 4", "correct-twice /data/state 4")
+
+
+def test_fix_need_not_read_the_invalid_record_of_the_old_build(list_reasons):
+    assert not list_reasons(Skew(nodes=(1,), offset_ms=1), "faulty-record none", "correct-record none")

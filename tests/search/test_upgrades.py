@@ -282,14 +282,18 @@ def test_minimization_does_not_skip_the_first_upgrade_of_a_node(clean_simulator,
 @pytest.mark.parametrize(
     ("patches", "is_unchecked"), [([], False), (["second-disk-format"], True)], ids=["readable", "unreadable"]
 )
+@pytest.mark.parametrize("was_declared", [True, False])
 def test_declared_upgrade_does_not_stand_for_a_stored_downgrade(
-    clean_simulator, build_clients, load_engine, tmp_path, monkeypatch, patches, is_unchecked
+    clean_simulator, build_clients, load_engine, tmp_path, monkeypatch, patches, is_unchecked, was_declared
 ):
     clean = clean_simulator.builds
     old, new = (
         create_releases(clean["c"], tmp_path, "c", tags) | {"go": clean["go"]} for tags in ("ab", "bc")
     )
     last = load_engine(build_clients(patches=[GATE_INPUTS / f"{name}.patch" for name in patches])).simulator
+    if not was_declared:
+        old["c-1"] = create_release(clean["c"], tmp_path, "a", release_of="c-2")
+        old["c-2"] = create_release(clean["c"], tmp_path, "b")
     new["c-2"] = create_release(last.builds["c"], tmp_path, "c", upgrades_from=("c-1",))
     rule = Crash(at=Match(2, type="precommit"), nodes=(0, 1), client="c-1")
     scenario = structs.replace(UPGRADING, heights=5, clients=("c-2", "c-2", "c-1", "go"), rules=(rule,))

@@ -268,8 +268,9 @@ class Lineage:
         }
 
     def _is_undeclared(self, upgrade: Upgrade) -> bool:
-        """Test whether the old campaign had other `upgrades` for these builds, as with a downgrade."""
-        return upgrade not in self._old_upgrades and not set(upgrade).isdisjoint(chain(*self._old_upgrades))
+        """Test whether `upgrade` was a downgrade, or the old campaign had other `upgrades` for its builds."""
+        has_others = not set(upgrade).isdisjoint(chain(*self._old_upgrades))
+        return upgrade not in self._old_upgrades and (has_others or self.is_downgrade(upgrade))
 
     def _can_replace(self, upgrade: Upgrade, pair: Upgrade) -> bool:
         """A declared pair tests a downgrade or a skipped release only if it has that one's names or files."""
@@ -284,7 +285,7 @@ class Lineage:
     def _list_undeclared_pairs(self, upgrade: Upgrade) -> list[Upgrade]:
         """Return the current pairs that reverse a declared one, or skip a release, as `upgrade` did."""
         old_pairs, new_pairs = self._old_upgrades, self._new_upgrades
-        if upgrade[::-1] not in old_pairs:
+        if not self.is_downgrade(upgrade):
             old_pairs, new_pairs = (
                 {(first, last) for (first, middle), (other, last) in product(pairs, pairs) if middle == other}
                 for pairs in (old_pairs, new_pairs)

@@ -48,27 +48,30 @@ def replace_triggers(scenario: Scenario, triggers: MovedTriggers) -> Scenario:
 def _list_matches(
     scenario: Scenario, index: int, old_result: RunResult, result: RunResult
 ) -> Iterator[Match]:
-    """Yield the operation of the rule `index` at its nearest height, for its own path and each new one."""
+    """Yield the operation of the rule `index` at its nearest height, or else the new ones at its old height."""
     rule = scenario.rules[index]
     at, nodes = rule.at, rule.at.senders or getattr(rule, "nodes", None) or range(len(scenario.clients))
+    old_events, events = (
+        [item for item in run.events if item.is_file_operation and item.node in nodes]
+        for run in (old_result, result)
+    )
 
-    def select_events(run: RunResult) -> list[DaemonEvent]:
-        return [
-            item
-            for item in run.events
-            if item.is_file_operation and item.name == at.type and item.node in nodes
-        ]
+    def is_selected(event: DaemonEvent, match: Match) -> bool:
+        return event.name == match.type and fnmatchcase(event.detail, match.path or "")
 
-    old_paths = {event.detail for event in select_events(old_result)}
-    globs: list[str] = []
-    events = select_events(result)
-    for event in sorted(events, key=lambda item: abs(item.height - (at.height or 0))):
-        is_candidate = event.detail not in old_paths or fnmatchcase(event.detail, at.path or "")
-        if is_candidate and not any(fnmatchcase(event.detail, glob) for glob in globs):
-            match = create_match(events, event)
-            globs.append(match.path or "")
+    height = at.height or next((item.height for item in old_events if is_selected(item, at)), 0)
+    own = sorted(
+        (item for item in events if is_selected(item, at)), key=lambda item: abs(item.height - height)
+    )
+    matches: list[Match] = []
+    for event in (*own[:1], *(item for item in events if item.height == height)):
+        match = create_match(events, event)
+        is_new = not any(item.height == height and is_selected(item, match) for item in old_events)
+        if (is_new or event in own[:1]) and not any(is_selected(event, other) for other in matches):
             count = sum(
-                (item.node, item.height, item.detail) == (event.node, event.height, event.detail)
+                (item.node, item.height) == (event.node, event.height)
                 for item in events
+                if is_selected(item, match)
             )
-            yield structs.replace(match, senders=at.senders, skip=min(at.skip, count - 1))
+            matches.append(structs.replace(match, senders=at.senders, skip=min(at.skip, count - 1)))
+    yield from [match for match in matches if match.type == at.type] or matches

@@ -25,6 +25,9 @@ def list_affected_successors(
     succession: Succession, report: Report, old_simulator: Simulator, scenario: Scenario
 ) -> set[str]:
     """Return the current builds that also stall or fail from the last heights of the old `scenario` on."""
+    # Otherwise a node without its files may be unable to get the chain from the others.
+    if not old_simulator.protocol.has_comparable_outputs:
+        return set()
     runtimes, named = succession.simulator.runtimes, report.named_clients
     reached = _list_last_heights(old_simulator, scenario)
     heights = {node: reached[node] for node, name in enumerate(scenario.clients) if name in named}
@@ -38,13 +41,13 @@ def list_affected_successors(
     ):
         return set()
 
-    def add_restarts(variant: Scenario, targets: Mapping[str, str]) -> Scenario:
+    def add_restarts(variant: Scenario, targets: Mapping[str, str], wiped_client: str = "") -> Scenario:
         rules = (
             Crash(
                 at=Match(height, type="finalize"),
                 nodes=(node,),
                 down_ms=1,
-                disk="keep",
+                disk="wipe" if scenario.clients[node] == wiped_client else "keep",
                 client=targets.get(scenario.clients[node]),
             )
             for node, height in heights.items()
@@ -70,7 +73,9 @@ def list_affected_successors(
         # A build that cannot read the old files stops on any chain.
         controls = islice(TimingVariants(scenario, lambda _: False, 0), _CONTROL_COUNT)
         if names and _has_passing_run(simulator, (add_restarts(item, targets) for item in controls)):
-            affected |= names
+            # If it passes without one build's files, the cause is what that build wrote, and not the chain.
+            wiped = (add_restarts(scenario, targets, name) for name in named)
+            affected |= set() if _has_passing_run(simulator, wiped) else names
     return affected
 
 

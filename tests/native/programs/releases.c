@@ -1,6 +1,8 @@
 // Usage: releases MODE NAME HEIGHT. Finalizes 16 heights. The modes that start with "faulty" have a bug.
 // *-checkpoint: writes the file NAME at HEIGHT. A crash right after its creation keeps the faulty modes from
 // starting again: one aborts, and one hangs. *-vote: logs a vote as NAME. The faulty mode does not sync it.
+// *-record: the faulty mode stores an invalid record, on which any mode aborts.
+// "pid" adds a file at the start, and "twice" a checkpoint at height 1.
 #include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -10,7 +12,7 @@
 
 static void write_checkpoint(const char *path, int height, int is_faulty) {
     const char *first_path = is_faulty ? path : "/data/temporary";
-    int file = open(first_path, O_WRONLY | O_CREAT, 0644);
+    int file = open(first_path, O_WRONLY | O_CREAT | O_TRUNC, 0644);
     write(file, &height, sizeof height);
     fsync(file);
     rename(first_path, path);
@@ -31,10 +33,26 @@ static void cast_vote(const char *text, int height, int is_faulty) {
     printf("%s height=%d value=%x\n", text, height, value);
 }
 
+static void update_record(int is_faulty) {
+    unsigned char record = 1;
+    int file = open("/data/record", O_RDWR | O_CREAT, 0644);
+    if (pread(file, &record, 1, 0) == 1 && !record) {
+        abort();
+    }
+    getrandom(&record, 1, 0);
+    record = record % 8 + !is_faulty;
+    pwrite(file, &record, 1, 0);
+    fsync(file);
+    close(file);
+}
+
 int main(int argument_count, char **arguments) {
     const char *mode = arguments[1], *name = arguments[2];
     int is_faulty = strstr(mode, "faulty") != NULL, height = 0, file = open(name, O_RDONLY);
     setvbuf(stdout, NULL, _IOLBF, 0);
+    if (strstr(mode, "pid")) {
+        close(open("/data/pid", O_WRONLY | O_CREAT, 0644));
+    }
     if (file >= 0 && read(file, &height, sizeof height) != sizeof height) {
         while (strstr(mode, "hanging")) {
             sleep(1000);
@@ -45,7 +63,9 @@ int main(int argument_count, char **arguments) {
         height++;
         if (strstr(mode, "vote")) {
             cast_vote(name, height, is_faulty);
-        } else if (height == atoi(arguments[3])) {
+        } else if (strstr(mode, "record")) {
+            update_record(is_faulty);
+        } else if (height == atoi(arguments[3]) || (height == 1 && strstr(mode, "twice"))) {
             write_checkpoint(name, height, is_faulty);
         }
         printf("finalized height=%d value=%d\n", height, height);
