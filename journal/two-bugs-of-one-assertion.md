@@ -23,6 +23,12 @@
 | Require equal sets of sites | One bug's nodes differed in 2 to 29 sites, by their role and by the growth of buffers. So any branch may run in a function that a cluster without rules calls. |
 | Disable the form's code, and see whether the failure stays | A harmless transfer that is made to fail also ends the faulty bond of its batch. |
 
+## Two forms of one native assertion
+
+Another model tester gave a daemon two bugs with crashes at different files. Both minimized forms had the trigger "a crash", so only the first got a test of
+its fix, and a release that hid the second was `clean`. Each distinct minimized scenario of a failure without a code path now gets that test, at the cost of one comparison of
+timings each. The test is `test_each_minimized_failure_without_a_code_path_gets_a_test_of_its_fix`.
+
 ## Covered failures were forgotten
 
 A covered occurrence was neither counted nor kept. A later release that fixed only the waived bug never ran the second bug's scenario, and was

@@ -13,6 +13,7 @@ says that the new build must read those files.
 
 A model tester of this fix found that undoing a format change no longer fixed a downgrade. Its source is a candidate that never shipped, so a pair that the old
 `upgrades` or `release_of` show to be a downgrade is exempt (`test_undoing_a_format_change_fixes_a_downgrade`).
+That holds only while the target's file is unchanged: `release_of` can also mark the later build, and then the exemption hid the bug again, as another tester showed.
 
 **Cost.** A second comparison of timings for such bugs. A release that drops the old format on purpose needs a waiver.
 

@@ -15,6 +15,7 @@ from forkhunt.cluster.worker.executor import _call_engine, derive_seed
 from forkhunt.cluster.worker.jobs import Job
 from forkhunt.cluster.worker.results import split_outcome
 from forkhunt.model.campaign import GateOptions
+from forkhunt.model.finding import Cause
 from forkhunt.model.work import Analysis, ExploreResult, Observations, RecheckResult, Statistics
 
 SCENARIO_COUNT = 300
@@ -173,3 +174,19 @@ def test_occurrence_that_each_rerun_of_a_report_returns_is_kept_once(cluster, wo
                 batches = tasks.create_hit_batches([b"1-1"] * bool(task.event_budget))
                 worker.submit_outcome(task, tasks.Explored(ExploreResult(Statistics()), hit_batches=batches))
     assert sum(record.hit_count for record in list_records(cluster, records.HitsKept)) == 1
+
+
+def test_each_minimized_failure_without_a_code_path_gets_a_test_of_its_fix(cluster, worker):
+    """Two bugs of one assertion can have one backtrace and one kind of trigger."""
+    campaign = cluster.start_campaign(scenario_limit=4)
+    reports = tuple(create_report("native", bug, 0) for bug in (1, 2))
+    outcome = tasks.Explored(ExploreResult(Statistics(), reports=reports))
+    worker.submit_outcome(worker.take_task(tasks.ExploreTask), outcome)
+    cluster.admin.stop_campaign(campaign)
+    for _ in reports:
+        task = worker.take_task(tasks.MinimizeTask)
+        report = cluster.admin.get_report(task.report_id).report
+        cause = Cause("", "", ("alpha",), failure="trap in check")
+        minimized = structs.replace(report, cause=cause, minimized_scenario=b"minimized " + report.scenario)
+        worker.submit_outcome(task, tasks.Minimized(minimized))
+    assert [record.is_kept for record in list_records(cluster, records.ReportMinimized)] == [True, True]

@@ -264,10 +264,20 @@ def test_undoing_a_format_change_fixes_a_downgrade(load_builds, rebuild_client):
     """The source of a downgrade is the candidate, so no validator has its files."""
     previous = load_builds("trap-on-old-format")
     old = create_release_pair(previous["c"], load_builds())
-    new = create_release_pair(
-        rebuild_client(previous["c"], b"y"), previous | {"c": rebuild_client(previous["c"])}
-    )
+    new = old | {"c": rebuild_client(previous["c"])}
     rules = (structs.replace(UPGRADE.rules[0], client="c-previous"),)
     assert not list_doubts(
         find_report(old, structs.replace(RARE_ID, rules=rules), "client_failure"), old, new
     )
+
+
+def test_release_of_does_not_make_an_upgrade_between_rebuilds_a_fix(load_builds, rebuild_client):
+    faulty, settings = load_builds("trap-on-old-format")["c"], BuildSettings(release_of="c")
+    old = load_builds() | {"c-next": apply_settings(faulty, settings)}
+    new = old | {
+        "c": rebuild_client(faulty),
+        "c-next": apply_settings(rebuild_client(faulty, b"y"), settings),
+    }
+    scenario = structs.replace(RARE_ID, rules=(structs.replace(UPGRADE.rules[0], client="c-next"),))
+    [doubt] = list_doubts(find_report(old, scenario, "client_failure"), old, new)
+    assert "files of the old" in doubt

@@ -285,6 +285,8 @@ class ReportMinimized(BaseRecord):
     is_exact: bool = False
     is_unexplained: bool = False
     code_path: CodePath | None = None
+    # A digest of the symptom and the minimized scenario.
+    scenario_id: str = ""
 
     @property
     def form(self) -> ReportForm:

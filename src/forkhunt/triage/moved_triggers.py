@@ -48,7 +48,7 @@ def replace_triggers(scenario: Scenario, triggers: MovedTriggers) -> Scenario:
 def _list_matches(
     scenario: Scenario, index: int, old_result: RunResult, result: RunResult
 ) -> Iterator[Match]:
-    """Yield the operation of the rule `index` at its nearest height, or else the new ones at its old height."""
+    """Yield the operation of the rule `index` at its nearest height, and the new ones at its old height."""
     rule = scenario.rules[index]
     at, nodes = rule.at, rule.at.senders or getattr(rule, "nodes", None) or range(len(scenario.clients))
     old_events, events = (

@@ -5,7 +5,7 @@ Each has a runtime that the task lacks, which makes its sink ignore them.
 """
 
 from collections.abc import Callable, Collection, Iterator
-from itertools import chain, filterfalse
+from itertools import chain
 from typing import Final
 
 from forkhunt.model.scenario import Scenario
@@ -107,9 +107,10 @@ def _list_replaced_sources(succession: Succession, scenario: Scenario) -> Iterat
         return
     lineage = succession.lineage
     pairs = sorted(set().union(*map(list_upgrades, succession.bind_scenario(scenario, ()))))
-    # The source of a downgrade is a candidate, whose fix can be to write the target's format again.
-    for source, target in filterfalse(lineage.is_downgrade, upgrades):
-        for new_target in lineage.list_successors(target):
+    for source, target in upgrades:
+        # The source of a downgrade is a candidate, whose fix can be to write the shipped format again.
+        shipped = lineage.list_copies(target) if lineage.is_downgrade((source, target)) else []
+        for new_target in (name for name in lineage.list_successors(target) if name not in shipped):
             sources = [old for old, new in pairs if new == new_target]
             if sources and not any(lineage.is_closer_to(name, source, target) for name in sources):
                 binding = lineage.list_bindings(())[0] | {source: _SOURCE_NAME, target: new_target}

@@ -84,13 +84,16 @@ def _has_enough_reports(builds: BuildState, similar: list[ReportAdded]) -> bool:
     return count >= (tuning.MAX_UNEXPLAINED_REPORTS if is_testable else tuning.MAX_SEPARATE_WAIVERS)
 
 
-def _has_equivalent_form(builds: BuildState, form: ReportForm) -> bool:
+def _has_equivalent_form(builds: BuildState, form: ReportForm, scenario_id: str) -> bool:
     """Test whether the test of a fix of a stored form or finding stands for that of `form`.
 
     Two bugs can share a switch or the first line of a failure, which is enough to list them together.
     """
     if form.is_unexplained or (cause := form.cause) is None:
         return False
+    # Without a code path, only the scenarios tell the bugs of one assertion apart.
+    if cause.failure and not form.is_exact and form.code_path is None:
+        return scenario_id in builds.kept_form_ids
     findings = (ReportForm(item.trigger, item, is_exact=item.is_exact) for item in builds.causes.values())
     return any(
         other.cause is not None
@@ -103,21 +106,20 @@ def _has_equivalent_form(builds: BuildState, form: ReportForm) -> bool:
 
 
 def _locate_failure(form: ReportForm) -> object:
-    # Without a code path, only the inputs can tell the bugs of one assertion apart.
-    return form.failure_frames, form.backtrace, None if form.code_path else form.trigger
+    return form.failure_frames, form.backtrace
 
 
 def append_minimized_report(
     log: ReplicatedLog, builds: BuildState, added: ReportAdded, report: Report
 ) -> None:
     """Store `report`, which is the result of the minimization of `added`."""
-    form = report.form
+    form, scenario_id = report.form, compute_id("form", get_symptom(report), report.minimized_scenario)
     log.append_record(
         ReportMinimized(
             added.id,
             builds.id,
             log.append_payload(report),
-            added.is_kept and not _has_equivalent_form(builds, form),
+            added.is_kept and not _has_equivalent_form(builds, form, scenario_id),
             form.trigger,
             form.cause,
             form.failure_frames,
@@ -126,6 +128,7 @@ def append_minimized_report(
             is_exact=form.is_exact,
             is_unexplained=form.is_unexplained,
             code_path=form.code_path,
+            scenario_id=scenario_id,
         )
     )
 
@@ -211,4 +214,5 @@ def add_minimized_report(state: CoordinatorState, position: Position, record: Re
         if record.cause and not added.is_variant:
             builds.report_causes[record.id] = record.cause
     if record.is_kept:
+        builds.kept_form_ids.add(record.scenario_id)
         reruns.keep_batch(builds, "minimized_report", position[0], record.report)

@@ -213,6 +213,8 @@ class BuildState(Struct):
     # By the position of each payload of a report, minimized or not: its id.
     report_ids: dict[Position, str] = {}
     minimized_messages: dict[str, str] = {}
+    # The `scenario_id` of each minimized form that other builds rerun.
+    kept_form_ids: set[str] = set()
     # Without those of variants.
     report_causes: dict[str, Cause] = {}
     # By series id: the scenarios that this set keeps, and how far it has rerun those of other sets.
