@@ -14,5 +14,6 @@ client must now reach the faulty step too, or timing decides. Other protocols do
 fire the rules that the changed one misses, and so excuse it.
 
 **Cost.** A rollback to a correct release needs the evidence of any fix. It is `inconclusive` if the bug is rare and that release leaves the old run.
+So is a true fix beside such a release, which no run tells from one that shares the bug. That is an expected failure.
 
 **Test.** `test_rollback_to_the_previous_release_needs_evidence_of_a_fix` and `test_unchanged_release_of_the_suspect_needs_evidence_too` in `tests/triage/test_report_doubts.py`.

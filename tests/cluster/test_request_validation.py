@@ -6,8 +6,10 @@ from cluster_harness import create_spec
 from msgspec import structs
 
 from forkhunt.cluster.transport.errors import RequestError
+from forkhunt.files.build_settings import apply_settings
 from forkhunt.model.scenario import Crash, Scenario
 from forkhunt.model.scenario_codec import encode_scenario
+from forkhunt.model.settings import BuildSettings
 from forkhunt.model.work import SearchOptions
 
 SCENARIO = Scenario(version=1, protocol="nerova", clients=("alpha", "beta"), stakes=(1, 1))
@@ -50,3 +52,13 @@ def test_scenario_that_cannot_run_is_refused_with_its_whole_request(cluster):
     assert cluster.admin.submit_scenarios(campaign, [encode_scenario(SCENARIO)]).task_counts == {
         "submitted": 1
     }
+
+
+def test_upgrades_that_the_target_build_does_not_list_are_refused(cluster):
+    """Reruns belong to a set of builds, and so read the pairs from those."""
+    builds = fake_engine.write_builds(cluster.directory / "inputs", fake_engine.Behavior())
+    search = SearchOptions(upgrades=(("alpha", "beta"),))
+    with pytest.raises(RequestError, match="does not list 'alpha'"):
+        cluster.admin.start_campaign(create_spec(builds, search=search), builds)
+    builds["beta"] = apply_settings(builds["beta"], BuildSettings(upgrades_from=("alpha",)))
+    cluster.admin.start_campaign(create_spec(builds, search=search), builds)

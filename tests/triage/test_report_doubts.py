@@ -281,3 +281,12 @@ def test_release_of_does_not_make_an_upgrade_between_rebuilds_a_fix(load_builds,
     scenario = structs.replace(RARE_ID, rules=(structs.replace(UPGRADE.rules[0], client="c-next"),))
     [doubt] = list_doubts(find_report(old, scenario, "client_failure"), old, new)
     assert "files of the old" in doubt
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a release that shares the bug")
+def test_rare_bug_is_fixed_beside_a_correct_release_that_leaves_the_old_run(
+    load_builds, rebuild_client, monkeypatch
+):
+    monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 20)
+    old = create_release_pair(load_builds("later-timestamp")["c"], load_builds("parent-id-reward"))
+    assert not recheck_scenario(old, old | {"c": rebuild_client(load_builds()["c"])}).inconclusive_reasons

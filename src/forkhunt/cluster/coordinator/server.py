@@ -284,6 +284,7 @@ class Coordinator:
             paths = await asyncio.gather(*(self._builds.fetch_build(item.digest) for item in builds.values()))
             for (name, build), path in zip(builds.items(), paths, strict=True):
                 validation.validate_runtime(name, build, path)
+                await asyncio.to_thread(validation.validate_upgrades, spec, name, path)
                 await self._builds.save_build(build.digest)
             build_set = spec.build_set.get_id()
             await self._save_record(

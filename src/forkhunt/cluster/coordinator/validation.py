@@ -12,6 +12,7 @@ from forkhunt.model.campaign import CAMPAIGN_VERSION, convert_campaign
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario_codec import decode_structure
 from forkhunt.model.scenario_validation import validate_clients, validate_header
+from forkhunt.model.settings import split_trailer
 
 
 def validate_spec(spec: CampaignSpec) -> None:
@@ -37,6 +38,19 @@ def validate_spec(spec: CampaignSpec) -> None:
 def validate_runtime(name: str, build: BuildReference, path: Path) -> None:
     """Raise an error with status 400 unless the file at `path` is for the `runtime` of `build`."""
     read_runtime(path, build.runtime, repr(name))
+
+
+def validate_upgrades(spec: CampaignSpec, name: str, path: Path) -> None:
+    """Raise an error with status 400 unless the build `name` at `path` lists the upgrades into it."""
+    sources = {source for source, target in spec.search.upgrades if target == name != source}
+    if sources and (
+        missing := sources.difference(split_trailer(path.read_bytes(), repr(name))[1].upgrades_from)
+    ):
+        raise RequestError(
+            400,
+            f"the build {name!r} does not list {min(missing)!r} as a source of upgrades, so reruns would "
+            "omit that pair; start this campaign with `forkhunt campaign start` of this release",
+        )
 
 
 def validate_scenarios(scenarios: Sequence[bytes], build_set: BuildSet) -> None:
