@@ -70,6 +70,7 @@ def run_replay(
                 prefers_minimized=minimized,
                 needs_payloads=bool(other_builds),
                 validate=validate_options,
+                builds=other_builds,
             )
         )
         if other_builds:

@@ -401,7 +401,7 @@ class FixVerifier:
         simulator = self._simulator
         if case and case.reproduction.inputs:
             simulator, _ = apply_recorded_inputs(
-                simulator, case.reproduction.scenario, case.reproduction.inputs
+                simulator, case.reproduction.scenario, case.reproduction.inputs, has_other_builds=True
             )
         result = simulator.run(scenario, observers=observers)
         if longer := extend_to_restart(scenario, result):

@@ -1,6 +1,6 @@
 """Opens a bundle: decodes one of its scenarios, with the plug-in that replays its recorded inputs."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -53,16 +53,22 @@ def use_bundle(
     prefers_minimized: bool,
     needs_payloads: bool = False,
     validate: Callable[[OpenBundle], None] | None = None,
+    builds: Mapping[str, Build] | None = None,
 ) -> Iterator[OpenBundle]:
     """Yield what `open_bundle` returns, with builds in temporary files that exist only within the block.
 
     The scenario is decoded, and `validate` is called, before any build is extracted. `needs_payloads`
-    is as in `load_recorded_inputs`.
+    is as in `load_recorded_inputs`. `builds` are those that the caller will run instead of the bundle's.
     """
     with TemporaryDirectory(prefix="forkhunt-") as directory:
         bundle = read_manifest(path, Path(directory))
+        has_other_builds = bool(builds) and _list_digests(builds or {}) != _list_digests(bundle.builds)
         opened = _decode_bundle(
-            path, bundle, prefers_minimized=prefers_minimized, needs_payloads=needs_payloads
+            path,
+            bundle,
+            prefers_minimized=prefers_minimized,
+            needs_payloads=needs_payloads,
+            has_other_builds=has_other_builds,
         )
         if validate is not None:
             validate(opened)
@@ -70,8 +76,17 @@ def use_bundle(
         yield opened
 
 
+def _list_digests(builds: Mapping[str, Build]) -> dict[str, str]:
+    return {name: build.digest for name, build in builds.items()}
+
+
 def _decode_bundle(
-    path: Path, bundle: Bundle, *, prefers_minimized: bool, needs_payloads: bool
+    path: Path,
+    bundle: Bundle,
+    *,
+    prefers_minimized: bool,
+    needs_payloads: bool,
+    has_other_builds: bool = False,
 ) -> OpenBundle:
     from forkhunt.simulator.simulator import SIMULATOR_VERSION
     from forkhunt.triage.inputs.replay import load_recorded_inputs
@@ -94,7 +109,12 @@ def _decode_bundle(
     try:
         version = SIMULATOR_VERSION if reproduction is None else reproduction.simulator_version
         protocol, scenario = load_recorded_inputs(
-            protocol, encoded, inputs, version, needs_payloads=needs_payloads
+            protocol,
+            encoded,
+            inputs,
+            version,
+            needs_payloads=needs_payloads,
+            has_other_builds=has_other_builds,
         )
         validate_clients(scenario, bundle.builds)
     except InputError as error:

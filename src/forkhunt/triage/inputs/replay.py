@@ -234,12 +234,14 @@ def load_recorded_inputs(
     simulator_version: int = SIMULATOR_VERSION,
     *,
     needs_payloads: bool = True,
+    has_other_builds: bool = False,
 ) -> tuple[Protocol, Scenario]:
     """Return a wrapper of `protocol` that replays `inputs`, and the scenario that `encoded` holds.
 
     With empty `inputs` it returns `protocol` itself. Unless the caller `needs_payloads`, to mutate them or
     to forge new messages, the scenario may have payloads that the plug-in's types no longer accept.
-    `simulator_version` is the one that recorded `inputs`.
+    `simulator_version` is the one that recorded `inputs`. Its runtime's faults are repeated too, unless the
+    caller `has_other_builds`, which must be judged as in any new run.
     """
     if not inputs:
         return protocol, decode_scenario(encoded, protocol)
@@ -256,6 +258,8 @@ def load_recorded_inputs(
         }
         # The plug-in never sets these fields, so they must not count as a change of the encoding.
         recorded.genesis = _set_start_fields(recorded.genesis, dict.fromkeys(earlier_fields, False))
+        if has_other_builds:
+            earlier_fields = {}
     protocol = override_protocol(
         protocol,
         message_types=recorded.message_types,
@@ -292,12 +296,19 @@ def load_recorded_inputs(
 
 
 def apply_recorded_inputs(
-    simulator: Simulator, encoded: bytes, inputs: bytes, simulator_version: int = SIMULATOR_VERSION
+    simulator: Simulator,
+    encoded: bytes,
+    inputs: bytes,
+    simulator_version: int = SIMULATOR_VERSION,
+    *,
+    has_other_builds: bool = False,
 ) -> tuple[Simulator, Scenario]:
     """Return a copy of `simulator` that replays `inputs`, and the scenario that `encoded` holds.
 
     The builds can be any. The scenario gets the recorded genesis and transactions, also with another
     seed, other clients or fewer rules, and the live adversary once the run differs from the recording.
     """
-    protocol, scenario = load_recorded_inputs(simulator.protocol, encoded, inputs, simulator_version)
+    protocol, scenario = load_recorded_inputs(
+        simulator.protocol, encoded, inputs, simulator_version, has_other_builds=has_other_builds
+    )
     return simulator.copy_with_protocol(protocol), scenario
