@@ -28,7 +28,8 @@ compared them exactly, cannot be told from those. A finding of that commit with 
 **Fourth fault.** A selected string was compared without its quotes, so `"1"` equaled `1`, a missed divergence. Quoting the string
 was rejected: it would make a false divergence between a build that logs its values and one that is queried, and logged votes
 need the bare text. The record keeps its text, and has the JSON type in its argument. The oracle splits a text only if builds that
-select the same fields gave it both types. A build that reads that text in another way is on neither side.
+select the same fields gave it both types. A build that reads that text in another way is on neither side. The fields of the decision and of
+its results are matched separately, after a model tester hid the decision's type behind another field for the results.
 
 That costs another trace digest for each run with a `field`, and a key `compares_value_types` in a daemon's recorded inputs, which earlier
 releases cannot read. A recording without it replays without types. The tests are `test_string_differs_from_another_type_with_its_text`

@@ -176,6 +176,14 @@ def test_type_is_ignored_for_a_build_that_selects_its_value_differently(tmp_path
     assert [side.clients for side in result.divergences[0].sides] == [("b",), ("a",)]
 
 
+def test_type_of_the_decision_is_compared_if_only_the_results_have_another_field(tmp_path):
+    query = QUERY.replace(" }", ', results = { port = 7000, path = "/$height", field = "%s" } }')
+    daemon = f'{query % "code"}\n[builds.c]\npath = "build"\nruntime = "native"\ndaemon.{query % "status"}'
+    bodies = '{"result":"1","code":0} {"result":1,"code":0,"status":0}'
+    run = DescribedRun(tmp_path, f"respond Server:test {bodies} $index", daemon=daemon)
+    assert run.simulator.run(structs.replace(run.scenario, clients=("a", "c"))).divergences
+
+
 def test_change_of_the_type_is_a_fix(tmp_path, capsys):
     daemon = f"""{QUERY}
         [builds.c]

@@ -17,9 +17,11 @@ FILE_OPERATIONS: Final = ("create", "write", "truncate", "before_sync", "sync", 
 # The argument of an EVENT record. The first two have text. ACCEPTANCE_EVENT follows a successful `submit`.
 LOG_EVENT, FILE_EVENT, TRIGGER_EVENT, ACCEPTANCE_EVENT, QUERY_START_EVENT, QUERY_END_EVENT = range(6)
 # As a SUBMIT payload, it makes an instance with a QUERY_START_EVENT read all heights again, and then write a
-# QUERY_END_EVENT. It is not UTF-8, so no transaction equals it. The round of a QUERY_START_EVENT is a hash of
-# the fields that the query selects.
+# QUERY_END_EVENT. It is not UTF-8, so no transaction equals it.
 FINAL_QUERY_INPUT: Final = b"\xfffinal query"
+# The round of a QUERY_START_EVENT has a hash of the query's field, and above it one of its results' field.
+FIELD_HASH_BITS: Final = 31
+FIELD_HASH_MASK: Final = (1 << FIELD_HASH_BITS) - 1
 # The trigger code, height and round. The text follows: a name, a space and a detail.
 EVENT_HEADER: Final = struct.Struct("<qqq")
 # As a height, it stands for the one after the node's last finalization.

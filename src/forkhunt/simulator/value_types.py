@@ -10,7 +10,7 @@ from typing import Final
 import numpy as np
 
 from forkhunt.model import abi
-from forkhunt.model.events import QUERY_START_EVENT
+from forkhunt.model.events import FIELD_HASH_BITS, FIELD_HASH_MASK, QUERY_START_EVENT
 from forkhunt.model.segment import NON_STRING, RESULTS_SEPARATOR, RESULTS_TYPE_SHIFT, STRING
 from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.memory import KernelMemory, read_payload
@@ -36,8 +36,9 @@ def find_type_conflicts(memory: KernelMemory) -> dict[int, bytes | None]:
     for index in np.flatnonzero(is_report).tolist():
         report = decode_finalization(0, "", read_payload(records[index]))
         parts[index] = report.value.rsplit(RESULTS_SEPARATOR, 1)
-        field_hash = field_hashes.get(int(records["client"][index]), 0)
+        hashes = field_hashes.get(int(records["client"][index]), 0)
         for position in range(len(parts[index])):
+            field_hash = hashes >> position * FIELD_HASH_BITS & FIELD_HASH_MASK
             value_type = int(arguments[index]) >> position * RESULTS_TYPE_SHIFT & (STRING | NON_STRING)
             groups[report.height, tuple(parts[index][: position + 1])][index] = field_hash, value_type
     changed, omitted = set[int](), set[int]()

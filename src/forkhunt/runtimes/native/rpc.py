@@ -22,6 +22,8 @@ from forkhunt.model.events import (
     ACCEPTANCE_EVENT,
     CURRENT_HEIGHT,
     EVENT_HEADER,
+    FIELD_HASH_BITS,
+    FIELD_HASH_MASK,
     NO_TRIGGER,
     QUERY_END_EVENT,
     QUERY_START_EVENT,
@@ -123,7 +125,8 @@ class RpcClient:
             self._deadlines[self._send_query] = 0
             console.on_applied = self._handle_applied
             fields = self._query.field, self._query.results and self._query.results.field
-            self._add_event(QUERY_START_EVENT, zlib.crc32(msgspec.json.encode(fields)))
+            first, second = (zlib.crc32(msgspec.json.encode(field)) & FIELD_HASH_MASK for field in fields)
+            self._add_event(QUERY_START_EVENT, first | second << FIELD_HASH_BITS)
         if self._submission is not None and self._submission.interval_ms is not None:
             self._workload_interval_ns = self._submission.interval_ms * MILLISECOND_NS
             self._deadlines[self._generate_transaction] = 0
