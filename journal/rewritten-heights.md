@@ -26,6 +26,7 @@ A daemon whose errors for pruned heights do not all match `skip` now gets this r
 An independent model tester of this check found three faults. A correct compaction between two requests of the final query looked like a
 gap, so without `skip` an earlier height must now have an answer after the last error. Lost `results` counted as pruned, and now count as a lost
 height. And the added requests changed the trace digest of stored findings, so recordings without the key `checks_lost_heights` omit them.
+That change first ignored a later height whose results match `skip`, which the same tester showed. It counts as an answer.
 A height whose request hangs still gets no report: a timeout does not show that a daemon lacks the value.
 
 **Cost.** Twice the successful queries. Runs of daemons with a `query` and without a divergence get other trace digests.

@@ -73,6 +73,13 @@ def test_gap_is_a_lost_height_unless_the_earlier_heights_are_gone_too(tmp_path, 
     assert result.divergences == ()
 
 
+def test_lost_decision_is_reported_if_all_results_are_pruned(tmp_path):
+    query = QUERY.replace('"/$height"', '"/v/$height", results = { port = 7000, path = "/r/$height" }')
+    run = DescribedRun(tmp_path, "history pruned", daemon=query)
+    result = run.simulator.run(structs.replace(run.scenario, heights=4))
+    assert [failure.node for failure in result.failures] == [0, 1]
+
+
 def test_finding_from_before_the_check_of_lost_heights_still_replays():
     # Commit 091e11e saved this divergence, in which a build rewrites height 3 and has lost height 2.
     assert run_command(["replay", str(PROGRAMS.parent / "skipped-height.bundle")]) == 0

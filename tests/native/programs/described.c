@@ -215,7 +215,8 @@ static void serve_history(const char *mode) {
         int height = atoi(request + 7), is_results = request[5] == 'r';
         request_count += height == 2 && !is_results;
         int is_lost = !strcmp(mode, "compaction") ? height <= 2 : height == 2 && is_results == !strcmp(mode, "results");
-        dprintf(connection, "HTTP/1.1 %d OK\r\n\r\nvalue", height > 4 || (request_count > 1 && is_lost) ? 500 : 200);
+        int status = height > 4 || (request_count > 1 && is_lost) ? 500 : 200;
+        dprintf(connection, "HTTP/1.1 %d OK\r\n\r\n%s", status, is_results && !strcmp(mode, "pruned") ? mode : "value");
         close(connection);
     }
 }

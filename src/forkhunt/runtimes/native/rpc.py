@@ -215,6 +215,8 @@ class RpcClient:
         body, request = response.body, self._get_request()
         if self._query.skip is not None and re.search(self._query.skip.encode(), body):
             self._retry_end_ns = self._get_time() + _QUERY_TIMEOUT_NS
+            if self._answered_height is not None and self._value is not None:
+                self._lost_heights.add_answer(self._height)  # Only its results are pruned.
             self._skip_height()
             # A pattern that matches every response must not keep the step from ending.
             return MILLISECOND_NS
