@@ -64,7 +64,7 @@ promise with a wrong clock or a Byzantine node. A shared halt that only ever end
 nor a livelock that needs injected votes for nearly all the rounds that a run can reach.
 
 In 32,332 generated scenarios with twins on correct Nerova builds, most with one honest stake of 0.1%, none stalled. Of 6,912 on Tendermint, one did,
-without its twin: the Byzantine node never helped, and only the node of 0.1% could have convinced the others. That stall is real, and blocks.
+without its twin, by [a fault of the adapter](false-justification-stalls-cometbft.md).
 
 **Cost.** Three more runs for each stall of the protocol. A state that is not allowed takes up to three more, two of them long, and if it lasts, up to 12 for each build.
 

@@ -2,8 +2,10 @@ package main
 
 import (
 	"slices"
+	"strconv"
 
 	"github.com/cometbft/cometbft/internal/consensus"
+	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/types"
 )
 
@@ -70,13 +72,13 @@ func (n *node) handleProposal(peer uint16, head header, data []byte) {
 	n.deliverProposal(peer, proposal)
 }
 
-// applyClaim does what a VoteSetMaj23Message from claim.signer does: CometBFT then counts a vote for
+// applyClaim does what a VoteSetMaj23Message does: CometBFT then counts a vote for
 // claim.value even if it has another vote of the same validator.
 func (n *node) applyClaim(claim signedMessage) {
-	// The only error is for a peer's second claim in a round, which CometBFT ignores.
-	_ = n.stepper.Votes.SetPeerMaj23(
-		claim.round, types.PrevoteType, getPeerID(uint16(claim.signer)), n.getBlockID(claim.value),
-	)
+	// CometBFT takes one claim per peer and round, and its reactor would hear a true one from every peer.
+	// Here only proposers claim, so each value has its own peer, or a false claim would block the true one.
+	peer := p2p.ID(strconv.FormatUint(uint64(claim.value), 16))
+	_ = n.stepper.Votes.SetPeerMaj23(claim.round, types.PrevoteType, peer, n.getBlockID(claim.value))
 }
 
 func (n *node) deliverProposal(peer uint16, proposal signedMessage) {
