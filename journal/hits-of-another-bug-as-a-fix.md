@@ -18,6 +18,10 @@ symptom, so only the rare bug's own input can tell. The old run is now repeated,
 has the old chain, whatever it would have proposed. If the builds execute the block differently, the finding or report is
 `inconclusive`. That does not count for a build that also differs after a restart at another height: it misreads the files. The test needs no shadow. Every stored form gets this test, so it also covers two bugs that share a finding, of which only the smallest form had evidence.
 
+A model tester of this change found two faults. For height 2, the control restarted before height 3, which executes block 2 again and so cancelled a real difference.
+And on a wrong snapshot of the suspect, a fixed build that discards it was accused. Both cases now have a control on another chain, at the same height
+(`test_restart_shows_a_rare_bug_at_height_2`, `test_fix_that_discards_the_faulty_files_is_fixed`).
+
 For Tendermint, a successor that repeats the faulty vote as a shadow now rules out a fix, even if its other outputs differ.
 
 **What remains.** Without a mask, two bugs with one symptom still count for each other if the release takes the successor off the old run, and no restart can

@@ -105,3 +105,22 @@ def test_finding_that_names_both_builds_needs_a_successor_of_each(load_daemons, 
     macros = ("", "RELEASE=3 HAS_NEW_FEATURE") if is_fixed else (faulty, f"RELEASE=3 {faulty}")
     result = recheck_first_hit(old, load_daemons("results_server", *macros), [PLAIN], ("new", "old"))
     assert ["removed instead" in reason for reason in result.inconclusive_reasons] == [True] * (not is_fixed)
+
+
+def test_build_that_resembles_both_suspects_equally_is_no_successor_of_the_removed_one(
+    load_daemons, monkeypatch
+):
+    """Packed releases of an interpreted daemon differ in too few fragments for the estimate."""
+    monkeypatch.setattr("forkhunt.triage.lineage._estimate_similarity", lambda *_: 1.0)
+    old = load_daemons("results_server", "", "RELEASE=2 WRONG_RESULTS=1")
+    rebuilt = load_daemons("results_server", "", "RELEASE=3 WRONG_RESULTS=1").simulator.builds["new"]
+    new = create_engine("daemon", {"old": old.simulator.builds["new"], "new": rebuilt})
+    [reason] = recheck_first_hit(old, new, [PLAIN], ("new", "old")).inconclusive_reasons
+    assert "removed instead" in reason
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals the removal of the correct build")
+def test_revert_of_one_of_two_disagreeing_builds_is_fixed(load_daemons):
+    old = load_daemons("results_server", "", "RELEASE=2 WRONG_RESULTS=1 HAS_NEW_FEATURE")
+    new = load_daemons("results_server", "", "RELEASE=3")
+    assert not recheck_first_hit(old, new, [PLAIN], ("new", "old")).inconclusive_reasons

@@ -89,6 +89,23 @@ def test_fix_of_a_frequent_bug_is_no_fix_of_a_rare_one_in_native_builds(load_bui
     assert is_fixed(recheck_scenario(old, load_builds("later-timestamp", runtime="native")))
 
 
+def test_restart_shows_a_rare_bug_at_height_2(load_builds, edit_patch):
+    bug = edit_patch("parent-id-reward", "0xFC6028", "0x7572FB")
+    old = load_builds(bug, "timestamp-reward", runtime="native")
+    new = load_builds(bug, "timestamp-plus-37", runtime="native")
+    scenario = structs.replace(RARE_ID, heights=4, clients=("go", "c"), stakes=(9, 10))
+    assert "c fails or still disagrees" in " ".join(recheck_scenario(old, new, scenario).inconclusive_reasons)
+
+
+def test_fix_that_discards_the_faulty_files_is_fixed(load_builds, edit_patch):
+    bug = edit_patch("snapshot-stake", "(block_id.low & 0xFFFFFF) == 0x1B2BE3", "block->height % 4 == 0")
+    new, scenario = (
+        load_builds("later-timestamp", "other-checksum-key"),
+        load_scenario(GATE_INPUTS / "restart-at-4.toml"),
+    )
+    assert is_fixed(recheck_scenario(load_builds(bug), new, scenario))
+
+
 def test_fix_of_one_form_is_no_fix_of_another_bug_in_the_same_finding(load_builds):
     old = load_builds("parent-id-reward", "rare-credit")
     forms = tuple(

@@ -209,17 +209,19 @@ class OutputChecker:
             _select_nodes(scenario, honest), key=lambda node: scenario.clients[node] in self._suspects
         )
         for node in take_within_work(nodes, tuning.MAX_RESTART_WORK):
-            if disputing := self._list_disputing_after_restart(node, height):
-                # A build that misreads the files of another does so at any height.
-                disputing -= self._list_disputing_after_restart(
-                    node, height - 1 if height > 2 else height + 1
-                )
+            disputing = self._list_disputing_after_restart(node, height)
+            # A build that misreads the files of another does so one height earlier too, or on another chain.
+            if disputing and height > 2:
+                disputing -= self._list_disputing_after_restart(node, height - 1)
+            # Builds also differ on any chain if the suspect wrote a wrong file, and only some discard it.
+            if disputing and (height == 2 or scenario.clients[node] in self._suspects):
+                disputing -= self._list_disputing_after_restart(node, height, is_skewed=True)
             if disputing:
                 return OutputCheck("disputed", tuple(sorted(disputing)))
         return None
 
-    def _list_disputing_after_restart(self, node: int, height: int) -> set[str]:
-        builds = self._succession.run_restarts(self._encoded, self._inputs, node, height)
+    def _list_disputing_after_restart(self, node: int, height: int, *, is_skewed: bool = False) -> set[str]:
+        builds = self._succession.run_restarts(self._encoded, self._inputs, node, height, is_skewed=is_skewed)
         # A build need not be able to read the files of another, so a failure shows nothing.
         new = {name: build._replace(failure=None) for name, build in builds.items()}
         return set(self._list_disputing(NodeComparison(BuildOutputs({}, None), {}, new), height))

@@ -295,7 +295,9 @@ class FixVerifier:
             is_removed = not any(self._lineage.is_represented(name, suspects) for name in others)
         else:
             # A finding that names every build does not say which one is correct, so each must remain.
-            is_removed = bool(cause and cause.clients) and any(map(self._lineage.is_replaced, suspects))
+            is_removed = bool(cause and cause.clients) and not all(
+                self._lineage.is_represented(name, set(suspects) - {name}) for name in suspects
+            )
         is_uncontested = check.outcome == "uncontested" or (not is_forking and is_removed)
         unchanged = tuple(filter(self._lineage.list_copies, suspects))
         # Of the builds that one node ran, or the suspects of one violation, only one has to be at fault.

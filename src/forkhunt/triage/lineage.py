@@ -153,13 +153,6 @@ class Lineage:
             for new in self._list_descendants(old_name)
         )
 
-    def is_replaced(self, old_name: str) -> bool:
-        """Test whether every current build resembles another old build more than it does `old_name`."""
-        return not self.list_copies(old_name) and all(
-            self._similarities[old_name, new] < max(self._similarities[other, new] for other in self._old)
-            for new in self._new
-        )
-
     def is_downgrade(self, upgrade: Upgrade) -> bool:
         """Test whether the old campaign had the source of `upgrade` as the later release."""
         is_declared, is_reverse_declared = (pair in self._old_upgrades for pair in (upgrade, upgrade[::-1]))

@@ -11,7 +11,7 @@ from msgspec import structs
 
 from forkhunt.files.build_settings import read_settings, replace_settings
 from forkhunt.model.build import Build
-from forkhunt.model.scenario import MAX_HEIGHTS, Crash, Match, Scenario, add_rules
+from forkhunt.model.scenario import MAX_HEIGHTS, Crash, Match, Scenario, Skew, add_rules
 from forkhunt.observers.node_outputs import BuildOutputs, read_outputs
 from forkhunt.runtimes.interface import Instance, Runtime
 from forkhunt.runtimes.loader import load_runtime
@@ -151,14 +151,19 @@ class Succession:
         new = {new_name: own for new_name, key in self.simulator.digests.items() if key == digest}
         return NodeComparison(own, old, new)
 
-    def run_restarts(self, encoded: bytes, inputs: bytes, node: int, height: int) -> dict[str, BuildOutputs]:
+    def run_restarts(
+        self, encoded: bytes, inputs: bytes, node: int, height: int, *, is_skewed: bool = False
+    ) -> dict[str, BuildOutputs]:
         """Return the outputs of `node` in an old run, by the current build into which it restarts.
 
         As in `compare_restart`, the restart precedes `height`. No shadow is needed, so any runtime will do.
+        If the run `is_skewed`, its blocks have other timestamps and ids.
         """
         simulator, scenario, names = self._prepare_trial(encoded, inputs, 0)
         if not self._can_mix_builds(simulator):
             return {}
+        if is_skewed:
+            scenario = add_rules(scenario, [Skew(nodes=tuple(range(len(scenario.clients))), offset_ms=1)])
         scenario, builds = structs.replace(scenario, heights=min(height + 1, MAX_HEIGHTS)), {}
         for name, digest in self.simulator.digests.items():
             build, _ = _run_node(simulator, _add_restart(scenario, node, height, names[digest]), node)
