@@ -16,7 +16,8 @@ A release can also postpone the vote, and a script moves on before it comes. So 
 Keeping the seed in variants was rejected: a release that draws other random numbers would pass.
 
 **What remains.** A script whose faulty node itself proposes a random block. Also a stall that needs one block id, such as that of `one-recipient.patch`: a stall names no
-faulty output, and shadows do not compare receivers. Both stay `inconclusive`.
+faulty output, and shadows do not compare receivers. Both stay `inconclusive`
+(`test_fix_of_a_stall_of_one_block_is_fixed`, an expected failure). No fix was attempted for either.
 
 **Cost.** Up to 12 more runs for each successor and violation.
 

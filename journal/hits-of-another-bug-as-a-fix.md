@@ -16,7 +16,8 @@ a wrapper that did not name its build, so the sink took those runs for the curre
 A second model tester showed the same with native builds, which have no mask, and the gate was `clean`. From outside, the hits of both bugs have one client and
 symptom, so only the rare bug's own input can tell. The old run is now repeated, and one node restarts into each current build just before the height. That build
 has the old chain, whatever it would have proposed. If the builds execute the block differently, the finding or report is
-`inconclusive`. That does not count for a build that also differs after a restart at another height: it misreads the files. The test needs no shadow. Every stored form gets this test, so it also covers two bugs that share a finding, of which only the smallest form had evidence.
+`inconclusive`. That does not count for a build that also differs after a restart at another height: it misreads the files
+(`test_upgrade_between_rebuilds_of_the_faulty_build_is_no_fix_of_a_finding`). The test needs no shadow. Every stored form gets this test, so it also covers two bugs that share a finding, of which only the smallest form had evidence.
 
 A model tester of this change found two faults. For height 2, the control restarted before height 3, which executes block 2 again and so cancelled a real difference.
 And on a wrong snapshot of the suspect, a fixed build that discards it was accused. Both cases now have a control on another chain, at the same height

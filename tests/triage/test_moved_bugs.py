@@ -6,7 +6,8 @@ from pathlib import Path
 import pytest
 from msgspec import structs
 from test_causes import find_candidates
-from test_fix_evidence import C_CAUSE, GATE_INPUTS, RARE_ID, recheck_scenario
+from test_fix_evidence import C_CAUSE, GATE_INPUTS, RARE_ID, list_doubts, recheck_scenario
+from test_report_doubts import find_report
 
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
 from forkhunt.engine.local import create_engine
@@ -137,9 +138,17 @@ def test_rule_monitor_shows_the_fix_of_a_script_of_one_seed(
 
 
 @pytest.mark.parametrize("is_expected_fixed", [True, False], ids=["true_fix", "rebuild_of_the_correct_one"])
-@pytest.mark.parametrize("clients", [("cometbft", "malachite"), ("cometbft",)])
+@pytest.mark.parametrize(
+    ("clients", "violators"),
+    [
+        (("cometbft", "malachite"), ("malachite", "cometbft")),
+        (("cometbft", "malachite"), ("cometbft", "malachite")),
+        (("cometbft",), ("cometbft", "malachite")),
+    ],
+    ids=["faulty_node", "correct_node", "only_the_correct_one_named"],
+)
 def test_fix_of_one_of_the_alternative_suspects_of_a_violation_is_fixed(
-    load_builds, monkeypatch, tmp_path, clients, is_expected_fixed
+    load_builds, monkeypatch, tmp_path, clients, violators, is_expected_fixed
 ):
     old, new = (load_builds(*items, protocol="tendermint") for items in ([QUORUM_PATCH], []))
     if not is_expected_fixed:
@@ -154,7 +163,7 @@ def test_fix_of_one_of_the_alternative_suspects_of_a_violation_is_fixed(
         """Any voter can be at fault, as with the single leader rule of a daemon."""
         violations = find_violations(*arguments)
         return [
-            structs.replace(item, client="cometbft", other_suspects=("malachite",)) for item in violations
+            structs.replace(item, client=violators[0], other_suspects=violators[1:]) for item in violations
         ]
 
     monkeypatch.setattr(protocol_type, "find_violations", add_suspect)
@@ -196,3 +205,12 @@ def test_fix_of_a_frequent_bug_is_no_fix_of_a_rare_one_that_needs_uptime(
     assert not is_fixed(
         recheck_scenario(load_builds(bug, "timestamp-reward"), load_builds(bug, "later-timestamp"))
     )
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a stall names no faulty output, and no variant has its block"
+)
+def test_fix_of_a_stall_of_one_block_is_fixed(load_builds, monkeypatch):
+    monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 100)
+    old = load_builds("one-recipient")
+    assert list_doubts(find_report(old), old, load_builds()) == ()
