@@ -99,6 +99,11 @@ def test_replay_explains_a_false_report_of_simulator_version_1(capsys):
     assert "The bundle is from simulator version 1" in capsys.readouterr().out
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="most corrected calls have no earlier form")
+def test_bundle_of_simulator_version_1_replays_with_any_corrected_call():
+    assert run_command(["replay", str(PROGRAMS.parent / "repeated-bytes.bundle")]) == 0
+
+
 def test_finding_of_simulator_version_1_replays_with_its_failing_mremap(tmp_path):
     # Commit b9eb912 saved this divergence, whose value is the clock after a `realloc`.
     stored, minimized = str(PROGRAMS.parent / "refused-remap.bundle"), str(tmp_path / "bundle")

@@ -171,6 +171,21 @@ def test_data_file_outside_the_search_path_does_not_replace_a_library(tmp_path, 
     assert read_packed_library(program, data=[(tmp_path / NAME, f"/fixtures/{NAME}")]) == library.read_bytes()
 
 
+@pytest.mark.parametrize("is_release_found", [False, True])
+def test_data_library_in_a_default_directory_replaces_only_the_distributions(
+    tmp_path, library, is_release_found
+):
+    other = compile_library(tmp_path / "other" / NAME, 8)
+    program = compile_program(tmp_path / "daemon", library, *[RUNPATH + str(other.parent)] * is_release_found)
+    data = [(library.parent, "/usr/lib/x86_64-linux-gnu")]
+    if is_release_found:
+        with pytest.raises(InputError, match="outside its search path"):
+            pack_executable(program, data=data)
+    else:
+        files = unpack_build(pack_executable(program, data=data), "build")
+        assert [files[path] for path in files if path.endswith(NAME)] == [library.read_bytes()]
+
+
 def test_different_data_library_outside_the_search_path_is_refused(tmp_path, library):
     program, data = compile_program(tmp_path / "daemon", library), [(library.parent, "/opt")]
     with pytest.raises(InputError, match="outside its search path"):

@@ -32,6 +32,11 @@ def is_library(path: Path) -> bool:
         return is_loadable(file.read(20))
 
 
+def is_in_default_directory(path: str) -> bool:
+    """Test whether a loader finds the library at `path` without any search path."""
+    return posixpath.dirname(path) in _DEFAULT_DIRECTORIES
+
+
 def list_variant_paths(directory: str, name: str) -> tuple[str, str]:
     """Return the paths at which a client's loader looks for `name` in `directory`, in order."""
     return posixpath.join(directory, "glibc-hwcaps", _CLIENT_LEVEL, name), posixpath.join(directory, name)
