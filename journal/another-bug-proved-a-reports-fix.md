@@ -24,8 +24,10 @@ the old chain. A stall or failure there is a doubt. A build that cannot read the
 
 **Cost.** Two to twelve further runs for each such report and binding.
 
-A model tester of this fix showed that it doubted the true fix of a daemon that had stored an invalid record. The stall or failure must now also recur
-once the files of each named build are erased, so that it gets only the chain. A daemon may be unable to rejoin then, so only protocols with comparable outputs get this test.
+A model tester of this fix showed that it doubted the true fix of a daemon that had stored an invalid record. Only protocols with comparable outputs now get this test, since their
+shadows show such a fix first. It stays `inconclusive` if the release also leaves the old run.
+
+A control with erased disks failed, and was removed. An erased node catches up past the faulty height, and erasing all nodes erases the chain, so it excused true bugs.
 
 **Tests.** `test_fix_of_a_frequent_stall_does_not_prove_that_of_a_rare_one_without_interventions`, and `..._of_a_rare_one_of_its_assertion`.
 

@@ -11,7 +11,8 @@ A true fix often moves the operation too, such as to a temporary file. So a trig
 and to each operation that is new at its old height, preferably of its type. Each timing variant runs with all of these.
 
 The first version took its type on any new path. A model tester showed that a pid file then excused a bug that had moved beyond the run, and that
-replacing a truncation by a rename was `inconclusive`.
+replacing a truncation by a rename was `inconclusive`. Another showed that a new write at every height still excused the bug. A new operation now
+counts only if, up to that height, it is new only where the old run used the trigger's path.
 
 **Cost.** Up to 8 times as many runs of the new builds for such a report. A fix that removes the operation without any replacement is `inconclusive`, as for a finding.
 

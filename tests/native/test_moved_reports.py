@@ -62,6 +62,7 @@ def list_reasons(tmp_path):
         ("{mode} /data/state 9", False),
         ("{mode} /data/state 99", False),
         ("{mode}-pid /data/state 99", False),
+        ("{mode}-log /data/state 99", False),
         ("correct-checkpoint /data/state 4", True),
     ],
 )

@@ -4,7 +4,14 @@ from itertools import permutations
 
 import pytest
 from msgspec import structs
-from test_fix_evidence import RARE_ID, list_doubts, load_builds, rebuild_client, recheck_scenario  # noqa: F401
+from test_fix_evidence import (  # noqa: F401
+    GATE_INPUTS,
+    RARE_ID,
+    list_doubts,
+    load_builds,
+    rebuild_client,
+    recheck_scenario,
+)
 from test_reports import submit_scenarios
 
 from forkhunt.engine.local import create_engine
@@ -290,3 +297,19 @@ def test_rare_bug_is_fixed_beside_a_correct_release_that_leaves_the_old_run(
     monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 20)
     old = create_release_pair(load_builds("later-timestamp")["c"], load_builds("parent-id-reward"))
     assert not recheck_scenario(old, old | {"c": rebuild_client(load_builds()["c"])}).inconclusive_reasons
+
+
+@pytest.mark.parametrize(
+    ("clients", "block_id"), [(("go", "rust", "go", "c"), "0xBEB141"), (("c",) * 4, "0x536E10")]
+)
+def test_rare_trap_of_one_node_or_of_all_is_not_fixed_with_the_frequent_one(
+    load_builds, tmp_path, clients, block_id
+):
+    for name in ("two-trap-conditions", "rare-trap-condition", "later-timestamp"):
+        text = (GATE_INPUTS / f"{name}.patch").read_text()
+        (tmp_path / f"{name}.patch").write_text(text.replace("0xFC6028", block_id))
+    old = load_builds("two-trap-conditions", directory=tmp_path)
+    new = load_builds("later-timestamp", "rare-trap-condition", directory=tmp_path)
+    reports = submit_scenarios(create_engine("nerova", old), structs.replace(RARE_ID, clients=clients))
+    report = next(item for item in reports if item.is_blocking)
+    assert list_doubts(structs.replace(report, minimized_scenario=report.scenario), old, new)

@@ -63,10 +63,16 @@ def _list_matches(
     own = sorted(
         (item for item in events if is_selected(item, at)), key=lambda item: abs(item.height - height)
     )
+    trigger_heights = {item.height for item in old_events if fnmatchcase(item.detail, at.path or "")}
     matches: list[Match] = []
     for event in (*own[:1], *(item for item in events if item.height == height)):
         match = create_match(events, event)
-        is_new = not any(item.height == height and is_selected(item, match) for item in old_events)
+        old_heights, heights = (
+            {item.height for item in items if item.height <= height and is_selected(item, match)}
+            for items in (old_events, events)
+        )
+        # An operation that is also new where the old run did not use the trigger's path is unrelated.
+        is_new = height in heights - old_heights and heights - old_heights <= trigger_heights
         if (is_new or event in own[:1]) and not any(is_selected(event, other) for other in matches):
             count = sum(
                 (item.node, item.height) == (event.node, event.height)

@@ -25,7 +25,7 @@ def list_affected_successors(
     succession: Succession, report: Report, old_simulator: Simulator, scenario: Scenario
 ) -> set[str]:
     """Return the current builds that also stall or fail from the last heights of the old `scenario` on."""
-    # Otherwise a node without its files may be unable to get the chain from the others.
+    # A successor also fails on a faulty file of the old build. Only shadows can show the fix of such a bug.
     if not old_simulator.protocol.has_comparable_outputs:
         return set()
     runtimes, named = succession.simulator.runtimes, report.named_clients
@@ -41,13 +41,13 @@ def list_affected_successors(
     ):
         return set()
 
-    def add_restarts(variant: Scenario, targets: Mapping[str, str], wiped_client: str = "") -> Scenario:
+    def add_restarts(variant: Scenario, targets: Mapping[str, str]) -> Scenario:
         rules = (
             Crash(
                 at=Match(height, type="finalize"),
                 nodes=(node,),
                 down_ms=1,
-                disk="wipe" if scenario.clients[node] == wiped_client else "keep",
+                disk="keep",
                 client=targets.get(scenario.clients[node]),
             )
             for node, height in heights.items()
@@ -73,9 +73,7 @@ def list_affected_successors(
         # A build that cannot read the old files stops on any chain.
         controls = islice(TimingVariants(scenario, lambda _: False, 0), _CONTROL_COUNT)
         if names and _has_passing_run(simulator, (add_restarts(item, targets) for item in controls)):
-            # If it passes without one build's files, the cause is what that build wrote, and not the chain.
-            wiped = (add_restarts(scenario, targets, name) for name in named)
-            affected |= set() if _has_passing_run(simulator, wiped) else names
+            affected |= names
     return affected
 
 

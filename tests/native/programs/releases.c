@@ -2,7 +2,7 @@
 // *-checkpoint: writes the file NAME at HEIGHT. A crash right after its creation keeps the faulty modes from
 // starting again: one aborts, and one hangs. *-vote: logs a vote as NAME. The faulty mode does not sync it.
 // *-record: the faulty mode stores an invalid record, on which any mode aborts.
-// "pid" adds a file at the start, and "twice" a checkpoint at height 1.
+// "pid" adds a file at the start, "log" a write at each height, and "twice" a checkpoint at height 1.
 #include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -61,6 +61,11 @@ int main(int argument_count, char **arguments) {
     }
     for (; height < 16; usleep(20000)) {
         height++;
+        if (strstr(mode, "log")) {
+            int log_file = open("/data/log", O_WRONLY | O_CREAT | O_APPEND, 0644);
+            write(log_file, &height, sizeof height);
+            close(log_file);
+        }
         if (strstr(mode, "vote")) {
             cast_vote(name, height, is_faulty);
         } else if (strstr(mode, "record")) {
