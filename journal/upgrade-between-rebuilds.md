@@ -18,3 +18,10 @@ That holds only while the target's file is unchanged: `release_of` can also mark
 **Cost.** A second comparison of timings for such bugs. A release that drops the old format on purpose needs a waiver.
 
 **Tests.** `test_upgrade_between_rebuilds_of_the_faulty_build_is_no_fix_of_a_trap` and `..._of_a_finding` in `tests/triage/test_report_doubts.py`.
+
+## Without `upgrades`
+
+`release_of` has no order. Undoing the format of a downgrade's source, with a rebuilt target, gives the same builds and settings as two rebuilds of an upgrade's
+faulty target. The gate takes the safe side, `inconclusive`, unless the old `upgrades` show the direction. Likewise, a stored restart whose campaign declared nothing
+can be an upgrade or a downgrade. A reversed trial for both gave correct builds `rejected`, so it now also needs the reversed names in `upgrades`.
+Both remaining cases are expected failures, in `tests/triage/test_report_doubts.py` and `tests/search/test_upgrades.py`.

@@ -320,3 +320,36 @@ def test_experiments_and_bindings_add_no_pair_to_upgrades_without_a_fixed_order(
             ("c-1", "c-2"),
             ("c-2", "c-3"),
         }
+
+
+@pytest.mark.parametrize(
+    "is_downgrade",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the upgrade"),
+        ),
+    ],
+)
+def test_first_declaration_under_new_names_keeps_the_direction_of_a_stored_restart(
+    clean_simulator, build_clients, load_engine, tmp_path, monkeypatch, is_downgrade
+):
+    """Both cases have the same inputs: nothing says whether `c-2` is the later or the earlier release."""
+    clean = clean_simulator.builds
+    last = load_engine(build_clients(patches=[GATE_INPUTS / "second-disk-format.patch"])).simulator.builds
+    old = {
+        "c-1": clean["c"],
+        "c-2": create_release(clean["c"], tmp_path, "b", release_of="c-1"),
+        "go": clean["go"],
+    }
+    new = {
+        "c-2": create_release(clean["c"], tmp_path, "b"),
+        "c-3": create_release(last["c"], tmp_path, "c", upgrades_from=("c-2",)),
+        "go": clean["go"],
+    }
+    rule = Crash(at=Match(2, type="precommit"), nodes=(0, 1), client="c-2")
+    count, _ = list_rerun_scenarios(
+        monkeypatch, old, new, structs.replace(UPGRADING, heights=5, rules=(rule,))
+    )
+    assert count == is_downgrade

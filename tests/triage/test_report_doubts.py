@@ -313,3 +313,26 @@ def test_rare_trap_of_one_node_or_of_all_is_not_fixed_with_the_frequent_one(
     reports = submit_scenarios(create_engine("nerova", old), structs.replace(RARE_ID, clients=clients))
     report = next(item for item in reports if item.is_blocking)
     assert list_doubts(structs.replace(report, minimized_scenario=report.scenario), old, new)
+
+
+@pytest.mark.parametrize(
+    "is_declared",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="`release_of` has no order"),
+        ),
+    ],
+)
+def test_undoing_a_format_change_fixes_a_downgrade_into_a_rebuild(load_builds, rebuild_client, is_declared):
+    previous = load_builds("trap-on-old-format")
+    old = create_release_pair(previous["c"], load_builds())
+    new = create_release_pair(
+        rebuild_client(previous["c"], b"y"), previous | {"c": rebuild_client(previous["c"])}
+    )
+    old["c"] = apply_settings(old["c"], BuildSettings(upgrades_from=("c-previous",) * is_declared))
+    rules = (structs.replace(UPGRADE.rules[0], client="c-previous"),)
+    assert not list_doubts(
+        find_report(old, structs.replace(RARE_ID, rules=rules), "client_failure"), old, new
+    )

@@ -153,6 +153,10 @@ class Lineage:
             for new in self._list_descendants(old_name)
         )
 
+    def is_declared_downgrade(self, upgrade: Upgrade) -> bool:
+        """Test whether the `upgrades` of the old campaign had only the reverse of `upgrade`."""
+        return upgrade[::-1] in self._old_upgrades and upgrade not in self._old_upgrades
+
     def is_downgrade(self, upgrade: Upgrade) -> bool:
         """Test whether the old campaign had the source of `upgrade` as the later release."""
         is_declared, is_reverse_declared = (pair in self._old_upgrades for pair in (upgrade, upgrade[::-1]))
@@ -262,8 +266,10 @@ class Lineage:
 
     def _is_undeclared(self, upgrade: Upgrade) -> bool:
         """Test whether `upgrade` was a downgrade, or the old campaign had other `upgrades` for its builds."""
+        # `release_of` has no order, so the names must show the reversal too.
+        is_reversed = self.is_downgrade(upgrade) and upgrade[::-1] in self._new_upgrades
         has_others = not set(upgrade).isdisjoint(chain(*self._old_upgrades))
-        return upgrade not in self._old_upgrades and (has_others or self.is_downgrade(upgrade))
+        return upgrade not in self._old_upgrades and (has_others or is_reversed)
 
     def _can_replace(self, upgrade: Upgrade, pair: Upgrade) -> bool:
         """A declared pair tests a downgrade or a skipped release only if it has that one's names or files."""

@@ -109,6 +109,8 @@ def _list_replaced_sources(succession: Succession, scenario: Scenario) -> Iterat
     pairs = sorted(set().union(*map(list_upgrades, succession.bind_scenario(scenario, ()))))
     for source, target in upgrades:
         # The source of a downgrade is a candidate, whose fix can be to write the shipped format again.
+        if lineage.is_declared_downgrade((source, target)):
+            continue
         shipped = lineage.list_copies(target) if lineage.is_downgrade((source, target)) else []
         for new_target in (name for name in lineage.list_successors(target) if name not in shipped):
             sources = [old for old, new in pairs if new == new_target]
