@@ -57,6 +57,7 @@ those rounds count.
 A fourth showed that this missed Tendermint, whose nodes stop one round later, and a first run that already ends in the last round. Rounds now count
 from the end of the last fault, whichever state they end in, if the plug-in forbids a stall in the round where they began.
 A fifth hid such a livelock behind an irrelevant fault that outlasted the last round. A stall in round 40 or later now also runs with short faults, and with none.
+A sixth showed that one limit also shortens a fault that the livelock needs, so there are five.
 A livelock of seven nodes was still `clean`, because a run ended during a round change, which looked like a lasting split. Such a run is now repeated up to twice, with a later end.
 
 **What remains.** The default of `is_stall_allowed` is true, which daemons and third-party plug-ins keep: nothing says what their protocols

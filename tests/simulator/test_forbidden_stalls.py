@@ -12,7 +12,7 @@ from forkhunt.files.loading import load_scenario
 from forkhunt.files.plugins import load_protocol
 from forkhunt.model import abi
 from forkhunt.model.protocol import StalledState
-from forkhunt.model.scenario import Drop, Inject, Match, Network, Scenario, Submit
+from forkhunt.model.scenario import Delay, Drop, Inject, Match, Network, Scenario, Submit
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.protocols.nerova.plugin import Nerova
 from forkhunt.protocols.nerova.wire.codec import PREVOTE
@@ -248,6 +248,17 @@ def test_rounds_that_fail_within_the_first_run_count(first_round, expected):
 )
 def test_endless_rounds_block_although_a_fault_outlasts_the_last_round(faults):
     assert list_blocking_clients(create_voting_client(0), rules=(INJECTION, *faults)) == ("a", "b")
+
+
+def test_endless_rounds_that_need_one_fault_block_beside_a_longer_one():
+    client = create_voting_client(0)
+
+    def run_step(item):
+        has_vote = item.kind == abi.MESSAGE and len(item.payload) > 1 and item.time_ms < 2000
+        return [encode_finalization(2, b"v")] if has_vote else client(item)
+
+    faults = Drop(duration_ms=2500), Delay(delay_ms=1, duration_ms=120_000)
+    assert list_blocking_clients(run_step, rules=(INJECTION, *faults)) == ("a", "b")
 
 
 def test_rounds_that_a_fault_fails_do_not_count():

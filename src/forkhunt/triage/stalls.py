@@ -445,10 +445,9 @@ def _is_stall_forbidden(simulator: Simulator, scenario: Scenario) -> bool:
     return failed_count >= tuning.FAILED_ROUND_COUNT
 
 
-def _shorten_faults(scenario: Scenario) -> Scenario:
+def _shorten_faults(scenario: Scenario, limit_ms: int) -> Scenario:
     def shorten_rule(rule: Rule) -> Rule:
         names = {"duration_ms", "delay_ms", "down_ms"}.intersection(rule.__struct_fields__)
-        limit_ms = tuning.SHORT_FAULT_MS
         return structs.replace(rule, **{name: min(getattr(rule, name), limit_ms) for name in names})
 
     return structs.replace(scenario, rules=tuple(map(shorten_rule, scenario.rules)))
@@ -460,7 +459,8 @@ def _list_variants_without_excuses(
     """Latency, a twin, injected votes or long faults can excuse a stall that needs none of them."""
     variants = [scenario]
     if _get_lowest_position(state)[1] >= tuning.FAILED_ROUND_COUNT:
-        variants += [_shorten_faults(scenario), _remove_rules(scenario, *_TRANSIENT_FAULTS, Isolate)]
+        variants += (_shorten_faults(scenario, limit_ms) for limit_ms in tuning.SHORT_FAULT_LIMITS_MS)
+        variants.append(_remove_rules(scenario, *_TRANSIENT_FAULTS, Isolate))
     if scenario.network.max_delay_ms > Network().max_delay_ms:
         variants += [structs.replace(variant, network=Network()) for variant in variants]
     if state.injected_round_count:
