@@ -20,8 +20,11 @@ has the old chain, whatever it would have proposed. If the builds execute the bl
 (`test_upgrade_between_rebuilds_of_the_faulty_build_is_no_fix_of_a_finding`). The test needs no shadow. Every stored form gets this test, so it also covers two bugs that share a finding, of which only the smallest form had evidence.
 
 A model tester of this change found two faults. For height 2, the control restarted before height 3, which executes block 2 again and so cancelled a real difference.
-And on a wrong snapshot of the suspect, a fixed build that discards it was accused. Both cases now have a control on another chain, at the same height
+And on a wrong snapshot of the suspect, a fixed build that discards it was accused. Height 2 now has no earlier control, and a node of the suspect has one on another chain
 (`test_restart_shows_a_rare_bug_at_height_2`, `test_fix_that_discards_the_faulty_files_is_fixed`).
+
+A further model tester showed that clocks 1 ms ahead kept that chain within the 10 ms window of a rare bug, which gave a wrong `fixed`. They are 1,000 s ahead now.
+If the wrong snapshot needs certain block ids, the control has a correct one, and the fix that discards it stays `inconclusive` (an expected failure; no fix was attempted).
 
 For Tendermint, a successor that repeats the faulty vote as a shadow now rules out a fix, even if its other outputs differ.
 

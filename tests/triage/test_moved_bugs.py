@@ -90,16 +90,34 @@ def test_fix_of_a_frequent_bug_is_no_fix_of_a_rare_one_in_native_builds(load_bui
     assert is_fixed(recheck_scenario(old, load_builds("later-timestamp", runtime="native")))
 
 
-def test_restart_shows_a_rare_bug_at_height_2(load_builds, edit_patch):
-    bug = edit_patch("parent-id-reward", "0xFC6028", "0x7572FB")
+@pytest.mark.parametrize(
+    "condition",
+    ["(block->parent_id.low & 0xFFFFFF) == 0x7572FB", "block->timestamp / 10 == 180000000028"],
+    ids=["id", "time_window"],
+)
+def test_restart_shows_a_rare_bug_at_height_2(load_builds, edit_patch, condition):
+    bug = edit_patch("parent-id-reward", "(block->parent_id.low & 0xFFFFFF) == 0xFC6028", condition)
     old = load_builds(bug, "timestamp-reward", runtime="native")
     new = load_builds(bug, "timestamp-plus-37", runtime="native")
     scenario = structs.replace(RARE_ID, heights=4, clients=("go", "c"), stakes=(9, 10))
     assert "c fails or still disagrees" in " ".join(recheck_scenario(old, new, scenario).inconclusive_reasons)
 
 
-def test_fix_that_discards_the_faulty_files_is_fixed(load_builds, edit_patch):
-    bug = edit_patch("snapshot-stake", "(block_id.low & 0xFFFFFF) == 0x1B2BE3", "block->height % 4 == 0")
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "block->height % 4 == 0",
+        pytest.param(
+            "(block_id.low & 0xF) == 0x3",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the control's chain has a correct file"
+            ),
+        ),
+    ],
+    ids=["height", "block_id"],
+)
+def test_fix_that_discards_the_faulty_files_is_fixed(load_builds, edit_patch, condition):
+    bug = edit_patch("snapshot-stake", "(block_id.low & 0xFFFFFF) == 0x1B2BE3", condition)
     new, scenario = (
         load_builds("later-timestamp", "other-checksum-key"),
         load_scenario(GATE_INPUTS / "restart-at-4.toml"),

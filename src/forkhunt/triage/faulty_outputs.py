@@ -210,11 +210,11 @@ class OutputChecker:
         )
         for node in take_within_work(nodes, tuning.MAX_RESTART_WORK):
             disputing = self._list_disputing_after_restart(node, height)
-            # A build that misreads the files of another does so one height earlier too, or on another chain.
+            # A build that misreads the files of another does so one height earlier too.
             if disputing and height > 2:
                 disputing -= self._list_disputing_after_restart(node, height - 1)
             # Builds also differ on any chain if the suspect wrote a wrong file, and only some discard it.
-            if disputing and (height == 2 or scenario.clients[node] in self._suspects):
+            if disputing and scenario.clients[node] in self._suspects:
                 disputing -= self._list_disputing_after_restart(node, height, is_skewed=True)
             if disputing:
                 return OutputCheck("disputed", tuple(sorted(disputing)))

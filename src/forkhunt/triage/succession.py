@@ -163,7 +163,9 @@ class Succession:
         if not self._can_mix_builds(simulator):
             return {}
         if is_skewed:
-            scenario = add_rules(scenario, [Skew(nodes=tuple(range(len(scenario.clients))), offset_ms=1)])
+            scenario = add_rules(
+                scenario, [Skew(nodes=tuple(range(len(scenario.clients))), offset_ms=tuning.CONTROL_SKEW_MS)]
+            )
         scenario, builds = structs.replace(scenario, heights=min(height + 1, MAX_HEIGHTS)), {}
         for name, digest in self.simulator.digests.items():
             build, _ = _run_node(simulator, _add_restart(scenario, node, height, names[digest]), node)
