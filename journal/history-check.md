@@ -193,3 +193,15 @@ began. That fits a lack of CPU, as do the nine that a model tester saw at a load
 By the code, a delay also feeds itself: after 0.15 s a client asks the next coordinator too, and each request beyond 32 needs a new handshake.
 The last run had little other load on its cores, and one of its 112 single faults exceeded 1 s.
 [slow-recovery-from-a-stall.md](slow-recovery-from-a-stall.md) has the cause, the fix and further runs.
+
+**Later runs leave cycles unfinished again.** None had a violation or a missed target. The last two ran side by side, with a timer around each engine call.
+
+| Source | Cores | Exit code | `clean` replies | Unfinished cycles |
+|---|---|---|---|---|
+| a764b13 | 8 | 1 | 0 | `correct`, `failing`, `stopped` |
+| 091e11e | 7 | 1 | 882 | `failing` |
+| de45db7 | 6 | 1 | 1,868 | `failing` |
+
+In the last run, the first `failing` release got its first unit after 769 s, behind its rechecks and reruns, and had new ones until the end.
+Each buggy release adds rechecks of up to 25 s to every set of builds. Rechecks took 657 of the 1,039 seconds in which the 3 executors completed
+tasks (715 of 996 on 091e11e). For about 3 minutes of the faults, almost no task completes. No fix has been tried.
