@@ -24,7 +24,8 @@ name elsewhere in the data is an error, since the host's could silently replace 
 which every supported host prefers, was ignored for the baseline, or else for the distribution's library. It is now packed. A directory
 that has only a higher variant is an error.
 
-A model tester of this fix had a data library in /usr/lib/x86_64-linux-gnu refused. In a default directory, it now replaces the one that the host has there.
+A model tester of this fix had a data library in /usr/lib/x86_64-linux-gnu refused. In a default directory, it now replaces the one that the host has there,
+except between lib64 and multiarch directories, which another tester showed that no loader searches together.
 
 A tester also had `--data /usr/lib/python3.11` refused for `python.o`. An ELF file that no x86-64 loader accepts is now plain data.
 

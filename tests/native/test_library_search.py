@@ -186,6 +186,13 @@ def test_data_library_in_a_default_directory_replaces_only_the_distributions(
         assert [files[path] for path in files if path.endswith(NAME)] == [library.read_bytes()]
 
 
+def test_data_library_in_another_distributions_directory_is_refused(tmp_path, library):
+    has_multiarch = Path("/usr/lib/x86_64-linux-gnu", NAME).exists()
+    data = [(library.parent, "/usr/lib64" if has_multiarch else "/usr/lib/x86_64-linux-gnu")]
+    with pytest.raises(InputError, match="outside its search path"):
+        pack_executable(compile_program(tmp_path / "daemon", library), data=data)
+
+
 def test_different_data_library_outside_the_search_path_is_refused(tmp_path, library):
     program, data = compile_program(tmp_path / "daemon", library), [(library.parent, "/opt")]
     with pytest.raises(InputError, match="outside its search path"):

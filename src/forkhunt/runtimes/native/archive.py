@@ -12,9 +12,9 @@ from typing import Final
 from forkhunt.model.errors import InputError
 from forkhunt.runtimes.native.elf import ELF_MAGIC, is_loadable, parse_elf
 from forkhunt.runtimes.native.library_search import (
+    are_in_default_directories,
     expand_build_directories,
     find_library,
-    is_in_default_directory,
     is_library,
     list_rpaths,
     list_variant_paths,
@@ -129,8 +129,7 @@ def pack_executable(
                 if name in data_libraries and _read_file(library) != _read_file(
                     other := sources[data_libraries[name]]
                 ):
-                    paths = str(library), data_libraries[name]
-                    if path not in programs or all(map(is_in_default_directory, paths)):
+                    if path not in programs or are_in_default_directories(str(library), data_libraries[name]):
                         continue
                     # The host's library could silently replace that of the release.
                     raise InputError(

@@ -32,9 +32,11 @@ def is_library(path: Path) -> bool:
         return is_loadable(file.read(20))
 
 
-def is_in_default_directory(path: str) -> bool:
-    """Test whether a loader finds the library at `path` without any search path."""
-    return posixpath.dirname(path) in _DEFAULT_DIRECTORIES
+def are_in_default_directories(*paths: str) -> bool:
+    """Test whether one loader finds all `paths` without a search path. None has both lib64 and multiarch."""
+    directories = set(map(posixpath.dirname, paths))
+    has_multiarch = any(directory.endswith("-linux-gnu") for directory in directories)
+    return directories <= {*_DEFAULT_DIRECTORIES} and not (has_multiarch and "/usr/lib64" in directories)
 
 
 def list_variant_paths(directory: str, name: str) -> tuple[str, str]:
