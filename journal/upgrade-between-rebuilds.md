@@ -25,3 +25,6 @@ That holds only while the target's file is unchanged: `release_of` can also mark
 faulty target. The gate takes the safe side, `inconclusive`, unless the old `upgrades` show the direction. Likewise, a stored restart whose campaign declared nothing
 can be an upgrade or a downgrade. A reversed trial for both gave correct builds `rejected`, so it now also needs the reversed names in `upgrades`.
 Both remaining cases are expected failures, in `tests/triage/test_report_doubts.py` and `tests/search/test_upgrades.py`.
+
+**Open.** A model tester showed that the true fix of a downgrade is `inconclusive` if the new campaign lists only the upgrade, since no rerun then has
+that pair. `test_undoing_a_format_change_fixes_a_downgrade_beside_a_declared_upgrade` is an expected failure.

@@ -84,5 +84,23 @@ def test_fix_can_replace_a_truncation_by_other_operations(list_reasons):
     assert not list_reasons(rule, "faulty-twice /data/state 4", "correct-twice /data/state 4")
 
 
+def test_write_that_the_crash_prevented_does_not_replace_the_trigger(list_reasons):
+    rule = Crash(at=Match(4, type="create", path="/data/state"), nodes=(0,), disk="cache")
+    assert list_reasons(rule, "faulty-late /data/state 4", "faulty-late /data/state 99")
+    assert not list_reasons(rule, "faulty-late /data/state 4", "correct-late /data/state 4")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the new write can be the fix's replacement")
+def test_new_write_does_not_replace_a_trigger_whose_path_every_height_uses(list_reasons):
+    rule = Crash(at=Match(4, type="truncate", path="/data/state"), nodes=(0,), disk="cache")
+    assert list_reasons(rule, "faulty-rewrite /data/state 4", "faulty-rewrite-log /data/state 99")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like an unrelated periodic write")
+def test_fix_can_add_an_earlier_checkpoint(list_reasons):
+    rule = Crash(at=Match(4, type="create", path="/data/state"), nodes=(0,), disk="cache")
+    assert not list_reasons(rule, "faulty-checkpoint /data/state 4", "correct-twice /data/state 4")
+
+
 def test_fix_need_not_read_the_invalid_record_of_the_old_build(list_reasons):
     assert not list_reasons(Skew(nodes=(1,), offset_ms=1), "faulty-record none", "correct-record none")

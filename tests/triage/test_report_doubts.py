@@ -336,3 +336,18 @@ def test_undoing_a_format_change_fixes_a_downgrade_into_a_rebuild(load_builds, r
     assert not list_doubts(
         find_report(old, structs.replace(RARE_ID, rules=rules), "client_failure"), old, new
     )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no rerun has a pair that `upgrades` omits")
+def test_undoing_a_format_change_fixes_a_downgrade_beside_a_declared_upgrade(load_builds, rebuild_client):
+    previous = load_builds("trap-on-old-format")
+    old = create_release_pair(previous["c"], load_builds())
+    new = create_release_pair(
+        rebuild_client(previous["c"], b"y"), previous | {"c": rebuild_client(previous["c"])}
+    )
+    for builds in (old, new):
+        builds["c"] = apply_settings(builds["c"], BuildSettings(upgrades_from=("c-previous",)))
+    rules = (structs.replace(UPGRADE.rules[0], client="c-previous"),)
+    assert not list_doubts(
+        find_report(old, structs.replace(RARE_ID, rules=rules), "client_failure"), old, new
+    )

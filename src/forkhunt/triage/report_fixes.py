@@ -312,7 +312,7 @@ def _compare_timings(
     evidence = find_report_evidence(scenario, result, report)
     bindings = succession.lineage.list_bindings(report.named_clients)
     missed = MissedInputs(scenario, result, bindings, evidence if isinstance(evidence, Violation) else None)
-    moved = _list_moved_triggers(succession, report, scenario, result)
+    moved = _list_moved_triggers(succession, report, old_simulator, scenario, result)
     variants = TimingVariants(scenario, partial(_is_old_hit, old_simulator, report), 0)
     for variant in variants:
         scenarios = (replace_triggers(variant, triggers) for triggers in moved)
@@ -322,11 +322,14 @@ def _compare_timings(
 
 
 def _list_moved_triggers(
-    succession: Succession, report: Report, scenario: Scenario, result: RunResult
+    succession: Succession, report: Report, old_simulator: Simulator, scenario: Scenario, result: RunResult
 ) -> list[MovedTriggers]:
     """Return the triggers with which each variant runs on the current builds. The first moves none."""
     moved: list[MovedTriggers] = [{}]
     if any(rule.at.path for rule in scenario.rules):
+        # The operations that a crash at the trigger prevented are not new in the current builds.
+        plain = structs.replace(scenario, rules=tuple(rule for rule in scenario.rules if not rule.at.path))
+        result = result._replace(events=(*result.events, *old_simulator.run(plain).events))
         for variant in succession.bind_scenario(scenario, report.named_clients):
             alternatives = list_moved_triggers(succession.simulator, variant, result)
             moved += [triggers for triggers in alternatives if triggers not in moved]
@@ -361,7 +364,7 @@ def _compare_stalls(
     simulator = succession.simulator
 
     missed = MissedInputs(scenario, result, succession.lineage.list_bindings(report.named_clients))
-    moved = _list_moved_triggers(succession, report, scenario, result)
+    moved = _list_moved_triggers(succession, report, old_simulator, scenario, result)
 
     def list_stalls(variant: Scenario, alternatives: Iterable[MovedTriggers]) -> list[Stall]:
         runs = [
