@@ -14,9 +14,11 @@ The first version took its type on any new path. A model tester showed that a pi
 replacing a truncation by a rename was `inconclusive`. Another showed that a new write at every height still excused the bug. A new operation now
 counts only if, up to that height, it is new only where the old run used the trigger's path. A third showed that an unchanged write passed for new
 if the old run's crash had prevented it. The old builds now also run without the file triggers, and their operations there are not new.
+A fourth moved the bug to such an operation, beside a new one. So they still serve as triggers if a new one exists.
 
 **What remains.** If every height uses the trigger's path, a new periodic write still passes for the replacement. A true fix that also uses its
-replacement at an earlier height is `inconclusive`. Both are expected failures.
+replacement at an earlier height is `inconclusive`. Both are expected failures. A prevented write also still passes for new
+if only another file trigger's crash leads to it, because that run drops all of them. That has no test.
 
 **Cost.** Up to 8 times as many runs of the new builds for such a report. A fix that removes the operation without any replacement is `inconclusive`, as for a finding.
 

@@ -90,6 +90,11 @@ def test_write_that_the_crash_prevented_does_not_replace_the_trigger(list_reason
     assert not list_reasons(rule, "faulty-late /data/state 4", "correct-late /data/state 4")
 
 
+def test_bug_can_move_to_a_write_that_the_crash_prevented(list_reasons):
+    rule = Crash(at=Match(4, type="create", path="/data/state"), nodes=(0,), disk="cache")
+    assert list_reasons(rule, "faulty-pair /data/state 4", "faulty-pair /data/statex 4")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the new write can be the fix's replacement")
 def test_new_write_does_not_replace_a_trigger_whose_path_every_height_uses(list_reasons):
     rule = Crash(at=Match(4, type="truncate", path="/data/state"), nodes=(0,), disk="cache")

@@ -329,10 +329,13 @@ def _list_moved_triggers(
     if any(rule.at.path for rule in scenario.rules):
         # The operations that a crash at the trigger prevented are not new in the current builds.
         plain = structs.replace(scenario, rules=tuple(rule for rule in scenario.rules if not rule.at.path))
-        result = result._replace(events=(*result.events, *old_simulator.run(plain).events))
+        complete = result._replace(events=(*result.events, *old_simulator.run(plain).events))
         for variant in succession.bind_scenario(scenario, report.named_clients):
-            alternatives = list_moved_triggers(succession.simulator, variant, result)
-            moved += [triggers for triggers in alternatives if triggers not in moved]
+            if alternatives := list_moved_triggers(succession.simulator, variant, complete):
+                # The bug can still have moved to one of those.
+                for triggers in (*alternatives, *list_moved_triggers(succession.simulator, variant, result)):
+                    if triggers not in moved:
+                        moved.append(triggers)
     return moved
 
 

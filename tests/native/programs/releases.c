@@ -4,6 +4,7 @@
 // *-record: the faulty mode stores an invalid record, on which any mode aborts.
 // "pid" adds a file at the start, "log" a write at each height, and "twice" a checkpoint at height 1.
 // After each height's work, "late" writes another file, and "rewrite" writes NAME.
+// "pair" adds a second checkpoint, NAMEx.
 #include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -73,6 +74,11 @@ int main(int argument_count, char **arguments) {
             update_record(is_faulty);
         } else if (height == atoi(arguments[3]) || (height == 1 && strstr(mode, "twice"))) {
             write_checkpoint(name, height, is_faulty);
+            if (strstr(mode, "pair")) {
+                char copy[64];
+                snprintf(copy, sizeof copy, "%sx", name);
+                write_checkpoint(copy, height, is_faulty);
+            }
         }
         if (strstr(mode, "late") || strstr(mode, "rewrite")) {
             int late_file = open(strstr(mode, "late") ? "/data/late" : name, O_WRONLY | O_CREAT, 0644);
