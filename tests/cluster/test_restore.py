@@ -4,6 +4,7 @@ import asyncio
 import sqlite3
 import threading
 from contextlib import closing
+from http import HTTPStatus
 from typing import NamedTuple
 
 import fake_engine
@@ -18,11 +19,19 @@ from forkhunt.cluster.admin.backup import create_backup, restore_backup
 from forkhunt.cluster.coordinator import checkpoint, results, tuning
 from forkhunt.cluster.storage.messages import ExchangeRequest
 from forkhunt.cluster.streams import Entry
+from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.worker import results as worker_results
 from forkhunt.cluster.worker.link import CoordinatorLink
 from forkhunt.model.errors import UnavailableError
 from forkhunt.model.finding import Report
-from forkhunt.model.work import DuplicateHits, ExploreResult, Observations, RecheckResult, Statistics
+from forkhunt.model.work import (
+    Analysis,
+    DuplicateHits,
+    ExploreResult,
+    Observations,
+    RecheckResult,
+    Statistics,
+)
 
 LOST_STREAM = 7
 LOST_ENTRY = Entry(LOST_STREAM, 0, records.encode_entry(records.Payload(b""), {}))
@@ -308,3 +317,72 @@ def test_result_that_a_coordinator_cannot_record_does_not_occupy_its_executor(cl
     cluster.start_worker("worker-0")
     campaign = cluster.start_campaign(scenario_limit=1)
     assert "quarantined" in get_codes(cluster.wait_until_settled(campaign).verdict)
+
+
+@pytest.mark.parametrize("task_type", [tasks.ExploreTask, tasks.ScenarioTask])
+def test_divergence_of_a_campaign_that_a_restore_has_lost_blocks_its_builds(
+    cluster, worker, tmp_path, task_type
+):
+    campaign = worker.run_clean_campaign()
+    create_backup(cluster.config, "admin", tmp_path / "backup")
+    later = cluster.start_campaign(seed=1, scenario_limit=4)
+    if task_type is tasks.ScenarioTask:
+        cluster.admin.submit_scenarios(later, [b"scenario"])
+    task = worker.take_task(task_type)
+    restore_alone(cluster, tmp_path / "backup")
+    worker.complete_unit(task, "bug")
+    worker.complete_analysis(worker.take_task(tasks.AnalyzeTask), "bug")
+    for _ in range(2):
+        worker.complete_confirmation(worker.take_task(tasks.ConfirmTask))
+    assert cluster.admin.get_verdict(campaign).verdict == "blocked"
+
+
+@pytest.mark.parametrize("kind", ["minimized", "duplicate", "unreproduced", "other candidate"])
+def test_analysis_whose_candidate_a_restore_has_lost_keeps_its_evidence(cluster, worker, tmp_path, kind):
+    campaign = worker.run_clean_campaign()
+    create_backup(cluster.config, "admin", tmp_path / "backup")
+    cluster.admin.submit_scenarios(campaign, [b"scenario"])
+    worker.complete_unit(worker.take_task(tasks.ScenarioTask), "bug")
+    task = worker.take_task(tasks.AnalyzeTask)
+    restore_alone(cluster, tmp_path / "backup")
+    cause, hit = create_cause("bug"), create_reproduction(b"minimized", "bug")
+    analysis, codes = {
+        "minimized": (Analysis(cause, hit), {"work"}),
+        "duplicate": (Analysis(cause), {"unconfirmed"}),
+        "unreproduced": (
+            Analysis(report=Report("nondeterminism", "alpha", "alpha", "differs", b"scenario")),
+            {"report", "work"},
+        ),
+        "other candidate": (Analysis(cause, candidates=(hit,)), {"unconfirmed", "work"}),
+    }[kind]
+    worker.submit_outcome(task, tasks.Analyzed(analysis))
+    assert get_codes(cluster.admin.get_verdict(campaign)) == {"restored", *codes}
+
+
+def test_minimization_whose_report_a_restore_has_lost_keeps_that_report(cluster, worker, tmp_path):
+    campaign = worker.run_clean_campaign()
+    create_backup(cluster.config, "admin", tmp_path / "backup")
+    cluster.admin.submit_scenarios(campaign, [b"scenario"])
+    report = Report("client_failure", "alpha", "alpha", "a trap", b"scenario")
+    outcome = tasks.Explored(ExploreResult(Statistics(), reports=(report,)))
+    worker.submit_outcome(worker.take_task(tasks.ScenarioTask), outcome)
+    task = worker.take_task(tasks.MinimizeTask)
+    restore_alone(cluster, tmp_path / "backup")
+    worker.submit_outcome(task, tasks.Minimized(msgspec.structs.replace(report, minimized_scenario=b"s")))
+    assert "report" in get_codes(cluster.admin.get_verdict(campaign))
+
+
+def test_task_whose_known_causes_a_restore_has_lost_is_obsolete_and_does_not_fail(cluster, worker, tmp_path):
+    cluster.start_campaign(scenario_limit=4)
+    worker.complete_unit(worker.take_task(tasks.ExploreTask), "a", "b")
+    create_backup(cluster.config, "admin", tmp_path / "backup")
+    worker.complete_analysis(first := worker.take_task(tasks.AnalyzeTask), "a")
+    poll = msgspec.json.encode(tasks.PollRequest("machine/2", 8, 8, []))
+    reply = cluster.send_request("coordinator-0", "worker", "POST", "/v1/work/poll", poll)
+    assignments = msgspec.json.decode(reply, type=tasks.PollReply).assignments
+    [second] = [item for item in assignments if isinstance(item.task, tasks.AnalyzeTask)]
+    restore_alone(cluster, tmp_path / "backup")
+    request = msgspec.json.encode(tasks.FeedRequest(second.known, {}, first.build_set, second.task.id))
+    with pytest.raises(RequestError) as error:
+        cluster.send_request("coordinator-0", "worker", "POST", "/v1/work/feeds", request)
+    assert error.value.status == HTTPStatus.GONE

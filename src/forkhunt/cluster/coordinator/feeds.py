@@ -43,7 +43,9 @@ class FeedServer:
         if not covers_lengths(self._state.get_snapshot(name).lengths, lengths):
             await self._log.synchronize()
             if not covers_lengths(self._state.get_snapshot(name).lengths, lengths):
-                raise RequestError(404, f"feed {name!r} has no such version")
+                # A restore has lost it. The task's next assignment has a current version of its own causes.
+                status = 410 if name == request.build_set else 404
+                raise RequestError(status, f"feed {name!r} has no such version")
         page: FeedPage = {}
         size = 0
         for stream, length in lengths.items():

@@ -14,7 +14,18 @@ from forkhunt.cluster.coordinator import reruns
 from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.state import CoordinatorState
 from forkhunt.cluster.streams import Lengths
-from forkhunt.cluster.tasks import Explored, RerunTask, ScenarioTask, Submission
+from forkhunt.cluster.tasks import (
+    Analyzed,
+    AnalyzeTask,
+    Explored,
+    ExploreTask,
+    Minimized,
+    MinimizeTask,
+    RerunTask,
+    ScenarioTask,
+    Submission,
+)
+from forkhunt.model.work import ExploreResult, Statistics
 
 _BATCH_LENGTH: Final = 256
 
@@ -57,19 +68,42 @@ async def recover_findings(state: CoordinatorState, log: ReplicatedLog, stored: 
         copied.add(key)
 
 
-def detach_outdated_rerun(state: CoordinatorState, submission: Submission) -> Submission:
-    """Return `submission`, or only its evidence if a restore has lost its origin or the reruns before it."""
-    task = submission.task
-    if not isinstance(task, RerunTask) or not isinstance(submission.outcome, Explored):
-        return submission
-    current = reruns.find_task(state, state.builds[task.build_set], task.id)
-    if task.origin in state.builds and not (isinstance(current, RerunTask) and current.start < task.start):
-        return submission
+def detach_outdated_result(
+    state: CoordinatorState, submission: Submission, *, is_candidate_lost: bool
+) -> Submission:
+    """Return `submission`, or only its evidence if a restore has lost a record that its task depends on."""
+    task, builds = submission.task, state.builds[submission.task.build_set]
+    match task, submission.outcome:
+        case RerunTask() as rerun, Explored() as outcome if _is_outdated_rerun(state, rerun):
+            pass
+        case (ExploreTask() | ScenarioTask()) as unit, Explored() as outcome if (
+            unit.campaign not in state.campaigns
+        ):
+            # Omitted hits cannot be regenerated without the campaign's corpus.
+            result = structs.replace(outcome.result, corpus=(), coverage={})
+            outcome = structs.replace(outcome, result=result, omitted_digests={})
+        case AnalyzeTask(), Analyzed(analysis=analysis) if is_candidate_lost:
+            forms = tuple(filter(None, (analysis.original, analysis.minimized, *analysis.candidates)))
+            reports = (analysis.report,) if analysis.report else ()
+            hits = {analysis.cause.signature: 1} if analysis.cause and not analysis.minimized else {}
+            result = ExploreResult(Statistics(), candidates=forms, reports=reports)
+            outcome = Explored(result, unsampled_counts=hits)
+        case MinimizeTask(report_id=report_id), Minimized(report=report) if report_id not in builds.reports:
+            outcome = Explored(ExploreResult(Statistics(), reports=(report,)))
+        case _:
+            return submission
     # No such task is open, so this completes nothing, and its scenarios are kept as new ones.
     detached = ScenarioTask(
-        id=compute_id("detached", task.id, task.start),
-        build_set=task.build_set,
-        campaign=min(item.id for item in state.campaigns.values() if item.build_set == task.build_set),
+        id=compute_id("detached", task.id, task.start if isinstance(task, RerunTask) else 0),
+        build_set=builds.id,
+        campaign=min(item.id for item in state.campaigns.values() if item.build_set == builds.id),
         scenarios=(0, 0),
     )
-    return structs.replace(submission, task=detached)
+    outcome = structs.replace(outcome, observations=submission.outcome.observations)
+    return structs.replace(submission, task=detached, outcome=outcome)
+
+
+def _is_outdated_rerun(state: CoordinatorState, task: RerunTask) -> bool:
+    """Test whether a restore has lost the origin of `task`, or the reruns before it in its chunk."""
+    current = reruns.find_task(state, state.builds[task.build_set], task.id)
+    return task.origin not in state.builds or (isinstance(current, RerunTask) and current.start < task.start)

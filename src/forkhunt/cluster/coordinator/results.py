@@ -15,7 +15,7 @@ from forkhunt.cluster.coordinator.corpus import create_corpus_records
 from forkhunt.cluster.coordinator.coverage import find_new_coverage
 from forkhunt.cluster.coordinator.findings import count_confirmations, is_form_needed, is_other_bug
 from forkhunt.cluster.coordinator.log import ReplicatedLog
-from forkhunt.cluster.coordinator.recovery import detach_outdated_rerun
+from forkhunt.cluster.coordinator.recovery import detach_outdated_result
 from forkhunt.cluster.coordinator.report_records import MAX_MESSAGE_LENGTH
 from forkhunt.cluster.coordinator.sampling import HitSampler
 from forkhunt.cluster.coordinator.state import CampaignState, CoordinatorState
@@ -79,19 +79,28 @@ class ResultRecorder:
         task = submission.task
         if task.build_set not in self._state.builds:
             raise RequestError(404, f"build set {task.build_set!r} does not exist")
-        submission = detach_outdated_rerun(self._state, submission)
         candidate = None
         if isinstance(task, AnalyzeTask) and isinstance(submission.outcome, Analyzed):
-            candidate = await self._log.read_payload(task.candidate, Reproduction)
-            if not self._log.is_applied(task.candidate):
+            candidate = await self._read_candidate(task)
+            if candidate and not self._log.is_applied(task.candidate):
                 # The task predates a restore that orphaned its payload, which later backups would omit.
                 task = msgspec.structs.replace(task, candidate=self._log.append_payload(candidate))
                 submission = msgspec.structs.replace(submission, task=task)
+        submission = detach_outdated_result(self._state, submission, is_candidate_lost=candidate is None)
         writer = _SubmissionWriter(self._log, self._state, submission, self._audit_bucket, self._sampler)
         writer.append_records(candidate, unreported_cpu_seconds)
         await self._log.save_records()
         if isinstance(task, ConfirmTask):
             await save_confirmed_occurrences(self._log, self._state)
+
+    async def _read_candidate(self, task: AnalyzeTask) -> Reproduction | None:
+        """Return the candidate of `task`, or None if a restore has lost it."""
+        try:
+            return await self._log.read_payload(task.candidate, Reproduction)
+        except RequestError:
+            if self._log.is_applied(task.candidate):
+                raise
+            return None
 
 
 async def save_confirmed_occurrences(log: ReplicatedLog, state: CoordinatorState) -> None:
