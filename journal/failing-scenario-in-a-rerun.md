@@ -25,3 +25,4 @@
 **Test.** `tests/cluster/test_failing_reruns.py`, with a worker process that the hit kills.
 
 That test once hung under load. Its idle poll stood for a second worker, so the confirmations of the last worker's finding waited for it. It now lists the builds as failed.
+That change also gave each restart its own timeout. The whole test has its original 60 seconds again, of which it needs about 13.

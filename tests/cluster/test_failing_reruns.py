@@ -73,14 +73,15 @@ def test_hits_beside_one_that_ends_its_worker_still_block(cluster, worker, monke
     build_sets = [status.spec.build_set.get_id() for status in cluster.admin.list_campaigns()]
     idle_poll = tasks.PollRequest(f"{HOST}/idle", 1, 0, [], failed_build_sets=build_sets)
 
-    def has_exited_or_settled():
+    def restart_until_settled():
         cluster.send_request("coordinator-0", "worker", "POST", "/v1/work/poll", json.encode(idle_poll))
-        return processes[-1].poll() is not None or cluster.admin.get_campaign(campaign).is_settled
-
-    try:
-        while wait_until(has_exited_or_settled) and processes[-1].poll() is not None:
+        if processes[-1].poll() is not None:
             assert len(processes) <= 10 * tuning.MAX_ATTEMPTS
             processes.append(subprocess.Popen(command))
+        return cluster.admin.get_campaign(campaign).is_settled
+
+    try:
+        wait_until(restart_until_settled)
     finally:
         processes[-1].terminate()
         processes[-1].wait()

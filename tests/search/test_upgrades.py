@@ -218,7 +218,9 @@ def test_variants_of_two_upgrades_of_one_node_neither_swap_nor_skip_one(clean_si
 
     neighbors = (item for _, item in islice(generate_neighbors(simulator, [chain], 0), 500))
     for variant in (*neighbors, *islice(TimingVariants(chain, lambda _: False, 0), 200)):
-        if describe_upgrades(variant) != describe_upgrades(chain):
+        if describe_upgrades(variant) == describe_upgrades(chain):
+            assert list_upgrades(variant) == list_upgrades(chain)
+        else:
             assert list_upgrades(variant) <= {("c-1", "c-2"), ("c-2", "c-3")}
 
 

@@ -21,7 +21,7 @@ def test_previous_release_beside_the_new_one_gets_its_old_role():
     digests = OLD | {"rust": "r2", "rust-previous": "r1"}
     bindings = list_bindings(OLD, digests)
     assert bindings[:2] == [IDENTITY | {"rust": "rust-previous"}, IDENTITY]
-    assert list_roles(bindings) == set(product(OLD, digests))
+    assert (len(bindings), list_roles(bindings)) == (5, set(product(OLD, digests)))
 
 
 def test_swapped_names_are_bound_by_digest_and_by_name():
@@ -37,7 +37,7 @@ def test_renamed_and_rebuilt_clients_take_every_role_against_the_others():
 
 def test_retired_client_is_replaced_and_each_role_meets_another_build():
     bindings = list_bindings(OLD, {"c": "c1", "go": "g1"})
-    assert bindings[0] == {"c": "c", "go": "go", "rust": "c"}
+    assert (bindings[0], len(bindings)) == ({"c": "c", "go": "go", "rust": "c"}, 6)
     alone = [
         {old: new for old, new in binding.items() if list(binding.values()).count(new) == 1}
         for binding in bindings

@@ -108,7 +108,7 @@ def test_known_stall_hides_only_that_of_its_own_build(load_patched, known_client
     engine = load_patched("halt-on-transaction")
     simulator, reports = engine.simulator, submit_scenarios(engine, structs.replace(WITH_TRANSACTION, seed=1))
     form = engine.minimize_report(next(report for report in reports if report.kind == "stall")).form
-    known = KnownReport("stall", "earlier", known_client, form=form if known_client == "c" else None)
+    known = KnownReport("stall", "earlier", known_client, form=form)
     sink = ObservationSink(simulator, [known])
     sink.check_stall(simulator, WITH_TRANSACTION, simulator.run(WITH_TRANSACTION))
     assert [report.client for report, _ in sink.reports] == expected
