@@ -16,10 +16,19 @@ counts only if, up to that height, it is new only where the old run used the tri
 if the old run's crash had prevented it. The old builds now also run without the file triggers, and their operations there are not new.
 A fourth moved the bug to such an operation, beside a new one. So they still serve as triggers if a new one exists.
 
-**What remains.** If every height uses the trigger's path, a new periodic write still passes for the replacement. A true fix that also uses its
-replacement at an earlier height is `inconclusive`. Both are expected failures. A prevented write also still passes for new
-if only another file trigger's crash leads to it, because that run drops all of them. That has no test.
+A fifth hid the prevented write behind another file trigger's crash, which that run lacked. The old builds now also run with exactly the file triggers
+that fired on the new ones. A model developer found two more cases with two triggers. One that had really moved admitted prevented writes for the other,
+so each now needs its own new operation. And a true fix was `inconclusive` if the later trigger came first in the scenario, so they move in the order of their start.
 
-**Cost.** Up to 8 times as many runs of the new builds for such a report. A fix that removes the operation without any replacement is `inconclusive`, as for a finding.
+If every height used the trigger's path, a new write at every height passed for the replacement. An earlier height now counts only if one of the old
+operations on that path is gone there.
+
+**What remains.** These are expected failures. In each, the runs of a true fix equal those of a release that has moved the bug beyond the run:
+
+- A new write only at the heights that lost the operation passes for its replacement.
+- A true fix that removes the operation, or also uses its replacement at an earlier height, is `inconclusive`. Longer runs only move that bound, and a
+  search for the path in the executable misses a path that the daemon composes.
+
+**Cost.** Up to 8 times as many runs of the new builds for such a report. One more run of the old builds for each set of triggers that fired.
 
 **Tests.** `tests/native/test_moved_reports.py`.

@@ -34,10 +34,10 @@ def list_reasons(tmp_path):
         path.write_text(CAMPAIGN.format(path=program, arguments=arguments.split()))
         return create_engine("daemon", load_campaign(path)[1])
 
-    def rerun_report(rule, old_arguments, arguments):
+    def rerun_report(rule, old_arguments, arguments, other_rules=()):
         """Return the blocking reports and the doubts of the release with `arguments`."""
         old, new = load_engine(old_arguments), load_engine(arguments)
-        clients, rules = ("new", "old", "old"), (rule,)
+        clients, rules = ("new", "old", "old"), (rule, *other_rules)
         scenario = Scenario(
             version=1, protocol="daemon", heights=12, clients=clients, stakes=(1,) * 3, rules=rules
         )
@@ -95,10 +95,45 @@ def test_bug_can_move_to_a_write_that_the_crash_prevented(list_reasons):
     assert list_reasons(rule, "faulty-pair /data/state 4", "faulty-pair /data/statex 4")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the new write can be the fix's replacement")
+@pytest.mark.parametrize(
+    ("arguments", "is_fixed"),
+    [
+        ("faulty-recovery-late /data/state 99", False),
+        ("faulty-recovery-late-renamed /data/state 99", False),
+        ("correct-recovery-late /data/state 4", True),
+        ("correct-recovery-late-renamed /data/state 4", True),
+    ],
+)
+def test_write_that_a_second_crash_prevented_does_not_replace_the_trigger(list_reasons, arguments, is_fixed):
+    rule = Crash(at=Match(4, type="create", path="/data/state"), nodes=(0,), disk="cache")
+    first_crash = Crash(at=Match(2, type="create", path="/data/marker"), nodes=(0,), disk="cache")
+    reasons = list_reasons(rule, "faulty-recovery-late /data/state 4", arguments, (first_crash,))
+    assert bool(reasons) != is_fixed
+
+
+def test_moved_trigger_does_not_admit_a_prevented_write_for_another(list_reasons):
+    rule = Crash(at=Match(2, type="create", path="/data/marker"), nodes=(0,), disk="cache")
+    second_crash = Crash(at=Match(4, type="create", path="/data/state"), nodes=(0,), disk="cache")
+    old, new = "faulty-recovery-late /data/state 4", "faulty-recovery-late-renamed /data/state 99"
+    assert list_reasons(rule, old, new, (second_crash,))
+
+
 def test_new_write_does_not_replace_a_trigger_whose_path_every_height_uses(list_reasons):
     rule = Crash(at=Match(4, type="truncate", path="/data/state"), nodes=(0,), disk="cache")
     assert list_reasons(rule, "faulty-rewrite /data/state 4", "faulty-rewrite-log /data/state 99")
+    assert not list_reasons(rule, "faulty-rewrite /data/state 4", "correct-rewrite-log /data/state 4")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the new write can be the fix's replacement")
+def test_new_write_at_the_height_of_a_trigger_does_not_replace_it(list_reasons):
+    rule = Crash(at=Match(4, type="create", path="/data/state"), nodes=(0,), disk="cache")
+    assert list_reasons(rule, "faulty-checkpoint /data/state 4", "faulty-summary /data/state 99")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its runs equal those of a bug at height 99")
+def test_fix_can_remove_a_file_operation_without_a_replacement(list_reasons):
+    rule = Crash(at=Match(4, type="create", path="/data/state"), nodes=(0,), disk="cache")
+    assert not list_reasons(rule, "faulty-checkpoint /data/state 4", "correct-checkpoint /data/state 0")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like an unrelated periodic write")

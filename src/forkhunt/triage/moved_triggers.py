@@ -1,6 +1,6 @@
 """Follows a daemon's file operation, at which a rule starts, to another path or height of a later release."""
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator, Sequence
 from fnmatch import fnmatchcase
 from typing import Final
 
@@ -8,7 +8,7 @@ from msgspec import structs
 
 from forkhunt.fuzzer.event_faults import create_match
 from forkhunt.model.events import DaemonEvent
-from forkhunt.model.scenario import Match, Scenario, replace_rule
+from forkhunt.model.scenario import Match, Rule, Scenario, replace_rule
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator
 
@@ -19,23 +19,60 @@ _MAX_ALTERNATIVE_COUNT: Final = 8
 MovedTriggers = dict[int, Match]
 
 
-def list_moved_triggers(
-    simulator: Simulator, scenario: Scenario, old_result: RunResult
-) -> list[MovedTriggers]:
-    """Return the alternatives for the file triggers that fired in `old_result`, but not in `scenario`."""
-    alternatives: list[MovedTriggers] = [{}]
-    for index in sorted(index for index in old_result.fired_rules if scenario.rules[index].at.path):
-        extended = []
-        for triggers in alternatives:
-            result = simulator.run(replace_triggers(scenario, triggers))
-            matches = (
-                () if index in result.fired_rules else _list_matches(scenario, index, old_result, result)
-            )
-            extended += [triggers | {index: match} for match in matches] or [triggers]
-        if len(extended) > _MAX_ALTERNATIVE_COUNT:
-            return []
-        alternatives = extended
-    return list(filter(None, alternatives))
+class TriggerSearch:
+    """Finds new triggers for the file triggers that fired in `old_result`, the old run of `old_scenario`."""
+
+    def __init__(self, old_simulator: Simulator, old_scenario: Scenario, old_result: RunResult) -> None:
+        self._old_simulator, self._old_scenario, self._old_result = old_simulator, old_scenario, old_result
+        self._old_events: dict[tuple[Rule, ...], Sequence[DaemonEvent]] = {}
+        # A trigger can need the faults that precede it.
+        self._indexes = sorted(
+            (index for index in old_result.fired_rules if old_scenario.rules[index].at.path),
+            key=lambda index: (old_result.rule_start_times.get(index, 0), index),
+        )
+
+    def list_moved_triggers(self, simulator: Simulator, scenario: Scenario) -> list[MovedTriggers]:
+        """Return the alternatives for the triggers that do not fire in `scenario`, on the current builds."""
+        alternatives = self._list_alternatives(simulator, scenario, includes_prevented=False)
+        # The bug can still have moved to an operation that the old run's faults prevented.
+        return alternatives and alternatives + self._list_alternatives(
+            simulator, scenario, includes_prevented=True
+        )
+
+    def _list_alternatives(
+        self, simulator: Simulator, scenario: Scenario, *, includes_prevented: bool
+    ) -> list[MovedTriggers]:
+        alternatives: list[MovedTriggers] = [{}]
+        for index in self._indexes:
+            extended = []
+            for triggers in alternatives:
+                result, matches = simulator.run(replace_triggers(scenario, triggers)), []
+                if index not in result.fired_rules:
+                    # The operations that the rules prevented in the old run are not new.
+                    old_events = self._old_result.events
+                    complete = (
+                        *old_events,
+                        *self._run_old_builds(()),
+                        *self._run_old_builds(result.fired_rules),
+                    )
+                    matches = list(_list_matches(scenario, index, complete, result))
+                    if matches and includes_prevented:
+                        matches = list(_list_matches(scenario, index, old_events, result)) or matches
+                extended += [triggers | {index: match} for match in matches] or [triggers]
+            if len(extended) > _MAX_ALTERNATIVE_COUNT:
+                return []
+            alternatives = extended
+        return list(filter(None, alternatives))
+
+    def _run_old_builds(self, kept_indexes: Collection[int]) -> Sequence[DaemonEvent]:
+        """Return the events of the old builds with only the file triggers at `kept_indexes`."""
+        scenario = self._old_scenario
+        rules = tuple(
+            rule for index, rule in enumerate(scenario.rules) if index in kept_indexes or not rule.at.path
+        )
+        if rules not in self._old_events:
+            self._old_events[rules] = self._old_simulator.run(structs.replace(scenario, rules=rules)).events
+        return self._old_events[rules]
 
 
 def replace_triggers(scenario: Scenario, triggers: MovedTriggers) -> Scenario:
@@ -46,14 +83,14 @@ def replace_triggers(scenario: Scenario, triggers: MovedTriggers) -> Scenario:
 
 
 def _list_matches(
-    scenario: Scenario, index: int, old_result: RunResult, result: RunResult
+    scenario: Scenario, index: int, all_old_events: Sequence[DaemonEvent], result: RunResult
 ) -> Iterator[Match]:
     """Yield the operation of the rule `index` at its nearest height, and the new ones at its old height."""
     rule = scenario.rules[index]
     at, nodes = rule.at, rule.at.senders or getattr(rule, "nodes", None) or range(len(scenario.clients))
     old_events, events = (
-        [item for item in run.events if item.is_file_operation and item.node in nodes]
-        for run in (old_result, result)
+        [item for item in items if item.is_file_operation and item.node in nodes]
+        for items in (all_old_events, result.events)
     )
 
     def is_selected(event: DaemonEvent, match: Match) -> bool:
@@ -63,7 +100,14 @@ def _list_matches(
     own = sorted(
         (item for item in events if is_selected(item, at)), key=lambda item: abs(item.height - height)
     )
-    trigger_heights = {item.height for item in old_events if fnmatchcase(item.detail, at.path or "")}
+    # Without the rule's own operation, a new one must stand in for an operation that is gone.
+    retained = set() if own else {(item.height, item.name, item.detail) for item in events}
+    trigger_heights = {
+        item.height
+        for item in old_events
+        if fnmatchcase(item.detail, at.path or "")
+        and (item.height == height or (item.height, item.name, item.detail) not in retained)
+    }
     matches: list[Match] = []
     for event in (*own[:1], *(item for item in events if item.height == height)):
         match = create_match(events, event)
@@ -71,7 +115,7 @@ def _list_matches(
             {item.height for item in items if item.height <= height and is_selected(item, match)}
             for items in (old_events, events)
         )
-        # An operation that is also new where the old run did not use the trigger's path is unrelated.
+        # An operation that is also new where it replaces no use of the trigger's path is unrelated.
         is_new = height in heights - old_heights and heights - old_heights <= trigger_heights
         if (is_new or event in own[:1]) and not any(is_selected(event, other) for other in matches):
             count = sum(

@@ -23,7 +23,7 @@ from forkhunt.triage.attribution.occurrences import Occurrence
 from forkhunt.triage.binding import Binding
 from forkhunt.triage.faulty_outputs import UNKNOWN, OutputChecker
 from forkhunt.triage.inputs.replay import apply_recorded_inputs
-from forkhunt.triage.moved_triggers import MovedTriggers, list_moved_triggers, replace_triggers
+from forkhunt.triage.moved_triggers import MovedTriggers, TriggerSearch, replace_triggers
 from forkhunt.triage.reports import (
     STALL_KINDS,
     find_report_evidence,
@@ -327,15 +327,11 @@ def _list_moved_triggers(
     """Return the triggers with which each variant runs on the current builds. The first moves none."""
     moved: list[MovedTriggers] = [{}]
     if any(rule.at.path for rule in scenario.rules):
-        # The operations that a crash at the trigger prevented are not new in the current builds.
-        plain = structs.replace(scenario, rules=tuple(rule for rule in scenario.rules if not rule.at.path))
-        complete = result._replace(events=(*result.events, *old_simulator.run(plain).events))
+        search = TriggerSearch(old_simulator, scenario, result)
         for variant in succession.bind_scenario(scenario, report.named_clients):
-            if alternatives := list_moved_triggers(succession.simulator, variant, complete):
-                # The bug can still have moved to one of those.
-                for triggers in (*alternatives, *list_moved_triggers(succession.simulator, variant, result)):
-                    if triggers not in moved:
-                        moved.append(triggers)
+            for triggers in search.list_moved_triggers(succession.simulator, variant):
+                if triggers not in moved:
+                    moved.append(triggers)
     return moved
 
 

@@ -4,7 +4,9 @@
 // *-record: the faulty mode stores an invalid record, on which any mode aborts.
 // "pid" adds a file at the start, "log" a write at each height, and "twice" a checkpoint at height 1.
 // After each height's work, "late" writes another file, and "rewrite" writes NAME.
-// "pair" adds a second checkpoint, NAMEx.
+// "pair" adds a second checkpoint, NAMEx, and "summary" another file at height 4.
+// "recovery" creates /data/marker, or with "renamed" /data/flag, at height 2, and writes nothing else unless
+// that file existed at the start.
 #include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -51,6 +53,8 @@ static void update_record(int is_faulty) {
 int main(int argument_count, char **arguments) {
     const char *mode = arguments[1], *name = arguments[2];
     int is_faulty = strstr(mode, "faulty") != NULL, height = 0, file = open(name, O_RDONLY);
+    const char *marker_path = strstr(mode, "renamed") ? "/data/flag" : "/data/marker";
+    int is_writing = !strstr(mode, "recovery") || !access(marker_path, F_OK);
     setvbuf(stdout, NULL, _IOLBF, 0);
     if (strstr(mode, "pid")) {
         close(open("/data/pid", O_WRONLY | O_CREAT, 0644));
@@ -63,6 +67,16 @@ int main(int argument_count, char **arguments) {
     }
     for (; height < 16; usleep(20000)) {
         height++;
+        if (!is_writing) {
+            if (height == 2) {
+                close(open(marker_path, O_WRONLY | O_CREAT, 0644));
+            }
+            printf("finalized height=%d value=%d\n", height, height);
+            continue;
+        }
+        if (height == 4 && strstr(mode, "summary")) {
+            close(open("/data/summary", O_WRONLY | O_CREAT, 0644));
+        }
         if (strstr(mode, "log")) {
             int log_file = open("/data/log", O_WRONLY | O_CREAT | O_APPEND, 0644);
             write(log_file, &height, sizeof height);
