@@ -174,6 +174,35 @@ def test_unknown_name_is_rejected(tmp_path, options):
         build_clients(tmp_path, **options)
 
 
+def test_rebuild_keeps_an_edited_campaign(tmp_path, clean_builds):
+    path = build_clients(tmp_path, bugs=["expiry-signed"]).campaign_path
+    edited = path.read_text() + "[gate]\nmin_unique_scenarios = 5000\n"
+    path.write_text(edited)
+    build_clients(tmp_path)
+    assert path.read_text() == edited
+    assert get_digests(tmp_path) == get_digests(clean_builds)
+
+
+@pytest.mark.parametrize("has_checksum", [True, False])
+def test_edited_campaign_of_other_builds_is_refused(tmp_path, has_checksum):
+    path = build_clients(tmp_path, bugs=["expiry-signed"]).campaign_path
+    lines = path.read_text().replace("seed = 0", "seed = 7").splitlines(keepends=True)
+    path.write_text("".join(line for line in lines if has_checksum or not line.startswith("#")))
+    contents = {item: item.read_bytes() for item in tmp_path.iterdir()}
+    with pytest.raises(InputError, match="can have edits"):
+        build_clients(tmp_path, clients=["c", "go"] if has_checksum else [])
+    assert {item: item.read_bytes() for item in tmp_path.iterdir()} == contents
+
+
+def test_unedited_campaign_is_replaced(tmp_path):
+    path = build_clients(tmp_path).campaign_path
+    # As earlier releases wrote it.
+    path.write_text(path.read_text().partition("\n")[2])
+    build_clients(tmp_path)
+    build_clients(tmp_path, clients=["c", "go"])
+    assert set(get_digests(tmp_path)) == {"c", "go"}
+
+
 def test_wheel_builds_the_clients_outside_the_checkout(tmp_path, clean_builds):
     uv = shutil.which("uv", path=Path(sys.executable).parent)
     subprocess.run([uv, "build", "--quiet", "--wheel", "--out-dir", tmp_path, REPOSITORY], check=True)
