@@ -106,3 +106,14 @@ def test_event_name_in_a_scenario_file_ignores_case_and_must_exist(cluster, tmp_
     assert load_event("Snapshot") == "snapshot"
     with pytest.raises(InputError, match="no daemon description has the event 'snapshto'; events: snapshot"):
         load_event("snapshto")
+
+
+def test_event_name_in_a_description_ignores_case(cluster):
+    def load_digests(*names):
+        events = "".join(f"\nlog.events.{name} = 'saved'" for name in names)
+        builds = load_campaign(cluster.write_campaign(daemon=LOG_PATTERN + events))[1]
+        return [build.digest for build in builds.values()]
+
+    assert load_digests("Snap") == load_digests("snap")
+    with pytest.raises(InputError, match=r"log\.events\.snap: the key occurs twice"):
+        load_digests("Snap", "snap")

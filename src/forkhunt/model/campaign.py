@@ -118,6 +118,15 @@ def convert_campaign(document: object) -> Campaign:
 
 def _fold_description(value: object, path: KeyPath) -> dict[str, Any]:
     table: dict[str, Any] = fold_case(convert_value(value, dict[str, Any], path), Description, path)
+    log = table.get("log")
+    if isinstance(log, dict) and isinstance(events := log.get("events"), dict):
+        log["events"] = {}
+        for name, pattern in events.items():
+            if name.lower() in log["events"]:
+                raise FieldError(
+                    (*path, "log", "events", name), "the key occurs twice, in different letter case"
+                )
+            log["events"][name.lower()] = pattern
     return table
 
 
