@@ -288,3 +288,45 @@ def test_endless_rounds_block_beside_injected_votes_for_many_rounds(monkeypatch)
 def test_endless_rounds_that_need_injected_votes_for_many_rounds_block():
     client = create_client(get_round=lambda item: item.time_ms // 20_000)
     assert list_blocking_clients(client, rules=INJECTED_VOTES) == ("a", "b")
+
+
+def create_slow_network_client(end_ms=None):
+    """Return a client that fails a round every 5 s until `end_ms`, unless a message arrives within 300 ms."""
+    is_finished = {}
+
+    def run_step(item):
+        if item.kind == abi.START:
+            is_finished[item.node] = False
+            return [abi.encode_record(abi.SEND, abi.BROADCAST, b"m"), encode_timer(0, 5000)]
+        if is_finished[item.node] or (item.kind == abi.MESSAGE and item.time_ms >= 300):
+            return []
+        if item.kind == abi.MESSAGE or (end_ms and item.time_ms >= end_ms):
+            is_finished[item.node] = True
+            return [encode_finalization(height, b"v") for height in (1, 2)]
+        state = abi.encode_record(abi.STATE, 0, struct.pack("<QII", 1, item.time_ms // 5000, 0))
+        return [state, encode_timer(0, 5000)]
+
+    return run_step
+
+
+@pytest.mark.parametrize(
+    "latency_ms",
+    [
+        300,
+        2000,
+        pytest.param(
+            8000,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="this latency can fail all rounds of a run"
+            ),
+        ),
+    ],
+)
+def test_endless_rounds_that_need_a_slow_network_block(latency_ms):
+    fields = {"network": Network(latency_ms), "byzantine": (), "rules": ()}
+    assert list_blocking_clients(create_slow_network_client(), **fields) == ("a", "b")
+
+
+def test_rounds_that_latency_can_fail_do_not_count():
+    fields = {"network": Network(4000), "byzantine": (), "rules": ()}
+    assert list_blocking_clients(create_slow_network_client(end_ms=900_000), **fields) is None

@@ -366,13 +366,19 @@ def _get_start_round(result: RunResult, state: StalledState) -> int:
     return max(0, _get_lowest_position(state)[1] - result.quiet_round_count)
 
 
+def _count_latency_rounds(scenario: Scenario) -> int:
+    """Return how many rounds it can take until the clients' timeouts exceed the latency of `scenario`."""
+    return scenario.network.max_delay_ms // tuning.LATENCY_PER_ROUND_MS if _has_slow_network(scenario) else 0
+
+
 def _count_failed_rounds(protocol: Protocol, scenario: Scenario, result: RunResult, start_round: int) -> int:
     """Return the rounds since `start_round` that neither latency nor injected votes can have failed.
 
     A final state that `protocol` allows, such as its last round, excuses none of them.
     """
-    if (state := result.stalled_state) is None or _has_slow_network(scenario):
+    if (state := result.stalled_state) is None:
         return 0
+    start_round = max(start_round, _count_latency_rounds(scenario))
     start_state = state._replace(rounds=dict.fromkeys(state.rounds, start_round))
     if not _get_forbidden_state(protocol, scenario, result._replace(stalled_state=start_state)):
         return 0
@@ -420,8 +426,8 @@ def _is_stall_forbidden(simulator: Simulator, scenario: Scenario) -> bool:
     if (state := result.stalled_state) is None or not _can_be_forbidden(protocol, scenario, result):
         return False
     start_round, failed_count = _get_start_round(result, state), 0
-    # On a slow network no failed round counts, so the longest wait would show nothing.
-    for timeout_ms in tuning.FORBIDDEN_STALL_TIMEOUTS_MS[: -1 if _has_slow_network(scenario) else None]:
+    is_too_slow = _count_latency_rounds(scenario) > tuning.MAX_LATENCY_ROUND_COUNT
+    for timeout_ms in tuning.FORBIDDEN_STALL_TIMEOUTS_MS[: -1 if is_too_slow else None]:
         (height, round_number), fired_rules = _get_lowest_position(state), result.fired_rules
         end_ms = result.duration_ms + timeout_ms + round_number * tuning.ROUND_EXTENSION_MS
         result = _run_past_round_change(simulator, scenario, end_ms)
