@@ -11,6 +11,7 @@ from typing import Annotated, Final
 import typer
 
 from forkhunt.cli import output
+from forkhunt.cli.missing_values import check_values
 from forkhunt.cli.report_files import truncate_earlier_reports
 from forkhunt.files.atomic_file import is_disk_full
 from forkhunt.files.host import HostError, check_resource_limits, check_system
@@ -72,6 +73,7 @@ def run_command(arguments: Sequence[str]) -> int:
             truncate_earlier_reports(arguments)
         _check_host(arguments)
         command = typer.main.get_command(_create_app(arguments[0] if arguments else None))
+        check_values(command, arguments)
         # `command.main` is bypassed because it exits with 1 on a broken pipe or an abort.
         with command.make_context("forkhunt", list(arguments)) as context:
             return int(command.invoke(context) or 0)
