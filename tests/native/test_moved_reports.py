@@ -19,6 +19,7 @@ protocol = "daemon"
 directories = ["/data"]
 log.finalized = 'finalized height=(?P<height>\d+) value=(?P<value>\w+)'
 log.votes = ['voted height=(?P<height>\d+) value=(?P<value>\w+)']
+{settings}
 [builds]
 old = {{ path = "{path}", runtime = "native", daemon.arguments = ["correct", "/data/old", "0"] }}
 new = {{ path = "{path}", runtime = "native", daemon.arguments = {arguments} }}
@@ -29,14 +30,14 @@ new = {{ path = "{path}", runtime = "native", daemon.arguments = {arguments} }}
 def list_reasons(tmp_path):
     program = compile_c(Path(__file__).with_name("programs") / "releases.c")
 
-    def load_engine(arguments):
+    def load_engine(arguments, settings):
         path = tmp_path / "campaign.toml"
-        path.write_text(CAMPAIGN.format(path=program, arguments=arguments.split()))
+        path.write_text(CAMPAIGN.format(path=program, arguments=arguments.split(), settings=settings))
         return create_engine("daemon", load_campaign(path)[1])
 
-    def rerun_report(rule, old_arguments, arguments, other_rules=()):
+    def rerun_report(rule, old_arguments, arguments, other_rules=(), old_settings="", settings=""):
         """Return the blocking reports and the doubts of the release with `arguments`."""
-        old, new = load_engine(old_arguments), load_engine(arguments)
+        old, new = load_engine(old_arguments, old_settings), load_engine(arguments, settings)
         clients, rules = ("new", "old", "old"), (rule, *other_rules)
         scenario = Scenario(
             version=1, protocol="daemon", heights=12, clients=clients, stakes=(1,) * 3, rules=rules
@@ -144,3 +145,43 @@ def test_fix_can_add_an_earlier_checkpoint(list_reasons):
 
 def test_fix_need_not_read_the_invalid_record_of_the_old_build(list_reasons):
     assert not list_reasons(Skew(nodes=(1,), offset_ms=1), "faulty-record none", "correct-record none")
+
+
+def list_failure_reasons(list_reasons, mode, failure_line, pattern="FATAL: .*"):
+    """Return the reasons after a release that logged a failure, and an ordinary line with its words."""
+
+    def format_settings(line, failure_pattern):
+        variables = f"FAILURE_LINE = '{line}', START_LINE = 'checkpoint: corrupt=0'"
+        return f"log.failure = '{failure_pattern}'\nenvironment = {{ {variables} }}"
+
+    return list_reasons(
+        Crash(at=Match(4, type="create", path="/data/state"), nodes=(0,), disk="cache"),
+        "faulty-checkpoint /data/state 4",
+        f"{mode}-checkpoint /data/state 4",
+        old_settings=format_settings("FATAL: checkpoint is corrupt", "FATAL: .*"),
+        settings=format_settings(failure_line, pattern),
+    )
+
+
+@pytest.mark.parametrize(
+    ("mode", "failure_line", "is_fixed"),
+    [
+        ("faulty", 'level=fatal msg="checkpoint is corrupt"', False),
+        ("faulty", "Fatal error: the checkpoint is empty", False),
+        ("correct", 'level=fatal msg="checkpoint is corrupt"', True),
+        # This release still tears the file, but recovers from that.
+        ("faulty", "WARN: checkpoint is corrupt, which is not fatal; starting from genesis", True),
+    ],
+)
+def test_reworded_failure_line_is_no_fix(list_reasons, mode, failure_line, is_fixed):
+    assert bool(list_failure_reasons(list_reasons, mode, failure_line)) != is_fixed
+
+
+def test_user_can_exclude_a_line_from_the_failure_pattern(list_reasons):
+    line = "FATAL: checkpoint is corrupt, or absent"
+    assert not list_failure_reasons(list_reasons, "faulty", line, "FATAL: disk.*")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fix that recovers can log any line too")
+def test_failure_line_with_other_words_is_no_fix(list_reasons):
+    assert list_failure_reasons(list_reasons, "faulty", "E0109 cannot decode the saved state")

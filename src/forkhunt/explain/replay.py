@@ -35,6 +35,7 @@ _REASONS: Final[dict[FixReasonKind, str]] = {
     "rejected_transactions": "{clients} accepts none of the transactions that the old build did",
     "missed_events": "a rule waits for a log line or a file operation that only the old builds have",
     "missed_votes": "no line of {clients} matches the log pattern that showed the violation",
+    "reworded_failure": "{clients} logs a line like that of the failure, which log.failure does not match",
     "stalled_variant": "with other timing, {clients} still stalls",
     "rare_timing": "other timings rarely show the bug on the old builds, so these can only have moved it",
     "uncovered_hits": "where the old builds diverge, these do not get the same faults or report that value",

@@ -33,6 +33,7 @@ from forkhunt.triage.reports import (
     run_report_scenario,
 )
 from forkhunt.triage.rerun import skip_rejected_scenario
+from forkhunt.triage.reworded_failures import RewordedFailure
 from forkhunt.triage.stalls import Stall, attribute_stall, is_stalled, is_waiting_for_timeouts
 from forkhunt.triage.succession import Succession
 from forkhunt.triage.successor_restarts import list_affected_successors
@@ -45,7 +46,7 @@ ReportDoubt = Literal[
     "repeated_output", "disputed_output", "uncontested_output", "rare_timing", "removed_suspect",
     "stalled_variant", "rejected_transactions",
     "missed_events", "missing_sanitizer", "unchanged_reported_client", "missed_upgrade",
-    "unreproduced_report", "failed_upgrade", "missed_votes",
+    "unreproduced_report", "failed_upgrade", "missed_votes", "reworded_failure",
 ]  # fmt: skip
 
 
@@ -314,10 +315,17 @@ def _compare_timings(
     missed = MissedInputs(scenario, result, bindings, evidence if isinstance(evidence, Violation) else None)
     moved = _list_moved_triggers(succession, report, old_simulator, scenario, result)
     variants = TimingVariants(scenario, partial(_is_old_hit, old_simulator, report), 0)
+    reworded = (
+        RewordedFailure(succession, old_simulator, evidence) if isinstance(evidence, ClientFailure) else None
+    )
+    if reworded and (clients := reworded.list_logging_clients([scenario])):
+        return _create_doubt("reworded_failure", clients)
     for variant in variants:
-        scenarios = (replace_triggers(variant, triggers) for triggers in moved)
+        scenarios = [replace_triggers(variant, triggers) for triggers in moved]
         if showing := _list_showing_clients(succession, report, scenarios, missed.add_run):
             return _OutputResult(affected=frozenset(showing))
+        if reworded and (clients := reworded.list_logging_clients(scenarios)):
+            return _create_doubt("reworded_failure", clients)
     return _conclude_comparison(variants, missed)
 
 

@@ -7,6 +7,7 @@
 // "pair" adds a second checkpoint, NAMEx, and "summary" another file at height 4.
 // "recovery" creates /data/marker, or with "renamed" /data/flag, at height 2, and writes nothing else unless
 // that file existed at the start.
+// With the variables FAILURE_LINE and START_LINE, it logs one instead of aborting, and one at each start.
 #include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -63,7 +64,13 @@ int main(int argument_count, char **arguments) {
         while (strstr(mode, "hanging")) {
             sleep(1000);
         }
-        abort();
+        if (!getenv("FAILURE_LINE")) {
+            abort();
+        }
+        puts(getenv("FAILURE_LINE"));
+    }
+    if (getenv("START_LINE")) {
+        puts(getenv("START_LINE"));
     }
     for (; height < 16; usleep(20000)) {
         height++;

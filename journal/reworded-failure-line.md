@@ -1,0 +1,24 @@
+# A daemon's failure was fixed by rewording its log line
+
+**Found by** an independent model tester of the clients.
+
+**Symptom.** A release logged `FATAL: checkpoint is corrupt` after a crash, and kept running. The next kept the bug, logged
+`level=fatal msg="checkpoint is corrupt"`, and was `fixed` and `clean`.
+
+**Cause.** Nothing checked that `log.failure` could still match. A true fix does not log the line either, so its absence cannot be required.
+
+**Fix.** The stored scenario and each timing variant also run with the successor's log. The rerun is `inconclusive` if a line has two thirds of the
+words of the matched text, unless:
+
+- the old builds log those words in an ordinary line too;
+- its level is a warning or lower, as after a fix that recovers from the condition; or
+- the old pattern matches it, so that the user has narrowed the pattern on purpose.
+
+Searching the executables for the text was rejected: a true fix can delete the message, and a library can contain it.
+
+**What remains.** A line with other words, or at a lower level, passes: a fix that recovers can log any line. That is an expected failure.
+
+**Cost.** For a logged failure, twice the runs of the new builds. A true fix that recovers, but logs nearly the same words without a lower level,
+is `inconclusive`.
+
+**Tests.** `test_reworded_failure_line_is_no_fix` and the next two in `tests/native/test_moved_reports.py`.

@@ -1,0 +1,88 @@
+"""Finds a daemon's failure line in a release that logs it in a form which `log.failure` does not match."""
+
+import re
+from collections.abc import Iterable, Iterator
+from typing import Final
+
+from forkhunt.model.daemon import Daemon
+from forkhunt.model.failures import LOGGED_FAILURE
+from forkhunt.model.scenario import Scenario
+from forkhunt.runtimes.work_clock import exclude_work
+from forkhunt.simulator.result import ClientFailure
+from forkhunt.simulator.simulator import Simulator
+from forkhunt.simulator.trace import TraceStep
+from forkhunt.triage.succession import Succession
+
+_WORD: Final = re.compile(r"\b[a-z_]{3,}\b")
+_MIN_WORD_SHARE: Final = 2 / 3
+# A fix can log the same condition at a lower level, and recover. A line's first such word is its level.
+_LEVEL: Final = re.compile(r"\b(?:(?P<low>warn|warning|notice|info|debug)|fatal|panic|crit|critical|error)\b")
+
+
+def _has_low_level(text: str) -> bool:
+    return bool((match := _LEVEL.search(text)) and match["low"])
+
+
+class RewordedFailure:
+    """The `failure` that a build of `old_simulator` logged. Other failures have no rewording."""
+
+    def __init__(self, succession: Succession, old_simulator: Simulator, failure: ClientFailure) -> None:
+        self._succession, self._old_simulator, self._client = succession, old_simulator, failure.client
+        prefix, _, text = failure.message.partition("\n")[0].partition(": ")
+        daemon: Daemon | None = getattr(old_simulator.runtimes[failure.client], "daemon", None)
+        pattern = daemon.log_patterns.failure if daemon and prefix == LOGGED_FAILURE else None
+        self._pattern = None if pattern is None else re.compile(pattern.encode())
+        self._words = frozenset(_WORD.findall(text.lower()))
+        self._has_low_level = _has_low_level(text.lower())
+        # The words of the failure in each similar line that is an ordinary one of the old builds.
+        self._ordinary_words: set[frozenset[str]] = set()
+
+    # These runs must not reduce the number of timing variants.
+    @exclude_work()
+    def list_logging_clients(self, scenarios: Iterable[Scenario]) -> set[str]:
+        """Return the successors that log a new line like the failure's in one of the old `scenarios`."""
+        if self._pattern is None or not self._words:
+            return set()
+        succession = self._succession
+        successors = succession.lineage.list_successors(self._client)
+        for scenario in scenarios:
+            lines = {
+                (client, words)
+                for variant in succession.bind_scenario(scenario, [self._client])
+                for client, words in self._list_similar_lines(succession.simulator, variant)
+                if client in successors and not self._is_ordinary(words)
+            }
+            if lines:
+                old_lines = self._list_similar_lines(self._old_simulator, scenario)
+                self._ordinary_words.update(words for _, words in old_lines)
+            if clients := {client for client, words in lines if not self._is_ordinary(words)}:
+                return clients
+        return set()
+
+    def _is_ordinary(self, words: frozenset[str]) -> bool:
+        return any(words <= ordinary for ordinary in self._ordinary_words)
+
+    def _list_similar_lines(
+        self, simulator: Simulator, scenario: Scenario
+    ) -> set[tuple[str, frozenset[str]]]:
+        """Return the client of each similar line in a run, and which words of the failure it has."""
+        lines: set[tuple[str, frozenset[str]]] = set()
+
+        def add_lines(step: TraceStep) -> None:
+            lines.update((step.client, words) for words in self._match_lines(step.log))
+
+        simulator.run(scenario, on_step=add_lines)
+        return lines
+
+    def _match_lines(self, log: bytes) -> Iterator[frozenset[str]]:
+        assert self._pattern is not None
+        for line in log.splitlines():
+            text = line.decode(errors="replace").lower()
+            words = self._words.intersection(_WORD.findall(text))
+            # A line that the old pattern matches is a failure, unless the user has excluded it since.
+            if (
+                len(words) / len(self._words) >= _MIN_WORD_SHARE
+                and (self._has_low_level or not _has_low_level(text))
+                and not self._pattern.search(line)
+            ):
+                yield words
