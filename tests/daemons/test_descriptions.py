@@ -272,3 +272,17 @@ def test_a_daemon_can_copy_a_large_preallocated_file(cluster):
     cluster.write_campaign("-zeros", "-chunk=10")
     assert cluster.run(Crash(at=Match(time_ms=50), nodes=(0,)), heights=1).failures == ()
     assert cluster.find_lines(0, "sparse ") == ["0 ", "40000004 data"]
+
+
+def test_keys_and_values_of_a_list_ignore_case(cluster):
+    def load_digests(node_list):
+        path = cluster.write_campaign(daemon=f"{LOG_PATTERN}\nlists.Members = {{ {node_list} }}")
+        return [build.digest for build in load_campaign(path)[1].values()]
+
+    assert load_digests('Item = "$host", nodes = "Others"') == load_digests(
+        'item = "$host", nodes = "others"'
+    )
+    with pytest.raises(InputError, match=r"daemon\.lists\.Members\.nodes: unknown value 'some'"):
+        load_digests('item = "$host", nodes = "some"')
+    with pytest.raises(InputError, match=r"daemon\.lists\.\*\.itme: unknown key"):
+        load_digests('item = "$host", itme = ""')

@@ -36,7 +36,9 @@ class FieldError(InputError):
 def create_field_error(error: msgspec.DecodeError, prefix: KeyPath = ()) -> FieldError:
     """Restate `error`, raised for the value at `prefix`, with the full key path."""
     reason, *location = _LOCATION.split(str(error))
-    path = prefix + tuple(key or int(index) for key, index in _PATH_ELEMENT.findall("".join(location)))
+    # msgspec does not name the key of a dict.
+    elements = _PATH_ELEMENT.findall("".join(location).replace("[...]", ".*"))
+    path = prefix + tuple(key or int(index) for key, index in elements)
     if unknown := _UNKNOWN_FIELD.fullmatch(reason):
         return FieldError((*path, unknown[1]), "unknown key")
     return FieldError(path, reason.replace("Object missing required field", "missing key"))
@@ -86,6 +88,8 @@ def _fold_case(value: Any, info: inspect.Type, path: KeyPath) -> Any:
             _validate_choice(value, spellings, path)
         case inspect.CollectionType(item_type=item_type), list():
             return [_fold_case(item, item_type, (*path, index)) for index, item in enumerate(value)]
+        case inspect.DictType(value_type=item_type), dict():
+            return {key: _fold_case(item, item_type, (*path, key)) for key, item in value.items()}
         case inspect.StructType() as struct, dict():
             return _fold_struct_case(value, struct, path)
     return value
