@@ -53,6 +53,24 @@ def test_stop_is_the_plan_of_a_campaign_without_a_limit(cluster, worker):
     assert cluster.admin.stop_campaign(campaign).verdict.verdict == "clean"
 
 
+@pytest.mark.parametrize("limit", [{"scenario_limit": 1000}, {}])
+def test_stop_of_a_campaign_that_failures_have_closed_is_final(cluster, worker, limit):
+    campaign = cluster.start_campaign(**limit)
+    units = worker.poll_tasks(4)
+    for unit in units * 3:
+        worker.submit_outcome(unit, tasks.Failed("out of memory"))
+    worker.poll_tasks(0)
+    status = cluster.admin.stop_campaign(campaign)
+    assert status.close_reason == "failures" and "stopped" in get_codes(status.verdict)
+    cluster.start_campaign(**limit)
+    assert cluster.admin.get_campaign(campaign).close_reason == "stopped"
+
+
+def test_stop_of_a_finished_campaign_changes_nothing(cluster, worker):
+    status = cluster.admin.stop_campaign(worker.run_clean_campaign())
+    assert (status.close_reason, status.verdict.verdict, status.is_settled) == ("scenarios", "clean", True)
+
+
 def test_starting_again_retries_quarantined_units_and_reopens_the_campaign(cluster, worker):
     campaign = cluster.start_campaign(scenario_limit=16)
     units = worker.poll_tasks(4)

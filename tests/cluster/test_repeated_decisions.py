@@ -1,12 +1,15 @@
 """Two coordinators can record one decision, after a hedged or repeated request."""
 
-from itertools import permutations
+import asyncio
+from itertools import pairwise, permutations
+from typing import Any
 
 import pytest
 from cluster_harness import ScriptedWorker, ThreadCluster
 
 from forkhunt.cluster.api import Decision, DecisionRequest
-from forkhunt.cluster.coordinator import decisions
+from forkhunt.cluster.coordinator import decisions, grouping
+from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.reducer import apply_record
 from forkhunt.cluster.coordinator.state import CoordinatorState
 from forkhunt.cluster.records import DecisionMade
@@ -39,3 +42,37 @@ def test_coordinators_agree_on_a_repeated_decision_in_any_order() -> None:
         for stream, decision in enumerate(order):
             apply_record(state, (stream, 0), DecisionMade(decision))
         assert [*state.decisions.values()] == [state.waivers["builds"]["subject"]] == [retried]
+
+
+def test_finding_and_its_decisions_are_from_one_state(
+    cluster: ThreadCluster, worker: ScriptedWorker, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    worker.save_finding("a")
+    worker.save_finding("b")
+    first, second = cluster.list_finding_ids()
+    read_payload = ReplicatedLog.read_payload
+
+    async def read_after_merge(*arguments: Any) -> Any:
+        request = DecisionRequest("id", "merge", first, "one cause", second)
+        await asyncio.to_thread(cluster.connect_client("coordinator-0").make_decision, request)
+        return await read_payload(*arguments)
+
+    monkeypatch.setattr(ReplicatedLog, "read_payload", read_after_merge)
+    detail = cluster.connect_client("coordinator-0").get_finding(first)
+    assert [merge.target for merge in detail.decisions] == [detail.finding.merged_into] == [second]
+
+
+@pytest.mark.parametrize("names", ["ab", "abc"])
+def test_concurrent_merges_that_form_a_cycle_leave_one_finding_unmerged(names: str) -> None:
+    merges = [
+        Decision(f"id-{source}", "merge", source, target, "reason", "admin", time)
+        for time, (source, target) in enumerate([("x", "a"), *pairwise(names + "a")])
+    ]
+    for order in permutations(merges):
+        state = CoordinatorState()
+        for stream, decision in enumerate(order):
+            apply_record(state, (stream, 0), DecisionMade(decision))
+        assert grouping.get_merge_target(state, names[-1]) is None
+        assert grouping.list_merge_chain(state, "x") == ["x", *names]
+        apply_record(state, (9, 0), DecisionMade(Decision("split", "split", "id-a", None, "", "admin", 9)))
+        assert grouping.list_merge_chain(state, "b") == [*names[1:], "a"]

@@ -9,6 +9,7 @@ import sys
 import time
 from random import Random
 
+import msgspec
 import pytest
 from msgspec import structs
 from scripted_runtime import STEP_FUNCTION
@@ -17,10 +18,10 @@ from forkhunt.engine.local import LocalEngine
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import encode_scenario, format_scenario
-from forkhunt.model.work import AuditSample, SearchOptions
+from forkhunt.model.work import AuditSample, ExploreRequest, SearchOptions
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.runtimes.pointers import call_function
-from forkhunt.simulator.simulator import Simulator
+from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator
 
 
 def generate_scenarios(simulator, count, node_count, heights=10):
@@ -83,7 +84,8 @@ def test_control_with_real_time_or_randomness_changes_the_digest(clean_simulator
 def test_audit_names_the_nondeterministic_build(clean_simulator):
     scenario = create_plain_scenario(clean_simulator, 16)
     result = clean_simulator.run(scenario)
-    sample = AuditSample(encode_scenario(scenario), result.trace_digest, result.step_digests)
+    versions = SIMULATOR_VERSION, clean_simulator.protocol.version
+    sample = AuditSample(encode_scenario(scenario), result.trace_digest, result.step_digests, versions)
     assert LocalEngine(clean_simulator).audit(sample) is None
     runtimes = clean_simulator.runtimes | {
         "rust": LeakyRuntime(clean_simulator.runtimes["rust"], "randomness")
@@ -91,6 +93,23 @@ def test_audit_names_the_nondeterministic_build(clean_simulator):
     report = LocalEngine(Simulator(clean_simulator.protocol, runtimes)).audit(sample)
     assert (report.kind, report.client) == ("nondeterminism", "rust")
     assert "first differ at event" in report.message
+
+
+@pytest.mark.parametrize("offsets", [None, (0, 0), (-1, 0), (0, -1)])
+def test_audit_compares_only_digests_of_the_same_versions(clean_simulator, offsets):
+    stored = {"scenario": encode_scenario(create_plain_scenario(clean_simulator, 16))}
+    stored |= {"trace_digest": "another digest", "step_digests": b""}
+    if offsets:
+        stored["versions"] = SIMULATOR_VERSION + offsets[0], clean_simulator.protocol.version + offsets[1]
+    sample = msgspec.convert(stored, AuditSample)
+    assert (LocalEngine(clean_simulator).audit(sample) is None) == (offsets != (0, 0))
+    leaky = clean_simulator.runtimes | {"rust": LeakyRuntime(clean_simulator.runtimes["rust"], "randomness")}
+    assert LocalEngine(Simulator(clean_simulator.protocol, leaky)).audit(sample).kind == "nondeterminism"
+
+
+def test_search_records_the_versions_of_its_audit_sample(clean_simulator):
+    [sample] = LocalEngine(clean_simulator).explore(ExploreRequest(1, 500_000)).audit_samples
+    assert sample.versions == (SIMULATOR_VERSION, clean_simulator.protocol.version)
 
 
 def test_uncompiled_kernel_gives_the_same_digest(clean_simulator, clean_builds, tmp_path):

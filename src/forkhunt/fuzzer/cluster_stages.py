@@ -24,6 +24,7 @@ from forkhunt.observers.daemon_states import list_event_names
 from forkhunt.runtimes.wasm.sanitized import select_sanitized_runtime
 from forkhunt.runtimes.work_clock import charge_work
 from forkhunt.simulator.result import RunResult
+from forkhunt.simulator.simulator import SIMULATOR_VERSION
 
 _GENERATION_WORK: Final = 800
 _RULE_GENERATION_WORK: Final = 40
@@ -53,8 +54,9 @@ class ClusterStage(ABC):
         )
         ran_scenario, result = self._run_scenario(scenario, has_shadows=has_shadows)
         if unit.audit_sample is None and result.ending != "stopped":
+            versions = SIMULATOR_VERSION, unit.counter.simulator.protocol.version
             unit.audit_sample = AuditSample(
-                encode_scenario(ran_scenario), result.trace_digest, result.step_digests
+                encode_scenario(ran_scenario), result.trace_digest, result.step_digests, versions
             )
         causes = unit.counter.add_run(
             ran_scenario, result, is_unique=scenario.seed not in self._parent_seeds, is_small=self._is_small

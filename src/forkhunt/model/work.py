@@ -118,11 +118,15 @@ class Statistics(Record):
 
 
 class AuditSample(Record):
-    """A run to repeat on another worker. `step_digests` locates the first step that differs."""
+    """A run to repeat on another worker. `step_digests` locates the first step that differs.
+
+    `versions` are those of the simulator and the plug-in that gave the digests, or None if not recorded.
+    """
 
     scenario: bytes
     trace_digest: str
     step_digests: bytes
+    versions: tuple[int, int] | None = None
 
 
 class ExploreRequest(Record):

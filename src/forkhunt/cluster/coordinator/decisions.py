@@ -57,8 +57,8 @@ def list_implied_splits(state: CoordinatorState, decision: Decision) -> list[Dec
 def _validate_merge(state: CoordinatorState, source: str, target: str) -> str:
     for finding in (source, target):
         views.get_finding(state, finding, None)
-    if current := grouping.get_merge_target(state, source):
-        raise RequestError(409, f"{source} is already merged into {current}")
+    if merges := list_merges(state, source):
+        raise RequestError(409, f"{source} is already merged into {merges[0].target}")
     if source in grouping.list_merge_chain(state, target):
         raise RequestError(409, f"merging {source} into {target} would form a cycle")
     return target

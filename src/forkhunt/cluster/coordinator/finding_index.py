@@ -126,8 +126,7 @@ class FindingIndex:
     ) -> str | None:
         """Return the last finding in the merge chain, unless it would hide the `status` or a client."""
         target = grouping.list_merge_chain(self._state, finding)[-1]
-        # Concurrent merges can form a cycle, which has no last finding.
-        if target == finding or grouping.get_merge_target(self._state, target):
+        if target == finding:
             return None
         target_status = views.get_finding_status(self._state, self._state.builds[campaign.build_set], target)
         has_clients = set(self._get_cause(campaign, finding).clients) <= set(

@@ -229,12 +229,15 @@ class Coordinator:
         finding, client = call.request.match_info["finding"], call.identity.client
         saved = views.get_finding(self.state, finding, client, campaign, query.occurrence)
         occurrence = saved.occurrence
+        original = await self.log.read_payload(occurrence.original, Reproduction)
+        minimized = await self.log.read_payload(occurrence.minimized, Reproduction)
+        # Records are applied during those reads, and the rest must be from one state.
         return api.FindingDetail(
             finding=views.describe_finding(self.state, saved, campaign, call.identity.client),
             cause=occurrence.cause,
             build_set=self.state.builds[occurrence.build_set].build_set,
-            original=await self.log.read_payload(occurrence.original, Reproduction),
-            minimized=await self.log.read_payload(occurrence.minimized, Reproduction),
+            original=original,
+            minimized=minimized,
             confirmed_by=saved.confirmed_by,
             occurrence=occurrence.id,
             occurrences=sorted(
@@ -320,7 +323,8 @@ class Coordinator:
 
     async def _stop_campaign(self, call: Call) -> api.CampaignStatus:
         campaign = await self._read_campaign(call)
-        if campaign.close_reason is None:
+        # Starting the campaign again can revoke any other close.
+        if "stopped" not in campaign.closes:
             elapsed_s = self.scheduler.get_elapsed_s(campaign.id)
             await self._save_record(records.CampaignClosed(campaign.id, "stopped", elapsed_s), call)
         return await self._read_status(campaign.id, call)
