@@ -3,8 +3,8 @@
 **Found by** an independent model tester of the cluster. **Not fixed.** No fix was built; the options below were only reasoned through.
 
 **Symptom.** A coordinator is cut off from storage while it saves a new unit. The workers move to another, and the campaign ends `clean` and settled.
-After the cut, the unit is saved: the campaign is `incomplete` until that unit has run, and exceeds its scenario limit. Its repeated scenarios count again
-toward `min_fired_faults` and `min_compared_heights`. No evidence is lost.
+After the cut, the unit is saved: the campaign is `incomplete` until that unit has run, and exceeds its scenario limit. No evidence is lost, and its repeated scenarios
+[count once](minimums-counted-too-much.md) toward the minimums.
 
 **Cause.** A write that timed out can still take effect, and the record does not say that no worker got the unit.
 

@@ -4,7 +4,7 @@ import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from itertools import chain
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import fake_engine
 import pytest
@@ -199,8 +199,11 @@ def test_any_order_of_concurrent_records_gives_the_same_verdicts_and_counts(seed
             assert describe_campaigns(state) == describe_campaigns(restarted)
 
 
-def issue_first_unit_twice() -> tuple[CoordinatorState, CampaignState]:
-    spec = api.CampaignSpec(api.BuildSet("fake", 1, {}), scenario_limit=SCENARIO_LIMIT)
+def issue_first_unit_twice(
+    *clients: str, second_part: int = 0, **options: Any
+) -> tuple[CoordinatorState, CampaignState]:
+    references = {name: api.BuildReference(name, "wasm") for name in clients}
+    spec = api.CampaignSpec(api.BuildSet("fake", 1, references), scenario_limit=SCENARIO_LIMIT, **options)
     state, fleet = CoordinatorState(), Fleet()
     apply_record(state, (1, 0), records.CampaignStarted("campaign", "builds", spec, "admin", 0.0))
     campaign = state.campaigns["campaign"]
@@ -208,6 +211,7 @@ def issue_first_unit_twice() -> tuple[CoordinatorState, CampaignState]:
     units = {
         stream: planner.UnitPlanner(state, fleet, campaign, stream).create_unit(poll) for stream in (2, 3)
     }
+    units[3] = replace(units[3], first_part=second_part)
     for stream, unit in units.items():
         apply_record(state, (stream, 0), records.UnitIssued(unit, 0.0))
     return state, campaign
@@ -224,6 +228,21 @@ def test_repeated_seeds_do_not_use_up_the_scenario_limit():
     for unit_id in list(state.builds["builds"].get_tasks(tasks.ExploreTask)):
         apply_record(state, (1, 1), records.TaskCompleted("builds", unit_id, "host/1", 0.0, statistics))
     assert (campaign.explored_count, planner.get_close_reason(campaign, 0.0)) == (SCENARIO_LIMIT // 2, None)
+
+
+@pytest.mark.parametrize(("part", "expected_count"), [(0, 4), (1, 0)], ids=["repeated", "distinct"])
+def test_repeated_seeds_count_once_toward_each_minimum(part, expected_count):
+    statistics = fake_engine.create_statistics(5)
+    options = GateOptions(
+        min_unique_scenarios=2 * statistics.unique_scenario_count,
+        min_fired_faults=2 * sum(statistics.fired_counts.values()),
+        min_compared_heights=2 * statistics.compared_counts["alpha"],
+    )
+    state, campaign = issue_first_unit_twice("alpha", "beta", second_part=part, gate=options)
+    for unit_id in list(state.builds["builds"].get_tasks(tasks.ExploreTask)):
+        apply_record(state, (1, 1), records.TaskCompleted("builds", unit_id, "host/1", 0.0, statistics))
+    codes = [reason.code for reason in gate.evaluate_gate(state, campaign).reasons]
+    assert codes.count("minimum") == expected_count
 
 
 def test_hits_that_two_coordinators_store_at_once_are_rerun_once(cluster, worker, monkeypatch):

@@ -95,6 +95,18 @@ def test_decision_is_compared_if_only_its_results_are_pruned(tmp_path, second, e
     assert (result.ending, result.contradictions) == ("finished", ())
 
 
+@pytest.mark.parametrize(
+    ("mode", "skip", "expected_count"), [("compaction", "", 1), ("pruned", 'skip = "pruned", ', 0)]
+)
+def test_height_whose_results_are_pruned_does_not_count_as_compared(tmp_path, mode, skip, expected_count):
+    results = 'results = { port = 7000, path = "/r/$height" }'
+    query = f'query = {{ port = 7000, path = "/v/$height", {skip}{results} }}'
+    run = DescribedRun(tmp_path, f"history {mode}", daemon=query)
+    result = run.simulator.run(structs.replace(run.scenario, heights=1))
+    assert (result.ending, result.failures) == ("finished", ())
+    assert result.compared_counts == {"a": expected_count, "b": expected_count}
+
+
 def test_node_without_results_is_on_no_side_of_their_divergence():
     values = [b"block with results 1", b"block with results 2", b"block with results "]
     reports = [(node, Finalization(node, "a", 1, value, (), b"")) for node, value in enumerate(values)]

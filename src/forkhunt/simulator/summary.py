@@ -124,11 +124,26 @@ def has_honest_fork(run: Run) -> bool:
 def _list_compared_clients(run: Run) -> list[int]:
     """Return a mask of the clients for each height at which several had a value. An empty value is none."""
     heights = run.memory.heights[1 : run.memory["highest_height"] + 1]
+    if run.protocol.has_connections:
+        heights = heights.copy()
+        heights["clients"] &= np.array(
+            _list_clients_with_results(run, len(heights)), heights["clients"].dtype
+        )
     heights = heights[heights["clients"] & heights["clients"] - 1 != 0]
     addresses = run.memory.records["address"][heights["record"]].tolist()
     headers = (ctypes.string_at(address, abi.FINALIZE_HEADER.size) for address in addresses)
     value_sizes = (abi.FINALIZE_HEADER.unpack(header)[1] for header in headers)
     return list(compress(heights["clients"].tolist(), value_sizes))
+
+
+def _list_clients_with_results(run: Run, height_count: int) -> list[int]:
+    """Return, for each height from 1, a mask of the daemons with a value whose results are not pruned."""
+    records, masks = run.memory.get_records(), [0] * height_count
+    for row in records[(records["kind"] == abi.FINALIZE) & (records["node"] < run.memory["instance_count"])]:
+        report = decode_finalization(int(row["node"]), run.client_names[row["client"]], read_payload(row))
+        if 0 < report.height <= height_count and not report.value.endswith(RESULTS_SEPARATOR):
+            masks[report.height - 1] |= 1 << int(row["client"])
+    return masks
 
 
 def _find_flooding_node(run: Run) -> int | None:

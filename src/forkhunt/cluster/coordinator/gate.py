@@ -11,7 +11,7 @@ from forkhunt.cluster.api import Decision, Reason, Verdict, compute_id, format_r
 from forkhunt.cluster.coordinator import reruns
 from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.reports import count_reports, find_reports, find_unexplained_occurrences
-from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState
+from forkhunt.cluster.coordinator.state import FIRED_FAULTS_KEY, BuildState, CampaignState, CoordinatorState
 from forkhunt.cluster.coordinator.waivers import classify_report
 from forkhunt.cluster.records import ReportAdded
 from forkhunt.cluster.tasks import AnalyzeTask, ConfirmTask, MinimizeTask, RecheckTask, RerunTask
@@ -136,7 +136,7 @@ def _find_early_close(campaign: CampaignState) -> Iterator[Reason]:
     elif spec.scenario_limit is not None:
         progress = f"{campaign.explored_count:,} of {spec.scenario_limit:,} scenarios"
     else:
-        is_early = "stopped" not in campaign.closes
+        is_early = campaign.close_reason != "stopped"
         progress = f"{campaign.explored_count:,} scenarios"
     if is_early:
         events = {"stopped": "was stopped", "failures": "was closed by failed units"}
@@ -194,14 +194,16 @@ def _find_inconclusive_reruns(state: CoordinatorState, builds: BuildState) -> It
 
 
 def _find_unmet_minimums(campaign: CampaignState) -> Iterator[Reason]:
-    statistics, gate = campaign.statistics, campaign.spec.gate
+    statistics, gate, repeated = campaign.statistics, campaign.spec.gate, campaign.repeated_counts
+    fired_count = sum(statistics.fired_counts.values()) - repeated.get(FIRED_FAULTS_KEY, 0)
     counts = {
         "unique scenarios": (statistics.unique_scenario_count, gate.min_unique_scenarios),
-        "faults that fired": (sum(statistics.fired_counts.values()), gate.min_fired_faults),
+        "faults that fired": (fired_count, gate.min_fired_faults),
     }
     for name in campaign.spec.build_set.builds:
         description = f"heights at which {name} was compared with another build"
-        counts[description] = (statistics.compared_counts.get(name, 0), gate.min_compared_heights)
+        compared_count = statistics.compared_counts.get(name, 0) - repeated.get(name, 0)
+        counts[description] = (compared_count, gate.min_compared_heights)
     for description, (count, minimum) in counts.items():
         if count < minimum:
             yield Reason("minimum", f"{description}: {count}, below the minimum of {minimum}")

@@ -16,7 +16,15 @@ from forkhunt.cluster.coordinator.corpus import evict_generations
 from forkhunt.cluster.coordinator.coverage import apply_coverage
 from forkhunt.cluster.coordinator.decision_records import apply_decision
 from forkhunt.cluster.coordinator.migrations import apply_legacy_record, is_outdated_check
-from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState, Feed, Queue
+from forkhunt.cluster.coordinator.seeds import ScenarioCounter
+from forkhunt.cluster.coordinator.state import (
+    FIRED_FAULTS_KEY,
+    BuildState,
+    CampaignState,
+    CoordinatorState,
+    Feed,
+    Queue,
+)
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import (
     TRIAGE_TASK_TYPES,
@@ -279,6 +287,12 @@ def _count_unit(
     statistics = record.statistics
     if isinstance(task, ExploreTask):
         parts = range(task.first_part, task.first_part + task.part_count)
+        stream = campaign.unique_scenarios.streams[task.id]
+        counts = {FIRED_FAULTS_KEY: sum(statistics.fired_counts.values()), **statistics.compared_counts}
+        for key, count in counts.items():
+            counter = campaign.distinct_counters.setdefault(key, ScenarioCounter())
+            repeated_count = count - counter.add_parts(stream, parts, count)
+            campaign.repeated_counts[key] = campaign.repeated_counts.get(key, 0) + repeated_count
         campaign.explored_count += campaign.explored_scenarios.complete_unit(
             task.id, parts, statistics.scenario_count
         )

@@ -28,7 +28,11 @@ class ScenarioCounter(Struct):
 
     def complete_unit(self, unit_id: str, parts: range, scenario_count: int) -> int:
         """Add the `scenario_count` scenarios of a unit. Return the change of the campaign's total."""
-        stream, change = self.streams.pop(unit_id), 0
+        return self.add_parts(self.streams.pop(unit_id), parts, scenario_count)
+
+    def add_parts(self, stream: int, parts: range, scenario_count: int) -> int:
+        """Add what the scheduler of `stream` has counted in `parts`. Return the change of the total."""
+        change = 0
         sizes = [len(range(index, scenario_count, len(parts))) for index in range(len(parts))]
         part = parts.start
         while sizes:

@@ -30,6 +30,8 @@ from forkhunt.model.finding import Cause, ReportForm, ReportKind
 from forkhunt.model.work import Statistics
 
 _INDEX_BLOCK_LENGTH: Final = 1024
+# No client name has a space.
+FIRED_FAULTS_KEY: Final = "fired faults"
 
 
 class PackedIndexes(Struct):
@@ -78,6 +80,9 @@ class CampaignState(Struct):
     # These give `explored_count` and `statistics.unique_scenario_count`.
     explored_scenarios: ScenarioCounter = field(default_factory=ScenarioCounter)
     unique_scenarios: ScenarioCounter = field(default_factory=ScenarioCounter)
+    # By client, or `FIRED_FAULTS_KEY`: the compared heights or faults in `statistics` of repeated parts.
+    repeated_counts: dict[str, int] = {}
+    distinct_counters: dict[str, ScenarioCounter] = {}
     timeline: Timeline = field(default_factory=Timeline)
     unit_cpu_seconds: float = 0.0
     # The coverage of the corpus after the campaign's last unit. Later campaigns extend that corpus.
