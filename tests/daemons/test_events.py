@@ -117,3 +117,16 @@ def test_event_name_in_a_description_ignores_case(cluster):
     assert load_digests("Snap") == load_digests("snap")
     with pytest.raises(InputError, match=r"log\.events\.snap: the key occurs twice"):
         load_digests("Snap", "snap")
+
+
+def test_keys_of_a_node_list_ignore_case(cluster):
+    def load_digests(table):
+        builds = load_campaign(cluster.write_campaign(daemon=f"{LOG_PATTERN}\nlists.Other_Hosts = {table}"))[
+            1
+        ]
+        return [build.digest for build in builds.values()]
+
+    expected = load_digests('{ item = "$host", nodes = "others" }')
+    assert load_digests('{ Item = "$host", NODES = "Others" }') == expected
+    with pytest.raises(InputError, match=r"daemon\.lists\.\*\.items: unknown key"):
+        load_digests('{ items = "$host" }')
