@@ -242,3 +242,13 @@ def test_engine_error_that_a_quota_caused_names_the_directory(tmp_path, monkeypa
     job = Job(tasks.AuditTask(id="", build_set="", sample=(0, 0)), "fake", {}, [])
     expected = tasks.Failed("the disk of cache is full: quota", full_directory="cache")
     assert JobRunner(fake_engine.FACTORY).run_job(job) == expected
+
+
+def test_transactions_are_no_faults(cluster, worker):
+    campaign = cluster.start_campaign(gate=GateOptions(min_fired_faults=3))
+    statistics = msgspec.structs.replace(
+        fake_engine.create_statistics(10), fired_counts={"drop": 2, "submit": 9}
+    )
+    worker.submit_outcome(worker.take_task(tasks.ExploreTask), tasks.Explored(ExploreResult(statistics)))
+    [reason] = cluster.admin.stop_campaign(campaign).verdict.reasons
+    assert reason.message == "faults that fired: 2, below the minimum of 3"

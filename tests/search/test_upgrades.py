@@ -355,3 +355,19 @@ def test_first_declaration_under_new_names_keeps_the_direction_of_a_stored_resta
         monkeypatch, old, new, structs.replace(UPGRADING, heights=5, rules=(rule,))
     )
     assert count == is_downgrade
+
+
+def test_rerun_of_a_hit_completes_the_restart_of_each_upgrade(
+    clean_simulator, build_clients, load_engine, tmp_path
+):
+    """The shadows of the first variant read only their own files."""
+    clean = clean_simulator.builds
+    faulty = load_engine(build_clients(patches=[GATE_INPUTS / "trap-on-old-format.patch"])).simulator.builds
+    old = create_releases(clean["c"], tmp_path, "c", "ab") | {"go": clean["go"]}
+    new = old | {"c-3": create_release(faulty["c"], tmp_path, "c", upgrades_from=("c-2",))}
+    rule = Crash(at=Match(2, type="finalize"), nodes=(0,), client="c-2", down_ms=5_000)
+    scenario = structs.replace(UPGRADING, rules=(rule,))
+    digests = {name: build.digest for name, build in old.items()}
+    request = RerunRequest((encode_scenario(scenario),), digests, old_builds=old)
+    reports = create_engine("nerova", new).rerun(request).reports
+    assert [(report.kind, report.client) for report in reports] == [("client_failure", "c-3")]

@@ -109,6 +109,10 @@ class Statistics(Record):
     state_counts: dict[str, int] = {}
     build_work: dict[str, int] = {}
 
+    def get_fault_counts(self) -> dict[str, int]:
+        """Return `fired_counts` without the transactions, which are no faults."""
+        return {action: count for action, count in self.fired_counts.items() if action != "submit"}
+
     def find_slow_builds(self) -> dict[str, int]:
         """Return the builds that are far slower than the others, with the factor over the next one."""
         for faster, slower in pairwise(sorted(self.build_work.values())):

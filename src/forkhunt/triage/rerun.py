@@ -135,8 +135,10 @@ def rerun_scenarios(builder: UnitResultBuilder, request: RerunRequest) -> None:
                 is_unchecked = has_unchecked_upgrade(simulator, lineage, scenario, variants)
                 builder.counts["rejected_scenario_count"] += is_unchecked
             for index, variant in enumerate([item for item in variants if item not in parents]):
-                # The shadows of the first variant have given each node's inputs to every build.
-                if index and are_all_comparable(simulator) and not request.has_shadows:
+                # The shadows of the first variant have given every build each node's inputs, but no
+                # other build's files.
+                is_covered = index and are_all_comparable(simulator) and not list_upgrades(variant)
+                if is_covered and not request.has_shadows:
                     builder.add_run(variant, simulator.run(variant), is_unique=False)
                 else:
                     builder.add_rerun(variant, simulator.run(variant))

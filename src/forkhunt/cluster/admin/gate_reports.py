@@ -109,7 +109,7 @@ def format_markdown(report: GateReport) -> str:
     )
     blocks += _format_table("Builds", ["Client", "SHA-256"], verdict.builds.items())
     if status:
-        fired_counts = sorted(status.statistics.fired_counts.items(), key=lambda item: -item[1])
+        fired_counts = sorted(status.statistics.get_fault_counts().items(), key=lambda item: -item[1])
         blocks += _format_table("Faults that fired", ["Action", "Count"], fired_counts)
     return "\n\n".join(blocks) + "\n"
 

@@ -195,7 +195,7 @@ def _find_inconclusive_reruns(state: CoordinatorState, builds: BuildState) -> It
 
 def _find_unmet_minimums(campaign: CampaignState) -> Iterator[Reason]:
     statistics, gate, repeated = campaign.statistics, campaign.spec.gate, campaign.repeated_counts
-    fired_count = sum(statistics.fired_counts.values()) - repeated.get(FIRED_FAULTS_KEY, 0)
+    fired_count = sum(statistics.get_fault_counts().values()) - repeated.get(FIRED_FAULTS_KEY, 0)
     counts = {
         "unique scenarios": (statistics.unique_scenario_count, gate.min_unique_scenarios),
         "faults that fired": (fired_count, gate.min_fired_faults),

@@ -288,7 +288,7 @@ def _count_unit(
     if isinstance(task, ExploreTask):
         parts = range(task.first_part, task.first_part + task.part_count)
         stream = campaign.unique_scenarios.streams[task.id]
-        counts = {FIRED_FAULTS_KEY: sum(statistics.fired_counts.values()), **statistics.compared_counts}
+        counts = {FIRED_FAULTS_KEY: sum(statistics.get_fault_counts().values()), **statistics.compared_counts}
         for key, count in counts.items():
             counter = campaign.distinct_counters.setdefault(key, ScenarioCounter())
             repeated_count = count - counter.add_parts(stream, parts, count)

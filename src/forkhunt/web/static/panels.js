@@ -52,7 +52,9 @@ function createBarList(entries, emptyMessage) {
 }
 
 export function renderFaults({ spec, statistics }) {
-  const faults = Object.entries(statistics.fired_counts ?? {}).sort((first, second) => second[1] - first[1]);
+  const faults = Object.entries(statistics.fired_counts ?? {})
+    .filter(([action]) => action !== "submit")
+    .sort((first, second) => second[1] - first[1]);
   const compared = new Map(Object.entries(statistics.compared_counts ?? {}));
   const sizes = Object.entries(statistics.node_count_histogram ?? {}).map(([size, count]) => [`${size} nodes`, count]);
   setChildren(
