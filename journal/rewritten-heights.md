@@ -27,7 +27,9 @@ An independent model tester of this check found three faults. A correct compacti
 gap, so without `skip` an earlier height must now have an answer after the last error. Lost `results` counted as pruned, and now count as a lost
 height. And the added requests changed the trace digest of stored findings, so recordings without the key `checks_lost_heights` omit them.
 That change first ignored a later height whose results match `skip`, which the same tester showed. It counts as an answer.
-A height whose request hangs still gets no report: a timeout does not show that a daemon lacks the value.
+A height whose request hangs still gets no report: a timeout does not show that a daemon lacks the value. A second attempt counted timeouts as
+errors. It reported the hanging height, and also a correct daemon that needs 6 seconds to fetch an old height from an archive, so it was reverted
+(`test_slow_answer_is_no_lost_height`). A longer timeout only moves that bound, and `skip` cannot exclude a request without a response.
 
 **Cost.** Twice the successful queries. Runs of daemons with a `query` and without a divergence get other trace digests.
 

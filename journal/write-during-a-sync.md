@@ -12,7 +12,10 @@ is computed as if it had preceded them. That holds for files, directories, `sync
 overlapping change, was rejected: it would hide a daemon that writes a pointer to data whose sync is still running.
 
 **Not fixed.** In the weak model, the kernel applies the ABI's SYNC record, which covers all earlier writes and has no field for a position.
-That was not attempted.
+A second attempt wrote that record before the first overlapping write to the same file. The test's write was then lost, but a power loss right after it
+kept the earlier write, whose sync was still running: one bug became visible, and another invisible. Drawing either behavior for each instance would
+reach both. It also changes the trace digests of stored runs, and a plug-in's daemon, such as Nerova's, has no field in its START payload that could select the
+earlier rule. So it was reverted. Undoing the write before the record and repeating it after is unsound: a process crash between the two would lose a completed write.
 
 **Cost.** A run with such an overlap has another trace digest, and can lose more. New recordings have a key `has_exact_syncs`. Earlier
 ones replay with the earlier rule.

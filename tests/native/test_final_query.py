@@ -90,6 +90,11 @@ def test_height_whose_request_hangs_is_reported(tmp_path):
     assert run_daemon(tmp_path, "hang").result.failures
 
 
+def test_slow_answer_is_no_lost_height(tmp_path):
+    result = run_daemon(tmp_path, "archived").result
+    assert (result.ending, result.failures, result.divergences) == ("finished", (), ())
+
+
 def test_two_outages_are_no_lost_height(tmp_path):
     result = run_daemon(tmp_path, "flapping").result
     assert (result.failures, result.divergences, result.duration_ms >= 12_000) == ((), (), True)

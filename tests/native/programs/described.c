@@ -3,6 +3,7 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <netinet/tcp.h>
+#include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -168,6 +169,14 @@ static void serve_response(const char *headers, const char *body) {
     }
 }
 
+static void *answer_from_archive(void *connection) {
+    static const char response[] = "HTTP/1.1 200 OK\r\n\r\nfirst";
+    sleep(6);
+    send((long)connection, response, sizeof response - 1, MSG_NOSIGNAL);
+    close((long)connection);
+    return NULL;
+}
+
 // From 1.5 seconds on, node 0 answers height 1 with `mode`. Height 2 exists from 2 seconds on, and 20 never.
 static void rewrite_value(const char *mode, int index) {
     if (!strcmp(mode, "restarted") && read_time_ms() < 10) mode = "first";
@@ -200,6 +209,11 @@ static void rewrite_value(const char *mode, int index) {
             if (!index && !strcmp(body, "second") && request_count++) body = request_count == 2 ? "absent" : "other";
         }
         if (!strcmp(body, "hang")) continue;
+        // A correct daemon, in which another thread needs 6 seconds to fetch height 1 from an archive.
+        if (!strcmp(body, "archived")) {
+            pthread_create(&(pthread_t){0}, NULL, answer_from_archive, (void *)(long)connection);
+            continue;
+        }
         dprintf(connection, "HTTP/1.1 %d OK\r\n\r\n%s", strcmp(body, "absent") ? 200 : 404, body);
         close(connection);
     }
