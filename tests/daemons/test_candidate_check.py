@@ -15,3 +15,10 @@ def test_candidate_gets_the_description_of_the_campaign(cluster, tmp_path, capsy
         == 2
     )
     assert "have different daemon tables" in capsys.readouterr().out
+
+
+def test_reference_named_candidate_is_still_compared(cluster, tmp_path, capsys):
+    path = cluster.write_campaign(build=r"daemon.log.finalized = '(?P<value>finalized) (?P<height>\d+)'")
+    path.write_text(path.read_text().replace("[builds.b]", "[builds.candidate]"))
+    assert run_command(["clients", "check", str(tmp_path / "echo"), "--builds", str(path)]) == 1
+    assert "FAILED  finalizes with the reference clients" in capsys.readouterr().out

@@ -44,6 +44,9 @@ class _Check(NamedTuple):
 
 def check_build(protocol: Protocol, build: Build, references: Mapping[str, Build]) -> Iterator[CheckResult]:
     """Yield each check's result, up to the first failure. A build that does not load raises InputError."""
+    if CANDIDATE in references and references[CANDIDATE].digest != build.digest:
+        alias = f"{CANDIDATE}-{references[CANDIDATE].digest[:8]}"
+        references = {alias if name == CANDIDATE else name: item for name, item in references.items()}
     builds = {**references, CANDIDATE: build}
     simulator = create_simulator(protocol, builds)
     yield CheckResult("loads")
