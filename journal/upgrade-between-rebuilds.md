@@ -28,3 +28,5 @@ Both remaining cases are expected failures, in `tests/triage/test_report_doubts.
 
 **Open.** A model tester showed that the true fix of a downgrade is `inconclusive` if the new campaign lists only the upgrade, since no rerun then has
 that pair. `test_undoing_a_format_change_fixes_a_downgrade_beside_a_declared_upgrade` is an expected failure.
+Accepting the reversed [trial](omitted-upgrades.md) as evidence was considered and not built: a trial has no timing variants, so a release that only moved the bug would be `fixed`.
+Listing the downgrade in `upgrades` gives it the full test.

@@ -351,3 +351,30 @@ def test_undoing_a_format_change_fixes_a_downgrade_beside_a_declared_upgrade(loa
     assert not list_doubts(
         find_report(old, structs.replace(RARE_ID, rules=rules), "client_failure"), old, new
     )
+
+
+@pytest.mark.parametrize("patch", ["trap-on-old-format", "second-disk-format"])
+@pytest.mark.parametrize("keeps_source", [True, False])
+def test_upgrade_from_the_skipped_release_is_no_fix_of_one_that_skips_it(
+    load_builds, rebuild_client, patch, keeps_source
+):
+    """`c-middle` is nearly the file of `c-previous`, but writes the format that `c` can read."""
+
+    def declare_sources(build, *sources):
+        return apply_settings(build, BuildSettings(upgrades_from=sources))
+
+    first, middle = load_builds()["c"], load_builds("second-disk-format")["c"]
+    faulty, current = (
+        load_builds(name, "longer-pause", "later-timestamp")["c"] for name in ("trap-on-old-format", patch)
+    )
+    old = load_builds() | {
+        "c-previous": first,
+        "c-middle": declare_sources(middle, "c-previous"),
+        "c": declare_sources(faulty, "c-middle", "c-previous"),
+    }
+    new = old | {"c": declare_sources(rebuild_client(current), "c-middle")}
+    if not keeps_source:
+        del new["c-previous"]
+        new["c-middle"] = middle
+    doubts = list_doubts(find_report(old, UPGRADE, "client_failure"), old, new)
+    assert ["files of the old" in doubt for doubt in doubts] == [True] * (patch == "trap-on-old-format")

@@ -68,7 +68,7 @@ def list_failing_upgrade_targets(
 ) -> tuple[str, ...]:
     """Return the current builds that are still `is_hit` when the old source of an upgrade restarts into them.
 
-    If the current source descends from the old target, it no longer writes the files that the bug needs.
+    If the current source descends from another old release, it need not write the files that the bug needs.
     `scenario` is a hit of `old_simulator`, and `is_hit` also gets the binding of a variant.
     """
     if not (replaced_sources := list(_list_replaced_sources(succession, scenario))):
@@ -114,6 +114,12 @@ def _list_replaced_sources(succession: Succession, scenario: Scenario) -> Iterat
         shipped = lineage.list_copies(target) if lineage.is_downgrade((source, target)) else []
         for new_target in (name for name in lineage.list_successors(target) if name not in shipped):
             sources = [old for old, new in pairs if new == new_target]
-            if sources and not any(lineage.is_closer_to(name, source, target) for name in sources):
+            if sources and not any(_is_same_release(succession, name, source) for name in sources):
                 binding = lineage.list_bindings(())[0] | {source: _SOURCE_NAME, target: new_target}
                 yield source, binding, new_target
+
+
+def _is_same_release(succession: Succession, new_name: str, old_name: str) -> bool:
+    """Test whether `new_name` descends from `old_name`, rather than from any other old build."""
+    other_names = succession.old_digests.keys() - {old_name}
+    return all(succession.lineage.is_closer_to(new_name, old_name, other) for other in other_names)
