@@ -14,6 +14,9 @@ words of the matched text, unless:
 - its level is a warning or lower, as after a fix that recovers from the condition; or
 - the old pattern matches it, so that the user has narrowed the pattern on purpose.
 
+The same tester showed that a pattern such as `FATAL` left too few words, and that levels such as `WRN` or CometBFT's `I[` were not known.
+A match of fewer than three words now adds the words of its whole line, and words are compared by their first six letters.
+
 Searching the executables for the text was rejected: a true fix can delete the message, and a library can contain it.
 
 **What remains.** A line with other words, or at a lower level, passes: a fix that recovers can log any line. That is an expected failure.
@@ -21,4 +24,4 @@ Searching the executables for the text was rejected: a true fix can delete the m
 **Cost.** For a logged failure, twice the runs of the new builds. A true fix that recovers, but logs nearly the same words without a lower level,
 is `inconclusive`.
 
-**Tests.** `test_reworded_failure_line_is_no_fix` and the next two in `tests/native/test_moved_reports.py`.
+**Tests.** `test_reworded_failure_line_is_no_fix` and the next three in `tests/native/test_moved_reports.py`.

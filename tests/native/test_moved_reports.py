@@ -147,18 +147,18 @@ def test_fix_need_not_read_the_invalid_record_of_the_old_build(list_reasons):
     assert not list_reasons(Skew(nodes=(1,), offset_ms=1), "faulty-record none", "correct-record none")
 
 
-def list_failure_reasons(list_reasons, mode, failure_line, pattern="FATAL: .*"):
+def list_failure_reasons(list_reasons, mode, failure_line, pattern="FATAL: .*", old_pattern="FATAL: .*"):
     """Return the reasons after a release that logged a failure, and an ordinary line with its words."""
 
     def format_settings(line, failure_pattern):
-        variables = f"FAILURE_LINE = '{line}', START_LINE = 'checkpoint: corrupt=0'"
+        variables = f"FAILURE_LINE = '{line}', START_LINE = 'fatal checkpoint errors: 0'"
         return f"log.failure = '{failure_pattern}'\nenvironment = {{ {variables} }}"
 
     return list_reasons(
         Crash(at=Match(4, type="create", path="/data/state"), nodes=(0,), disk="cache"),
         "faulty-checkpoint /data/state 4",
         f"{mode}-checkpoint /data/state 4",
-        old_settings=format_settings("FATAL: checkpoint is corrupt", "FATAL: .*"),
+        old_settings=format_settings("FATAL: checkpoint is corrupt", old_pattern),
         settings=format_settings(failure_line, pattern),
     )
 
@@ -167,14 +167,24 @@ def list_failure_reasons(list_reasons, mode, failure_line, pattern="FATAL: .*"):
     ("mode", "failure_line", "is_fixed"),
     [
         ("faulty", 'level=fatal msg="checkpoint is corrupt"', False),
-        ("faulty", "Fatal error: the checkpoint is empty", False),
+        ("faulty", "Fatal error: the state is corrupt", False),
+        ("faulty", "E[2027-01-09] corrupted checkpoint, see the debug log", False),
         ("correct", 'level=fatal msg="checkpoint is corrupt"', True),
         # This release still tears the file, but recovers from that.
         ("faulty", "WARN: checkpoint is corrupt, which is not fatal; starting from genesis", True),
+        ("faulty", "12:00 WRN checkpoint is corrupt, which is not fatal", True),
+        ("faulty", "I[2027-01-09] checkpoint is corrupt, which is not fatal", True),
     ],
 )
 def test_reworded_failure_line_is_no_fix(list_reasons, mode, failure_line, is_fixed):
     assert bool(list_failure_reasons(list_reasons, mode, failure_line)) != is_fixed
+
+
+@pytest.mark.parametrize("mode", ["faulty", "correct"])
+def test_pattern_can_match_only_the_label_of_a_reworded_line(list_reasons, mode):
+    line = "CRITICAL: checkpoint is corrupt"
+    reasons = list_failure_reasons(list_reasons, mode, line, "FATAL", "FATAL")
+    assert bool(reasons) == (mode == "faulty")
 
 
 def test_user_can_exclude_a_line_from_the_failure_pattern(list_reasons):

@@ -14,13 +14,25 @@ from forkhunt.simulator.trace import TraceStep
 from forkhunt.triage.succession import Succession
 
 _WORD: Final = re.compile(r"\b[a-z_]{3,}\b")
+# Words are compared by this many letters, so that most endings do not matter.
+_STEM_LENGTH: Final = 6
 _MIN_WORD_SHARE: Final = 2 / 3
-# A fix can log the same condition at a lower level, and recover. A line's first such word is its level.
-_LEVEL: Final = re.compile(r"\b(?:(?P<low>warn|warning|notice|info|debug)|fatal|panic|crit|critical|error)\b")
+# A shorter match of `log.failure` is only a label, so the words of its whole line are tried too.
+_MIN_MESSAGE_WORD_COUNT: Final = 3
+# A fix can log the same condition at a lower level, and recover. A line's first match is its level, which
+# CometBFT and glog give as the first letter.
+_LEVEL: Final = re.compile(
+    r"(?P<low>^[wid](?:\[|\d{4} )|\b(?:warn|warning|wrn|notice|info|inf|debug|dbg|trace|trc)\b)"
+    r"|^[ef](?:\[|\d{4} )|\b(?:fatal|ftl|panic|crit|critical|error|err)\b"
+)
+
+
+def _find_words(text: str) -> frozenset[str]:
+    return frozenset(word[:_STEM_LENGTH] for word in _WORD.findall(text.lower()))
 
 
 def _has_low_level(text: str) -> bool:
-    return bool((match := _LEVEL.search(text)) and match["low"])
+    return bool((match := _LEVEL.search(text.lower())) and match["low"])
 
 
 class RewordedFailure:
@@ -28,12 +40,15 @@ class RewordedFailure:
 
     def __init__(self, succession: Succession, old_simulator: Simulator, failure: ClientFailure) -> None:
         self._succession, self._old_simulator, self._client = succession, old_simulator, failure.client
-        prefix, _, text = failure.message.partition("\n")[0].partition(": ")
+        cause, _, line = failure.message.partition("\nlog: ")
+        prefix, _, text = cause.partition(": ")
         daemon: Daemon | None = getattr(old_simulator.runtimes[failure.client], "daemon", None)
         pattern = daemon.log_patterns.failure if daemon and prefix == LOGGED_FAILURE else None
         self._pattern = None if pattern is None else re.compile(pattern.encode())
-        self._words = frozenset(_WORD.findall(text.lower()))
-        self._has_low_level = _has_low_level(text.lower())
+        words = _find_words(text)
+        is_label = len(words) < _MIN_MESSAGE_WORD_COUNT
+        self._word_sets = list(filter(None, (words, _find_words(line) if is_label else words)))
+        self._has_low_level = _has_low_level(line)
         # The words of the failure in each similar line that is an ordinary one of the old builds.
         self._ordinary_words: set[frozenset[str]] = set()
 
@@ -41,7 +56,7 @@ class RewordedFailure:
     @exclude_work()
     def list_logging_clients(self, scenarios: Iterable[Scenario]) -> set[str]:
         """Return the successors that log a new line like the failure's in one of the old `scenarios`."""
-        if self._pattern is None or not self._words:
+        if self._pattern is None or not self._word_sets:
             return set()
         succession = self._succession
         successors = succession.lineage.list_successors(self._client)
@@ -77,12 +92,11 @@ class RewordedFailure:
     def _match_lines(self, log: bytes) -> Iterator[frozenset[str]]:
         assert self._pattern is not None
         for line in log.splitlines():
-            text = line.decode(errors="replace").lower()
-            words = self._words.intersection(_WORD.findall(text))
+            text = line.decode(errors="replace")
             # A line that the old pattern matches is a failure, unless the user has excluded it since.
-            if (
-                len(words) / len(self._words) >= _MIN_WORD_SHARE
-                and (self._has_low_level or not _has_low_level(text))
-                and not self._pattern.search(line)
-            ):
-                yield words
+            if self._pattern.search(line) or (_has_low_level(text) and not self._has_low_level):
+                continue
+            line_words = _find_words(text)
+            for words in self._word_sets:
+                if len(words & line_words) / len(words) >= _MIN_WORD_SHARE:
+                    yield words & line_words
