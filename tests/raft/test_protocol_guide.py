@@ -67,3 +67,11 @@ def test_transaction_example_submits_payments(project):
         file.write('[[rules]]\naction = "submit"\ntransaction = { amount = 7 }\n')
 
     assert 1 in run_forkhunt("simulate campaign.toml scenario.toml", project, 0)["fired_rules"]
+
+
+def test_builds_that_fetch_their_chain_again_after_each_crash_are_clean(project):
+    commands = re.findall("^python -m ziglang .*", GUIDE, re.MULTILINE)
+    assert run_shell("\n".join(commands).replace(" -DSKIP_SYNC", ""), project).returncode == 0
+
+    report = run_forkhunt("run campaign.toml --data-dir data --jobs 2 --scenarios 500", project, 0)
+    assert report["verdict"] == "clean"

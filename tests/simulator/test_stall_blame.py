@@ -4,7 +4,7 @@ import struct
 
 import pytest
 from scripted_runtime import encode_finalization, encode_timer
-from test_stall_reasons import report_stalls
+from test_stall_reasons import CRASH, create_store, report_stalls
 
 from forkhunt.model import abi
 from forkhunt.model.finding import KnownReport
@@ -137,3 +137,49 @@ def test_failure_of_the_only_other_build_does_not_excuse_a_halt(monkeypatch, kno
         builder.add_run(scenario, engine.simulator.run(scenario), is_unique=True)
     reports = {(report.kind, report.client) for report, _ in builder.sink.reports if report.is_blocking}
     assert reports == {("client_failure", "b"), ("stall", "a")}
+
+
+def create_replaying_client(last_restart_height=None):
+    """Return a client that finalizes a height every 100 ms, after 20 s if it has restarted.
+
+    It halts if it restarts at `last_restart_height`.
+    """
+    heights = {}
+
+    def run_step(item):
+        if item.kind == abi.TIMER:
+            heights[item.node] += 1
+            return [encode_finalization(heights[item.node], b"v"), encode_timer(0, 100)]
+        if not item.time_ms:
+            heights[item.node] = 0
+        is_halted = heights[item.node] == last_restart_height
+        return [] if is_halted else [encode_timer(0, 20_000 if item.time_ms else 100)]
+
+    return run_step
+
+
+@pytest.mark.parametrize(("last_restart_height", "expected"), [(None, []), (11, [("a", "b")])])
+def test_cluster_that_meets_further_crashes_while_it_recovers_gets_more_time(last_restart_height, expected):
+    crashes = [
+        Crash(at=Match(height=height, type="finalize"), nodes=(0,), disk="keep", down_ms=1)
+        for height in range(1, 12)
+    ]
+    scripts = dict.fromkeys("ab", create_replaying_client(last_restart_height))
+    _, reports = report_stalls(scripts, ("a", "a", "b"), *crashes, heights=13)
+    assert reports
+    assert list_named_clients(reports) == expected
+
+
+@pytest.mark.parametrize(("recovery_ms", "expected"), [(20_000, []), (None, [("a",)])])
+def test_slow_recovery_from_the_loss_of_unsynced_writes_is_no_halt(recovery_ms, expected):
+    store = create_store(syncs=False)
+
+    def run_step(item):
+        outputs = store(item)
+        if item.kind == abi.START and not outputs and recovery_ms:
+            return [encode_timer(0, recovery_ms)]
+        return outputs
+
+    _, reports = report_stalls(dict.fromkeys("ab", run_step), ("a", "a", "b"), CRASH)
+    assert reports
+    assert list_named_clients(reports) == expected

@@ -47,7 +47,7 @@ def create_store(*, syncs, needs_file=True):
     return run_step
 
 
-def report_stalls(scripts, clients, *rules, byzantine=()):
+def report_stalls(scripts, clients, *rules, byzantine=(), heights=1):
     runtimes = {name: ScriptedRuntime(script) for name, script in scripts.items()}
     for runtime in runtimes.values():
         runtime.has_protocol_timers = False
@@ -55,7 +55,7 @@ def report_stalls(scripts, clients, *rules, byzantine=()):
     scenario = Scenario(
         version=1,
         protocol="nerova",
-        heights=1,
+        heights=heights,
         clients=clients,
         stakes=(1,) * len(clients),
         rules=rules,

@@ -289,6 +289,25 @@ def _find_incompatibility(simulator: Simulator, scenario: Scenario) -> Stall | N
     return Stall("incompatible", suspects or tuple(clients), plain, result)
 
 
+def _extend_until_halt(simulator: Simulator, scenario: Scenario, result: RunResult) -> Scenario | None:
+    """Return `scenario` with a timeout before which its cluster has stopped advancing, if it ever does.
+
+    A restarted node can take longer than the stall timeout to regain its height, and then meet another fault.
+    """
+    while True:
+        extended = _extend_timeout(scenario, 2 * result.duration_ms + tuning.RECOVERY_TIMEOUT_MS)
+        later = simulator.run(extended)
+        if not is_stalled(later):
+            return extended if later.ending == "stopped" else None
+        has_new_fault = not later.fired_rules <= {*result.fired_rules, len(scenario.rules)}
+        if (
+            min(later.finalized_heights.values()) <= min(result.finalized_heights.values())
+            and not has_new_fault
+        ):
+            return extended
+        result = later
+
+
 def _find_data_loss(simulator: Simulator, scenario: Scenario) -> Stall | None:
     crashes = _select_rules(scenario, Crash)
     reference = keep_unsynced_writes(crashes)
@@ -297,6 +316,8 @@ def _find_data_loss(simulator: Simulator, scenario: Scenario) -> Stall | None:
     clients = sorted(set(scenario.clients))
     test = _StallTest(simulator, crashes, clients)
     if not test.is_specific([reference], tuning.REQUIRED_DATA_LOSS_COUNT):
+        return None
+    if not _extend_until_halt(simulator, crashes, result):
         return None
     return Stall("data_loss", tuple(test.list_stalling_alone(crashes)[:1] or clients), crashes, result)
 
@@ -333,12 +354,11 @@ def _find_missing_recovery(simulator: Simulator, scenario: Scenario) -> Stall | 
             # A protocol can lose its liveness while transactions change its validators.
             if workload and not (needs_workload or _has_constant_weights(simulator, faulty)):
                 continue
-            extended = _extend_timeout(faulty, 2 * result.duration_ms + tuning.RECOVERY_TIMEOUT_MS)
+            if not (extended := _extend_until_halt(simulator, faulty, result)):
+                continue
             test = _StallTest(simulator, extended, simulator.client_names)
-            if (
-                is_stalled(simulator.run(extended))
-                and test.is_specific([reference], tuning.REQUIRED_DATA_LOSS_COUNT)
-                and test.list_stalling_alone(extended)
+            if test.is_specific([reference], tuning.REQUIRED_DATA_LOSS_COUNT) and test.list_stalling_alone(
+                extended
             ):
                 # The full scenario's other rules can have hidden that one build is at fault.
                 suspects = _StallTest(simulator, faulty, simulator.client_names).find_suspects()
