@@ -246,6 +246,23 @@ def test_rules_on_logged_votes(steps, expected):
     assert list_violations(*steps, protocol="bft-daemon") == expected
 
 
+@pytest.mark.parametrize("protocol", ["bft-daemon", "cometbft"])
+@pytest.mark.parametrize(
+    ("client", "later_votes", "expected"),
+    [("c", [], []), ("c", log_prevotes(2, B, 2), ["precommit_quorum"]), ("a", [], ["precommit_quorum"])],
+    ids=["silent_build", "logging_node", "logging_build"],
+)
+def test_node_that_restarts_into_a_build_without_vote_lines_counts_for_every_vote(
+    protocol, client, later_votes, expected
+):
+    upgrade = Crash(nodes=(2,), down_ms=1, client=client)
+    steps = *NIL_ROUND, upgrade, SEGMENT, *LATE_PRECOMMIT, *later_votes, *[(2, b"")] * 60
+    simulator, scenario = create_step_simulation(steps, protocol=protocol, node_count=4)
+    simulator = simulator.copy_with_runtimes({"c": simulator.runtimes["b"]})
+    result = simulator.run(scenario, stop_event_count=simulator.run(scenario).event_count)
+    assert [violation.rule for violation in result.violations] == expected
+
+
 def test_vote_of_cometbft_counts_only_from_its_log_line():
     assert list_violations(*EARLY_PRECOMMIT, *log_prevotes(0, A, 2, 3), protocol="cometbft") == [
         "precommit_quorum"

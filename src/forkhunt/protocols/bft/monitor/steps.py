@@ -105,15 +105,25 @@ def _retract_logged_votes(state: KernelState, monitor: MonitorState, node: int) 
 
 
 @compile_function
+def _is_sent_by_node(monitor: MonitorState, record: StoredRecord) -> bool:
+    return bool(record.kind == abi.SEND and record.input_type != NONE and record.node < monitor.node_count)
+
+
+@compile_function
 def _find_silent_nodes(state: KernelState, monitor: MonitorState, vote_type: int) -> int:
+    """Return the nodes that log no vote of `vote_type`, or send anything with a build that logs none."""
     if monitor.vote_size:
         return 0
-    nodes = NONE
+    nodes, logging_clients = NONE, 0
     for index in range(state.record_count):
         record = state.records[index]
-        is_sent = record.kind == abi.SEND and record.input_type != NONE
-        if is_sent and record.type == vote_type and record.node < monitor.node_count:
+        if _is_sent_by_node(monitor, record) and record.type == vote_type:
             nodes &= ~get_bit(record.node)
+            logging_clients |= get_bit(record.client)
+    for index in range(state.record_count):
+        record = state.records[index]
+        if _is_sent_by_node(monitor, record) and not logging_clients & get_bit(record.client):
+            nodes |= get_bit(record.node)
     return nodes
 
 
