@@ -1,6 +1,6 @@
 # The upgrade from a skipped release passed for a fix
 
-**Found by** a model review of the code. A test confirmed it.
+**Found by** a model review of the code, and at the same time an independent model tester of the verdicts, whose finding was `fixed` and `clean`.
 
 **Symptom.** The third release of a client trapped on the files of the first. The next campaign declared only the upgrade from the second,
 and the report passed its test of a fix, although the third still trapped on those files.
@@ -8,8 +8,10 @@ and the report passed its test of a fix, although the third still trapped on tho
 **Cause.** The [old source restarts into the new target](upgrade-between-rebuilds.md) only if no current source descends from it. That compared a current source
 with the old source and the old target alone, so the unchanged second release passed for the first.
 
-**Fix.** It must be closer to the old source than to every other old build.
+**First fix.** It must be closer to the old source than to every other old build. The tester showed that this is not enough: any later release without the faulty code is closer to the old source.
 
-**Cost.** A release that stops reading the files of the first on purpose needs a waiver.
+**Fix.** A changed source stands for the old one only beside an unchanged target, where the fix has to be in the source.
 
-**Test.** `test_upgrade_from_the_skipped_release_is_no_fix_of_one_that_skips_it` in `tests/triage/test_report_doubts.py`.
+**Cost.** A release that stops reading the files of the first on purpose needs a waiver. So does the fix of a source that wrote wrong files, if the target changed too and still fails on those.
+
+**Test.** `test_upgrade_from_the_skipped_release_is_no_fix_of_one_that_skips_it` and the next test in `tests/triage/test_report_doubts.py`.

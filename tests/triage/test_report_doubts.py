@@ -378,3 +378,16 @@ def test_upgrade_from_the_skipped_release_is_no_fix_of_one_that_skips_it(
         new["c-middle"] = middle
     doubts = list_doubts(find_report(old, UPGRADE, "client_failure"), old, new)
     assert ["files of the old" in doubt for doubt in doubts] == [True] * (patch == "trap-on-old-format")
+
+
+@pytest.mark.parametrize("is_target_changed", [True, False])
+def test_changed_source_is_a_fix_only_beside_an_unchanged_target(
+    load_builds, rebuild_client, is_target_changed
+):
+    """With two changed builds, the source can be a later release that merely lacks the faulty code."""
+    faulty = load_builds("trap-on-old-format", "longer-pause", "later-timestamp")
+    old = create_release_pair(load_builds()["c"], faulty)
+    target = rebuild_client(faulty["c"]) if is_target_changed else faulty["c"]
+    new = create_release_pair(load_builds("second-disk-format")["c"], faulty | {"c": target})
+    doubts = list_doubts(find_report(old, UPGRADE, "client_failure"), old, new)
+    assert any("files of the old" in doubt for doubt in doubts) == is_target_changed

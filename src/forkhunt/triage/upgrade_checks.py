@@ -114,7 +114,10 @@ def _list_replaced_sources(succession: Succession, scenario: Scenario) -> Iterat
         shipped = lineage.list_copies(target) if lineage.is_downgrade((source, target)) else []
         for new_target in (name for name in lineage.list_successors(target) if name not in shipped):
             sources = [old for old, new in pairs if new == new_target]
-            if sources and not any(_is_same_release(succession, name, source) for name in sources):
+            # Beside a changed target, a changed source can be a later release without the faulty code.
+            is_target_unchanged = new_target in lineage.list_copies(target)
+            kept = sources if is_target_unchanged else set(sources).intersection(lineage.list_copies(source))
+            if sources and not any(_is_same_release(succession, name, source) for name in kept):
                 binding = lineage.list_bindings(())[0] | {source: _SOURCE_NAME, target: new_target}
                 yield source, binding, new_target
 
