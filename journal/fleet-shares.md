@@ -12,7 +12,8 @@ Omitted hits also had no executor in a busy fleet of one.
 |---|---|
 | Not blocked, and open, latest or not yet settled | One for each open campaign, and at least one |
 | The same, but blocked | One together: their verdict is final, and each of their hits is a rerun for all others |
-| All older ones, and the rechecks and reruns of blocked ones | A third of one, together |
+| All older ones, and the reruns of blocked ones | A third of one, together |
+| The rechecks of blocked ones | Another third. See [check-backlog.md](check-backlog.md), also for the minimum of half of the fleet. |
 
 The next executor goes to the share with the fewest, and then to that with the least recent CPU time. Leases alone cannot divide one
 executor. CPU time alone reacts only when a task ends. The times come from the log, so a failover keeps them.

@@ -204,4 +204,15 @@ The last run had little other load on its cores, and one of its 112 single fault
 
 In the last run, the first `failing` release got its first unit after 769 s, behind its rechecks and reruns, and had new ones until the end.
 Each buggy release adds rechecks of up to 25 s to every set of builds. Rechecks took 657 of the 1,039 seconds in which the 3 executors completed
-tasks (715 of 996 on 091e11e). For about 3 minutes of the faults, almost no task completes. No fix has been tried.
+tasks (715 of 996 on 091e11e). For about 3 minutes of the faults, almost no task completes.
+
+**With the changes in [check-backlog.md](check-backlog.md).** Each run had 6 cores, and two ran side by side. None had a violation or an unfinished cycle.
+
+| Source | Exit code | `clean` replies | Worst failover | Note |
+|---|---|---|---|---|
+| ab81701, without the changes | 1 | 568 | 1.14 s | Tests shared its cores at idle priority. The second `failing` release began after 498 s. |
+| The first version, on ab81701 | 0 | 8,718 | 0.25 s | That release began after 112 s. |
+| The final version, before a rebase | 0 | 4,648 | 0.40 s | That release began after 211 s. |
+| The same | 0 | 6,210 | 0.45 s | The only one of the four without a log of each task. |
+
+The first row shows that the old scheduler did not always leave a cycle unfinished.

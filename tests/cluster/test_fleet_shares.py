@@ -224,6 +224,17 @@ def create_releases(directory, *names: str) -> CoordinatorState:
     return state
 
 
+@pytest.mark.parametrize("name", ["old", "blocked"])
+def test_rechecks_of_blocked_builds_use_up_neither_their_share_nor_that_of_older_builds(tmp_path, name):
+    state = create_releases(tmp_path, "old", "blocked", "open", "latest")
+    fields = {"origin": "old", "finding": "other", "cause": fake_engine.create_cause("bug")}
+    recheck = tasks.RecheckTask(id="recheck", build_set="blocked", reproductions=(), event_budget=1, **fields)
+    state.builds["blocked"].add_task(recheck)
+    state.hints.add_cpu_seconds(Queue("blocked", has_only_checks=True), 20.0)
+    state.hints.add_cpu_seconds(Queue("open"), 10.0)
+    assert min(map(Queue, ["open", name]), key=Shares(state, Fleet()).get_usage) == Queue(name)
+
+
 def test_reruns_of_older_builds_do_not_starve_those_that_a_clean_verdict_waits_for(tmp_path):
     """The open campaign on the blocked builds gives the older ones further reruns for as long as it runs."""
     state = create_releases(tmp_path, "old", "blocked", "candidate")

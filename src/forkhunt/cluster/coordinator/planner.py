@@ -40,12 +40,15 @@ def find_urgent_tasks(state: CoordinatorState, fleet: Fleet, shares: Shares, que
     if not queue.has_only_checks:
         yield from _find_confirmations(builds, fleet)
         yield from _find_analyses(builds, fleet, 0)
-        for task_type in _PLAIN_TASK_TYPES if builds.saved else (RecheckTask, *_PLAIN_TASK_TYPES):
+        # That triage usually blocks the builds, and then their rechecks change no verdict.
+        if not (builds.saved or builds.get_tasks(ConfirmTask) or builds.get_tasks(AnalyzeTask)):
+            yield from _find_rechecks(state, builds, fleet)
+        for task_type in _PLAIN_TASK_TYPES:
             yield from _find_unleased(builds, task_type, fleet)
         if builds.saved:
             return
     elif shares.is_awaited(builds):
-        yield from _find_unleased(builds, RecheckTask, fleet)
+        yield from _find_rechecks(state, builds, fleet)
     # These limits leave executors to the search.
     is_searching = builds.id in shares.open_campaigns
     limit = fleet.executor_count // (2 if is_searching else 1)
@@ -67,7 +70,7 @@ def find_spare_tasks(state: CoordinatorState, fleet: Fleet, shares: Shares, queu
         yield from _find_unleased(builds, ExploreTask, fleet)
         if builds.saved:
             return
-    yield from _find_unleased(builds, RecheckTask, fleet)
+    yield from _find_rechecks(state, builds, fleet)
     yield from _find_reruns(state, fleet, shares, builds, fleet.executor_count)
     yield from _find_regenerations(state, fleet, builds, fleet.executor_count)
 
@@ -272,6 +275,16 @@ def _find_regenerations(
 
 def _find_unleased(builds: BuildState, task_type: type[Task], fleet: Fleet) -> Iterator[Task]:
     return (task for task_id, task in builds.get_tasks(task_type).items() if task_id not in fleet.leases)
+
+
+def _find_rechecks(state: CoordinatorState, builds: BuildState, fleet: Fleet) -> Iterator[Task]:
+    """Yield unleased rechecks. Among the first, that of the finding with the most hits comes first.
+
+    Its bug is the likeliest to remain. Until it is a known cause, its hits in other rechecks need analyses.
+    """
+    tasks = (task for task in _find_unleased(builds, RecheckTask, fleet) if isinstance(task, RecheckTask))
+    while batch := list(islice(tasks, tuning.SORTED_RECHECK_COUNT)):
+        yield from sorted(batch, key=lambda task: -state.hit_counts.get(task.finding, 0))
 
 
 def _find_confirmations(builds: BuildState, fleet: Fleet) -> Iterator[Task]:

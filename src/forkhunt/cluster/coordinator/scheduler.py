@@ -292,14 +292,16 @@ class Scheduler:
         # None stands for a new unit.
         heads = {key: head for key, queue in queues.items() if (head := next(queue, None)) or key in units}
 
-        def get_rank(key: Queue) -> tuple[float, ...]:
+        def get_rank(priority_queue: Queue | None, key: Queue) -> tuple[float, ...]:
             head, order = heads[key], planner.TASK_ORDER
             has_waited = head is not None and head.id in self._deferred_ids
-            return not has_waited, *shares.get_usage(key), order.index(type(head)) if head else len(order)
+            type_index = order.index(type(head)) if head else len(order)
+            return not has_waited, key != priority_queue, *shares.get_usage(key), type_index
 
         has_issued = False
         while idle and heads:
-            if task := heads[key := min(heads, key=get_rank)]:
+            key = min(heads, key=partial(get_rank, shares.find_priority_queue(heads)))
+            if task := heads[key]:
                 suitable = (
                     item for item in idle if planner.can_run_task(self._state, self.fleet, item.poll, task)
                 )

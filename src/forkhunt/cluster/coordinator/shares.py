@@ -1,17 +1,18 @@
 """Divides the fleet between build sets, so that no work of one starves another (journal/fleet-shares.md)."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from itertools import dropwhile
 from typing import Final
 
 from forkhunt.cluster.coordinator import reruns, tuning
 from forkhunt.cluster.coordinator.fleet import Fleet
 from forkhunt.cluster.coordinator.state import BuildState, CampaignState, CoordinatorState, Queue
-from forkhunt.cluster.tasks import RecheckTask, count_parts, get_kind
+from forkhunt.cluster.tasks import RecheckTask, RerunTask, Task, count_parts, get_kind
 
 _BLOCKED_SHARE: Final = "blocked"
 _OLD_SHARE: Final = "old"
+_RECHECK_SHARE: Final = "rechecks"
 
 
 def count_reruns(fleet: Fleet, build_sets: Iterable[str]) -> Counter[str]:
@@ -24,7 +25,8 @@ class Shares:
     """The standing of each build set during one scheduling pass.
 
     Builds whose verdict is awaited have a share each, and blocked builds have one together. A smaller one is
-    for older builds, and for the rechecks and reruns of blocked builds, which change no verdict.
+    for older builds, and for the reruns of blocked builds, which change no verdict. The rechecks of awaited
+    blocked builds have another of that size: they are long, and would starve the rest of either share.
     """
 
     def __init__(self, state: CoordinatorState, fleet: Fleet):
@@ -42,15 +44,20 @@ class Shares:
         self._executor_counts: Counter[str | Queue] = Counter()
         self._cpu_seconds: dict[str | Queue, float] = defaultdict(float)
         self._last_queues: set[Queue] = set()
+        # The queues of awaited builds that are not blocked, oldest first.
+        self._undecided_queues: list[Queue] = []
         blocked_keys = {builds.digest_key for builds in state.builds.values() if builds.saved}
         rerun_counts = count_reruns(fleet, state.builds)
         for builds in state.builds.values():
             main, checks = Queue(builds.id), Queue(builds.id, bool(builds.saved))
             name = _BLOCKED_SHARE if builds.digest_key in blocked_keys else builds.digest_key
             self.names[main] = name if self.is_awaited(builds) else _OLD_SHARE
-            self.names.setdefault(checks, _OLD_SHARE)
+            if self.names[main] == builds.digest_key:
+                self._undecided_queues.append(main)
             # The first unit of a campaign waits for its rechecks, and older builds can get reruns for ever.
-            if builds.saved and not (self.is_awaited(builds) and self._is_needed_now(state, builds)):
+            has_rechecks = self.is_awaited(builds) and builds.get_tasks(RecheckTask)
+            self.names.setdefault(checks, _RECHECK_SHARE if has_rechecks else _OLD_SHARE)
+            if builds.saved and not (self.is_awaited(builds) and self._has_awaited_reruns(state, builds)):
                 self._last_queues.add(checks)
             self.add_executors(checks, rerun_counts[builds.id])
             for kind, tasks in builds.tasks.items():
@@ -64,9 +71,9 @@ class Shares:
         """Return whether `builds` is current, or has not settled since its last campaign closed."""
         return builds.digest_key in self.current_keys or builds.id in self._hints.unsettled_ids
 
-    def _is_needed_now(self, state: CoordinatorState, builds: BuildState) -> bool:
-        """Test whether the blocked `builds` has rechecks, or reruns for which a closed campaign waits."""
-        return bool(builds.get_tasks(RecheckTask)) or any(
+    def _has_awaited_reruns(self, state: CoordinatorState, builds: BuildState) -> bool:
+        """Test whether the blocked `builds` has reruns for which a closed campaign waits."""
+        return any(
             reruns.delays_settlement(state, builds, origin)
             for origin in reruns.find_origins(state, builds)
             if origin.kept_batch_count and not origin.saved and origin.id not in self.open_campaigns
@@ -78,6 +85,18 @@ class Shares:
         for key in self.names[queue], queue:
             self._executor_counts[key] += executor_count
 
+    def find_priority_queue(self, heads: Mapping[Queue, Task | None]) -> Queue | None:
+        """Return the oldest undecided queue whose head is a recheck or rerun, if it has under half the fleet.
+
+        All other builds add to these checks, so an equal share can fall behind for as long as they run.
+        """
+        for queue in self._undecided_queues:
+            if isinstance(heads.get(queue), RecheckTask | RerunTask):
+                counts, seconds = self._executor_counts, self._cpu_seconds
+                total = sum(counts[key] for key in self.names), sum(seconds[key] for key in self.names)
+                return queue if (2 * counts[queue], 2 * seconds[queue]) < total else None
+        return None
+
     def get_usage(self, queue: Queue) -> tuple[float, ...]:
         """Return a key that is lowest for the queue whose turn it is.
 
@@ -86,6 +105,7 @@ class Shares:
         """
         name, counts, seconds = self.names[queue], self._executor_counts, self._cpu_seconds
         weight = 1 if queue.has_only_checks else max(1, len(self.open_campaigns.get(queue.build_set, ())))
-        factor = {_OLD_SHARE: tuning.EXECUTORS_PER_OLD_RERUN - 1, _BLOCKED_SHARE: 1}.get(name, 1 / weight)
+        small = tuning.EXECUTORS_PER_OLD_RERUN - 1
+        factor = {_OLD_SHARE: small, _RECHECK_SHARE: small, _BLOCKED_SHARE: 1}.get(name, 1 / weight)
         share_usage = factor * counts[name], factor * seconds[name]
         return *share_usage, queue in self._last_queues, counts[queue] / weight, seconds[queue] / weight

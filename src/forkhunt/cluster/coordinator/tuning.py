@@ -132,6 +132,8 @@ MAX_KEPT_REPRODUCTIONS: Final = 8
 RECHECK_EVENT_BUDGET: Final = 6_000_000
 # For each reproduction that is kept after a finding's first recheck.
 LATE_REPRODUCTION_EVENT_BUDGET: Final = 750_000
+# Rechecks are sorted in batches of this many, so that a scheduling pass does not visit every finding.
+SORTED_RECHECK_COUNT: Final = 64
 # Half a base budget, for the search around the minimized form of one blocking report of each cause.
 REPORT_EVENT_BUDGET: Final = 1_500_000
 # For other seeds of the original scenario of each report.
