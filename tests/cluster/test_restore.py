@@ -386,3 +386,13 @@ def test_task_whose_known_causes_a_restore_has_lost_is_obsolete_and_does_not_fai
     with pytest.raises(RequestError) as error:
         cluster.send_request("coordinator-0", "worker", "POST", "/v1/work/feeds", request)
     assert error.value.status == HTTPStatus.GONE
+
+
+def test_worker_sends_its_coverage_again_after_a_restore(cluster, tmp_path):
+    campaign = cluster.start_campaign(scenario_limit=4)
+    create_backup(cluster.config, "admin", tmp_path / "backup")
+    cluster.start_worker("worker-0")
+    expected = cluster.wait_until_settled(campaign).verdict.coverage
+    restore_alone(cluster, tmp_path / "backup")
+    assert expected
+    assert cluster.wait_until_settled(campaign).verdict.coverage == expected

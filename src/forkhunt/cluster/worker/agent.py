@@ -16,7 +16,7 @@ from prometheus_client import Metric
 from forkhunt.cluster import tasks
 from forkhunt.cluster.api import MAX_BODY_SIZE, BuildSet
 from forkhunt.cluster.config import Cluster
-from forkhunt.cluster.streams import Lengths, unite_lengths
+from forkhunt.cluster.streams import Lengths, covers_lengths, unite_lengths
 from forkhunt.cluster.tasks import Assignment, Explored, ExploreTask, Failed, Outcome
 from forkhunt.cluster.transport.blobs import BlobStore
 from forkhunt.cluster.transport.errors import RequestError
@@ -120,6 +120,8 @@ class Agent:
         self._cpu_seconds = 0.0
         # By campaign: what this worker has submitted, and need not send again.
         self._saved_coverage: dict[str, Coverage] = {}
+        # A prefix of the log that holds `_saved_coverage`.
+        self._coverage_lengths: Lengths = {}
         self._thinner = SampleThinner()
 
     async def run_tasks(self) -> None:
@@ -127,7 +129,11 @@ class Agent:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._link.watch_coordinators())
             while True:
+                coverage_lengths = self._coverage_lengths
                 reply = await call_with_retries(self._send_poll, MAX_POLL_RETRY_DELAY_S)
+                if reply.assignments and not covers_lengths(reply.lengths, coverage_lengths):
+                    # A restore has lost records.
+                    self._saved_coverage, self._coverage_lengths = {}, {}
                 for assignment in reply.assignments:
                     if (task := assignment.task).id not in self._demands:
                         self._demands[task.id] = tasks.count_parts(task)
@@ -323,6 +329,7 @@ class Agent:
             if not isinstance(outcome, Failed):
                 return await self._submit(task, Failed(f"the result was rejected: {error}"), cpu_seconds)
         if campaign and coverage:
+            self._coverage_lengths = unite_lengths([self._coverage_lengths, self._saved_lengths[task.id]])
             self._saved_coverage[campaign] = merge_coverage(
                 [self._saved_coverage.get(campaign, {}), coverage]
             )
