@@ -7,6 +7,7 @@ import pytest
 
 from forkhunt.files.build_settings import apply_settings, read_settings
 from forkhunt.files.bundle import Bundle, read_bundle, write_bundle
+from forkhunt.files.host import HostError
 from forkhunt.files.loading import load_campaign
 from forkhunt.files.plugins import load_protocol
 from forkhunt.fuzzer.generator import Generator
@@ -74,5 +75,5 @@ def test_damaged_copy_of_a_compiled_build_is_refused(clean_simulator, tmp_path, 
     build = apply_settings(clean_simulator.builds["c"], BuildSettings(ExecutionOptions(fuel=30_000_000)))
     assert load_runtime(build).execution.fuel == 30_000_000
     (tmp_path / "copy").write_bytes(damage(build.path.read_bytes()))
-    with pytest.raises(InputError, match=f"SHA-256 is .*, expected {build.digest}"):
+    with pytest.raises(HostError, match=f"SHA-256 is .*, expected {build.digest}"):
         load(build._replace(path=tmp_path / "copy"))

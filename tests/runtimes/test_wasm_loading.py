@@ -8,6 +8,7 @@ import pytest
 import wasmtime
 from wasm_harness import assemble_client, run_command, write_build
 
+from forkhunt.files.host import HostError
 from forkhunt.model.errors import InputError
 from forkhunt.runtimes.loader import load_runtime
 
@@ -70,9 +71,9 @@ def test_unusable_file_is_refused_with_its_cause(tmp_path, temporary_cache):
     with pytest.raises(InputError, match="unexpected end"):
         load_runtime(write_build(tmp_path, ANSWER[:-3]))
     build = write_build(tmp_path, ANSWER)
-    with pytest.raises(InputError, match="SHA-256"):
+    with pytest.raises(HostError, match="SHA-256"):
         load_runtime(build._replace(digest="0" * 64))
-    with pytest.raises(InputError, match="No such file"):
+    with pytest.raises(HostError, match="No such file"):
         load_runtime(build._replace(path=tmp_path / "absent.wasm"))
 
 

@@ -13,6 +13,7 @@ from forkhunt.engine.bundles import create_bundle
 from forkhunt.engine.local import create_engine
 from forkhunt.explain import wording
 from forkhunt.files.bundle import write_bundle
+from forkhunt.files.host import HostError
 from forkhunt.model.build import Build
 from forkhunt.model.finding import KnownReport
 from forkhunt.model.scenario import Crash, Drop, Match, Scenario, Submit
@@ -381,3 +382,15 @@ def test_build_that_reports_no_finalization_has_no_violation(build_clients, load
     for seed in range(4):
         reports = engine.explore(ExploreRequest(seed, 1 << 40, 5, 1, options)).reports
         assert [report.message for report in reports if report.kind == "violation"] == []
+
+
+@pytest.mark.parametrize("damage", [Path.unlink, lambda path: path.write_bytes(b"damaged")])
+def test_damaged_build_fails_a_rerun_and_is_no_rejected_scenario(load_patched, tmp_path, damage):
+    """A sanitized scenario reads the file again, long after the engine has loaded it."""
+    builds = dict(load_patched("trap-at-height-2").simulator.builds)
+    (path := tmp_path / "c.wasm").write_bytes(builds["c"].path.read_bytes())
+    engine = create_engine("nerova", builds | {"c": builds["c"]._replace(path=path)})
+    damage(path)
+    scenario = encode_scenario(structs.replace(PLAIN, sanitized=True))
+    with pytest.raises(HostError, match=re.escape(str(path))):
+        engine.rerun(RerunRequest((scenario,), engine.simulator.digests))

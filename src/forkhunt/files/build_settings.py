@@ -6,6 +6,7 @@ from functools import lru_cache
 
 from forkhunt.files.atomic_file import write_atomically
 from forkhunt.files.cache import get_cache_directory, trim_cache
+from forkhunt.files.host import HostError
 from forkhunt.model.build import Build, RuntimeName, compute_file_digest
 from forkhunt.model.campaign import MAX_BUILD_SIZE
 from forkhunt.model.errors import InputError
@@ -37,16 +38,19 @@ def cache_derived_build(content: bytes, runtime: RuntimeName, file_name: str) ->
 
 
 def read_verified_content(build: Build) -> bytes:
-    """Return the content of `build`, or raise InputError. A cached file can be damaged at any time."""
+    """Return the content of `build`. A cached file can be damaged at any time, which raises HostError.
+
+    Callers take an InputError for a property of the module or the scenario, and continue without them.
+    """
     try:
         with build.path.open("rb") as file:
             content = file.read(MAX_BUILD_SIZE + 1)
     except OSError as error:
-        raise InputError(f"it cannot be read: {error.strerror}") from error
+        raise HostError(f"cannot read build {build.path}: {error.strerror}") from error
     if len(content) > MAX_BUILD_SIZE:
         raise InputError(f"it exceeds the limit of {MAX_BUILD_SIZE} bytes")
     if (digest := hashlib.sha256(content).hexdigest()) != build.digest:
-        raise InputError(f"its SHA-256 is {digest}, expected {build.digest}")
+        raise HostError(f"cannot load build {build.path}: its SHA-256 is {digest}, expected {build.digest}")
     return content
 
 

@@ -152,7 +152,7 @@ class WasmRuntime:
 
     @cached_property
     def _backtrace_map(self) -> SourceMap | None:
-        """None if the file of the build is gone, and the cache does not hold its map."""
+        """None if the module cannot be mapped. A damaged file raises, since a report depends on the map."""
         try:
             return load_rewritten_source_map(self._module, self._variant, self._plan_instrumentation)
         except InputError:
