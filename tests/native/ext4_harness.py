@@ -49,6 +49,14 @@ class ModelDisk:
         self.volume.recover({VOLUME_FILE: self._durable_tree})
         self._operations = []
 
+    def restart_process(self, initial_files: dict[str, bytes]) -> None:
+        """Start a release that has `initial_files`. The unsynced operations stay unsynced."""
+        tree = encode_tree(self.lose_power().cached_tree)
+        self.volume = Ext4Volume(Outbox())
+        for path, content in initial_files.items():
+            self.volume.add_initial_file(path, self.volume.create_disk_file(content))
+        self.volume.recover({VOLUME_FILE: tree})
+
     def list_files(self) -> dict[str, File]:
         return {link.get_path()[1:]: link.file for link in self.volume.root.list_links()}
 

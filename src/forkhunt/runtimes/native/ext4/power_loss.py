@@ -3,6 +3,8 @@
 from collections.abc import Mapping, Sequence
 from random import Random
 
+from msgspec import structs
+
 from forkhunt.runtimes.native.ext4.journal import Journal
 from forkhunt.runtimes.native.ext4.operations import ContentOperation, Install, Operation, SyncOperation
 from forkhunt.runtimes.native.ext4.tree import Tree, decode_tree
@@ -41,7 +43,10 @@ class PowerLoss:
             number = operation.number
             is_committed = index < commit_ends[journal.get_disk(number)]
             if not isinstance(operation, ContentOperation):
-                if is_committed or isinstance(operation, Install):
+                if isinstance(operation, Install) and operation.directory not in tree.inodes:
+                    # An earlier release created its directory, and that was not committed.
+                    tree.apply_operation(structs.replace(operation, name=b""))
+                elif is_committed or isinstance(operation, Install):
                     tree.apply_operation(operation)
             elif index < journal.get_data_end(number):
                 tree.apply_operation(operation)

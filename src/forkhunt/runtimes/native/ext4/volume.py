@@ -1,13 +1,14 @@
 """The files of a running node on ext4. Each change is one record, so a crash can follow any of them."""
 
 import stat
+from collections import defaultdict
 from collections.abc import Mapping
 from itertools import count
 from typing import Any
 
 from forkhunt.runtimes.native.disk_file import DiskFile
 from forkhunt.runtimes.native.ext4 import operations
-from forkhunt.runtimes.native.ext4.tree import PAGE_SIZE, ROOT_NUMBER, Inode, decode_tree
+from forkhunt.runtimes.native.ext4.tree import PAGE_SIZE, ROOT_NUMBER, Inode, Tree, decode_tree
 from forkhunt.runtimes.native.linux.files import Directory, File, HardLink, Symlink, decode_path, encode_path
 from forkhunt.runtimes.native.volume import Volume
 
@@ -52,13 +53,7 @@ class Ext4Volume(Volume):
         self.is_new = tree.last_number == ROOT_NUMBER
         self._setup_operations: list[operations.Operation] = []
         self._numbers = count(tree.last_number + 1)
-        # An initial directory keeps the initial files that the tree does not know.
-        directories = {ROOT_NUMBER: self.root}
-        for number, parent, name in tree.origins:
-            if parent in directories and (link := directories[parent].entries.get(decode_path(name))):
-                link.detach()
-                if isinstance(link.file, Directory):
-                    directories[number] = link.file
+        directories = self._match_directories(tree)
         files = {
             number: directories.get(number) or self._load_file(inode) for number, inode in tree.inodes.items()
         }
@@ -68,6 +63,30 @@ class Ext4Volume(Volume):
             if isinstance(file, Directory):
                 for name, child in inode.entries.items():
                     HardLink(files[child], file, decode_path(name)).attach()
+
+    def _match_directories(self, tree: Tree) -> dict[int, Directory]:
+        """Return the initial directories by number. Each keeps the initial files that `tree` lacks."""
+        directories, numbers = {ROOT_NUMBER: self.root}, [ROOT_NUMBER]
+        origins = defaultdict(list)
+        for number, parent, name in tree.origins:
+            origins[parent].append((name, number))
+        for parent in numbers:
+            # An earlier release can have created a directory that is an initial one of this release.
+            inode = tree.inodes.get(parent)
+            created = [
+                (name, number)
+                for name, number in (inode.entries.items() if inode else ())
+                if (link := directories[parent].entries.get(decode_path(name)))
+                and stat.S_ISDIR(tree.inodes[number].mode)
+                and tree.inodes[number].disk == link.file.disk
+            ]
+            for name, number in (*origins[parent], *created):
+                if link := directories[parent].entries.get(decode_path(name)):
+                    link.detach()
+                    if isinstance(link.file, Directory) and number not in directories:
+                        directories[number] = link.file
+                        numbers.append(number)
+        return directories
 
     def _load_file(self, inode: Inode) -> File:
         if stat.S_ISDIR(inode.mode):
