@@ -3,12 +3,11 @@
 **Found by** an independent model tester, as a lead. A model developer reproduced it.
 
 **Symptom.** `log.events.Snap` was refused, although keys can have any letter case, and a scenario can name that event as `Snap`.
-An independent model tester of the clients showed the same for `lists.NAME.Item`, with the key path `lists.].Item` in the error.
 
 **Cause.** Only the fields of records were respelled, and `events` is a table with the user's keys.
 
 **Fix.** These names are converted to lower case before a build's description is merged with the shared one. Two spellings in one table are an error.
-The keys of the other such tables are paths and variable names, in which case matters. The records in such a table are now respelled too.
+The keys of the other such tables are paths and variable names, in which case matters. The records in them have [their own entry](list-key-letter-case.md).
 
 **Cost.** None: no accepted file changes its digest.
 

@@ -6,7 +6,7 @@ import time
 import pytest
 
 from forkhunt.files import cache
-from forkhunt.model.errors import InputError
+from forkhunt.files.host import HostError
 
 DAY_S = 86_400
 
@@ -43,5 +43,5 @@ def test_oldest_entries_go_unless_a_command_may_still_need_them(tmp_path):
 
 def test_invalid_limit_is_an_error(monkeypatch):
     monkeypatch.setenv("FORKHUNT_CACHE_MIB", "5G")
-    with pytest.raises(InputError, match="FORKHUNT_CACHE_MIB is '5G'"):
+    with pytest.raises(HostError, match="FORKHUNT_CACHE_MIB is '5G'"):
         cache.trim_cache()

@@ -15,7 +15,6 @@ from platformdirs import user_cache_path
 
 from forkhunt.files.atomic_file import write_atomically
 from forkhunt.files.host import HostError
-from forkhunt.model.errors import InputError
 
 DEFAULT_SIZE_LIMIT_MIB: Final = 20 << 10
 TRIM_INTERVAL_S: Final = 600
@@ -101,7 +100,7 @@ def trim_cache() -> None:
     """Delete the least recently used entries above the size limit, at most once in `TRIM_INTERVAL_S`."""
     limit_mib = os.environ.get("FORKHUNT_CACHE_MIB", "").strip() or str(DEFAULT_SIZE_LIMIT_MIB)
     if not limit_mib.isdecimal():
-        raise InputError(f"FORKHUNT_CACHE_MIB is {limit_mib!r}; expected a whole number")
+        raise HostError(f"FORKHUNT_CACHE_MIB is {limit_mib!r}; expected a whole number")
     root, now = get_cache_directory(), time.time()
     stamp_path = root / "trimmed"
     if stamp_path.exists() and abs(now - stamp_path.stat().st_mtime) < TRIM_INTERVAL_S:

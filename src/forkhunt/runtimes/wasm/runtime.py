@@ -154,9 +154,12 @@ class WasmRuntime:
     def _backtrace_map(self) -> SourceMap | None:
         """None if the module cannot be mapped. A damaged file raises, since a report depends on the map."""
         try:
-            return load_rewritten_source_map(self._module, self._variant, self._plan_instrumentation)
+            return self._load_backtrace_map()
         except InputError:
             return None
+
+    def _load_backtrace_map(self) -> SourceMap:
+        return load_rewritten_source_map(self._module, self._variant, self._plan_instrumentation)
 
     def start(self, seed: int) -> WasmInstance:
         variant = seed % self._variant_count

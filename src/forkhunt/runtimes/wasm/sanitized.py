@@ -12,6 +12,7 @@ from forkhunt.runtimes.interface import Runtime
 from forkhunt.runtimes.wasm import layout
 from forkhunt.runtimes.wasm.binary import read_custom_sections
 from forkhunt.runtimes.wasm.compiler import read_build
+from forkhunt.runtimes.wasm.locations import SourceMap
 from forkhunt.runtimes.wasm.runtime import WasmRuntime
 from forkhunt.runtimes.wasm.slot import Slot
 
@@ -28,12 +29,19 @@ class SanitizedRuntime(WasmRuntime):
         slot.set_field(layout.STEP_FUEL, _FUEL_FACTOR * self.execution.fuel)
         return slot
 
+    def _load_backtrace_map(self) -> SourceMap:
+        _extract_module(self.build)  # The cache can have lost the file since this runtime was loaded.
+        return super()._load_backtrace_map()
+
+
+def _extract_module(build: Build) -> Build | None:
+    content = read_custom_sections(read_build(build)).get(SECTION_NAME)
+    return None if content is None else cache_derived_build(content, "wasm", f"{SECTION_NAME}.wasm")
+
 
 @lru_cache(maxsize=32)
 def _load_variant(build: Build) -> SanitizedRuntime | None:
-    if (content := read_custom_sections(read_build(build)).get(SECTION_NAME)) is None:
-        return None
-    return SanitizedRuntime(build, module=cache_derived_build(content, "wasm", f"{SECTION_NAME}.wasm"))
+    return SanitizedRuntime(build, module=module) if (module := _extract_module(build)) else None
 
 
 def select_sanitized_runtime(runtime: Runtime) -> Runtime:
