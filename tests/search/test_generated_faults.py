@@ -8,11 +8,13 @@ from search_units import SHORT_RUNS
 
 from forkhunt.files.plugins import load_protocol
 from forkhunt.fuzzer import tuning
+from forkhunt.fuzzer.daemon_generator import DaemonGenerator
 from forkhunt.fuzzer.deep_faults import DeepFaultGenerator
 from forkhunt.fuzzer.deep_generator import generate_deep_scenario
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.mutators import Mutator
 from forkhunt.model.scenario import Crash, Drop, Duplicate, Forge, Match, Partition, Pause, Scenario, Skew
+from forkhunt.model.upgrades import list_upgrades
 
 NAMES = ("c", "go", "rust")
 PLAIN = Scenario(version=1, protocol="nerova", heights=100, clients=NAMES * 3, stakes=(1,) * 9)
@@ -96,3 +98,30 @@ def test_mutants_change_fields_and_clients_and_gain_forgeries(generator):
     assert len({rule.duration_ms for rule in list_rules(mutants, Pause) if rule.at == pause.at}) > 1
     assert len({mutant.clients for mutant in mutants}) > 1
     assert list_rules(mutants, Forge)
+
+
+def test_some_deep_scenarios_mix_a_client_with_its_release(generator):
+    generator = Generator(generator.random, generator.protocol, NAMES, SHORT_RUNS, {"go": ["go-old"]})
+    scenarios = [generate_deep_scenario(generator, 7, 20) for _ in range(50)]
+    assert {"go-old" in scenario.clients for scenario in scenarios} == {False, True}
+
+
+def generate_daemon_scenarios(event_names, upgrades=()):
+    options = structs.replace(SHORT_RUNS, node_counts=(4,), node_count_weights=(1,), upgrades=upgrades)
+    generator = Generator(Random(0), load_protocol("bft-daemon"), NAMES, options, {"go": ["go-1", "go-2"]})
+    return [DaemonGenerator(generator, event_names).generate_scenario() for _ in range(100)]
+
+
+@pytest.mark.parametrize("event_names", [(), ("round", "prevote", "precommit")])
+def test_some_daemon_scenarios_mix_a_client_with_its_release(event_names):
+    scenarios = generate_daemon_scenarios(event_names)
+    assert {"go-1" in scenario.clients for scenario in scenarios} == {False, True}
+    assert not any(map(list_upgrades, scenarios))
+
+
+@pytest.mark.parametrize("event_names", [(), ("round", "prevote", "precommit")])
+def test_daemon_scenarios_have_each_declared_upgrade_and_no_other(event_names):
+    upgrades = ("go-1", "go-2"), ("go-2", "go"), ("c", "rust")
+    scenarios = generate_daemon_scenarios(event_names, upgrades)
+    assert set().union(*map(list_upgrades, scenarios)) == set(upgrades)
+    assert all({name.partition("-")[0] for name in item.clients} == set(NAMES) for item in scenarios)

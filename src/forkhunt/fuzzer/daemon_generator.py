@@ -44,7 +44,10 @@ class DaemonGenerator:
 
     def _start_series(self) -> Scenario:
         random, generator, protocol = self._random, self._generator, self._protocol
-        has_plan = self._has_rounds and random.randrange(10) > 0
+        # An upgrade replaces the plan, and starts a longer series.
+        upgrade_probability = tuning.OCCASIONAL_PROBABILITY if self._has_rounds else tuning.EVEN_PROBABILITY
+        has_upgrade = bool(generator.options.upgrades) and random.random() < upgrade_probability
+        has_plan = self._has_rounds and not has_upgrade and random.randrange(10) > 0
         self._remaining_count = random.choice((0, 0, 0, 1, 2)) if has_plan else random.randint(3, 7)
         node_count = min(generator.choose_node_count() for _ in range(2))
         # At the first heights, nodes are still connecting.
@@ -57,10 +60,23 @@ class DaemonGenerator:
         if has_plan and random.random() >= tuning.OCCASIONAL_PROBABILITY:
             scenario = choose_byzantine(random, protocol, scenario, len(generator.names))
         scenario = assign_clients(random, scenario, generator.names, random.choice(generator.names), 1.0)
-        scenario = protocol.generate_transactions(random, scenario)
+        scenario = protocol.generate_transactions(random, generator.mix_releases(scenario))
         if has_plan:
             return plan_rounds(random, protocol, scenario)
+        if has_upgrade:
+            scenario = self._add_upgrade(scenario, height)
         return add_rules(scenario, [self._generate_outage(scenario, height + 1)])
+
+    def _add_upgrade(self, scenario: Scenario, height: int) -> Scenario:
+        """Restart a node into a declared pair's target, after it has stored `height`."""
+        random, clients = self._random, list(scenario.clients)
+        old, new = random.choice(self._generator.options.upgrades)
+        releases = self._generator.list_releases(old)
+        nodes = [node for node in shuffle_nodes(random, range(len(clients))) if clients[node] in releases]
+        node = min(nodes, key=lambda node: clients[node] != old)
+        clients[node] = old
+        crash = Crash(at=Match(height, type="finalize"), nodes=(node,), down_ms=1, client=new)
+        return add_rules(structs.replace(scenario, clients=tuple(clients)), [crash])
 
     def _generate_outage(self, scenario: Scenario, height: int) -> Crash | Partition:
         """Leave only a quorum, for long enough that the others need a snapshot or block sync."""

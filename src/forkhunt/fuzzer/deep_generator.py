@@ -57,6 +57,7 @@ def generate_deep_scenario(generator: Generator, node_count: int, max_heights: i
     if has_byzantine:
         scenario = choose_byzantine(random, protocol, scenario, len(names))
         scenario = assign_clients(random, scenario, names, random.choice([None, *names]))
+    scenario = generator.mix_releases(scenario)
     if random.random() >= tuning.RARE_PROBABILITY:
         # A late start fills the last heights, and keeps a frequent bug from ending the comparison early.
         first_height = random.choice(

@@ -49,9 +49,15 @@ class Generator:
         scenario = structs.replace(scenario, genesis=protocol.generate_genesis(random, scenario))
         if has_byzantine:
             scenario = choose_byzantine(random, protocol, scenario, len(self.names))
-        return self._mix_releases(assign_clients(random, scenario, self.names, suspect))
+        return self.mix_releases(assign_clients(random, scenario, self.names, suspect))
 
-    def _mix_releases(self, scenario: Scenario) -> Scenario:
+    def list_releases(self, name: str) -> Sequence[str]:
+        """Return all builds of the client that has the build `name`."""
+        clients = ((main, *self._releases.get(main, ())) for main in self.names)
+        return next(builds for builds in clients if name in builds)
+
+    def mix_releases(self, scenario: Scenario) -> Scenario:
+        """Sometimes give nodes other releases of their clients."""
         if not any(self._releases.values()) or self.random.random() >= tuning.OCCASIONAL_PROBABILITY:
             return scenario
         clients = tuple(

@@ -300,10 +300,8 @@ def _extend_until_halt(simulator: Simulator, scenario: Scenario, result: RunResu
         if not is_stalled(later):
             return extended if later.ending == "stopped" else None
         has_new_fault = not later.fired_rules <= {*result.fired_rules, len(scenario.rules)}
-        if (
-            min(later.finalized_heights.values()) <= min(result.finalized_heights.values())
-            and not has_new_fault
-        ):
+        height, later_height = (min(item.finalized_heights.values(), default=0) for item in (result, later))
+        if later_height <= height and not has_new_fault:
             return extended
         result = later
 
