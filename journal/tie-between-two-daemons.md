@@ -12,9 +12,9 @@
 A model tester of this change got a wrong `fixed` with packed Python daemons. A second faulty release resembled both old ones equally, and passed for the successor of the
 removed correct one. Equal similarity now shows no descent (`test_build_that_resembles_both_suspects_equally_is_no_successor_of_the_removed_one`).
 
-**What remains.** A fix is `inconclusive` if the build resembles the other one at least as much as its predecessor, as after a revert or with nearly equal packs
+**What remains.** A fix is `inconclusive` if the build resembles the other one at least as much as its predecessor, as after a revert
 (`test_revert_of_one_of_two_disagreeing_builds_is_fixed`, an expected failure). From outside it equals the removal of the
-correct build in favor of a second faulty one.
+correct build in favor of a second faulty one. Packs are [compared by their files](similarity-of-packs.md).
 
 **Cost.** Such a finding has another signature, so a bug that an earlier release of forkhunt stored gets a second finding if it recurs.
 

@@ -7,11 +7,13 @@ import pytest
 from msgspec import structs
 
 from forkhunt.engine.local import create_engine
+from forkhunt.files.build_settings import split_build
 from forkhunt.files.loading import load_campaign
 from forkhunt.model.finding import Cause
 from forkhunt.model.scenario import Crash, Match, Scenario
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.work import RecheckRequest
+from forkhunt.runtimes.native.archive import pack_executable
 
 SOURCES = Path(__file__).with_name("fixes")
 DESCRIPTIONS = {
@@ -39,21 +41,13 @@ PLAIN = Scenario(
 
 @pytest.fixture
 def load_daemons(tmp_path_factory):
-    def compile_pair(source, old_macros, new_macros):
+    def compile_pair(source, old_macros, new_macros, *, is_static=True):
         directory = tmp_path_factory.mktemp(source)
         for name, macros in ("old", f"RELEASE=1 {old_macros}"), ("new", new_macros):
             options = [f"-D{macro}" for macro in macros.split()]
-            command = [
-                "gcc",
-                "-O1",
-                "-w",
-                "-static",
-                *options,
-                SOURCES / f"{source}.c",
-                "-o",
-                directory / name,
-            ]
-            subprocess.run(command, check=True)
+            path, flags = directory / name, ["-O1", "-w", *["-static"] * is_static]
+            subprocess.run(["gcc", *flags, *options, SOURCES / f"{source}.c", "-o", path], check=True)
+            path.write_bytes(pack_executable(path))
         (directory / "campaign.toml").write_text(CAMPAIGN + DESCRIPTIONS[source])
         return create_engine("daemon", load_campaign(directory / "campaign.toml")[1])
 
@@ -110,13 +104,61 @@ def test_finding_that_names_both_builds_needs_a_successor_of_each(load_daemons, 
 def test_build_that_resembles_both_suspects_equally_is_no_successor_of_the_removed_one(
     load_daemons, monkeypatch
 ):
-    """Packed releases of an interpreted daemon differ in too few fragments for the estimate."""
+    """Packed releases of an interpreted daemon can differ in one line."""
+    monkeypatch.setattr("forkhunt.triage.lineage._count_shared_fragments", lambda *_: 1)
     monkeypatch.setattr("forkhunt.triage.lineage._estimate_similarity", lambda *_: 1.0)
     old = load_daemons("results_server", "", "RELEASE=2 WRONG_RESULTS=1")
     rebuilt = load_daemons("results_server", "", "RELEASE=3 WRONG_RESULTS=1").simulator.builds["new"]
     new = create_engine("daemon", {"old": old.simulator.builds["new"], "new": rebuilt})
     [reason] = recheck_first_hit(old, new, [PLAIN], ("new", "old")).inconclusive_reasons
     assert "removed instead" in reason
+
+
+@pytest.mark.parametrize("is_fixed", [True, False], ids=["fixed", "correct_build_removed"])
+@pytest.mark.parametrize("error", [1, 3])
+def test_packed_build_descends_from_the_one_whose_code_it_has(load_daemons, error, is_fixed):
+    """Compressed executables share no fragments."""
+    faulty = f"WRONG_RESULTS={error} HAS_NEW_FEATURE"
+    old, new = (
+        load_daemons("results_server", "", macros, is_static=False)
+        for macros in (f"RELEASE=2 {faulty}", f"RELEASE=3 {'HAS_NEW_FEATURE' if is_fixed else faulty}")
+    )
+    builds = {"old": old.simulator.builds["old" if is_fixed else "new"], "new": new.simulator.builds["new"]}
+    result = recheck_first_hit(old, create_engine("daemon", builds), [PLAIN], ("new", "old"))
+    assert ["removed instead" in reason for reason in result.inconclusive_reasons] == [True] * (not is_fixed)
+
+
+@pytest.mark.parametrize("is_fixed", [True, False], ids=["fixed", "correct_build_removed"])
+def test_pack_descends_from_the_one_whose_script_lines_it_has(load_daemons, tmp_path, is_fixed):
+    interpreter = load_daemons("results_server", "HAS_SCRIPT", "RELEASE=2").simulator.builds["old"]
+    (tmp_path / "interpreter").write_bytes(split_build(interpreter)[0])
+
+    def load_packs(*scripts):
+        for name, script in zip(("old", "new"), scripts, strict=True):
+            (tmp_path / "script").write_text(script)
+            content = pack_executable(tmp_path / "interpreter", data=[(tmp_path / "script", "/script")])
+            (tmp_path / name).write_bytes(content)
+        (tmp_path / "campaign.toml").write_text(CAMPAIGN + DESCRIPTIONS["results_server"])
+        return create_engine("daemon", load_campaign(tmp_path / "campaign.toml")[1])
+
+    first, second, third = (
+        "results_error = 0\nrelease = 1\n",
+        "results_error = 1\nrelease = 2\nenable_feature()\nlog_feature_use()\n",
+        f"results_error = {int(not is_fixed)}\nrelease = 3\nenable_feature()\nlog_feature_use()\n",
+    )
+    old, new = load_packs(first, second), load_packs(first if is_fixed else second, third)
+    result = recheck_first_hit(old, new, [PLAIN], ("new", "old"))
+    assert ["removed instead" in reason for reason in result.inconclusive_reasons] == [True] * (not is_fixed)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it equals a fix of the build that it resembles"
+)
+def test_faulty_build_that_resembles_the_removed_correct_one_is_no_fix(load_daemons):
+    old = load_daemons("results_server", "HAS_NEW_FEATURE", "RELEASE=2 WRONG_RESULTS=1")
+    later = load_daemons("results_server", "", "RELEASE=3 WRONG_RESULTS=1 HAS_NEW_FEATURE")
+    new = create_engine("daemon", {"old": old.simulator.builds["new"], "new": later.simulator.builds["new"]})
+    assert recheck_first_hit(old, new, [PLAIN], ("new", "old")).inconclusive_reasons
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals the removal of the correct build")

@@ -10,6 +10,7 @@ from typing import Final, NamedTuple
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from forkhunt.files.build_settings import split_build
 from forkhunt.model.build import Build
@@ -23,6 +24,7 @@ from forkhunt.model.upgrades import (
     list_upgrades,
     restrict_upgrades,
 )
+from forkhunt.runtimes.native.archive import unpack_build
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.binding import (
     Binding,
@@ -32,7 +34,7 @@ from forkhunt.triage.binding import (
     list_bindings,
 )
 
-_FRAGMENT: Final = re.compile(rb"[^\0]{8,}")
+_FRAGMENT: Final = re.compile(rb"[^\0\n]{8,}")
 _SKETCH_LENGTH: Final = 4096
 # A build is another client's if it is this many times as similar to that one (journal/test-of-a-fix.md).
 _OTHER_CLIENT_FACTOR: Final = 4
@@ -50,13 +52,26 @@ class _Content(NamedTuple):
     upgrades_from: tuple[str, ...]
 
 
+@lru_cache(maxsize=8)
+def _read_fragments(build: Build) -> NDArray[np.uint32]:
+    """Return the sorted, distinct hashes of the fragments of `build`. Compressed files would share none."""
+    content = split_build(build)[0]
+    files = unpack_build(content, f"build {build.path}").values() if content.startswith(b"PK") else [content]
+    matches = chain.from_iterable(map(_FRAGMENT.finditer, files))
+    return np.unique(np.fromiter((zlib.crc32(match[0]) for match in matches), np.uint32))
+
+
+@lru_cache(maxsize=1024)
+def _count_shared_fragments(left: Build, right: Build) -> int:
+    return len(np.intersect1d(_read_fragments(left), _read_fragments(right), assume_unique=True))
+
+
 @lru_cache(maxsize=64)
 def _read_content(build: Build) -> _Content:
     content, settings = split_build(build)
     digest = hashlib.sha256(content)
     digest.update(msgspec.json.encode(settings.daemon, order="deterministic"))
-    hashes = np.fromiter((zlib.crc32(match[0]) for match in _FRAGMENT.finditer(content)), np.uint32)
-    sketch = frozenset(np.unique(hashes)[:_SKETCH_LENGTH].tolist())
+    sketch = frozenset(_read_fragments(build)[:_SKETCH_LENGTH].tolist())
     return _Content(
         digest.hexdigest(), settings.execution, sketch, settings.release_of, settings.upgrades_from
     )
@@ -90,6 +105,7 @@ class Lineage:
     """Relates `old_builds` to `new_builds`. Both are by client name."""
 
     def __init__(self, old_builds: Mapping[str, Build], new_builds: Mapping[str, Build]) -> None:
+        self._old_builds, self._new_builds = old_builds, new_builds
         self._old, self._new = (
             {
                 name: _read_content(builds[name])
@@ -149,7 +165,7 @@ class Lineage:
     def is_represented(self, old_name: str, other_names: Collection[str]) -> bool:
         """Test whether a current build descends from `old_name`, rather than from one of `other_names`."""
         return bool(self.list_copies(old_name)) or any(
-            all(self._similarities[old_name, new] > self._similarities[other, new] for other in other_names)
+            all(self.is_closer_to(new, old_name, other) for other in other_names)
             for new in self._list_descendants(old_name)
         )
 
@@ -166,8 +182,17 @@ class Lineage:
 
     def is_closer_to(self, new_name: str, old_name: str, other_name: str) -> bool:
         """Test whether the current `new_name` descends from `old_name`, rather than from `other_name`."""
+        if new_name in self.list_copies(old_name):
+            return True
         similarity, other_similarity = (self._similarities[name, new_name] for name in (old_name, other_name))
-        return new_name in self.list_copies(old_name) or similarity > other_similarity
+        if similarity > _OTHER_CLIENT_FACTOR * other_similarity:
+            return True
+        # Releases can differ by less than the estimate's error, and a share would favor the smaller one.
+        count, other_count = (
+            _count_shared_fragments(self._old_builds[name], self._new_builds[new_name])
+            for name in (old_name, other_name)
+        )
+        return count > other_count
 
     def list_upgrade_bindings(self, simulator: Simulator, scenario: Scenario) -> list[Binding]:
         """Return the bindings in which all upgrades of the old `scenario` have allowed pairs of their own."""

@@ -1,5 +1,6 @@
 // Finalizes a height every 200 ms, and serves GET /v/HEIGHT (the decision) and /r/HEIGHT (its execution results).
 // -DWRONG_RESULTS is the bug, at height 3. -DDISCARD_RESULTS answers "pruned" for all results.
+// With -DHAS_SCRIPT, the first line of /script has the amount of that error.
 #include <arpa/inet.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -16,6 +17,11 @@ const char *feature_texts[] = {TEXTS_64 TEXTS_64 TEXTS_64 TEXTS_64};
 #endif
 int main(void) {
     printf("release %d\n", RELEASE);
+#ifdef HAS_SCRIPT
+    int script_error;
+    fscanf(fopen("/script", "r"), "results_error = %d", &script_error);
+#define WRONG_RESULTS script_error
+#endif
     struct sockaddr_in address = {AF_INET, htons(8080), {htonl(INADDR_LOOPBACK)}};
     int listener = socket(AF_INET, SOCK_STREAM, 0);
     if (bind(listener, (void *)&address, sizeof address) || listen(listener, 8)) return 1;
