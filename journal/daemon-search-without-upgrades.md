@@ -13,3 +13,15 @@ All 8 campaigns now block, and two on a correct release are `clean`.
 **Cost.** Campaigns with `upgrades` plan fewer rounds. Those without `upgrades` or `release_of` generate the same scenarios as before.
 
 **Tests.** The last three in `tests/search/test_generated_faults.py`.
+
+## The gate
+
+`clean` now needs a run of each declared pair, in which the node kept its files and restarted. That minimum alone would have failed correct builds:
+with three pairs of Nerova releases, 393 scenarios and their small ones had each pair two or three times. So the first unit of a campaign begins with a
+short scenario for each pair. Its crash fired in 98 of 100 tries for Raft, and in all for Nerova (100), Tendermint (30), etcd (12) and CometBFT (12),
+without any report. A pair gets up to four tries.
+
+**Cost.** One short run for each pair and campaign. A stored campaign with `upgrades` has no such count, so it is `incomplete` until an upgrade of each pair
+is submitted to it, or another campaign replaces it.
+
+**Tests.** `test_clean_needs_a_run_of_each_declared_upgrade`, and the last two in `tests/search/test_upgrades.py`.

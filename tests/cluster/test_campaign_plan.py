@@ -252,3 +252,17 @@ def test_transactions_are_no_faults(cluster, worker):
     worker.submit_outcome(worker.take_task(tasks.ExploreTask), tasks.Explored(ExploreResult(statistics)))
     [reason] = cluster.admin.stop_campaign(campaign).verdict.reasons
     assert reason.message == "faults that fired: 2, below the minimum of 3"
+
+
+@pytest.mark.parametrize(
+    ("counts", "is_met"), [({}, False), ({"beta to alpha": 1}, False), ({"alpha to beta": 1}, True)]
+)
+def test_clean_needs_a_run_of_each_declared_upgrade(counts, is_met):
+    search = SearchOptions(upgrades=(("alpha", "beta"), ("beta", "beta")))
+    state, spec = CoordinatorState(), api.CampaignSpec(api.BuildSet("fake", 1, {}), search=search)
+    apply_record(state, (1, 0), records.CampaignStarted("campaign", "builds", spec, "admin", 0.0))
+    apply_record(state, (1, 1), records.CampaignClosed("campaign", "stopped", 1.0))
+    campaign = state.campaigns["campaign"]
+    campaign.statistics = msgspec.structs.replace(fake_engine.create_statistics(10), upgrade_counts=counts)
+    messages = [reason.message for reason in gate.evaluate_gate(state, campaign).reasons]
+    assert messages == ["runs with an upgrade from alpha to beta: 0, below the minimum of 1"] * (not is_met)

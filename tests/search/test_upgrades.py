@@ -7,6 +7,9 @@ from random import Random
 import pytest
 from msgspec import structs
 
+from forkhunt.cluster import tasks
+from forkhunt.cluster.worker.executor import _call_engine
+from forkhunt.cluster.worker.jobs import Job
 from forkhunt.engine.local import create_engine
 from forkhunt.files.build_settings import apply_settings
 from forkhunt.files.plugins import load_protocol
@@ -371,3 +374,44 @@ def test_rerun_of_a_hit_completes_the_restart_of_each_upgrade(
     request = RerunRequest((encode_scenario(scenario),), digests, old_builds=old)
     reports = create_engine("nerova", new).rerun(request).reports
     assert [(report.kind, report.client) for report in reports] == [("client_failure", "c-3")]
+
+
+@pytest.mark.parametrize(
+    ("fields", "is_counted"),
+    [
+        ({}, True),
+        ({"down_ms": 5_000, "at": Match(2, type="finalize")}, True),
+        ({"disk": "wipe"}, False),
+        ({"at": Match(90, type="finalize")}, False),
+    ],
+    ids=["plain", "restart at one more height", "no files", "not fired"],
+)
+def test_only_a_restart_on_the_old_files_counts_as_an_upgrade(clean_simulator, tmp_path, fields, is_counted):
+    clean = clean_simulator.builds
+    engine = create_engine("nerova", create_releases(clean["c"], tmp_path, "c", "ab") | {"go": clean["go"]})
+    rule = structs.replace(Crash(at=Match(1, type="finalize"), nodes=(0,), down_ms=1, client="c-2"), **fields)
+    result = engine.run_scenarios([encode_scenario(structs.replace(UPGRADING, rules=(rule,)))], ())
+    assert result.statistics.upgrade_counts == ({"c-1 to c-2": 1} if is_counted else {})
+
+
+def test_first_search_runs_each_declared_upgrade(clean_simulator, tmp_path):
+    """A random scenario has a given pair of side releases less than once in 100 times."""
+    clean, pairs = clean_simulator.builds, (("c-1", "c-2"), ("c-2", "c"), ("c-1", "c"))
+    builds = {name: create_release(clean["c"], tmp_path, name[-1], release_of="c") for name in ("c-1", "c-2")}
+    engine = create_engine("nerova", builds | dict(clean))
+    unit = tasks.ExploreTask(
+        id="unit",
+        build_set="builds",
+        campaign="campaign",
+        seed=0,
+        first_part=0,
+        part_count=1,
+        event_budget=1,
+        scenario_limit=1,
+        options=SearchOptions(upgrades=pairs),
+        corpus=tasks.FeedSnapshot("corpus"),
+        known=tasks.FeedSnapshot("builds"),
+    )
+    result = _call_engine(engine, Job(unit, "nerova", {}, []), (), ()).result
+    assert result.statistics.upgrade_counts.keys() == {"c-1 to c-2", "c-2 to c", "c-1 to c"}
+    assert not result.candidates and not result.reports

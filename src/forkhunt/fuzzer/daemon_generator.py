@@ -64,19 +64,8 @@ class DaemonGenerator:
         if has_plan:
             return plan_rounds(random, protocol, scenario)
         if has_upgrade:
-            scenario = self._add_upgrade(scenario, height)
+            scenario = generator.add_upgrade(scenario, random.choice(generator.options.upgrades), height)
         return add_rules(scenario, [self._generate_outage(scenario, height + 1)])
-
-    def _add_upgrade(self, scenario: Scenario, height: int) -> Scenario:
-        """Restart a node into a declared pair's target, after it has stored `height`."""
-        random, clients = self._random, list(scenario.clients)
-        old, new = random.choice(self._generator.options.upgrades)
-        releases = self._generator.list_releases(old)
-        nodes = [node for node in shuffle_nodes(random, range(len(clients))) if clients[node] in releases]
-        node = min(nodes, key=lambda node: clients[node] != old)
-        clients[node] = old
-        crash = Crash(at=Match(height, type="finalize"), nodes=(node,), down_ms=1, client=new)
-        return add_rules(structs.replace(scenario, clients=tuple(clients)), [crash])
 
     def _generate_outage(self, scenario: Scenario, height: int) -> Crash | Partition:
         """Leave only a quorum, for long enough that the others need a snapshot or block sync."""

@@ -3,16 +3,20 @@
 from collections.abc import Mapping, Sequence
 from random import Random
 from types import MappingProxyType
+from typing import Final
 
 from msgspec import structs
 
 from forkhunt.fuzzer import tuning
 from forkhunt.fuzzer.faults import FaultGenerator, add_twins
 from forkhunt.fuzzer.header import assign_clients, choose_byzantine, create_cluster
+from forkhunt.model.groups import shuffle_nodes
 from forkhunt.model.protocol import Protocol
-from forkhunt.model.scenario import MAX_HEIGHTS, Scenario, add_rules
-from forkhunt.model.upgrades import restrict_upgrades
+from forkhunt.model.scenario import MAX_HEIGHTS, Crash, Match, Scenario, add_rules
+from forkhunt.model.upgrades import Upgrade, restrict_upgrades
 from forkhunt.model.work import SearchOptions
+
+_UPGRADE_HEIGHT: Final = 3
 
 
 class Generator:
@@ -64,6 +68,27 @@ class Generator:
             self.random.choice((name, *self._releases.get(name, ()))) for name in scenario.clients
         )
         return structs.replace(scenario, clients=clients)
+
+    def generate_upgrade(self, upgrade: Upgrade) -> Scenario:
+        """Return a short scenario of the smallest size, whose only fault is `upgrade`."""
+        random, protocol = self.random, self.protocol
+        node_count = max(len(self.names), min(self.options.node_counts))
+        scenario = create_cluster(random, protocol, node_count, _UPGRADE_HEIGHT + 2)
+        scenario = structs.replace(scenario, genesis=protocol.generate_genesis(random, scenario))
+        scenario = protocol.generate_transactions(random, assign_clients(random, scenario, self.names, None))
+        return self.add_upgrade(scenario, upgrade, _UPGRADE_HEIGHT)
+
+    def add_upgrade(self, scenario: Scenario, upgrade: Upgrade, height: int) -> Scenario:
+        """Restart a node from the source of `upgrade` into its target, after it has stored `height`."""
+        (old, new), clients = upgrade, list(scenario.clients)
+        releases = self.list_releases(old)
+        nodes = [
+            node for node in shuffle_nodes(self.random, range(len(clients))) if clients[node] in releases
+        ]
+        node = min(nodes, key=lambda node: clients[node] != old)
+        clients[node] = old
+        crash = Crash(at=Match(height, type="finalize"), nodes=(node,), down_ms=1, client=new)
+        return add_rules(structs.replace(scenario, clients=tuple(clients)), [crash])
 
     def add_faults(self, scenario: Scenario, count: int) -> Scenario:
         """Add `count` faults of a few kinds."""

@@ -8,6 +8,7 @@ from msgspec import structs
 from forkhunt.fuzzer.cpu_meter import CpuMeter
 from forkhunt.model.finding import Cause
 from forkhunt.model.scenario import Scenario, get_action
+from forkhunt.model.upgrades import format_upgrade, list_fired_upgrades
 from forkhunt.model.work import Statistics
 from forkhunt.observers.daemon_states import count_states, list_event_names
 from forkhunt.observers.symptoms import list_symptoms
@@ -30,6 +31,7 @@ class RunCounter:
         self._fired_counts: Counter[str] = Counter()
         self._compared_counts: Counter[str] = Counter()
         self._state_counts: Counter[str] = Counter()
+        self.upgrade_counts: Counter[str] = Counter()
 
     def compute_cost(self) -> int:
         """Return all work since construction, experiments included."""
@@ -40,10 +42,12 @@ class RunCounter:
     ) -> list[Cause | None]:
         """Count one run. Return the known cause of each divergence, or None for a candidate.
 
-        A run that `is_small` only assists: it adds nothing to the counters by which a gate judges a campaign.
+        A run that `is_small` only assists: a gate counts nothing of it but its upgrades.
         """
         self.counts["client_failure_count"] += len(result.failures)
         self.counts["deviation_count"] += bool(result.deviations)
+        if not result.has_pending_restart and result.ending != "stopped":
+            self.upgrade_counts.update(map(format_upgrade, list_fired_upgrades(scenario, result.fired_rules)))
         if is_small:
             self.counts["small_scenario_count"] += 1
             self.counts["small_event_count"] += result.event_count
@@ -90,6 +94,7 @@ class RunCounter:
             compared_counts=dict(self._compared_counts),
             state_counts=dict(self._state_counts),
             build_work=self.build_work,
+            upgrade_counts=dict(sorted(self.upgrade_counts.items())),
         )
         return structs.replace(statistics, **self.counts)
 

@@ -1,6 +1,6 @@
 """What the stages of one work unit share."""
 
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 from msgspec import structs
 
@@ -10,6 +10,7 @@ from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.run_counter import RunCounter
 from forkhunt.model.dictionary import DictionaryRandom
 from forkhunt.model.scenario import Scenario
+from forkhunt.model.upgrades import format_upgrade
 from forkhunt.model.work import AuditSample, ExploreRequest, FeedbackSources, SearchOptions
 from forkhunt.observers.constants import load_dictionary
 from forkhunt.observers.deviations import run_with_shadows
@@ -17,6 +18,8 @@ from forkhunt.observers.probing import has_no_reports
 from forkhunt.runtimes.work_clock import WorkBudget
 from forkhunt.simulator.releases import group_releases
 from forkhunt.simulator.result import RunResult
+
+_MAX_UPGRADE_ATTEMPTS: Final = 4
 
 
 class Trial(NamedTuple):
@@ -49,6 +52,18 @@ class SearchUnit:
         """Return the generator of one stage."""
         random, releases = self.create_random(stage_name), group_releases(self.simulator)
         return Generator(random, self.simulator.protocol, tuple(releases), options, releases)
+
+    def run_upgrades(self) -> None:
+        """Run each declared upgrade once. The gate needs that, and a short search can miss a pair."""
+        generator = self.create_generator("upgrades", self.request.options)
+        for upgrade in self.request.options.upgrades:
+            # The chosen node can skip the height of its crash, or be no member of the cluster.
+            for _ in range(_MAX_UPGRADE_ATTEMPTS):
+                scenario = generator.generate_upgrade(upgrade)
+                trial = self.run_scenario(scenario, has_shadows=self.feedback.shadows)
+                self.counter.add_run(*trial, is_unique=False, is_small=True)
+                if self.counter.upgrade_counts[format_upgrade(upgrade)]:
+                    break
 
     def run_scenario(
         self, scenario: Scenario, *, has_shadows: bool = False, collects_features: bool = False

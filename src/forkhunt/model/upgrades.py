@@ -53,6 +53,23 @@ def list_intended_upgrades(scenario: Scenario) -> set[Upgrade]:
     return {item for node in restarts for item in _list_consecutive_upgrades(clients[node], restarts[node])}
 
 
+def list_fired_upgrades(scenario: Scenario, fired_rules: Container[int]) -> set[Upgrade]:
+    """Return the upgrades in a run of `scenario` whose nodes kept their files."""
+    rules = tuple(rule for index, rule in enumerate(scenario.rules) if index in fired_rules)
+    wiped = {node for rule in rules if isinstance(rule, Crash) and rule.disk == "wipe" for node in rule.nodes}
+    clients, restarts = list_first_clients(scenario), _group_restarts(structs.replace(scenario, rules=rules))
+    return {
+        item
+        for node in restarts.keys() - wiped
+        for item in _list_consecutive_upgrades(clients[node], restarts[node])
+    }
+
+
+def format_upgrade(upgrade: Upgrade) -> str:
+    """Return "OLD to NEW". No client name has a space."""
+    return " to ".join(upgrade)
+
+
 def restrict_upgrades(scenario: Scenario, allowed: Container[Upgrade]) -> Scenario:
     """Return `scenario` with a plain restart instead of each one that needs an upgrade outside `allowed`."""
     if all(upgrade in allowed for upgrade in list_upgrades(scenario)):

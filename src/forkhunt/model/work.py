@@ -108,6 +108,8 @@ class Statistics(Record):
     # By state of a described daemon: the scenarios that reached it.
     state_counts: dict[str, int] = {}
     build_work: dict[str, int] = {}
+    # By `format_upgrade`: the runs, small ones too, in which a node restarted on another build's files.
+    upgrade_counts: dict[str, int] = {}
 
     def get_fault_counts(self) -> dict[str, int]:
         """Return `fired_counts` without the transactions, which are no faults."""
@@ -139,7 +141,7 @@ class ExploreRequest(Record):
     `event_budget` is in units of the work clock (runtimes/work_clock.py). The scheduler can exceed it.
     `known` must hold only causes that reproduce on these builds. The result's `coverage` is measured in
     `coverage_share` of the nodes of its runs. Unless a node runs out of fuel or a run is stopped, the share
-    changes nothing else.
+    changes nothing else. One that `is_first` in its campaign begins with a run of each declared upgrade.
     """
 
     seed: int
@@ -151,6 +153,7 @@ class ExploreRequest(Record):
     known: tuple[Cause, ...] = ()
     known_reports: tuple[KnownReport, ...] = ()
     coverage_share: float = 0.0
+    is_first: bool = False
 
 
 class DuplicateHits(Record):

@@ -16,6 +16,7 @@ from forkhunt.cluster.coordinator.waivers import classify_report
 from forkhunt.cluster.records import ReportAdded
 from forkhunt.cluster.tasks import AnalyzeTask, ConfirmTask, MinimizeTask, RecheckTask, RerunTask
 from forkhunt.model.inheritance import UNREPRODUCED_FINDING, UNREPRODUCED_REPORT
+from forkhunt.model.upgrades import format_upgrade
 
 MAX_LISTED_ITEMS: Final = 100
 # The kind of subject for evidence that its own builds no longer show. No later builds can prove its fix.
@@ -204,6 +205,8 @@ def _find_unmet_minimums(campaign: CampaignState) -> Iterator[Reason]:
         description = f"heights at which {name} was compared with another build"
         compared_count = statistics.compared_counts.get(name, 0) - repeated.get(name, 0)
         counts[description] = (compared_count, gate.min_compared_heights)
+    for upgrade in (format_upgrade(pair) for pair in campaign.spec.search.upgrades if pair[0] != pair[1]):
+        counts[f"runs with an upgrade from {upgrade}"] = (statistics.upgrade_counts.get(upgrade, 0), 1)
     for description, (count, minimum) in counts.items():
         if count < minimum:
             yield Reason("minimum", f"{description}: {count}, below the minimum of {minimum}")

@@ -128,6 +128,7 @@ def _call_engine(
                 options=task.options,
                 corpus=corpus,
                 coverage_share=COVERAGE_SHARE,
+                is_first=task.first_part + job.part == 0,
                 known=known,
                 known_reports=known_reports,
             )
