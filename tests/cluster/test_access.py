@@ -3,6 +3,7 @@
 import hashlib
 import ssl
 
+import fake_engine
 import msgspec
 import pytest
 import urllib3
@@ -264,3 +265,19 @@ def test_rate_limit_applies_to_each_identity(cluster, monkeypatch):
     with pytest.raises(UnavailableError, match="requests a second"):
         reader.get_health()
     cluster.connect_client("coordinator-0", "worker").get_health()
+
+
+def test_limited_reader_gets_no_link_to_a_hidden_finding(cluster, worker, monkeypatch):
+    worker.save_finding("own")
+    [own] = cluster.list_finding_ids()
+    hidden_cause = msgspec.structs.replace(fake_engine.create_cause("hidden"), clients=("beta",))
+    monkeypatch.setattr(fake_engine, "create_cause", lambda _: hidden_cause)
+    worker.save_finding("hidden")
+    [hidden] = set(cluster.list_finding_ids()) - {own}
+    cluster.admin.make_decision(api.DecisionRequest("1", "merge", own, "one cause", hidden))
+    issue_certificate(cluster.directory / "tls", "alpha-team", "reader", "alpha")
+    reader = ClusterClient(cluster.config, "alpha-team")
+
+    assert cluster.admin.get_finding(own).finding.merged_into == hidden
+    assert reader.get_finding(own).finding.merged_into is None
+    assert [item.merged_into for item in reader.list_findings()] == [None]

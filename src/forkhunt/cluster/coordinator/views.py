@@ -172,6 +172,7 @@ def describe_finding(
     reasons = []
     if status == "inconclusive":
         reasons = [_RESTRICTED_MESSAGE] if client else _list_inconclusive_reasons(state, builds, finding)
+    target = get_merge_target(state, finding)
     return Finding(
         id=finding,
         signature=cause.signature,
@@ -181,7 +182,7 @@ def describe_finding(
         hit_count=state.hit_counts.get(finding, 0),
         atom_count=occurrence.atom_count,
         minimized_atom_count=occurrence.minimized_atom_count,
-        merged_into=get_merge_target(state, finding),
+        merged_into=target if target and is_finding_visible(state, target, client) else None,
         status=status,
         inconclusive_reasons=tuple(reasons),
         first_hit_cpu_seconds=builds.first_hit_cpu_seconds.get(finding),
