@@ -7,7 +7,8 @@ were `blocked` in the real directory. Without the quotes, the next option became
 
 **Cause.** Python reads an empty path as `.`, and the parser takes any argument as an option's value.
 
-**Fix.** Every command refuses an empty argument, and another of its options in the place of a value. The documented rollback had the same
+**Fix.** Every command refuses an empty argument, and another of its options in the place of a value, also the second
+of `--export-disk`. `clients pack` refuses an empty source in `--data`. The documented rollback had the same
 fault: with `DIR` unset, it would have moved `/*`. It now stops.
 
 **Test.** `tests/cli/test_missing_values.py`.

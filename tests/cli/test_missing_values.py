@@ -13,6 +13,8 @@ from forkhunt.cli.main import run_command
         (["cluster", "init", "--cluster", "--json"], "--cluster needs a value"),
         (["cluster", "backup", ""], "after 'backup' is empty"),
         (["gate", "id", "--identity", ""], "after '--identity' is empty"),
+        (["replay", "b.bundle", "--export-disk", "0", "--json"], "--export-disk needs a value"),
+        (["clients", "pack", "/bin/true", "--output", "p", "--data", "=/data"], "source of --data is empty"),
         (["gate", "id", "--junit", "--wait"], "--junit needs a value"),
         (["gate", "id", "--markdown", "--timeout=1s"], "--markdown needs a value"),
     ],

@@ -10,6 +10,7 @@ from forkhunt.cli.output import JsonOption, print_progress, print_result
 from forkhunt.files.atomic_file import write_atomically
 from forkhunt.files.loading import load_build, validate_build_size
 from forkhunt.model.build import RuntimeName
+from forkhunt.model.errors import InputError
 from forkhunt.model.scenario_codec import format_scenario
 
 EXIT_CHECK_FAILED: Final = 1
@@ -90,6 +91,8 @@ def run_pack(
 
     validate_build_size(executable)
     pairs = [item.partition("=") for item in data or ()]
+    if not all(source for source, _, _ in pairs):
+        raise InputError("the source of --data is empty; write . for the current directory")
     locations = [(Path(source), path or str(Path(source).absolute())) for source, _, path in pairs]
     write_atomically(output, pack_executable(executable, libraries or (), locations, print_progress))
     build = load_build(output)

@@ -15,10 +15,16 @@ def check_values(command: Any, arguments: Sequence[str]) -> None:
         if isinstance(command, TyperGroup):
             command = command.commands.get(argument, command)
     options = {name: item for item in command.params if isinstance(item, TyperOption) for name in item.opts}
+    option, remaining_count = "", 0
     for previous, argument in pairwise(("forkhunt", *arguments)):
         if not argument:
             raise InputError(f"the argument after {previous!r} is empty")
         if argument.endswith("=") and argument[:-1] in options:
             raise InputError(f"the value of {argument[:-1]} is empty")
-        if previous in options and not options[previous].is_flag and argument.partition("=")[0] in options:
-            raise InputError(f"{previous} needs a value, but the option {argument} follows it")
+        name, separator, _ = argument.partition("=")
+        if name not in options:
+            remaining_count = max(0, remaining_count - 1)
+        elif remaining_count:
+            raise InputError(f"{option} needs a value, but the option {argument} follows it")
+        elif not options[name].is_flag:
+            option, remaining_count = name, options[name].nargs - len(separator)
