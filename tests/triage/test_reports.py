@@ -287,6 +287,15 @@ def test_removal_of_the_other_suspect_is_no_fix(load_patched, tmp_path):
     assert "removed instead of fixed" in rerun_report(report, old, {"go": old["c"], "c": rebuilt})
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without a broken rule, either can be faulty")
+def test_revert_to_the_other_suspect_is_a_fix(load_patched, clean_simulator):
+    correct = clean_simulator.builds
+    old = {"c": load_patched("parent-unchecked").simulator.builds["c"], "go": correct["c"]}
+    reports = submit_scenarios(create_engine("nerova", old), substitute_client(WRONG_PARENT, "rust", "go"))
+    report = next(report for report in reports if report.kind == "deviation")
+    assert rerun_report(report, old, correct) == ""
+
+
 def test_removal_of_the_sanitized_variant_is_no_fix(load_patched, clean_simulator, tmp_path):
     engine = load_patched("heap-overread")
     (report,) = submit_scenarios(engine, structs.replace(WITH_TRANSACTION, sanitized=True))

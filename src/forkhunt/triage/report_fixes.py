@@ -21,12 +21,14 @@ from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator
 from forkhunt.triage.attribution.code_paths import list_failing_nodes
 from forkhunt.triage.attribution.occurrences import Occurrence
 from forkhunt.triage.binding import Binding
+from forkhunt.triage.deviation_checks import list_rule_breaking_side
 from forkhunt.triage.faulty_outputs import UNKNOWN, OutputChecker
 from forkhunt.triage.inputs.replay import apply_recorded_inputs
 from forkhunt.triage.moved_triggers import MovedTriggers, TriggerSearch, replace_triggers
 from forkhunt.triage.reports import (
     STALL_KINDS,
     find_report_evidence,
+    find_reported_deviation,
     is_report_shown,
     list_evident_reports,
     list_stall_references,
@@ -111,7 +113,8 @@ def _generate_doubts(
             yield Doubt("missing_sanitizer")
     # Without the other suspect, nothing would contradict the one that remains.
     unchanged = list(filter(lineage.list_copies, report.suspects))
-    if unchanged and not all(lineage.is_represented(name, unchanged) for name in report.suspects):
+    removed = {name for name in report.suspects if unchanged and not lineage.is_represented(name, unchanged)}
+    if removed and not removed.issubset(_list_rule_breaking_suspects(succession, report)):
         variants = succession.bind_scenario(scenario, report.suspects) if report.kind in STALL_KINDS else ()
         if (report.needs_shadows and not showing) or any(
             is_stalled(simulator.run(item)) for item in variants
@@ -139,6 +142,15 @@ def _generate_doubts(
         if doubt:
             yield doubt
         remaining, showing = _remove_builds(remaining, report, showing | affected), set()
+
+
+def _list_rule_breaking_suspects(succession: Succession, report: Report) -> tuple[str, ...]:
+    """Return the side of a tied deviation that the rule monitor shows to be the faulty one, if any."""
+    if report.kind != "deviation" or not report.suspects:
+        return ()
+    simulator, scenario = apply_recorded_inputs(succession.old_simulator, *_get_smallest_form(report))
+    deviation = find_reported_deviation(scenario, run_report_scenario(simulator, scenario, report), report)
+    return list_rule_breaking_side(simulator, scenario, deviation) if deviation else ()
 
 
 def _remove_builds(succession: Succession, report: Report, names: set[str]) -> Succession | None:
@@ -222,6 +234,8 @@ def _check_reported_output(
     match find_report_evidence(scenario, result, report):
         case Deviation() as deviation:
             check = checker.check_deviation(deviation)
+            if check.outcome == "uncontested" and (side := _list_rule_breaking_suspects(succession, report)):
+                check = OutputChecker(succession, encoded, inputs, side).check_deviation(deviation)
         case Violation() as violation:
             check = checker.check_violations([violation])
         case ClientFailure() as failure:
