@@ -16,6 +16,7 @@ from test_reports import submit_scenarios
 
 from forkhunt.engine.local import create_engine
 from forkhunt.files.build_settings import apply_settings
+from forkhunt.files.loading import load_scenario
 from forkhunt.model.scenario import Crash, Match, Submit
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.settings import BuildSettings
@@ -128,6 +129,19 @@ def test_upgrade_of_another_client_does_not_test_the_missing_one(load_builds, re
     }
     [doubt] = list_doubts(find_report(old, UPGRADE, "client_failure"), old, new)
     assert "have no such pair" in doubt
+
+
+@pytest.mark.parametrize("is_fixed", [True, False], ids=["fixed", "finishing_build_removed"])
+def test_fix_of_the_suspect_that_avoided_a_stall_of_the_protocol(
+    load_builds, rebuild_client, monkeypatch, is_fixed
+):
+    monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 5)
+    old, new = load_builds(bugs=["held-out-07"]), load_builds()
+    if not is_fixed:
+        new = {"c": new["c"], "go": rebuild_client(new["go"])}
+    report = find_report(old, load_scenario(GATE_INPUTS / "avoided-stall.toml"), "stall")
+    assert (report.client, report.suspects) == (None, ("c", "go", "rust"))
+    assert bool(list_doubts(report, old, new)) != is_fixed
 
 
 def test_fix_of_a_stall_whose_variants_have_other_reasons_is_conclusive(load_builds):

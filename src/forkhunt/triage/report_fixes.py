@@ -16,6 +16,7 @@ from forkhunt.model.work import RerunRequest
 from forkhunt.runtimes.interface import Runtime
 from forkhunt.runtimes.wasm.sanitized import select_sanitized_runtime
 from forkhunt.simulator.oracle import Divergence, Finalization
+from forkhunt.simulator.releases import count_clients
 from forkhunt.simulator.result import ClientFailure, RunResult
 from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator
 from forkhunt.triage.attribution.code_paths import list_failing_nodes
@@ -37,6 +38,7 @@ from forkhunt.triage.reports import (
 from forkhunt.triage.rerun import skip_rejected_scenario
 from forkhunt.triage.reworded_failures import RewordedFailure
 from forkhunt.triage.stalls import Stall, attribute_stall, is_stalled, is_waiting_for_timeouts
+from forkhunt.triage.substitution import create_uniform_scenario
 from forkhunt.triage.succession import Succession
 from forkhunt.triage.successor_restarts import list_affected_successors
 from forkhunt.triage.timing_variants import MissedInputs, TimingVariants
@@ -243,6 +245,8 @@ def _check_reported_output(
         case Finalization() | Divergence():
             check = UNKNOWN
         case Stall() if report.is_attributed and compares_timings and not showing:
+            if _is_stall_unanimous(succession, report, simulator, scenario):
+                return _OutputResult()
             return _compare_runs(succession, report, simulator, scenario, result)
         case None if report.kind == "self_contradiction" and any(
             item.client == report.client for item in result.contradictions
@@ -376,6 +380,31 @@ def _is_stall_excused(
         return True
     references = list_stall_references(old_simulator, variant, report)
     return bool(references) and not any(old_simulator.run(item).ending == "finished" for item in references)
+
+
+def _is_stall_unanimous(
+    succession: Succession, report: Report, old_simulator: Simulator, scenario: Scenario
+) -> bool:
+    """Test whether each current build stalls alone, as most old clients of a tie do.
+
+    The faulty suspect was then one that finished. The rerun decides whether the shared stall blocks.
+    """
+    # Without comparable outputs, correct builds can differ in whether they finish.
+    if report.client or not report.suspects or not old_simulator.protocol.has_comparable_outputs:
+        return False
+    lineage, stalling = succession.lineage, _list_stalling_alone(old_simulator, scenario)
+    finishing = set(old_simulator.client_names) - stalling
+    if not 0 < count_clients(old_simulator, finishing) < count_clients(old_simulator, stalling) or not all(
+        lineage.is_represented(name, stalling) and not lineage.list_copies(name) for name in finishing
+    ):
+        return False
+    variant = next(iter(succession.bind_scenario(scenario, report.suspects)))
+    return _list_stalling_alone(succession.simulator, variant) == set(succession.simulator.client_names)
+
+
+def _list_stalling_alone(simulator: Simulator, scenario: Scenario) -> set[str]:
+    names = simulator.client_names
+    return {name for name in names if is_stalled(simulator.run(create_uniform_scenario(scenario, name)))}
 
 
 def _compare_stalls(
