@@ -24,6 +24,8 @@ from forkhunt.model.work import RerunRequest
 from forkhunt.protocols.nerova.inputs.transaction_types import BatchStep, Transaction
 from forkhunt.simulator.simulator import SIMULATOR_VERSION
 from forkhunt.triage import tuning
+from forkhunt.triage.succession import Succession
+from forkhunt.triage.upgrade_checks import list_failing_upgrade_targets
 
 # ruff: noqa: F811
 
@@ -395,13 +397,21 @@ def test_upgrade_from_the_skipped_release_is_no_fix_of_one_that_skips_it(
 
 
 @pytest.mark.parametrize("is_target_changed", [True, False])
-def test_changed_source_is_a_fix_only_beside_an_unchanged_target(
-    load_builds, rebuild_client, is_target_changed
+@pytest.mark.parametrize("clients", [("c",), ("c", "c-previous")])
+def test_changed_source_is_a_fix_only_as_a_suspect_beside_an_unchanged_target(
+    load_builds, rebuild_client, is_target_changed, clients
 ):
-    """With two changed builds, the source can be a later release that merely lacks the faulty code."""
+    """Otherwise the source can be a later release that merely lacks the faulty code."""
     faulty = load_builds("trap-on-old-format", "longer-pause", "later-timestamp")
     old = create_release_pair(load_builds()["c"], faulty)
     target = rebuild_client(faulty["c"]) if is_target_changed else faulty["c"]
     new = create_release_pair(load_builds("second-disk-format")["c"], faulty | {"c": target})
-    doubts = list_doubts(find_report(old, UPGRADE, "client_failure"), old, new)
-    assert any("files of the old" in doubt for doubt in doubts) == is_target_changed
+    succession = Succession(create_engine("nerova", new).simulator, old)
+    targets = list_failing_upgrade_targets(
+        succession,
+        succession.old_simulator,
+        UPGRADE,
+        lambda simulator, variant, _: bool(simulator.run(variant).failures),
+        clients,
+    )
+    assert ("c" in targets) == (is_target_changed or "c-previous" not in clients)

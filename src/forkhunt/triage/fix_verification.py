@@ -327,6 +327,7 @@ class FixVerifier:
             smallest.simulator,
             smallest.scenario,
             lambda simulator, variant, _: bool(simulator.run(variant).divergences),
+            suspects,
         )
         return [FixReason("failed_upgrade", targets)] if targets else []
 

@@ -134,7 +134,9 @@ def _generate_doubts(
         showing |= copies
     if compares_timings:
         old_run = apply_recorded_inputs(succession.old_simulator, *_get_smallest_form(report))
-        targets = list_failing_upgrade_targets(succession, *old_run, partial(_has_report_kind, report))
+        targets = list_failing_upgrade_targets(
+            succession, *old_run, partial(_has_report_kind, report), report.named_clients
+        )
         if targets := tuple(name for name in targets if name not in showing):
             yield Doubt("failed_upgrade", targets)
     # The report or the doubt on one successor can be waived, so each of the others needs its own evidence.

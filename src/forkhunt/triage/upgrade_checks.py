@@ -65,13 +65,15 @@ def list_failing_upgrade_targets(
     old_simulator: Simulator,
     scenario: Scenario,
     is_hit: Callable[[Simulator, Scenario, Binding], bool],
+    suspects: Collection[str],
 ) -> tuple[str, ...]:
     """Return the current builds that are still `is_hit` when the old source of an upgrade restarts into them.
 
     If the current source descends from another old release, it need not write the files that the bug needs.
     `scenario` is a hit of `old_simulator`, and `is_hit` also gets the binding of a variant.
+    `suspects` are the old builds that can be at fault.
     """
-    if not (replaced_sources := list(_list_replaced_sources(succession, scenario))):
+    if not (replaced_sources := list(_list_replaced_sources(succession, scenario, suspects))):
         return ()
     current, old_simulator = succession.simulator, succession.apply_current_clock(old_simulator)
     identity = {name: name for name in succession.old_digests}
@@ -101,7 +103,9 @@ def list_failing_upgrade_targets(
     return tuple(sorted(targets))
 
 
-def _list_replaced_sources(succession: Succession, scenario: Scenario) -> Iterator[tuple[str, Binding, str]]:
+def _list_replaced_sources(
+    succession: Succession, scenario: Scenario, suspects: Collection[str]
+) -> Iterator[tuple[str, Binding, str]]:
     """Yield each old source that has no current build of its own, a binding that keeps it, and its target."""
     if not (upgrades := sorted(list_intended_upgrades(scenario))):
         return
@@ -114,9 +118,9 @@ def _list_replaced_sources(succession: Succession, scenario: Scenario) -> Iterat
         shipped = lineage.list_copies(target) if lineage.is_downgrade((source, target)) else []
         for new_target in (name for name in lineage.list_successors(target) if name not in shipped):
             sources = [old for old, new in pairs if new == new_target]
-            # Beside a changed target, a changed source can be a later release without the faulty code.
-            is_target_unchanged = new_target in lineage.list_copies(target)
-            kept = sources if is_target_unchanged else set(sources).intersection(lineage.list_copies(source))
+            # Any other changed source can be a later release that merely lacks the faulty code.
+            can_fix_source = source in suspects and new_target in lineage.list_copies(target)
+            kept = sources if can_fix_source else set(sources).intersection(lineage.list_copies(source))
             if sources and not any(_is_same_release(succession, name, source) for name in kept):
                 binding = lineage.list_bindings(())[0] | {source: _SOURCE_NAME, target: new_target}
                 yield source, binding, new_target
