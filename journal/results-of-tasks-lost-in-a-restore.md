@@ -17,4 +17,7 @@ so the task is assigned again.
 **Limits.** A result for builds that no restored campaign has is still rejected: the builds themselves can be lost. That precedes any waiver of the restore
 for those builds, since a waiver needs a campaign. Hits that a unit of a lost campaign omitted are counted, but cannot be regenerated.
 
-**Tests.** The last four in `tests/cluster/test_restore.py`.
+**Open.** A model tester of the operator's tools read that the same holds if the backup has those digests only under other client names. That rejection can follow the waiver.
+A result has only the id of its build set, and its scenarios have the lost names, so keeping it needs a change to the workers' requests and a campaign to hold it. That was not built.
+
+**Tests.** The four before the expected failure at the end of `tests/cluster/test_restore.py`.

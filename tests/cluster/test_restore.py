@@ -10,7 +10,7 @@ from typing import NamedTuple
 import fake_engine
 import msgspec
 import pytest
-from cluster_harness import COORDINATORS, STORAGE_NODES, ScriptedWorker, get_codes, wait_until
+from cluster_harness import COORDINATORS, STORAGE_NODES, ScriptedWorker, create_spec, get_codes, wait_until
 from create_fixtures import read_entries, replay_entries
 from fake_engine import Behavior, create_cause, create_reproduction
 
@@ -396,3 +396,16 @@ def test_worker_sends_its_coverage_again_after_a_restore(cluster, tmp_path):
     restore_alone(cluster, tmp_path / "backup")
     assert expected
     assert cluster.wait_until_settled(campaign).verdict.coverage == expected
+
+
+@pytest.mark.xfail(strict=True, raises=RequestError, reason="a result has only the id of its build set")
+def test_divergence_of_lost_client_names_reaches_the_verdict_on_their_digests(cluster, worker, tmp_path):
+    campaign = worker.run_clean_campaign()
+    create_backup(cluster.config, "admin", tmp_path / "backup")
+    builds = fake_engine.write_builds(cluster.directory / "inputs", Behavior())
+    renamed = {f"{name}-2": build for name, build in builds.items()}
+    cluster.admin.start_campaign(create_spec(renamed, scenario_limit=4), renamed)
+    unit = worker.take_task(tasks.ExploreTask)
+    restore_alone(cluster, tmp_path / "backup")
+    worker.complete_unit(unit, "bug")
+    assert "work" in get_codes(cluster.admin.get_verdict(campaign))
