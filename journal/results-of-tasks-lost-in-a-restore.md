@@ -20,4 +20,5 @@ for those builds, since a waiver needs a campaign. Hits that a unit of a lost ca
 **Open.** A model tester of the operator's tools read that the same holds if the backup has those digests only under other client names. That rejection can follow the waiver.
 A result has only the id of its build set, and its scenarios have the lost names, so keeping it needs a change to the workers' requests and a campaign to hold it. That was not built.
 
-**Tests.** The four before the expected failure at the end of `tests/cluster/test_restore.py`.
+**Tests.** In `tests/cluster/test_restore.py`, the four from `test_divergence_of_a_campaign_that_a_restore_has_lost_blocks_its_builds` on.
+`test_divergence_of_lost_client_names_reaches_the_verdict_on_their_digests` is an expected failure.

@@ -17,6 +17,7 @@ from test_reports import submit_scenarios
 from forkhunt.engine.local import create_engine
 from forkhunt.files.build_settings import apply_settings
 from forkhunt.files.loading import load_scenario
+from forkhunt.model.finding import Cause
 from forkhunt.model.scenario import Crash, Match, Submit
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.settings import BuildSettings
@@ -415,3 +416,13 @@ def test_changed_source_is_a_fix_only_as_a_suspect_beside_an_unchanged_target(
         clients,
     )
     assert ("c" in targets) == (is_target_changed or "c-previous" not in clients)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one hit does not show that a build is correct")
+def test_recheck_of_a_shipped_bug_names_only_the_release_that_keeps_it(load_builds, rebuild_client):
+    faulty = load_builds("parent-id-reward")
+    old = create_release_pair(rebuild_client(faulty["c"]), faulty)
+    scenario = structs.replace(RARE_ID, clients=("go", "rust", "c-previous", "c"))
+    new = create_release_pair(faulty["c"], load_builds())
+    result = recheck_scenario(old, new, scenario, Cause("", "", ("c", "c-previous")))
+    assert result.cause.clients == ("c-previous",)
