@@ -33,4 +33,4 @@ A control with erased disks failed, and was removed. An erased node catches up p
 
 **What has no fix.** A release can change every block and also refuse the old files, or the bug can need state that no file has. Then nothing
 leads the new build to the trigger, and its runs equal those of a complete fix. The only safe answer would be `inconclusive` for every fix of a report without an
-intervention. Scenarios with crashes or twins are not restarted either. `tests/triage/test_report_doubts.py` has an expected failure.
+intervention. Daemons, and scenarios with crashes or twins, have [another control](restart-on-faulty-files.md). `tests/triage/test_report_doubts.py` has an expected failure.

@@ -19,6 +19,7 @@ Now the scenario must have no crash, each old build must give its value on those
 |---|---|
 | Wipe the node, so that all shadows catch up | It tests only the catch-up path. A fix of that path alone would pass. |
 | A separate run for each old and new build | Their inputs differ, so a shift in timing could pass for a fix. |
+| For a stall, accept a successor that finishes after a restart on the old chain | One that discards the old files catches up past the faulty height, and so finishes with the bug. Not built. |
 
 **What remains.** A fork, vote, failure or recovery that needs one exact timing, if an unrelated change takes the successor off the run, or outputs are not comparable.
 No run then reaches the faulty code, in a fixed build or in one that only moved the bug, so no test of outputs can tell them apart.

@@ -24,18 +24,19 @@ And on a wrong snapshot of the suspect, a fixed build that discards it was accus
 (`test_restart_shows_a_rare_bug_at_height_2`, `test_fix_that_discards_the_faulty_files_is_fixed`).
 
 A further model tester showed that clocks 1 ms ahead kept that chain within the 10 ms window of a rare bug, which gave a wrong `fixed`. They are 1,000 s ahead now.
-If the wrong snapshot needs certain block ids, the control has a correct one, and the fix that discards it stays `inconclusive` (an expected failure; no fix was attempted).
+If the wrong snapshot needs certain block ids, the control has a correct one, and the fix that discards it stays `inconclusive` (an expected failure). Excusing every node on whose files a correct old build
+is wrong too was rejected without a trial: a release that discards the files and keeps the rare faulty write would then be `fixed`.
 
 For Tendermint, a successor that repeats the faulty vote as a shadow now rules out a fix, even if its other outputs differ.
 
-**What remains.** Without a mask, two bugs with one symptom still count for each other if the release takes the successor off the old run, and no restart can
-bring it back: in daemons and Raft, in forks, and where the bug needs state that a restart discards (`test_fix_of_a_frequent_bug_is_no_fix_of_a_rare_one_that_needs_uptime`, an expected failure).
+**What remains.** Without a mask, two bugs with one symptom still count for each other if the release takes the successor off the old run, and no
+[restart](restart-on-faulty-files.md) can bring it back, as where the bug needs state that a restart discards (`test_fix_of_a_frequent_bug_is_no_fix_of_a_rare_one_that_needs_uptime`, an expected failure).
 The same holds for a second bug in a larger form of one finding.
 
 | Option | Why not |
 |---|---|
 | Require the original's height | The frequent bug hits there too. |
-| Restart a daemon or a Raft node into the successor | Its files can already have the old build's fault, and no other client can supply correct ones, so true fixes would be `inconclusive`. |
+| Restart a daemon or a Raft node into the successor, without a control | Its files can already have the old build's fault, and no other client can supply correct ones, so true fixes would be `inconclusive`. |
 | Refuse every timing test without a mask | No daemon's fix would be `fixed`. |
 
 **Cost.** One diagnosis, and one masked run for each old hit. Up to 15 core-seconds of restarts for each form that shadows do not decide.

@@ -26,7 +26,7 @@ a constant offset, which keeps every interval. Timing variants kept the duration
 | Look for an intervention that makes the successor repeat the output | Inverting the corrected comparison does that to a true fix too. |
 
 Only the search around the finding, or the campaign, can find the new trigger (`test_other_constant_is_no_fix_for_a_bug_of_one_amount`, an expected failure).
-The same holds for a timeout that moves a bug beyond those factors.
+The same holds for a timeout that moves a bug beyond or between those factors (`test_timeout_that_moves_a_bug_beyond_all_variants_is_no_fix`, another).
 
 **Cost.** Up to 12 more variants for each timing test. The true fix of a bug that needs one exact lateness is `inconclusive`, since the old build rarely shows it
 in the variants. Scaled variants also hit less often. For a raftkv fork with a second leader, 11% diverged instead of 18%, and 3 of 373 with that rule instead of 11 of 268,

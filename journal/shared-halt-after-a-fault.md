@@ -61,7 +61,8 @@ A sixth showed that one limit also shortens a fault that the livelock needs, so 
 A livelock of seven nodes was still `clean`, because a run ended during a round change, which looked like a lasting split. Such a run is now repeated up to twice, with a later end.
 
 **What remains.** The default of `is_stall_allowed` is true, which daemons and third-party plug-ins keep: nothing says what their protocols
-promise with a wrong clock or a Byzantine node. A shared halt that only ever ends in an allowed state is not seen either,
+promise with a wrong clock or a Byzantine node (`test_halt_that_all_daemons_share_after_a_clock_skew_blocks`, and for a change of Raft's membership
+`test_shared_halt_of_raft_after_two_commands_blocks`; both are expected failures). A shared halt that only ever ends in an allowed state is not seen either,
 nor a livelock that needs injected votes for nearly all the rounds that a run can reach.
 
 In 32,332 generated scenarios with twins on correct Nerova builds, most with one honest stake of 0.1%, none stalled. Of 6,912 on Tendermint, one did,

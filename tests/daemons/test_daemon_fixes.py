@@ -10,17 +10,19 @@ from forkhunt.engine.local import create_engine
 from forkhunt.files.build_settings import split_build
 from forkhunt.files.loading import load_campaign
 from forkhunt.model.finding import Cause
-from forkhunt.model.scenario import Crash, Match, Scenario
+from forkhunt.model.scenario import Crash, Match, Scenario, Skew
 from forkhunt.model.scenario_codec import encode_scenario
-from forkhunt.model.work import RecheckRequest
+from forkhunt.model.work import RecheckRequest, RerunRequest
 from forkhunt.runtimes.native.archive import pack_executable
 
 SOURCES = Path(__file__).with_name("fixes")
-DESCRIPTIONS = {
-    "torn_state": """\
+LOG_DESCRIPTION = """\
 directories = ["/data"]
 log.finalized = 'finalized height=(?P<height>\\d+) value=(?P<value>\\w+)'
-""",
+"""
+DESCRIPTIONS = {
+    "torn_state": LOG_DESCRIPTION,
+    "chain_bugs": LOG_DESCRIPTION,
     "results_server": """\
 query = { port = 8080, path = "/v/$height", field = "result", skip = "pruned", \
 results = { port = 8080, path = "/r/$height", field = "result" } }
@@ -83,6 +85,35 @@ def test_pruned_results_are_no_fix(load_daemons, macros, reason_count):
     )
     reasons = recheck_first_hit(old, new, [PLAIN]).inconclusive_reasons
     assert ["report that value" in reason for reason in reasons] == [True] * reason_count
+
+
+@pytest.mark.parametrize("is_fixed", [False, True])
+@pytest.mark.parametrize("fault", ["ABORT", "WRONG_VALUE"])
+def test_fix_of_a_frequent_bug_is_no_fix_of_a_rare_one(load_daemons, fault, is_fixed):
+    rare_bug = f"FAULT={fault} RARE_BUG"
+    old = load_daemons("chain_bugs", "", f"RELEASE=2 {rare_bug} FREQUENT_BUG")
+    new = load_daemons("chain_bugs", "ID_SHIFT=7", f"RELEASE=3 ID_SHIFT=7 {'' if is_fixed else rare_bug}")
+    scenario = structs.replace(PLAIN, heights=5, clients=("new", "old", "old"), stakes=(1,) * 3)
+    if fault == "WRONG_VALUE":
+        reasons = recheck_first_hit(old, new, [scenario]).inconclusive_reasons
+    else:
+        [report] = old.run_scenarios([encode_scenario(scenario)], ()).reports
+        report = structs.replace(report, minimized_scenario=report.scenario)
+        builds, digests = old.simulator.builds, old.simulator.digests
+        assert not new.rerun(
+            RerunRequest((report.scenario,), digests, reports=(report,), old_builds=builds)
+        ).reports
+        reasons = new.take_observations().inconclusive_reasons
+    assert ["on the inputs of the old run, new" in reason for reason in reasons] == [True] * (not is_fixed)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a protocol may halt while a clock is wrong")
+def test_halt_that_all_daemons_share_after_a_clock_skew_blocks(load_daemons):
+    bug = "FAULT=pause() FREQUENT_BUG"
+    engine = load_daemons("chain_bugs", bug, f"RELEASE=2 {bug}")
+    scenario = structs.replace(PLAIN, heights=5, rules=(Skew(nodes=(0, 1), offset_ms=1),))
+    [report] = engine.run_scenarios([encode_scenario(scenario)], ()).reports
+    assert report.is_blocking
 
 
 @pytest.mark.parametrize("error", [1, 2, 3])

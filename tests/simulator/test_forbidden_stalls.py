@@ -62,7 +62,7 @@ def list_blocking_clients(client, **fields):
     runtimes = {name: ScriptedRuntime(client) for name in "ab"}
     for runtime in runtimes.values():
         runtime.has_protocol_timers = False
-    engine = LocalEngine(Simulator(load_protocol("nerova"), runtimes))
+    engine = LocalEngine(Simulator(load_protocol(fields.get("protocol", "nerova")), runtimes))
     (report,) = engine.run_scenarios([encode_scenario(structs.replace(SCENARIO, **fields))], ()).reports
     return report.named_clients if report.is_blocking else None
 
@@ -124,6 +124,38 @@ def test_raft_allows_a_stall_only_after_a_change_of_membership(command, expected
     scenario = structs.replace(SCENARIO, protocol="raft", byzantine=(), rules=(Submit(transaction=command),))
     state = StalledState({0: 1}, {0: 1}, (1,) * 4)
     assert load_protocol("raft").is_stall_allowed(scenario, state) == expected
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        commands.Propose(),
+        pytest.param(
+            commands.Change(0, "absent"),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="correct libraries can halt after a change"
+            ),
+        ),
+    ],
+    ids=["proposal", "change"],
+)
+def test_shared_halt_of_raft_after_two_commands_blocks(monkeypatch, command):
+    """A halt after one command would block as that of a default cluster."""
+    monkeypatch.setattr(type(load_protocol("raft")), "find_violations", lambda *_: ())
+    command_counts, client = {}, create_client(lambda node: 1)
+
+    def run_step(item):
+        count = 0 if item.kind == abi.START else command_counts[item.node] + (item.kind == abi.SUBMIT)
+        command_counts[item.node] = count
+        if (item.kind, count) == (abi.SUBMIT, 2):
+            return [
+                abi.encode_record(abi.SEND, abi.BROADCAST, b"m"),
+                *client(item._replace(kind=abi.MESSAGE)),
+            ]
+        return client(item)
+
+    rules = (Submit(at=Match(time_ms=1), transaction=command),) * 2
+    assert list_blocking_clients(run_step, protocol="raft", byzantine=(), rules=rules) == ("a", "b")
 
 
 def test_halt_that_needs_a_slow_network_blocks():

@@ -209,6 +209,20 @@ def test_other_constant_is_no_fix_for_a_bug_of_one_amount(load_builds, edit_patc
     assert not is_fixed(recheck_scenario(load_builds("rare-credit"), new, create_transfer_scenario(9173)))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no variant has the new time")
+def test_timeout_that_moves_a_bug_beyond_all_variants_is_no_fix(load_builds, edit_patch):
+    bug = edit_patch("timer-lateness", "_ms == 1237", "_ms - 1450 < 150")
+    new = load_builds(bug, edit_patch("longer-pause", "{130, 0}", "{2000, 0}"))
+    base = load_scenario(GATE_INPUTS / "pause-1337.toml")
+    scenario, moved = (
+        structs.replace(base, rules=(structs.replace(base.rules[0], duration_ms=item),))
+        for item in (1637, 3537)
+    )
+    if not create_engine("nerova", new).simulator.run(moved).divergences:
+        pytest.fail("the new builds must diverge after a pause of 3537 ms")
+    assert not is_fixed(recheck_scenario(load_builds(bug), new, scenario))
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a restart discards the state that the rare bug needs"
 )

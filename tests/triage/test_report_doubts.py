@@ -163,6 +163,38 @@ def test_fix_of_a_frequent_stall_does_not_prove_that_of_a_rare_one_without_inter
     assert list_doubts(find_report(old), old, load_builds("rare-stall", "later-timestamp"))
 
 
+def create_crash_fields(height):
+    return {"rules": (Crash(at=Match(height, type="finalize"), nodes=(2,), down_ms=1),)}
+
+
+@pytest.mark.parametrize("is_fixed", [False, True])
+@pytest.mark.parametrize(
+    ("bugs", "rare_bug", "fields", "block_id"),
+    [
+        ("two-stalls", "rare-stall", create_crash_fields(5), "0xFC6028"),
+        ("two-trap-conditions", "rare-trap-condition", create_crash_fields(6), "0xFC6028"),
+        ("two-trap-conditions", "rare-trap-condition", {"byzantine": (3,), "twins": (3,)}, "0x09408A"),
+    ],
+    ids=["crash", "crash_at_the_last_height", "twin"],
+)
+def test_rare_bug_is_not_fixed_with_the_frequent_one_in_a_scenario_with_faults(
+    load_builds, tmp_path, bugs, rare_bug, fields, block_id, is_fixed
+):
+    for name in (bugs, rare_bug, "later-timestamp"):
+        text = (GATE_INPUTS / f"{name}.patch").read_text()
+        (tmp_path / f"{name}.patch").write_text(text.replace("0xFC6028", block_id))
+    old = load_builds(bugs, directory=tmp_path)
+    new = load_builds("later-timestamp", *[rare_bug] * (not is_fixed), directory=tmp_path)
+    scenario = structs.replace(RARE_ID, **fields)
+    report = next(
+        item for item in submit_scenarios(create_engine("nerova", old), scenario) if item.is_blocking
+    )
+    # The report of a stall omits the rules that it does not need.
+    encoded = encode_scenario(scenario)
+    doubts = list_doubts(structs.replace(report, scenario=encoded, minimized_scenario=encoded), old, new)
+    assert ["still does" in doubt for doubt in doubts] == [True] * (not is_fixed)
+
+
 @pytest.mark.parametrize("simulator_version", [SIMULATOR_VERSION - 1, SIMULATOR_VERSION])
 def test_report_that_another_simulator_version_no_longer_shows_is_a_doubt(load_builds, simulator_version):
     old = load_builds("parent-id-trap")

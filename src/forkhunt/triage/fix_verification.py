@@ -36,6 +36,7 @@ from forkhunt.triage.reproduction import find_divergence
 from forkhunt.triage.rerun import generate_neighbors, rerun_scenarios, retarget_rules, skip_rejected_scenario
 from forkhunt.triage.stalls import attribute_stall, is_stalled
 from forkhunt.triage.succession import Succession
+from forkhunt.triage.successor_restarts import list_diverging_successors
 from forkhunt.triage.timing_variants import MissedInputs, TimingVariants
 from forkhunt.triage.unit_result import UnitResultBuilder, extend_to_restart
 from forkhunt.triage.upgrade_checks import list_failing_upgrade_targets
@@ -181,7 +182,9 @@ class FixVerifier:
             reasons.append(FixReason("missed_rules"))
         reasons += self._list_output_reasons(cause, old_runs[0], cases, output_check)
         if output_check.outcome == "unknown" and not reasons:
-            reasons += self._compare_timings(builder, old_runs[0], cases, self._list_suspects(cause), seed)
+            reasons += self._compare_timings(
+                builder, old_runs[0], cases, self._list_suspects(cause), seed, output_check.output
+            )
             if output_check.output and reasons in ([FixReason("rare_timing")], [FixReason("uncovered_hits")]):
                 reasons.clear()
         if not reasons:
@@ -338,6 +341,7 @@ class FixVerifier:
         cases: Sequence[_BoundCase],
         suspects: Sequence[str],
         seed: int,
+        omitted_output: Output | None,
     ) -> list[FixReason]:
         """Run timing variants of `smallest` until one diverges, or return why their success shows no fix."""
         cases = [case for case in cases if case.is_smallest]
@@ -378,9 +382,18 @@ class FixVerifier:
                 break
         if missed.rejecting_clients:
             return [FixReason("rejected_transactions", tuple(sorted(missed.rejecting_clients)))]
-        if variants.is_conclusive:
+        if not variants.is_conclusive:
+            return [FixReason("uncovered_hits" if uncovered_count > variants.hit_count else "rare_timing")]
+        protocol = self._simulator.protocol
+        # `find_restart_dispute` tests a difference in execution between comparable builds.
+        has_own_test = protocol.has_comparable_outputs and not is_fork(protocol, original.divergence)
+        if omitted_output or has_own_test or old_hits.has_mask:
             return []
-        return [FixReason("uncovered_hits" if uncovered_count > variants.hit_count else "rare_timing")]
+        find_old_hit = partial(old_hits.find_old_hit, old_simulator)
+        clients = list_diverging_successors(
+            self._succession, suspects, smallest.simulator, original, find_old_hit
+        )
+        return [FixReason("disputed_output", clients)] if clients else []
 
     def _bind_variant(
         self, variant: Scenario, original: Scenario, cases: Sequence[_BoundCase]

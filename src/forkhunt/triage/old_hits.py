@@ -50,6 +50,11 @@ class OldHitFilter:
         forks = (hit for hit in self._last_hits if is_fork(protocol, hit.divergence))
         return next((hit for hit in forks if not list_fork_violations(self._simulator, hit)), None)
 
+    @property
+    def has_mask(self) -> bool:
+        """Whether an old hit has the finding's cause. Otherwise it can be one of any bug with its symptom."""
+        return bool(self._mask)
+
     @cached_property
     def _mask(self) -> Mask:
         """The stored evidence can be that of other builds, so the original gets a diagnosis of its own."""

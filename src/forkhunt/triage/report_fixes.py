@@ -279,7 +279,8 @@ def _compare_runs(
         report.kind in STALL_KINDS and not report.form.is_exact
     )
     if outcome == _OutputResult() and is_ambiguous:
-        clients = list_affected_successors(succession, report, old_simulator, scenario)
+        is_old_hit = partial(_is_old_hit, old_simulator, report)
+        clients = list_affected_successors(succession, report, old_simulator, scenario, is_old_hit)
         return _create_doubt("repeated_output", clients) if clients else outcome
     return outcome
 

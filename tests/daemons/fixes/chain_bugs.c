@@ -1,0 +1,35 @@
+// Finalizes a height every 20 ms. The chain's id is the wall clock of the first start, plus ID_SHIFT.
+// RARE_BUG needs one id, and FREQUENT_BUG one in three. Either makes FAULT happen at height 4.
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <time.h>
+#include <unistd.h>
+#define ABORT abort()
+#define WRONG_VALUE value++
+#ifndef ID_SHIFT
+#define ID_SHIFT 0
+#endif
+int main(void) {
+    setvbuf(stdout, NULL, _IOLBF, 0);
+    printf("release %d\n", RELEASE);
+    struct { long id, height; } state;
+    int file = open("/data/state", O_RDWR | O_CREAT, 0644);
+    if (read(file, &state, sizeof state) != sizeof state) {
+        struct timespec now;
+        usleep(1000000); // A skew starts after the first step.
+        clock_gettime(CLOCK_REALTIME, &now);
+        state.id = (now.tv_sec - 1) % 100 * 1000 + now.tv_nsec / 1000000 + ID_SHIFT, state.height = 0;
+    }
+    while (usleep(20000), ++state.height) {
+        long value = 1000 * state.id + 10 * state.height;
+#ifdef RARE_BUG
+        if (state.height == 4 && state.id == 0) FAULT;
+#endif
+#ifdef FREQUENT_BUG
+        if (state.height == 4 && state.id % 3 == 1) FAULT;
+#endif
+        pwrite(file, &state, sizeof state, 0);
+        printf("finalized height=%ld value=%ld\n", state.height, value);
+    }
+}

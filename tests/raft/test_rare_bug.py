@@ -1,0 +1,32 @@
+"""The fix of a frequent bug does not show that of a rare one, also without a second release to compare."""
+
+from pathlib import Path
+
+import pytest
+from msgspec import structs
+
+from forkhunt.model.scenario import Scenario
+from forkhunt.model.scenario_codec import encode_scenario
+from forkhunt.model.work import RerunRequest
+
+PATCH = Path(__file__).with_name("clock-bugs.patch")
+SCENARIO = Scenario(version=1, protocol="raft", heights=6, clients=("go", "rust", "rust"), stakes=(1,) * 3)
+
+
+@pytest.mark.parametrize("is_fixed", [False, True])
+def test_fix_of_a_frequent_panic_is_no_fix_of_a_rare_one(build_clients, load_engine, tmp_path, is_fixed):
+    text = (
+        PATCH.read_text()
+        .replace("Shift     = 0", "Shift = 5000")
+        .replace("FrequentBug = true", "FrequentBug = false")
+    )
+    (patch := tmp_path / "next.patch").write_text(text.replace("= true", "= false") if is_fixed else text)
+    old, new = (load_engine(build_clients(protocol="raft", patches=[path])) for path in (PATCH, patch))
+    [report] = old.run_scenarios([encode_scenario(SCENARIO)], ()).reports
+    report = structs.replace(report, minimized_scenario=report.scenario)
+    request = RerunRequest(
+        (report.scenario,), old.simulator.digests, reports=(report,), old_builds=old.simulator.builds
+    )
+    assert not new.rerun(request).reports
+    reasons = new.take_observations().inconclusive_reasons
+    assert ["go still does" in reason for reason in reasons] == [True] * (not is_fixed)
