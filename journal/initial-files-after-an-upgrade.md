@@ -9,7 +9,9 @@
 **Fix.** A stored directory on the same disk now keeps the initial files of its path. Stored files still take precedence. Since a power loss can undo that
 `mkdir`, the changes of such an initial file can be lost with it.
 
-**Cost.** A stored run with such an upgrade can differ, since the node now has those files. If the new release renames that directory, the initial files
+**Cost.** A run with such an upgrade has another trace digest. Another model tester showed that a stored fork then no longer replayed, so
+recordings without the new key `merges_initial_files` keep the earlier behavior (`tests/native/test_earlier_recordings.py`).
+If the new release renames that directory, the initial files
 that it never changed are at the old path again after a restart, as before.
 
 **Test.** `test_upgrade_adds_its_initial_files_to_a_created_directory` in `tests/native/test_ext4.py`.

@@ -17,6 +17,10 @@ words of the matched text, unless:
 The same tester showed that a pattern such as `FATAL` left too few words, and that levels such as `WRN` or CometBFT's `I[` were not known.
 A match of fewer than three words now adds the words of its whole line, and words are compared by their first six letters.
 
+Another model tester got `inconclusive` for a true fix: after a restart every release logged `recovered state from checkpoint file`, and the failure was
+`cannot recover ...`. The old run's only restart had failed, so it lacked that line. Ordinary lines now also come from a harmless restart of each old
+build. And if the failure has a negation, a line needs one too, or an error's level.
+
 Searching the executables for the text was rejected: a true fix can delete the message, and a library can contain it.
 
 **What remains.** A line with other words, or at a lower level, passes: a fix that recovers can log any line. That is an expected failure.
@@ -24,4 +28,4 @@ Searching the executables for the text was rejected: a true fix can delete the m
 **Cost.** For a logged failure, twice the runs of the new builds. A true fix that recovers, but logs nearly the same words without a lower level,
 is `inconclusive`.
 
-**Tests.** `test_reworded_failure_line_is_no_fix` and the next three in `tests/native/test_moved_reports.py`.
+**Tests.** `test_reworded_failure_line_is_no_fix`, the next three and `test_line_of_a_successful_restart_is_no_reworded_failure` in `tests/native/test_moved_reports.py`.

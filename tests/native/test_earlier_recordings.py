@@ -39,3 +39,8 @@ def test_replay_on_other_builds_compares_types(tmp_path, capsys):
     path = write_release(tmp_path, {"string": '"1"', "number": "1", "other": "1"})
     run_command(["replay", str(BUNDLE_PATH), "--builds", str(path)])
     assert "'1 as a string'" in capsys.readouterr().out
+
+
+def test_finding_whose_upgrade_lacked_an_initial_file_still_replays():
+    # Commit ab81701 saved this fork, after an upgrade that did not get the new release's /data/config.
+    assert run_command(["replay", str(PROGRAMS.parent / "hidden-initial-file.bundle")]) == 0

@@ -195,3 +195,21 @@ def test_user_can_exclude_a_line_from_the_failure_pattern(list_reasons):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fix that recovers can log any line too")
 def test_failure_line_with_other_words_is_no_fix(list_reasons):
     assert list_failure_reasons(list_reasons, "faulty", "E0109 cannot decode the saved state")
+
+
+@pytest.mark.parametrize(
+    ("failure_line", "old_line", "line"),
+    [
+        ("FATAL: checkpoint checksum", "checkpoint checksum verified", "checkpoint checksum verified"),
+        ("FATAL: cannot recover state from checkpoint", "started", "recovered state from checkpoint"),
+    ],
+)
+def test_line_of_a_successful_restart_is_no_reworded_failure(list_reasons, failure_line, old_line, line):
+    settings = "log.failure = 'FATAL: .*'\nenvironment = {{ FAILURE_LINE = '{}', RECOVERY_LINE = '{}' }}"
+    assert not list_reasons(
+        Crash(at=Match(4, type="truncate", path="/data/state"), nodes=(0,), disk="cache"),
+        "faulty-twice /data/state 4",
+        "correct-twice /data/state 4",
+        old_settings=settings.format(failure_line, old_line),
+        settings=settings.format(failure_line, line),
+    )

@@ -55,6 +55,7 @@ class Launch(NamedTuple):
     extends_syncs: bool = False
     refuses_remaps: bool = False
     ignores_early_keepalive: bool = False
+    hides_initial_files: bool = False
 
 
 class Daemon(ABC):

@@ -49,6 +49,7 @@ class StartPayload(Struct, omit_defaults=True):
     - `refuses_remaps`: `mremap` of anonymous memory fails, so that `realloc` copies.
     - `ignores_early_keepalive`: a socket sends no probe if keepalive was set before `connect`.
     - `ignores_lost_heights`: the final query does not return to a height that had only errors.
+    - `hides_initial_files`: a directory that an earlier release created has no initial files.
     """
 
     heights: int
@@ -61,6 +62,7 @@ class StartPayload(Struct, omit_defaults=True):
     refuses_remaps: bool = False
     ignores_early_keepalive: bool = False
     ignores_lost_heights: bool = False
+    hides_initial_files: bool = False
 
 
 def encode_message(message_type: int, height: int, round_number: int, body: bytes) -> bytes:

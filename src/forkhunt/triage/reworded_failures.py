@@ -4,13 +4,16 @@ import re
 from collections.abc import Iterable, Iterator
 from typing import Final
 
+from msgspec import structs
+
 from forkhunt.model.daemon import Daemon
 from forkhunt.model.failures import LOGGED_FAILURE
-from forkhunt.model.scenario import Scenario
+from forkhunt.model.scenario import MAX_HEIGHTS, Crash, Match, Scenario
 from forkhunt.runtimes.work_clock import exclude_work
 from forkhunt.simulator.result import ClientFailure
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.simulator.trace import TraceStep
+from forkhunt.triage.substitution import create_uniform_scenario
 from forkhunt.triage.succession import Succession
 
 _WORD: Final = re.compile(r"\b[a-z_]{3,}\b")
@@ -25,6 +28,8 @@ _LEVEL: Final = re.compile(
     r"(?P<low>^[wid](?:\[|\d{4} )|\b(?:warn|warning|wrn|notice|info|inf|debug|dbg|trace|trc)\b)"
     r"|^[ef](?:\[|\d{4} )|\b(?:fatal|ftl|panic|crit|critical|error|err)\b"
 )
+# Without its negation, the failure's text describes a success.
+_NEGATION: Final = re.compile(r"\b(?:cannot|no|not|unable|fail\w*|\w+n't)\b", re.IGNORECASE)
 
 
 def _find_words(text: str) -> frozenset[str]:
@@ -48,7 +53,8 @@ class RewordedFailure:
         words = _find_words(text)
         is_label = len(words) < _MIN_MESSAGE_WORD_COUNT
         self._word_sets = list(filter(None, (words, _find_words(line) if is_label else words)))
-        self._has_low_level = _has_low_level(line)
+        self._has_low_level, self._is_negated = _has_low_level(line), bool(_NEGATION.search(line))
+        self._has_restart_lines = False
         # The words of the failure in each similar line that is an ordinary one of the old builds.
         self._ordinary_words: set[frozenset[str]] = set()
 
@@ -68,11 +74,22 @@ class RewordedFailure:
                 if client in successors and not self._is_ordinary(words)
             }
             if lines:
-                old_lines = self._list_similar_lines(self._old_simulator, scenario)
-                self._ordinary_words.update(words for _, words in old_lines)
+                self._add_ordinary_lines(scenario)
             if clients := {client for client, words in lines if not self._is_ordinary(words)}:
                 return clients
         return set()
+
+    def _add_ordinary_lines(self, scenario: Scenario) -> None:
+        """Add those of `scenario`, whose only restart can be the failing one, and of a harmless restart."""
+        scenarios = [scenario]
+        if not self._has_restart_lines:
+            height, self._has_restart_lines = min(scenario.heights, MAX_HEIGHTS - 1), True
+            restart = Crash(at=Match(height, type="finalize"), nodes=(0,), disk="keep")
+            control = structs.replace(scenario, heights=height + 1, rules=(restart,))
+            scenarios += (create_uniform_scenario(control, name) for name in self._succession.old_digests)
+        for item in scenarios:
+            lines = self._list_similar_lines(self._old_simulator, item)
+            self._ordinary_words.update(words for _, words in lines)
 
     def _is_ordinary(self, words: frozenset[str]) -> bool:
         return any(words <= ordinary for ordinary in self._ordinary_words)
@@ -95,6 +112,8 @@ class RewordedFailure:
             text = line.decode(errors="replace")
             # A line that the old pattern matches is a failure, unless the user has excluded it since.
             if self._pattern.search(line) or (_has_low_level(text) and not self._has_low_level):
+                continue
+            if self._is_negated and not (_NEGATION.search(text) or _LEVEL.search(text.lower())):
                 continue
             line_words = _find_words(text)
             for words in self._word_sets:

@@ -8,6 +8,7 @@
 // "recovery" creates /data/marker, or with "renamed" /data/flag, at height 2, and writes nothing else unless
 // that file existed at the start.
 // With the variables FAILURE_LINE and START_LINE, it logs one instead of aborting, and one at each start.
+// It logs RECOVERY_LINE after it has read a checkpoint.
 #include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -68,6 +69,8 @@ int main(int argument_count, char **arguments) {
             abort();
         }
         puts(getenv("FAILURE_LINE"));
+    } else if (file >= 0 && getenv("RECOVERY_LINE")) {
+        puts(getenv("RECOVERY_LINE"));
     }
     if (getenv("START_LINE")) {
         puts(getenv("START_LINE"));

@@ -90,6 +90,7 @@ class DescribedDaemon(Daemon):
             extends_syncs=decoded.extends_syncs,
             refuses_remaps=decoded.refuses_remaps,
             ignores_early_keepalive=decoded.ignores_early_keepalive,
+            hides_initial_files=decoded.hides_initial_files,
             disks=tuple(map(expand, description.disks)),
             setup=tuple(tuple(map(expand, command)) for command in description.setup),
             processes=tuple(

@@ -34,7 +34,7 @@ class Volume(ABC):
         self.time_ms = 0
         self._initial_inodes = count(_FIRST_INITIAL_INODE)
         # As in `StartPayload`.
-        self.extends_syncs = False
+        self.extends_syncs = self.hides_initial_files = False
         # A crash model can count its operations, and then has the count at the start of the ending sync.
         self._operation_count = 0
         self._sync_start_count: int | None = None

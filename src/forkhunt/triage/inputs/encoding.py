@@ -82,6 +82,8 @@ class RunInputs(Struct, kw_only=True, omit_defaults=True, forbid_unknown_fields=
     has_early_keepalive: bool = False
     # False for a daemon's run from before the final query returned to the heights that had only errors.
     checks_lost_heights: bool = False
+    # False for a daemon's run from before an upgrade added initial files to a directory of the old release.
+    merges_initial_files: bool = False
 
 
 def compute_digest(*values: object) -> bytes:

@@ -70,6 +70,7 @@ class _Recorder:
             has_exact_syncs=protocol.has_connections,
             has_early_keepalive=protocol.has_connections,
             checks_lost_heights=protocol.has_connections,
+            merges_initial_files=protocol.has_connections,
             initial_weights=tuple(protocol.get_initial_weights(scenario)),
             transactions=tuple(protocol.encode_transactions(scenario)) if has_transactions else (),
         )

@@ -254,6 +254,7 @@ def load_recorded_inputs(
             "extends_syncs": payload.extends_syncs or not recorded.has_exact_syncs,
             "ignores_early_keepalive": payload.ignores_early_keepalive or not recorded.has_early_keepalive,
             "ignores_lost_heights": payload.ignores_lost_heights or not recorded.checks_lost_heights,
+            "hides_initial_files": payload.hides_initial_files or not recorded.merges_initial_files,
             "refuses_remaps": payload.refuses_remaps or simulator_version == 1,
         }
         # The plug-in never sets these fields, so they must not count as a change of the encoding.

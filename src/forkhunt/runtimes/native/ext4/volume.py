@@ -72,7 +72,7 @@ class Ext4Volume(Volume):
             origins[parent].append((name, number))
         for parent in numbers:
             # An earlier release can have created a directory that is an initial one of this release.
-            inode = tree.inodes.get(parent)
+            inode = None if self.hides_initial_files else tree.inodes.get(parent)
             created = [
                 (name, number)
                 for name, number in (inode.entries.items() if inode else ())
