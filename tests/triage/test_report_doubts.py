@@ -430,8 +430,8 @@ def test_upgrade_from_the_skipped_release_is_no_fix_of_one_that_skips_it(
 
 
 @pytest.mark.parametrize("is_target_changed", [True, False])
-@pytest.mark.parametrize("clients", [("c",), ("c", "c-previous")])
-def test_changed_source_is_a_fix_only_as_a_suspect_beside_an_unchanged_target(
+@pytest.mark.parametrize("clients", [("c",), ("c", "c-previous"), ("c-previous",)])
+def test_changed_source_is_a_fix_only_beside_an_unchanged_target_that_is_no_suspect(
     load_builds, rebuild_client, is_target_changed, clients
 ):
     """Otherwise the source can be a later release that merely lacks the faulty code."""
@@ -447,7 +447,7 @@ def test_changed_source_is_a_fix_only_as_a_suspect_beside_an_unchanged_target(
         lambda simulator, variant, _: bool(simulator.run(variant).failures),
         clients,
     )
-    assert ("c" in targets) == (is_target_changed or "c-previous" not in clients)
+    assert ("c" in targets) == (is_target_changed or "c" in clients)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="one hit does not show that a build is correct")

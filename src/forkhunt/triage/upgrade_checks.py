@@ -119,7 +119,8 @@ def _list_replaced_sources(
         for new_target in (name for name in lineage.list_successors(target) if name not in shipped):
             sources = [old for old, new in pairs if new == new_target]
             # Any other changed source can be a later release that merely lacks the faulty code.
-            can_fix_source = source in suspects and new_target in lineage.list_copies(target)
+            is_source_faulty = source in suspects and target not in suspects
+            can_fix_source = is_source_faulty and new_target in lineage.list_copies(target)
             kept = sources if can_fix_source else set(sources).intersection(lineage.list_copies(source))
             if sources and not any(_is_same_release(succession, name, source) for name in kept):
                 binding = lineage.list_bindings(())[0] | {source: _SOURCE_NAME, target: new_target}
