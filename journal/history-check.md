@@ -211,8 +211,13 @@ tasks (715 of 996 on 091e11e). For about 3 minutes of the faults, almost no task
 | Source | Exit code | `clean` replies | Worst failover | Note |
 |---|---|---|---|---|
 | ab81701, without the changes | 1 | 568 | 1.14 s | Tests shared its cores at idle priority. The second `failing` release began after 498 s. |
-| The first version, on ab81701 | 0 | 8,718 | 0.25 s | That release began after 112 s. |
-| The final version, before a rebase | 0 | 4,648 | 0.40 s | That release began after 211 s. |
-| The same | 0 | 6,210 | 0.45 s | The only one of the four without a log of each task. |
+| Version 1, on ab81701 | 0 | 8,718 | 0.25 s | That release began after 112 s. |
+| Version 2 (b8d7ecd), before a rebase | 0 | 4,648 | 0.40 s | That release began after 211 s. |
+| The same | 0 | 6,210 | 0.45 s | After 631 s |
+| Version 3, on ed38642 | 0 | 13,201 | 0.61 s | After 173 s |
+| The same | 0 | 3,674 | 0.25 s | After 693 s |
+| Version 4, on d1e9f97 | 0 | 2,554 | 0.21 s | After 429 s. The test suite shared the cores of both runs. |
+| The same | 0 | 1,490 | 0.29 s | After 478 s |
 
-The first row shows that the old scheduler did not always leave a cycle unfinished.
+The first row shows that the old scheduler did not always leave a cycle unfinished. Except in the second runs of versions 2 and 4,
+the workers also logged the start and end of each task.

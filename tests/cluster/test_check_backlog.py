@@ -10,6 +10,7 @@ from forkhunt.cluster.coordinator import tuning
 from forkhunt.model.work import DuplicateHits, ExploreResult, RecheckResult, Statistics
 
 PASSED = ExploreResult(fake_engine.create_statistics(1))
+FIXED = tasks.Rechecked(RecheckResult(Statistics()))
 TASK_CPU_S = 3.0
 
 
@@ -92,7 +93,49 @@ def test_rechecks_of_builds_that_a_confirmation_can_block_get_only_idle_executor
         worker.take_task(tasks.ConfirmTask)
     other = cluster.start_campaign(Behavior(salt=2))
     for task in worker.poll_tasks(2):
-        worker.submit_outcome(task, tasks.Rechecked(RecheckResult(Statistics())))
+        worker.submit_outcome(task, FIXED)
     assert recheck.build_set not in {task.build_set for task in worker.poll_tasks(8)}
     cluster.admin.stop_campaign(other)
     assert worker.take_task(tasks.RecheckTask).build_set == recheck.build_set
+
+
+def test_first_recheck_of_new_builds_runs_alone_in_a_busy_fleet(cluster, worker):
+    save_findings(cluster, worker, {"frequent": 100, "occasional": 10, "rare": 1})
+    searching = cluster.start_campaign()
+    for task in worker.poll_tasks(3):
+        worker.submit_outcome(task, FIXED)
+    worker.pass_reruns(searching)
+    cluster.start_campaign(Behavior(salt=1))
+    [first] = [task for task in worker.poll_tasks(8) if isinstance(task, tasks.RecheckTask)]
+    worker.submit_outcome(first, FIXED)
+    assert list(map(tasks.get_kind, worker.poll_tasks(2))) == ["recheck"] * 2
+
+
+def test_blocked_share_is_not_charged_for_the_time_before_builds_were_blocked(cluster, worker):
+    cluster.start_campaign(Behavior(bugs={"bug": 1}))
+    candidate = fake_engine.create_reproduction(b"scenario", "bug")
+    outcome = tasks.Explored(ExploreResult(Statistics(), candidates=(candidate,)))
+    worker.submit_outcome(unit := worker.take_task(tasks.ExploreTask), outcome, cpu_seconds=30.0)
+    worker.complete_analysis(worker.take_task(tasks.AnalyzeTask), "bug")
+    for _ in range(tuning.MIN_CONFIRMATION_COUNT):
+        worker.complete_confirmation(worker.take_task(tasks.ConfirmTask))
+    cluster.start_campaign()
+    worker.submit_outcome(worker.take_task(tasks.RecheckTask), FIXED, cpu_seconds=10.0)
+    assert worker.poll_tasks()[0].build_set == unit.build_set
+
+
+@pytest.mark.parametrize(("search_cpu_s", "rerun_count"), [(3.0, 4), (600.0, 2)])
+def test_builds_keep_their_share_if_new_hits_follow_their_settlement_at_once(
+    cluster, worker, search_cpu_s, rerun_count
+):
+    """A reader that polls the gate can have missed that `clean`."""
+    campaign = cluster.start_campaign(scenario_limit=4)
+    last_unit = worker.take_task(tasks.ExploreTask)
+    cluster.start_campaign(Behavior(salt=1))
+    first, second = worker.take_task(tasks.ExploreTask), worker.take_task(tasks.ExploreTask)
+    worker.submit_outcome(first, create_hits(first, 1))
+    worker.complete_unit(last_unit)
+    worker.pass_reruns(campaign)
+    assert cluster.admin.get_verdict(campaign).verdict == "clean"
+    worker.submit_outcome(second, create_hits(second, 10), cpu_seconds=search_cpu_s)
+    assert list(map(tasks.get_kind, worker.poll_tasks(8))).count("rerun") == rerun_count

@@ -40,9 +40,8 @@ def find_urgent_tasks(state: CoordinatorState, fleet: Fleet, shares: Shares, que
     if not queue.has_only_checks:
         yield from _find_confirmations(builds, fleet)
         yield from _find_analyses(builds, fleet, 0)
-        # That triage usually blocks the builds, and then their rechecks change no verdict.
-        if not (builds.saved or builds.get_tasks(ConfirmTask) or builds.get_tasks(AnalyzeTask)):
-            yield from _find_rechecks(state, builds, fleet)
+        if not builds.saved:
+            yield from islice(_find_rechecks(state, builds, fleet), _get_urgent_recheck_limit(builds, fleet))
         for task_type in _PLAIN_TASK_TYPES:
             yield from _find_unleased(builds, task_type, fleet)
         if builds.saved:
@@ -275,6 +274,15 @@ def _find_regenerations(
 
 def _find_unleased(builds: BuildState, task_type: type[Task], fleet: Fleet) -> Iterator[Task]:
     return (task for task_id, task in builds.get_tasks(task_type).items() if task_id not in fleet.leases)
+
+
+def _get_urgent_recheck_limit(builds: BuildState, fleet: Fleet) -> int | None:
+    """Triage or the first recheck often blocks `builds`, and then the other rechecks change no verdict."""
+    if builds.get_tasks(ConfirmTask) or builds.get_tasks(AnalyzeTask):
+        return 0
+    if get_kind(RecheckTask) in builds.cpu_seconds:
+        return None
+    return int(fleet.leases.keys().isdisjoint(builds.get_tasks(RecheckTask).keys()))
 
 
 def _find_rechecks(state: CoordinatorState, builds: BuildState, fleet: Fleet) -> Iterator[Task]:

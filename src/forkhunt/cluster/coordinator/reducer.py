@@ -70,9 +70,9 @@ def apply_record(state: CoordinatorState, position: Position, record: records.Lo
             _add_stored_task(state, stream, record.task)
         case records.TaskCompleted():
             _complete_task(state, record)
-            is_check = bool(state.builds[record.build_set].saved and (record.rechecked or record.rerun_end))
-            state.hints.add_cpu_seconds(Queue(record.build_set, is_check), record.cpu_seconds)
-            _update_unsettled_ids(state, state.builds[record.build_set])
+            builds, is_check = state.builds[record.build_set], bool(record.rechecked or record.rerun_end)
+            state.hints.add_cpu_seconds(Queue(builds.id, is_check and bool(builds.saved)), record.cpu_seconds)
+            _update_unsettled_ids(state, builds, has_grace_period=is_check and not builds.saved)
         case records.TaskFailed():
             _fail_task(state, record)
         case records.CorpusExtended():
@@ -89,6 +89,9 @@ def apply_record(state: CoordinatorState, position: Position, record: records.Lo
             _extend_feed(state, record.build_set, position, KnownCause(record.occurrence))
             findings.remove_occurrence(state.builds[record.build_set], record.occurrence)
         case records.OccurrenceSaved():
+            if not state.builds[record.occurrence.build_set].saved:
+                # The share that all blocked builds have together did not get that time.
+                state.hints.cpu_seconds.pop(Queue(record.occurrence.build_set), None)
             findings.save_occurrence(state, record)
             state.hints.ungrouped_ids.add(record.occurrence.build_set)
         case records.CauseAdded(cause=cause):
@@ -137,11 +140,15 @@ def _start_campaign(state: CoordinatorState, record: records.CampaignStarted) ->
             findings.update_recheck(state, builds, finding)
 
 
-def _update_unsettled_ids(state: CoordinatorState, builds: BuildState) -> None:
+def _update_unsettled_ids(
+    state: CoordinatorState, builds: BuildState, *, has_grace_period: bool = False
+) -> None:
     if builds.id not in state.hints.unsettled_ids or any(builds.tasks.values()):
         return
     if builds.saved or not reruns.count_tasks(state, builds):
         state.hints.unsettled_ids.remove(builds.id)
+        if has_grace_period:
+            state.hints.grace_seconds[builds.id] = tuning.SETTLEMENT_GRACE_S
 
 
 def _update_close_reason(state: CoordinatorState, campaign: CampaignState) -> None:

@@ -38,7 +38,9 @@ class Shares:
         self.ids_since_omission = {
             builds.id for builds in dropwhile(lambda item: not item.count_hits("unit"), state.builds.values())
         }
-        self._hints = state.hints
+        self._unsettled_ids = state.hints.unsettled_ids.union(
+            key for key in state.hints.grace_seconds if reruns.count_tasks(state, state.builds[key])
+        )
         # The share of each queue.
         self.names: dict[Queue, str] = {}
         self._executor_counts: Counter[str | Queue] = Counter()
@@ -68,8 +70,8 @@ class Shares:
                 self._cpu_seconds[key] += state.hints.cpu_seconds.get(queue, 0.0)
 
     def is_awaited(self, builds: BuildState) -> bool:
-        """Return whether `builds` is current, or has not settled since its last campaign closed."""
-        return builds.digest_key in self.current_keys or builds.id in self._hints.unsettled_ids
+        """Return whether `builds` is current, or has not settled for long since its last campaign closed."""
+        return builds.digest_key in self.current_keys or builds.id in self._unsettled_ids
 
     def _has_awaited_reruns(self, state: CoordinatorState, builds: BuildState) -> bool:
         """Test whether the blocked `builds` has reruns for which a closed campaign waits."""

@@ -324,6 +324,8 @@ class SchedulingHints(Struct):
     cpu_seconds: dict[Queue, float] = {}
     # The build sets that have had tasks ever since a campaign on them closed or got a scenario.
     unsettled_ids: set[str] = set()
+    # By build set that has just settled with a check: the fleet's CPU seconds in which tasks unsettle it.
+    grace_seconds: dict[str, float] = {}
     # The build sets with a saved form whose merges this coordinator has yet to look for.
     ungrouped_ids: set[str] = set()
     # By each id in a `HitsKept`, oldest first: the lowest position of its payload.
@@ -349,6 +351,9 @@ class SchedulingHints(Struct):
 
     def add_cpu_seconds(self, queue: Queue, seconds: float) -> None:
         """Count a completed task of `queue`."""
+        self.grace_seconds = {
+            key: left - seconds for key, left in self.grace_seconds.items() if left > seconds
+        }
         decay = math.exp(-seconds / tuning.USAGE_WINDOW_S)
         self.cpu_seconds = {key: value * decay for key, value in self.cpu_seconds.items()}
         self.cpu_seconds[queue] = self.cpu_seconds.get(queue, 0.0) + (1 - decay) * tuning.USAGE_WINDOW_S

@@ -58,6 +58,8 @@ MAX_ATTEMPTS: Final = 3
 FULL_RATE_SHARE: Final = 0.9
 # In CPU seconds: how long a build set's use of the fleet counts against it. Longer than most tasks.
 USAGE_WINDOW_S: Final = 60.0
+# In CPU seconds: how long settled builds keep their share. Their next check can precede any reader's query.
+SETTLEMENT_GRACE_S: Final = 120.0
 
 # The events of one unit: about three core-seconds.
 BASE_EVENT_BUDGET: Final = 3_000_000
