@@ -9,6 +9,7 @@ from cluster_harness import ScriptedWorker, ThreadCluster
 
 from forkhunt.cluster.api import Decision, DecisionRequest
 from forkhunt.cluster.coordinator import decisions, grouping
+from forkhunt.cluster.coordinator.decision_records import SYSTEM_ACTOR, SYSTEM_REASONS
 from forkhunt.cluster.coordinator.log import ReplicatedLog
 from forkhunt.cluster.coordinator.reducer import apply_record
 from forkhunt.cluster.coordinator.state import CoordinatorState
@@ -76,3 +77,18 @@ def test_concurrent_merges_that_form_a_cycle_leave_one_finding_unmerged(names: s
         assert grouping.list_merge_chain(state, "x") == ["x", *names]
         apply_record(state, (9, 0), DecisionMade(Decision("split", "split", "id-a", None, "", "admin", 9)))
         assert grouping.list_merge_chain(state, "b") == [*names[1:], "a"]
+
+
+def test_automatic_merge_that_is_saved_late_does_not_undo_the_split_of_an_admin() -> None:
+    manual = [
+        Decision("merge", "merge", "a", "b", "reason", "admin", 1),
+        Decision("split", "split", "merge", None, "reason", "admin", 2),
+    ]
+    automatic = Decision("late", "merge", "a", "c", SYSTEM_REASONS["merge"], SYSTEM_ACTOR, 0)
+    for index in range(len(manual) + 1):
+        state = CoordinatorState()
+        for stream, decision in enumerate([*manual[:index], automatic, *manual[index:]]):
+            apply_record(state, (stream, 0), DecisionMade(decision))
+        assert grouping.get_merge_target(state, "a") is None
+        apply_record(state, (9, 0), DecisionMade(Decision("new", "merge", "a", "c", "reason", "admin", 3)))
+        assert grouping.get_merge_target(state, "a") == "c"

@@ -51,6 +51,12 @@ def _update_merges(state: CoordinatorState, merge_id: str) -> None:
             # Earlier releases split the merges of an admin with the name `SYSTEM_ACTOR`.
             if any(is_automatic(merge) or not is_automatic(split) for split in splits):
                 state.merges[merge.subject].remove(key)
+            if not all(map(is_automatic, splits)):
+                state.split_finding_ids.add(merge.subject)
+            # A coordinator that was cut off can save an automatic merge after that split.
+            if merge.subject in state.split_finding_ids:
+                keys = state.merges[merge.subject]
+                keys -= {other for other in keys if is_automatic(state.decisions[other])}
 
 
 def list_merges(state: CoordinatorState, finding: str) -> list[Decision]:

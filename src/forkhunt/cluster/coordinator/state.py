@@ -379,6 +379,8 @@ class CoordinatorState(Struct, dict=True):
     merges: dict[str, set[str]] = {}
     # By the id of a merge: its key, and those of its splits.
     merge_keys: dict[str, set[str]] = {}
+    # The findings that an admin has split from another.
+    split_finding_ids: set[str] = set()
     # By digest key: one waiver of each subject, and the keys of all.
     waivers: dict[str, dict[str, Decision]] = {}
     waiver_keys: dict[str, set[str]] = {}
