@@ -96,6 +96,12 @@ def test_bug_can_move_to_a_write_that_the_crash_prevented(list_reasons):
     assert list_reasons(rule, "faulty-pair /data/state 4", "faulty-pair /data/statex 4")
 
 
+def test_bug_can_move_to_one_of_many_writes_that_the_crash_prevented(list_reasons):
+    rule = Crash(at=Match(4, type="create", path="/data/state"), nodes=(0,), disk="cache")
+    assert list_reasons(rule, "faulty-pair-many /data/state 4", "faulty-pair-many /data/statex 4")
+    assert not list_reasons(rule, "faulty-pair-many /data/state 4", "correct-pair-many /data/state 4")
+
+
 @pytest.mark.parametrize(
     ("arguments", "is_fixed"),
     [

@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Iterator, Sequence
 from fnmatch import fnmatchcase
+from itertools import islice
 from typing import Final
 
 from msgspec import structs
@@ -14,6 +15,8 @@ from forkhunt.simulator.simulator import Simulator
 
 # Each runs with every timing variant. A rule with more is not followed, and so counts as missed.
 _MAX_ALTERNATIVE_COUNT: Final = 8
+# More operations than that, which the old run's faults prevented, each get one run first.
+_MAX_PREVENTED_COUNT: Final = 64
 
 # New triggers by rule index.
 MovedTriggers = dict[int, Match]
@@ -35,9 +38,13 @@ class TriggerSearch:
         """Return the alternatives for the triggers that do not fire in `scenario`, on the current builds."""
         alternatives = self._list_alternatives(simulator, scenario, includes_prevented=False)
         # The bug can still have moved to an operation that the old run's faults prevented.
-        return alternatives and alternatives + self._list_alternatives(
-            simulator, scenario, includes_prevented=True
+        prevented = alternatives and self._list_alternatives(simulator, scenario, includes_prevented=True)
+        if len(prevented) <= _MAX_ALTERNATIVE_COUNT:
+            return prevented and alternatives + prevented
+        failing = (
+            item for item in prevented if _has_problem(simulator.run(replace_triggers(scenario, item)))
         )
+        return [*alternatives, *islice(failing, _MAX_ALTERNATIVE_COUNT)]
 
     def _list_alternatives(
         self, simulator: Simulator, scenario: Scenario, *, includes_prevented: bool
@@ -59,7 +66,7 @@ class TriggerSearch:
                     if matches and includes_prevented:
                         matches = list(_list_matches(scenario, index, old_events, result)) or matches
                 extended += [triggers | {index: match} for match in matches] or [triggers]
-            if len(extended) > _MAX_ALTERNATIVE_COUNT:
+            if len(extended) > (_MAX_PREVENTED_COUNT if includes_prevented else _MAX_ALTERNATIVE_COUNT):
                 return []
             alternatives = extended
         return list(filter(None, alternatives))
@@ -73,6 +80,11 @@ class TriggerSearch:
         if rules not in self._old_events:
             self._old_events[rules] = self._old_simulator.run(structs.replace(scenario, rules=rules)).events
         return self._old_events[rules]
+
+
+def _has_problem(result: RunResult) -> bool:
+    symptoms = result.failures, result.violations, result.divergences, result.contradictions
+    return result.ending != "finished" or any(symptoms)
 
 
 def replace_triggers(scenario: Scenario, triggers: MovedTriggers) -> Scenario:

@@ -8,6 +8,7 @@
 // "recovery" creates /data/marker, or with "renamed" /data/flag, at height 2, and writes nothing else unless
 // that file existed at the start.
 // With the variables FAILURE_LINE and START_LINE, it logs one instead of aborting, and one at each start.
+// "many" creates 9 more files after a checkpoint.
 // It logs RECOVERY_LINE after it has read a checkpoint.
 #include <fcntl.h>
 #include <stdio.h>
@@ -98,6 +99,9 @@ int main(int argument_count, char **arguments) {
             update_record(is_faulty);
         } else if (height == atoi(arguments[3]) || (height == 1 && strstr(mode, "twice"))) {
             write_checkpoint(name, height, is_faulty);
+            for (char path[] = "/data/p"; strstr(mode, "many") && path[6] < 'y'; path[6]++) {
+                close(open(path, O_WRONLY | O_CREAT, 0644));
+            }
             if (strstr(mode, "pair")) {
                 char copy[64];
                 snprintf(copy, sizeof copy, "%sx", name);
