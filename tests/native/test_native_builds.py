@@ -10,6 +10,7 @@ import zipfile
 import pytest
 from probe_harness import LineDaemon, describe_build
 
+from forkhunt.files.host import HostError
 from forkhunt.model.errors import InputError
 from forkhunt.runtimes.loader import load_runtime
 from forkhunt.runtimes.native.archive import pack_executable, unpack_build
@@ -74,8 +75,8 @@ def test_unpacked_dynamic_executable_is_an_input_error(dynamic_probe):
         load_runtime(describe_build(dynamic_probe), daemon=LineDaemon())
 
 
-def test_changed_build_is_an_input_error(static_probe):
-    with pytest.raises(InputError, match="expected 00"):
+def test_changed_build_is_a_host_error(static_probe):
+    with pytest.raises(HostError, match="expected 00"):
         load_runtime(describe_build(static_probe)._replace(digest="00"), daemon=LineDaemon())
 
 
