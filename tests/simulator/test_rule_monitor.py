@@ -263,6 +263,15 @@ def test_node_that_restarts_into_a_build_without_vote_lines_counts_for_every_vot
     assert [violation.rule for violation in result.violations] == expected
 
 
+@pytest.mark.parametrize("protocol", ["bft-daemon", "cometbft"])
+def test_upgrade_into_a_build_without_vote_lines_hides_no_violation_of_an_earlier_height(protocol):
+    upgrade = (2, encode_finalization(3, A)), Crash(nodes=(2,), down_ms=1, client="c"), SEGMENT
+    steps = *NIL_ROUND, *LATE_PRECOMMIT, *upgrade
+    simulator, scenario = create_step_simulation(steps, protocol=protocol, node_count=4)
+    violations = simulator.copy_with_runtimes({"c": simulator.runtimes["b"]}).run(scenario).violations
+    assert [item.rule for item in violations if item.node == 0] == ["precommit_quorum"]
+
+
 def test_vote_of_cometbft_counts_only_from_its_log_line():
     assert list_violations(*EARLY_PRECOMMIT, *log_prevotes(0, A, 2, 3), protocol="cometbft") == [
         "precommit_quorum"

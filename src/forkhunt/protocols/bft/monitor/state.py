@@ -73,6 +73,9 @@ class HeightIndex:
     # The powers on which all reports agree, for a node that has none of its own. The count is 0 if unknown.
     weight_count: Int32
     weights_address: int
+    # The nodes that log no prevote, and those that log no precommit.
+    silent_prevoters: int
+    silent_precommitters: int
 
 
 class View:
@@ -92,6 +95,7 @@ class NodeState:
     second_last_step: int
     check_step: int
     restart_step: int
+    reported_height: int
 
 
 class Check:
@@ -122,9 +126,6 @@ class MonitorState:
     unlocks_on_any_quorum: int
     has_changing_weights: int
     has_late_logs: int
-    # The nodes that log no prevote, and those that log no precommit.
-    silent_prevoters: int
-    silent_precommitters: int
     height_count: int
     indexed_record_count: int
     injected_address: int

@@ -110,21 +110,34 @@ def _is_sent_by_node(monitor: MonitorState, record: StoredRecord) -> bool:
 
 
 @compile_function
-def _find_silent_nodes(state: KernelState, monitor: MonitorState, vote_type: int) -> int:
-    """Return the nodes that log no vote of `vote_type`, or send anything with a build that logs none."""
-    if monitor.vote_size:
-        return 0
+def _add_silent_nodes(monitor: MonitorState, vote_type: int, height: int, nodes: int) -> None:
+    if vote_type == monitor.prevote_type:
+        monitor.heights[height].silent_prevoters |= nodes
+    else:
+        monitor.heights[height].silent_precommitters |= nodes
+
+
+@compile_function
+def _set_silent_nodes(state: KernelState, monitor: MonitorState, vote_type: int) -> None:
+    """Note each node that logs no vote of `vote_type`, or the height from which its build logs none."""
     nodes, logging_clients = NONE, 0
     for index in range(state.record_count):
         record = state.records[index]
         if _is_sent_by_node(monitor, record) and record.type == vote_type:
             nodes &= ~get_bit(record.node)
             logging_clients |= get_bit(record.client)
+    _add_silent_nodes(monitor, vote_type, 0, nodes)
+    for node in range(monitor.node_count):
+        monitor.nodes[node].reported_height = 0
     for index in range(state.record_count):
         record = state.records[index]
-        if _is_sent_by_node(monitor, record) and not logging_clients & get_bit(record.client):
-            nodes |= get_bit(record.node)
-    return nodes
+        # A node whose disk is wiped can vote again at any height.
+        if record.kind == abi.FINALIZE and record.node < monitor.node_count:
+            if monitor.honest_nodes >> record.node & 1:
+                monitor.nodes[record.node].reported_height = min(record.height, monitor.height_count)
+        elif _is_sent_by_node(monitor, record) and not logging_clients & get_bit(record.client):
+            height = int(monitor.nodes[record.node].reported_height)
+            _add_silent_nodes(monitor, vote_type, height, get_bit(record.node))
 
 
 @compile_function
@@ -146,14 +159,18 @@ def _reset_monitor(state: KernelState, monitor: MonitorState) -> None:
     for height in range(monitor.height_count + 1):
         height_index = monitor.heights[height]
         height_index.first_tally = height_index.tally_count = height_index.first_view = 0
-        height_index.text_size = 0
+        height_index.text_size = height_index.silent_prevoters = height_index.silent_precommitters = 0
     for node in range(monitor.node_count):
         node_state = monitor.nodes[node]
         node_state.last_step = node_state.restart_step = node_state.check_step = NONE
     _set_agreed_weights(state, monitor)
     _set_text_sizes(state, monitor)
-    monitor.silent_prevoters = _find_silent_nodes(state, monitor, monitor.prevote_type)
-    monitor.silent_precommitters = _find_silent_nodes(state, monitor, monitor.precommit_type)
+    if not monitor.vote_size:
+        _set_silent_nodes(state, monitor, monitor.prevote_type)
+        _set_silent_nodes(state, monitor, monitor.precommit_type)
+        for height in range(monitor.height_count):
+            monitor.heights[height + 1].silent_prevoters |= monitor.heights[height].silent_prevoters
+            monitor.heights[height + 1].silent_precommitters |= monitor.heights[height].silent_precommitters
     monitor.tally_count = monitor.view_count = monitor.check_count = 1
     monitor.indexed_record_count = monitor.group_count = monitor.pending_count = monitor.is_full = 0
 

@@ -64,7 +64,8 @@ def intern_tally(
     tally.value, tally.value_address, tally.next_tally = value, value_address, height_index.first_tally
     height_index.first_tally = index
     height_index.tally_count += 1
-    signers = monitor.silent_prevoters if vote_type == monitor.prevote_type else monitor.silent_precommitters
+    is_prevote = vote_type == monitor.prevote_type
+    signers = height_index.silent_prevoters if is_prevote else height_index.silent_precommitters
     for node in range(monitor.node_count):
         vote = get_vote(monitor, index, node)
         vote.signers, vote.origin, vote.is_cast = signers, UNSEEN, 0
