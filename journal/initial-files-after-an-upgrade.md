@@ -6,7 +6,8 @@
 
 **Cause.** On ext4, a stored directory replaced the initial one of that path with its files, unless it had been an initial directory itself.
 
-**Fix.** A stored directory on the same disk now keeps the initial files of its path. Stored files still take precedence. Since a power loss can undo that
+**Fix.** A stored directory now keeps the initial files of its path. It stays on its disk, also if only the new release lists it in `disks`.
+Stored files still take precedence. Since a power loss can undo that
 `mkdir`, the changes of such an initial file can be lost with it.
 
 **Cost.** A run with such an upgrade has another trace digest. Another model tester showed that a stored fork then no longer replayed, so

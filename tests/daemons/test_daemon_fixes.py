@@ -197,3 +197,14 @@ def test_revert_of_one_of_two_disagreeing_builds_is_fixed(load_daemons):
     old = load_daemons("results_server", "", "RELEASE=2 WRONG_RESULTS=1 HAS_NEW_FEATURE")
     new = load_daemons("results_server", "", "RELEASE=3")
     assert not recheck_first_hit(old, new, [PLAIN], ("new", "old")).inconclusive_reasons
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a recheck does not use an earlier one's fix")
+def test_release_after_the_fix_of_one_of_two_disagreeing_builds_is_fixed(load_daemons):
+    old = load_daemons("results_server", "", "RELEASE=2 WRONG_RESULTS=2 HAS_NEW_FEATURE")
+    fixed, later = (
+        load_daemons("results_server", "", f"RELEASE={release} HAS_NEW_FEATURE").simulator.builds["new"]
+        for release in (4, 5)
+    )
+    new = create_engine("daemon", {"old": fixed, "new": later})
+    assert not recheck_first_hit(old, new, [PLAIN], ("new", "old")).inconclusive_reasons

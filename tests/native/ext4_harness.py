@@ -49,10 +49,12 @@ class ModelDisk:
         self.volume.recover({VOLUME_FILE: self._durable_tree})
         self._operations = []
 
-    def restart_process(self, initial_files: dict[str, bytes]) -> None:
+    def restart_process(self, initial_files: dict[str, bytes], disks: tuple[str, ...] = ()) -> None:
         """Start a release that has `initial_files`. The unsynced operations stay unsynced."""
         tree = encode_tree(self.lose_power().cached_tree)
         self.volume = Ext4Volume(Outbox())
+        for path in disks:
+            self.volume.add_disk(path)
         for path, content in initial_files.items():
             self.volume.add_initial_file(path, self.volume.create_disk_file(content))
         self.volume.recover({VOLUME_FILE: tree})

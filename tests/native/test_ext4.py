@@ -115,14 +115,16 @@ def test_model_can_give_every_state_of_a_real_image():
     subprocess.run([*command, sys.executable, script, "200"], check=True)
 
 
-def test_upgrade_adds_its_initial_files_to_a_created_directory():
+@pytest.mark.parametrize("disks", [(), ("/data",), ("/data/etc",)])
+def test_upgrade_adds_its_initial_files_to_a_created_directory(disks):
     disk, initial_files = ModelDisk(), {"data/etc/first": b"1", "data/etc/second": b"2", "data/log": b"3"}
     disk.run_commands(("mkdir", "data"), ("mkdir", "data/etc"), ("create", "data/log"))
-    disk.restart_process(initial_files)
+    disk.restart_process(initial_files, disks)
     files = disk.list_files()
     assert {path: files[path].read(0, 9) for path in initial_files} == initial_files | {"data/log": b""}
+    assert {file.disk for file in files.values()} == {0}
     disk.run_commands(("remove", "data/etc/first"), ("write", "data/etc/second", 0, b"4"))
-    disk.restart_process(initial_files)
+    disk.restart_process(initial_files, disks)
     files = disk.list_files()
     assert ("data/etc/first" in files, files["data/etc/second"].read(0, 9)) == (False, b"4")
     # A power loss can still undo the creation of the directories.

@@ -13,6 +13,13 @@ from forkhunt.runtimes.native.linux.files import Directory, File, HardLink, Syml
 from forkhunt.runtimes.native.volume import Volume
 
 
+def _move_to_disk(directory: Directory, disk: int) -> None:
+    """Put the initial files of `directory` on `disk`, except those on another disk below it."""
+    for link in directory.list_links():
+        if link.file.disk == directory.disk:
+            link.file.disk = disk
+
+
 class Ext4File(DiskFile):
     """Implements the storage of `DiskFile`."""
 
@@ -76,16 +83,16 @@ class Ext4Volume(Volume):
             created = [
                 (name, number)
                 for name, number in (inode.entries.items() if inode else ())
-                if (link := directories[parent].entries.get(decode_path(name)))
-                and stat.S_ISDIR(tree.inodes[number].mode)
-                and tree.inodes[number].disk == link.file.disk
+                if stat.S_ISDIR(tree.inodes[number].mode)
             ]
-            for name, number in (*origins[parent], *created):
+            for index, (name, number) in enumerate((*origins[parent], *created)):
                 if link := directories[parent].entries.get(decode_path(name)):
                     link.detach()
                     if isinstance(link.file, Directory) and number not in directories:
                         directories[number] = link.file
                         numbers.append(number)
+                        if index >= len(origins[parent]):
+                            _move_to_disk(link.file, tree.inodes[number].disk)
         return directories
 
     def _load_file(self, inode: Inode) -> File:
