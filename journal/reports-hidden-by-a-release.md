@@ -21,7 +21,7 @@ that fired on the new ones. A model developer found two more cases with two trig
 so each now needs its own new operation. And a true fix was `inconclusive` if the later trigger came first in the scenario, so they move in the order of their start.
 
 A sixth showed that more than 8 prevented operations were all dropped, so a bug that had moved to one of them was `fixed`. Up to 64 now get one run each,
-and those that show a problem get the timing variants. With more, the trigger counts as missed.
+and those that show a problem get the timing variants. With more, the trigger counts as missed, so a true fix is `inconclusive`, which is an expected failure.
 
 If every height used the trigger's path, a new write at every height passed for the replacement. An earlier height now counts only if one of the old
 operations on that path is gone there.

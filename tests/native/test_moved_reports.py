@@ -219,3 +219,9 @@ def test_line_of_a_successful_restart_is_no_reworded_failure(list_reasons, failu
         old_settings=settings.format(failure_line, old_line),
         settings=settings.format(failure_line, line),
     )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only 64 prevented operations are tried")
+def test_fix_can_precede_over_64_writes_that_the_crash_prevented(list_reasons):
+    rule = Crash(at=Match(4, type="create", path="/data/state"), nodes=(0,), disk="cache")
+    assert not list_reasons(rule, "faulty-shards /data/state 4", "correct-shards /data/state 4")

@@ -8,7 +8,7 @@
 // "recovery" creates /data/marker, or with "renamed" /data/flag, at height 2, and writes nothing else unless
 // that file existed at the start.
 // With the variables FAILURE_LINE and START_LINE, it logs one instead of aborting, and one at each start.
-// "many" creates 9 more files after a checkpoint.
+// "many" creates 9 more files after a checkpoint, and "shards" 70.
 // It logs RECOVERY_LINE after it has read a checkpoint.
 #include <fcntl.h>
 #include <stdio.h>
@@ -100,6 +100,11 @@ int main(int argument_count, char **arguments) {
         } else if (height == atoi(arguments[3]) || (height == 1 && strstr(mode, "twice"))) {
             write_checkpoint(name, height, is_faulty);
             for (char path[] = "/data/p"; strstr(mode, "many") && path[6] < 'y'; path[6]++) {
+                close(open(path, O_WRONLY | O_CREAT, 0644));
+            }
+            for (int index = 0; strstr(mode, "shards") && index < 70; index++) {
+                char path[16];
+                snprintf(path, sizeof path, "/data/%c%c", 'g' + index / 10, 'g' + index % 10);
                 close(open(path, O_WRONLY | O_CREAT, 0644));
             }
             if (strstr(mode, "pair")) {
