@@ -13,7 +13,8 @@ If the restart mends 20 of them and not the stored run, that has another bug, an
 A hit in which another crash takes the restart's trigger does not count.
 
 **What remains.** The restart shows nothing if the rare bug needs state that it discards, if the release cannot read the old files, if the scenario has upgrades or a suspect's node finalizes nothing,
-or if the frequent bug also leaves damage that outlasts the restart.
+or if the frequent bug also leaves damage that outlasts the restart. Only the smallest form of a finding gets it.
+`test_rare_bug_that_no_restart_shows_is_not_fixed` has four expected failures for these cases.
 
 **Cost.** Two runs for each choice of successors. If the restarted run fails, variants run until a hit fails too, or 20 have passed.
 A bug whose damage outlasts the restart in a share p of its hits makes its true fix `inconclusive` with a probability of p(1-p)^20, which is at most 1.8%. If the work limit allows only 10 hits, it is at most 3.5%.

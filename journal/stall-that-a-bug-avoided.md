@@ -12,7 +12,8 @@ reports the shared stall, which blocks if the plug-in forbids it. This needs com
 
 A first attempt excused such a stall in each timing variant. Too few old hits remained, so the result was still `inconclusive`, after three minutes.
 
-**What remains.** With two clients, or without comparable outputs, that fix needs a waiver. It equals a release that gives the stall to the last build without it.
+**What remains.** With two clients, or without comparable outputs, that fix needs a waiver. It equals a release that gives the stall to the last build without it
+(`test_fix_of_one_of_two_clients_that_avoided_a_stall_is_conclusive`, an expected failure).
 
 **Cost.** One run for each old build, and if most stall, for each current one.
 

@@ -107,6 +107,30 @@ def test_fix_of_a_frequent_bug_is_no_fix_of_a_rare_one(load_daemons, fault, is_f
     assert ["on the inputs of the old run, new" in reason for reason in reasons] == [True] * (not is_fixed)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no restart singles out the rare bug")
+@pytest.mark.parametrize(
+    ("macros", "frequent_bug", "rules_by_form"),
+    [
+        ("FAULT_HEIGHT=1", "FREQUENT_BUG", [()]),
+        ("READS_DAMAGE", "DAMAGING_BUG", [()]),
+        ("", "FREQUENT_BUG", [(Skew(nodes=(0, 1, 2), offset_ms=1),), ()]),
+        ("", "FREQUENT_BUG", [(Crash(at=Match(2, type="finalize"), nodes=(1,), disk="keep", client="new"),)]),
+    ],
+    ids=["height_1", "lasting_damage", "second_form", "upgrade"],
+)
+def test_rare_bug_that_no_restart_shows_is_not_fixed(load_daemons, macros, frequent_bug, rules_by_form):
+    rare_bug = f"FAULT=WRONG_VALUE RARE_BUG {macros}"
+    old = load_daemons("chain_bugs", "", f"RELEASE=2 {rare_bug} {frequent_bug}")
+    new = load_daemons("chain_bugs", "ID_SHIFT=7", f"RELEASE=3 ID_SHIFT=7 {rare_bug}")
+    scenario = structs.replace(PLAIN, heights=5, clients=("new", "old", "old"), stakes=(1,) * 3)
+    forms = tuple(
+        old.run_scenarios([encode_scenario(structs.replace(scenario, rules=rules))], ()).candidates[0]
+        for rules in rules_by_form
+    )
+    result = new.recheck(RecheckRequest(Cause("", "", ("new",)), forms, 1, 0), old.simulator.builds)
+    assert result.reproduction or result.candidates or result.inconclusive_reasons
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a protocol may halt while a clock is wrong")
 def test_halt_that_all_daemons_share_after_a_clock_skew_blocks(load_daemons):
     bug = "FAULT=pause() FREQUENT_BUG"

@@ -147,6 +147,15 @@ def test_fix_of_the_suspect_that_avoided_a_stall_of_the_protocol(
     assert bool(list_doubts(report, old, new)) != is_fixed
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither of two clients is a majority")
+def test_fix_of_one_of_two_clients_that_avoided_a_stall_is_conclusive(load_builds, monkeypatch):
+    monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 50)
+    old, new = load_builds(bugs=["held-out-07"]), load_builds()
+    del old["c"], new["c"]
+    report = find_report(old, load_scenario(GATE_INPUTS / "avoided-stall.toml"), "stall")
+    assert not list_doubts(report, old, new)
+
+
 def test_fix_of_a_stall_whose_variants_have_other_reasons_is_conclusive(load_builds):
     old = load_builds("two-stalls")
     assert not list_doubts(find_report(old), old, load_builds())

@@ -1,5 +1,6 @@
 // Finalizes a height every 20 ms. The chain's id is the wall clock of the first start, plus ID_SHIFT.
-// RARE_BUG needs one id, and FREQUENT_BUG one in three. Either makes FAULT happen at height 4.
+// RARE_BUG needs one id, and FREQUENT_BUG one in three. Either makes FAULT happen at FAULT_HEIGHT.
+// DAMAGING_BUG stores a flag for one id in three. It gives FAULT on any build with READS_DAMAGE.
 #include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -10,10 +11,13 @@
 #ifndef ID_SHIFT
 #define ID_SHIFT 0
 #endif
+#ifndef FAULT_HEIGHT
+#define FAULT_HEIGHT 4
+#endif
 int main(void) {
     setvbuf(stdout, NULL, _IOLBF, 0);
     printf("release %d\n", RELEASE);
-    struct { long id, height; } state;
+    struct { long id, height, is_damaged; } state = {0};
     int file = open("/data/state", O_RDWR | O_CREAT, 0644);
     if (read(file, &state, sizeof state) != sizeof state) {
         struct timespec now;
@@ -24,10 +28,16 @@ int main(void) {
     while (usleep(20000), ++state.height) {
         long value = 1000 * state.id + 10 * state.height;
 #ifdef RARE_BUG
-        if (state.height == 4 && state.id == 0) FAULT;
+        if (state.height == FAULT_HEIGHT && state.id == 0) FAULT;
 #endif
 #ifdef FREQUENT_BUG
-        if (state.height == 4 && state.id % 3 == 1) FAULT;
+        if (state.height == FAULT_HEIGHT && state.id % 3 == 1) FAULT;
+#endif
+#ifdef DAMAGING_BUG
+        state.is_damaged = state.id % 3 == 1;
+#endif
+#ifdef READS_DAMAGE
+        if (state.height == FAULT_HEIGHT && state.is_damaged) FAULT;
 #endif
         pwrite(file, &state, sizeof state, 0);
         printf("finalized height=%ld value=%ld\n", state.height, value);
