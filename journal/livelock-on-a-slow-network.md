@@ -14,6 +14,8 @@ that of Tendermint twice. The patched builds now block at 500 ms, 1 s and 2 s, o
 stalls was called forbidden. Nor did a cluster without faults block at up to 60 s.
 
 **What remains.** From about 5 s of latency, a run does not get 40 rounds past the excused ones. The search generates at most 379 ms.
+An independent model tester of this fix found that from 3 s on, correct builds are `inconclusive` after such a report, since they stall in some of its
+timing variants (`tests/triage/test_slow_network_fixes.py`). The wrong `clean` was worse, so the fix stays.
 
 **Cost.** A stall with 200 ms to 5 s of latency can take one more long run.
 
