@@ -28,7 +28,7 @@ Each version passed the check, which waits 180 s for its cycles after the last f
 | 1. The rechecks of blocked builds in the share of their searches | 143 s | Only 117 of about 700 small campaigns on blocked builds got their unit. |
 | 2. Those rechecks in their own share | 56 and 146 s | 239 and 194 did. Each newly blocked set brought the time of its first rechecks into that share. |
 | 3. The first recheck alone, and no charge for that time | 131 and 175 s | 464 and 591 did. A release then took minutes for its last reruns, at the rate of the smallest share. |
-| 4. The grace period | 61 and 79 s | 249 and 284 did, in shorter runs. |
+| 4. The grace period | 61, 79 and 4 s | 249 and 284 did in the first two, which were shorter. |
 
 Two runs of a version do not separate its effect from chance: the same source differed by up to 90 s.
 
