@@ -206,7 +206,7 @@ In the last run, the first `failing` release got its first unit after 769 s, beh
 Each buggy release adds rechecks of up to 25 s to every set of builds. Rechecks took 657 of the 1,039 seconds in which the 3 executors completed
 tasks (715 of 996 on 091e11e). For about 3 minutes of the faults, almost no task completes.
 
-**With the changes in [check-backlog.md](check-backlog.md).** Each run had 6 cores, and all but the last ran in pairs. None had a violation or an unfinished cycle.
+**With the changes in [check-backlog.md](check-backlog.md).** Each run had 6 cores, and all but the last two ran in pairs. None had a violation or an unfinished cycle.
 
 | Source | Exit code | `clean` replies | Worst failover | Note |
 |---|---|---|---|---|
@@ -219,6 +219,7 @@ tasks (715 of 996 on 091e11e). For about 3 minutes of the faults, almost no task
 | Version 4, on d1e9f97 | 0 | 2,554 | 0.21 s | After 429 s. The test suite shared the cores of both runs. |
 | The same | 0 | 1,490 | 0.29 s | After 478 s |
 | 6b63828, which has version 4 | 0 | 9,957 | 0.22 s | It ran alone. The cycles ended 4 s after the last fault. |
+| e190040 | 0 | 5,343 | 0.21 s | The test suite ran on other cores. |
 
-The first row shows that the old scheduler did not always leave a cycle unfinished. Except in the last run and the second runs of versions 2 and 4,
+The first row shows that the old scheduler did not always leave a cycle unfinished. Except in the last two runs and the second runs of versions 2 and 4,
 the workers also logged the start and end of each task.

@@ -29,3 +29,6 @@ Searching the executables for the text was rejected: a true fix can delete the m
 is `inconclusive`.
 
 **Tests.** `test_reworded_failure_line_is_no_fix`, the next three and `test_line_of_a_successful_restart_is_no_reworded_failure` in `tests/native/test_moved_reports.py`.
+
+An independent model tester of the fixes showed that cost with a true fix that logs `wrote consensus state checkpoint file`, where the failure was
+`FATAL: corrupt consensus state checkpoint file` (`test_fix_can_log_a_new_line_about_the_same_file`, an expected failure). The wrong `fixed` was worse, so the fix stays.

@@ -225,3 +225,16 @@ def test_line_of_a_successful_restart_is_no_reworded_failure(list_reasons, failu
 def test_fix_can_precede_over_64_writes_that_the_crash_prevented(list_reasons):
     rule = Crash(at=Match(4, type="create", path="/data/state"), nodes=(0,), disk="cache")
     assert not list_reasons(rule, "faulty-shards /data/state 4", "correct-shards /data/state 4")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has most words of the failure")
+def test_fix_can_log_a_new_line_about_the_same_file(list_reasons):
+    settings = "log.failure = 'FATAL: .*'\nenvironment = {{ FAILURE_LINE = '{}', RECOVERY_LINE = '{}' }}"
+    failure_line = "FATAL: corrupt consensus state checkpoint file"
+    assert not list_reasons(
+        Crash(at=Match(4, type="truncate", path="/data/state"), nodes=(0,), disk="cache"),
+        "faulty-twice /data/state 4",
+        "correct-twice /data/state 4",
+        old_settings=settings.format(failure_line, "started"),
+        settings=settings.format(failure_line, "read consensus state checkpoint file"),
+    )
