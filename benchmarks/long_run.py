@@ -15,7 +15,7 @@ from measurement import format_range, measure_command
 
 from forkhunt.builder.build import build_clients
 from forkhunt.simulator.simulator import create_simulator
-from forkhunt.triage.opened_bundle import open_bundle
+from forkhunt.triage.replay.opened_bundle import open_bundle
 
 NODE_COUNT = 64
 # A proposal and two rounds of votes.

@@ -36,7 +36,7 @@ from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.analysis import analyze_hit
 from forkhunt.triage.minimize.goals import DivergenceGoal
 from forkhunt.triage.minimize.minimizer import Minimizer
-from forkhunt.triage.reproduction import create_reproduction
+from forkhunt.triage.replay.reproduction import create_reproduction
 
 HEIGHT = 256
 NOISE_ATOM_COUNT = 3000

@@ -19,7 +19,7 @@ from forkhunt.model.violation import StepLog, Violation
 from forkhunt.model.work import ExploreRequest
 from forkhunt.runtimes.work_clock import WORK_PER_SECOND
 from forkhunt.simulator.simulator import create_simulator
-from forkhunt.triage.inputs.recording import override_protocol
+from forkhunt.triage.replay.inputs.recording import override_protocol
 
 UNIT_WORK = 10 * WORK_PER_SECOND
 

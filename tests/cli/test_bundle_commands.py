@@ -23,7 +23,7 @@ from forkhunt.model.finding import Report
 from forkhunt.protocols.bft.monitor.monitor import MonitorOptions
 from forkhunt.protocols.nerova.plugin import Nerova
 from forkhunt.protocols.raft.plugin import Raft
-from forkhunt.triage import opened_bundle
+from forkhunt.triage.replay import opened_bundle
 
 SCENARIO = """\
 version = 1

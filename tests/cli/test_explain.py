@@ -25,9 +25,9 @@ from forkhunt.model.work import RECHECK_EVENT_BUDGET
 from forkhunt.protocols.bft.monitor.monitor import MonitorOptions
 from forkhunt.protocols.nerova.plugin import Nerova
 from forkhunt.simulator.simulator import create_simulator
-from forkhunt.triage.fix_verification import FixVerifier
-from forkhunt.triage.opened_bundle import open_bundle
+from forkhunt.triage.replay.opened_bundle import open_bundle
 from forkhunt.triage.unit_result import observe_task
+from forkhunt.triage.verification.fix_verification import FixVerifier
 
 STORED_BUNDLES = Path(__file__).parents[1] / "formats" / "bundles" / "simulator-1"
 GATE_INPUTS = Path(__file__).parents[1] / "gate" / "inputs"

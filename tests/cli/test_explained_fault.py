@@ -14,8 +14,8 @@ from forkhunt.explain.page import render_page
 from forkhunt.files.bundle import Bundle, write_bundle
 from forkhunt.files.loading import load_scenario
 from forkhunt.model.scenario import Match
-from forkhunt.triage.opened_bundle import open_bundle
-from forkhunt.triage.reports import create_identity, create_report, identify_violation
+from forkhunt.triage.detection.reports import create_identity, create_report, identify_violation
+from forkhunt.triage.replay.opened_bundle import open_bundle
 
 BUG = "finalize-on-prevote-quorum"
 WITNESS = load_scenario(CLIENTS_DIRECTORY / "bugs" / BUG / "witness.toml")

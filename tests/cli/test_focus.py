@@ -11,9 +11,9 @@ from forkhunt.model.scenario import Scenario
 from forkhunt.model.violation import Violation
 from forkhunt.simulator.oracle import Divergence, Side
 from forkhunt.simulator.result import RunResult
-from forkhunt.triage.opened_bundle import OpenBundle
-from forkhunt.triage.reports import create_report, identify_violation
-from forkhunt.triage.reproduction import create_reproduction
+from forkhunt.triage.detection.reports import create_report, identify_violation
+from forkhunt.triage.replay.opened_bundle import OpenBundle
+from forkhunt.triage.replay.reproduction import create_reproduction
 
 SCENARIO = Scenario(version=1, protocol="nerova", clients=("go", "c", "go", "go"), stakes=(1,) * 4)
 FORK = Divergence(3, (Side(b"a", b"", (0, 1), ("c", "go")), Side(b"b", b"", (2, 3), ("go",))))

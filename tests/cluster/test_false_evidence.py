@@ -10,7 +10,7 @@ from test_reruns import PASSED
 from forkhunt.cluster import api, tasks
 from forkhunt.explain.replay import format_report_doubt
 from forkhunt.model.work import Observations, RecheckResult, Statistics
-from forkhunt.triage.report_fixes import Doubt
+from forkhunt.triage.verification.report_fixes import Doubt
 
 UNREPRODUCED = "on this version of forkhunt, the old builds do not diverge either"
 

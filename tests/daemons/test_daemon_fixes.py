@@ -160,8 +160,8 @@ def test_build_that_resembles_both_suspects_equally_is_no_successor_of_the_remov
     load_daemons, monkeypatch
 ):
     """Packed releases of an interpreted daemon can differ in one line."""
-    monkeypatch.setattr("forkhunt.triage.lineage._count_shared_fragments", lambda *_: 1)
-    monkeypatch.setattr("forkhunt.triage.lineage._estimate_similarity", lambda *_: 1.0)
+    monkeypatch.setattr("forkhunt.triage.verification.lineage._count_shared_fragments", lambda *_: 1)
+    monkeypatch.setattr("forkhunt.triage.verification.lineage._estimate_similarity", lambda *_: 1.0)
     old = load_daemons("results_server", "", "RELEASE=2 WRONG_RESULTS=1")
     rebuilt = load_daemons("results_server", "", "RELEASE=3 WRONG_RESULTS=1").simulator.builds["new"]
     new = create_engine("daemon", {"old": old.simulator.builds["new"], "new": rebuilt})

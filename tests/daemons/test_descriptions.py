@@ -17,9 +17,9 @@ from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Crash, Match, Submit
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.protocols.daemon.plugin import DaemonGenesis
-from forkhunt.triage.opened_bundle import OpenBundle
-from forkhunt.triage.reports import is_report_reproduced
-from forkhunt.triage.sink import collect_reports
+from forkhunt.triage.detection.reports import is_report_reproduced
+from forkhunt.triage.detection.sink import collect_reports
+from forkhunt.triage.replay.opened_bundle import OpenBundle
 
 QUERY = 'query = { port = 80, path = "/value?height=$height", field = "result.0.value" }'
 SUBMIT = (

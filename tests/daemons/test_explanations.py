@@ -17,7 +17,7 @@ from forkhunt.files.plugins import load_protocol
 from forkhunt.model.scenario import Crash, Match
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.protocols.daemon.plugin import DaemonGenesis
-from forkhunt.triage.opened_bundle import OpenBundle, open_bundle
+from forkhunt.triage.replay.opened_bundle import OpenBundle, open_bundle
 
 VOTES_AND_EVENTS = rf"""{LOG_PATTERN}
 log.votes = ['voted for (?P<value>\w+) in round (?P<round>\d+)']

@@ -24,10 +24,10 @@ from forkhunt.model.work import Analysis, SearchOptions
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.protocols.bft.forgery import ForgedVotes
 from forkhunt.protocols.nerova.plugin import Nerova
-from forkhunt.triage.inputs import encoding as input_format
-from forkhunt.triage.inputs.encoding import decode_inputs, encode_inputs
-from forkhunt.triage.inputs.recording import create_observation, record_inputs
-from forkhunt.triage.inputs.replay import apply_recorded_inputs
+from forkhunt.triage.replay.inputs import encoding as input_format
+from forkhunt.triage.replay.inputs.encoding import decode_inputs, encode_inputs
+from forkhunt.triage.replay.inputs.recording import create_observation, record_inputs
+from forkhunt.triage.replay.inputs.replay import apply_recorded_inputs
 
 DIRECTORY = Path(__file__).parent / "bundles" / "simulator-1"
 EXECUTION_BUNDLE, FORK_BUNDLE = (DIRECTORY / f"{name}-format-2.bundle" for name in ("execution", "fork"))
@@ -319,7 +319,7 @@ def test_variant_does_not_hash_its_history_for_each_injection(monkeypatch):
         queries.append(query)
         return create_observation(*query)
 
-    monkeypatch.setattr("forkhunt.triage.inputs.replay.create_observation", count_observation)
+    monkeypatch.setattr("forkhunt.triage.replay.inputs.replay.create_observation", count_observation)
     replayer, _ = apply_recorded_inputs(simulator, encode_scenario(scenario), inputs)
     variant = structs.replace(scenario, rules=scenario.rules[1:])
     assert replayer.run(variant).trace_digest == simulator.run(variant).trace_digest

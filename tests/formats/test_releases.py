@@ -18,7 +18,7 @@ from forkhunt.model.work import SearchOptions
 from forkhunt.runtimes.loader import load_runtime
 from forkhunt.simulator.releases import group_releases, list_comparable_groups
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.triage.lineage import Lineage
+from forkhunt.triage.verification.lineage import Lineage
 
 
 @pytest.fixture

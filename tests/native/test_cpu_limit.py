@@ -8,7 +8,7 @@ from described_programs import DescribedRun
 from forkhunt.cli.main import run_command
 from forkhunt.engine.local import LocalEngine
 from forkhunt.runtimes.native import process, sandbox
-from forkhunt.triage.reproduction import create_reproduction
+from forkhunt.triage.replay.reproduction import create_reproduction
 
 
 @pytest.fixture

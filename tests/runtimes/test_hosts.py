@@ -23,7 +23,7 @@ from forkhunt.model import abi
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Scenario
 from forkhunt.runtimes.loader import load_runtime
-from forkhunt.triage.reproduction import create_reproduction
+from forkhunt.triage.replay.reproduction import create_reproduction
 
 ROOT = Path(__file__).parents[2]
 BUNDLE = str(ROOT / "tests/formats/bundles/simulator-1/fork.bundle")

@@ -10,7 +10,7 @@ from forkhunt.model.scenario import SCENARIO_VERSION, Scenario, Submit
 from forkhunt.model.scenario_codec import decode_scenario
 from forkhunt.model.work import CorpusEntry, ExploreRequest, StageWeights
 from forkhunt.protocols.nerova.inputs.transaction_types import BatchStep, Transaction
-from forkhunt.triage.reports import is_report_reproduced
+from forkhunt.triage.detection.reports import is_report_reproduced
 
 MEMORY_PATCH = Path(__file__).parent / "patches/memory-errors.patch"
 INDEX_PATCH = Path(__file__).parents[2] / "benchmarks/bug_sets/hard/signer-index-unchecked/bug.patch"

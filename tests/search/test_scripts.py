@@ -28,7 +28,7 @@ from forkhunt.simulator.memory import read_payload
 from forkhunt.simulator.publication import listen_to_runs
 from forkhunt.simulator.simulator import create_simulator
 from forkhunt.simulator.state import NONE
-from forkhunt.triage.reports import is_report_reproduced
+from forkhunt.triage.detection.reports import is_report_reproduced
 from forkhunt.triage.unit_result import UnitResultBuilder, observe_task
 
 TESTS = Path(__file__).parents[1]

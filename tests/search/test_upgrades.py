@@ -23,10 +23,10 @@ from forkhunt.model.settings import BuildSettings
 from forkhunt.model.upgrades import list_upgrades
 from forkhunt.model.work import RerunRequest, SearchOptions
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.triage.lineage import Lineage
-from forkhunt.triage.rerun import generate_neighbors
 from forkhunt.triage.substitution import replace_client, substitute_client
-from forkhunt.triage.timing_variants import TimingVariants
+from forkhunt.triage.verification.lineage import Lineage
+from forkhunt.triage.verification.rerun import generate_neighbors
+from forkhunt.triage.verification.timing_variants import TimingVariants
 
 GATE_INPUTS = Path(__file__).parents[1] / "gate" / "inputs"
 UPGRADING = Scenario(

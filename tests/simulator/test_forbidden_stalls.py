@@ -19,8 +19,8 @@ from forkhunt.protocols.nerova.wire.codec import PREVOTE
 from forkhunt.protocols.nerova.wire.schema import MAX_ROUND
 from forkhunt.protocols.raft import commands
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.triage import stalls
-from forkhunt.triage.stalls import attribute_stall
+from forkhunt.triage.detection import stalls
+from forkhunt.triage.detection.stalls import attribute_stall
 
 pytestmark = pytest.mark.usefixtures("disable_rule_monitor")
 

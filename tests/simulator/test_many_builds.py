@@ -27,7 +27,7 @@ def test_every_scenario_has_an_honest_node_of_every_build(
     monkeypatch.setattr(simulator, "run", record_run)
     options = SearchOptions(strategy, (build_count, 16), (1, 1), heights=2)
     # The experiments on a stall replace builds on purpose.
-    monkeypatch.setattr("forkhunt.triage.sink.ObservationSink.check_stall", lambda *_: None)
+    monkeypatch.setattr("forkhunt.triage.detection.sink.ObservationSink.check_stall", lambda *_: None)
     result = LocalEngine(simulator).explore(ExploreRequest(1, 1 << 40, 60, options=options))
     assert len(scenarios) >= 60
     for scenario in scenarios:

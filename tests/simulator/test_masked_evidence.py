@@ -17,7 +17,7 @@ from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.runtimes.work_clock import exclude_work
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.triage.reports import is_report_reproduced
+from forkhunt.triage.detection.reports import is_report_reproduced
 from forkhunt.triage.unit_result import observe_task
 
 PROTOCOL = load_protocol("nerova")

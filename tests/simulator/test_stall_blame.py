@@ -12,7 +12,8 @@ from forkhunt.model.protocol import Wire
 from forkhunt.model.scenario import Crash, Match, Scenario, Submit
 from forkhunt.protocols.nerova.inputs.transaction_types import BatchStep, Transaction
 from forkhunt.protocols.nerova.plugin import Nerova
-from forkhunt.triage import stalls, tuning
+from forkhunt.triage import tuning
+from forkhunt.triage.detection import stalls
 from forkhunt.triage.unit_result import observe_task
 
 pytestmark = pytest.mark.usefixtures("disable_rule_monitor")

@@ -9,8 +9,8 @@ from forkhunt.engine.local import create_engine
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.model.work import RerunRequest, SearchOptions
 from forkhunt.observers.deviations import run_with_shadows
-from forkhunt.triage.deviation_checks import list_confirmed_deviations
-from forkhunt.triage.reports import create_report, identify_deviation
+from forkhunt.triage.detection.deviation_checks import list_confirmed_deviations
+from forkhunt.triage.detection.reports import create_report, identify_deviation
 from forkhunt.triage.substitution import replace_client
 
 LOCK_PATCH = CLIENTS_DIRECTORY / "tendermint" / "patches" / "cometbft-lock.patch"

@@ -4,7 +4,7 @@ import lzma
 from pathlib import Path
 
 from forkhunt.model.scenario_codec import decode_scenario
-from forkhunt.triage.stalls import attribute_stall, is_stalled
+from forkhunt.triage.detection.stalls import attribute_stall, is_stalled
 
 SCENARIO = Path(__file__).parent / "scenarios/late-round.json.xz"
 

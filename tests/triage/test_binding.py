@@ -2,7 +2,7 @@
 
 from itertools import product
 
-from forkhunt.triage.binding import list_bindings
+from forkhunt.triage.verification.binding import list_bindings
 
 OLD = {"c": "c1", "go": "g1", "rust": "r1"}
 IDENTITY = {name: name for name in OLD}

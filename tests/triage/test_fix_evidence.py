@@ -25,9 +25,10 @@ from forkhunt.model.work import RecheckRequest, RerunRequest
 from forkhunt.observers.node_outputs import BuildOutputs, Output
 from forkhunt.protocols.nerova.plugin import Nerova
 from forkhunt.protocols.raft.genesis import RaftGenesis
-from forkhunt.triage import fix_verification, tuning
-from forkhunt.triage.faulty_outputs import OutputChecker
-from forkhunt.triage.succession import NodeComparison, Succession
+from forkhunt.triage import tuning
+from forkhunt.triage.verification import fix_verification
+from forkhunt.triage.verification.faulty_outputs import OutputChecker
+from forkhunt.triage.verification.succession import NodeComparison, Succession
 
 GATE_INPUTS = Path(__file__).parents[1] / "gate" / "inputs"
 # It has the one block id that triggers parent-id-reward.patch.
@@ -355,7 +356,7 @@ def test_fix_of_a_rare_bug_of_random_numbers_is_fixed(load_builds, monkeypatch):
 
 
 def test_hits_of_another_fixed_bug_do_not_show_a_fix_without_a_mask(load_builds, monkeypatch):
-    monkeypatch.setattr("forkhunt.triage.old_hits.get_inspectors", lambda _: {})
+    monkeypatch.setattr("forkhunt.triage.verification.old_hits.get_inspectors", lambda _: {})
     monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 100)
     old = load_builds("parent-id-reward", "timestamp-reward")
     assert recheck_scenario(old, load_builds("parent-id-reward", "later-timestamp")).inconclusive_reasons

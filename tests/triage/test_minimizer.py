@@ -28,7 +28,7 @@ from forkhunt.triage.minimize.goals import DivergenceGoal, Goal
 from forkhunt.triage.minimize.minimizer import Minimizer
 from forkhunt.triage.minimize.node_merging import classify_nodes, merge_nodes, rank_nodes
 from forkhunt.triage.minimize.simplification import shift_heights, simplify_header
-from forkhunt.triage.reproduction import create_reproduction
+from forkhunt.triage.replay.reproduction import create_reproduction
 
 NEROVA = load_protocol("nerova")
 CLIENTS = ("go", "rust", "c")

@@ -18,7 +18,7 @@ from forkhunt.model.scenario import Drop, Match, Scenario, Submit
 from forkhunt.model.work import RecheckRequest
 from forkhunt.protocols.nerova.inputs.transaction_types import BatchStep, Transaction
 from forkhunt.triage import tuning
-from forkhunt.triage.timing_variants import TimingVariants
+from forkhunt.triage.verification.timing_variants import TimingVariants
 
 TENDERMINT_INPUTS = Path(__file__).parents[1] / "tendermint"
 QUORUM_PATCH = CLIENTS_DIRECTORY / "tendermint" / "patches" / "malachite-quorum.patch"
@@ -229,7 +229,7 @@ def test_timeout_that_moves_a_bug_beyond_all_variants_is_no_fix(load_builds, edi
 def test_fix_of_a_frequent_bug_is_no_fix_of_a_rare_one_that_needs_uptime(
     load_builds, edit_patch, monkeypatch
 ):
-    monkeypatch.setattr("forkhunt.triage.old_hits.get_inspectors", lambda _: {})
+    monkeypatch.setattr("forkhunt.triage.verification.old_hits.get_inspectors", lambda _: {})
     statement = "uint64_t pool = ledger->genesis->block_reward + "
     bug = edit_patch(
         "parent-id-reward", statement, f"static int block_count; {statement}(++block_count > 5) * "

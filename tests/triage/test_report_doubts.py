@@ -25,8 +25,8 @@ from forkhunt.model.work import RerunRequest
 from forkhunt.protocols.nerova.inputs.transaction_types import BatchStep, Transaction
 from forkhunt.simulator.simulator import SIMULATOR_VERSION
 from forkhunt.triage import tuning
-from forkhunt.triage.succession import Succession
-from forkhunt.triage.upgrade_checks import list_failing_upgrade_targets
+from forkhunt.triage.verification.succession import Succession
+from forkhunt.triage.verification.upgrade_checks import list_failing_upgrade_targets
 
 # ruff: noqa: F811
 

@@ -25,10 +25,10 @@ from forkhunt.protocols.bft.forgery_generation import replace_proposal
 from forkhunt.protocols.nerova.inputs.genesis import NerovaGenesis
 from forkhunt.protocols.nerova.inputs.transaction_types import BatchStep, Transaction
 from forkhunt.protocols.nerova.plugin import Nerova
-from forkhunt.triage import stalls
-from forkhunt.triage.deviation_checks import confirm_deviation, list_confirmed_deviations
-from forkhunt.triage.reports import is_report_reproduced, list_stall_references
-from forkhunt.triage.sink import ObservationSink
+from forkhunt.triage.detection import stalls
+from forkhunt.triage.detection.deviation_checks import confirm_deviation, list_confirmed_deviations
+from forkhunt.triage.detection.reports import is_report_reproduced, list_stall_references
+from forkhunt.triage.detection.sink import ObservationSink
 from forkhunt.triage.substitution import substitute_client
 
 PATCHES = Path(__file__).parent / "patches"

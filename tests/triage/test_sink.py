@@ -21,7 +21,7 @@ from forkhunt.simulator import publication
 from forkhunt.simulator.run import Run
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
-from forkhunt.triage.reports import is_report_reproduced
+from forkhunt.triage.detection.reports import is_report_reproduced
 from forkhunt.triage.substitution import substitute_client
 from forkhunt.triage.unit_result import observe_task
 

@@ -14,7 +14,7 @@ from forkhunt.cli.cluster_options import JobsOption
 from forkhunt.cli.output import JsonOption, print_json, print_progress, print_text
 from forkhunt.cli.run import describe_result, format_result, run_with_progress
 from forkhunt.cluster.admin.local_run import CampaignResult
-from forkhunt.triage.opened_bundle import use_bundle
+from forkhunt.triage.replay.opened_bundle import use_bundle
 
 REPLAY_COUNT: Final = 100
 
@@ -31,7 +31,7 @@ def run_demo(
 ) -> None:
     """Find seeded bugs, replay one, and verify the fixes. Exits with 3 if a step has another outcome."""
     from forkhunt.explain.replay import describe_replay
-    from forkhunt.triage.replay import replay_bundle
+    from forkhunt.triage.verification.replay import replay_bundle
 
     directory = directory or Path(tempfile.mkdtemp(prefix="forkhunt-demo-"))
     demo = load_recipe(resolve_protocol_name(None)).demo

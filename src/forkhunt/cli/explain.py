@@ -8,7 +8,7 @@ import typer
 from forkhunt.cli.bundles import EXIT_NOT_REPRODUCED, BundleArgument
 from forkhunt.cli.output import JsonOption, print_progress, print_result
 from forkhunt.files.atomic_file import PRIVATE_MODE
-from forkhunt.triage.opened_bundle import use_bundle
+from forkhunt.triage.replay.opened_bundle import use_bundle
 
 
 def run_explain(

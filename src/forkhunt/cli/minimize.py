@@ -11,7 +11,7 @@ from forkhunt.explain.outcome import describe_minimization
 from forkhunt.files.bundle import write_bundle
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import count_atoms
-from forkhunt.triage.opened_bundle import OpenBundle, use_bundle
+from forkhunt.triage.replay.opened_bundle import OpenBundle, use_bundle
 
 
 def run_minimize(

@@ -14,7 +14,7 @@ from forkhunt.cluster.admin.export import open_exporter
 from forkhunt.cluster.admin.gate import is_campaign_id
 from forkhunt.files.loading import load_campaign
 from forkhunt.model.errors import InputError
-from forkhunt.triage.opened_bundle import OpenBundle, use_bundle
+from forkhunt.triage.replay.opened_bundle import OpenBundle, use_bundle
 
 
 def run_replay(
@@ -43,7 +43,7 @@ def run_replay(
     Only a campaign id needs the cluster.
     """
     from forkhunt.explain.replay import describe_replay
-    from forkhunt.triage.replay import bind_bundle, replay_bundle
+    from forkhunt.triage.verification.replay import bind_bundle, replay_bundle
 
     tracer = Tracer(trace_path, log_node, export, as_json)
     protocol, other_builds = None, None

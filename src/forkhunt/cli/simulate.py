@@ -43,7 +43,7 @@ def run_simulate(
     if result.divergences and protocol.has_connections:
         from forkhunt.explain.wording import format_self_disagreement
         from forkhunt.simulator.result import Hit
-        from forkhunt.triage.self_disagreement import find_self_disagreement
+        from forkhunt.triage.detection.self_disagreement import find_self_disagreement
 
         if evidence := find_self_disagreement(simulator, Hit(scenario, result, result.divergences[0])):
             lines[0] = f"Self-disagreement: {format_self_disagreement(evidence)}. This run has:"

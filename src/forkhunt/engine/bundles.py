@@ -11,10 +11,10 @@ from forkhunt.files.bundle import Bundle
 from forkhunt.model.scenario import Scenario
 from forkhunt.simulator.result import Hit, RunResult
 from forkhunt.simulator.simulator import Simulator, create_simulator
-from forkhunt.triage.opened_bundle import OpenBundle
-from forkhunt.triage.reports import is_report_reproduced
-from forkhunt.triage.reproduction import attach_inputs, create_reproduction
-from forkhunt.triage.sink import ObservationSink, collect_reports
+from forkhunt.triage.detection.reports import is_report_reproduced
+from forkhunt.triage.detection.sink import ObservationSink, collect_reports
+from forkhunt.triage.replay.opened_bundle import OpenBundle
+from forkhunt.triage.replay.reproduction import attach_inputs, create_reproduction
 
 
 class NotReproducedError(Exception):

@@ -37,8 +37,8 @@ from forkhunt.simulator.releases import are_all_comparable
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.run import Run
 from forkhunt.simulator.simulator import Simulator, create_simulator
-from forkhunt.triage.opened_bundle import OpenBundle
-from forkhunt.triage.reports import run_report_scenario
+from forkhunt.triage.detection.reports import run_report_scenario
+from forkhunt.triage.replay.opened_bundle import OpenBundle
 
 _MAX_LINE_LENGTH: Final = 320
 _HEIGHT: Final = re.compile(r"\bheight (\d{1,20})\b")

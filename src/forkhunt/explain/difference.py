@@ -16,8 +16,8 @@ from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.simulator.trace import AbiRecord, TraceStep
 from forkhunt.triage.attribution.behaviors import find_causal_deviation, truncate_scenario
-from forkhunt.triage.reports import find_report_evidence
-from forkhunt.triage.stalls import Stall
+from forkhunt.triage.detection.reports import find_report_evidence
+from forkhunt.triage.detection.stalls import Stall
 from forkhunt.triage.substitution import has_exact_shadows
 
 

@@ -15,8 +15,8 @@ from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.run import get_crashing_nodes
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.simulator.trace import TraceStep
-from forkhunt.triage.opened_bundle import OpenBundle
-from forkhunt.triage.reports import identify_violation
+from forkhunt.triage.detection.reports import identify_violation
+from forkhunt.triage.replay.opened_bundle import OpenBundle
 
 
 class Focus(NamedTuple):

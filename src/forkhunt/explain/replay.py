@@ -11,11 +11,11 @@ from forkhunt.model.inheritance import UNREPRODUCED_FINDING, UNREPRODUCED_REPORT
 from forkhunt.model.scenario import Scenario
 from forkhunt.simulator.result import ClientFailure, RunResult
 from forkhunt.simulator.simulator import SIMULATOR_VERSION
-from forkhunt.triage.fix_verification import FixCheck, FixReason, FixReasonKind
-from forkhunt.triage.opened_bundle import OpenBundle
-from forkhunt.triage.replay import Replay
-from forkhunt.triage.report_fixes import Doubt
-from forkhunt.triage.reports import ObservedReport, find_report_evidence
+from forkhunt.triage.detection.reports import ObservedReport, find_report_evidence
+from forkhunt.triage.replay.opened_bundle import OpenBundle
+from forkhunt.triage.verification.fix_verification import FixCheck, FixReason, FixReasonKind
+from forkhunt.triage.verification.replay import Replay
+from forkhunt.triage.verification.report_fixes import Doubt
 
 _REASONS: Final[dict[FixReasonKind, str]] = {
     "same_cause": "with seed = {seed}, a variant of the scenario still diverges",

@@ -18,8 +18,8 @@ from forkhunt.simulator.result import ClientFailure, SelfDisagreement
 
 if TYPE_CHECKING:
     from forkhunt.simulator.trace import TraceStep
-    from forkhunt.triage.reports import ObservedReport
-    from forkhunt.triage.stalls import Stall, StallReason
+    from forkhunt.triage.detection.reports import ObservedReport
+    from forkhunt.triage.detection.stalls import Stall, StallReason
 
 MAX_SUMMARY_LENGTH: Final = 100
 _PREDICATES: Final[dict[BehaviorKind, str]] = {

@@ -9,12 +9,12 @@ from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.simulator.result import ClientFailure
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.triage import reports
-from forkhunt.triage.failure_checks import is_failure_blocking
+from forkhunt.triage.detection import reports
+from forkhunt.triage.detection.failure_checks import is_failure_blocking
+from forkhunt.triage.detection.sink import ObservationSink
+from forkhunt.triage.detection.stalls import is_stalled
 from forkhunt.triage.minimize.reports import MinimizedReport, ReportMinimizer
-from forkhunt.triage.reproduction import attach_report_inputs
-from forkhunt.triage.sink import ObservationSink
-from forkhunt.triage.stalls import is_stalled
+from forkhunt.triage.replay.reproduction import attach_report_inputs
 
 
 def analyze_report(

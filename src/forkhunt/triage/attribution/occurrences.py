@@ -19,7 +19,7 @@ from forkhunt.triage.causes.differences import Difference
 from forkhunt.triage.causes.inspector import Inspector, get_inspectors
 from forkhunt.triage.causes.interventions import is_repaired
 from forkhunt.triage.causes.matching import Matcher
-from forkhunt.triage.reports import STALL_KINDS, is_report_reproduced, run_report_scenario
+from forkhunt.triage.detection.reports import STALL_KINDS, is_report_reproduced, run_report_scenario
 
 
 def _has_equal_switches(inspector: Inspector, form: ReportForm, difference: Difference) -> bool:

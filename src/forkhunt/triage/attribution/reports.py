@@ -19,7 +19,7 @@ from forkhunt.triage.attribution.white_box import derive_signature
 from forkhunt.triage.causes.differences import Difference, find_first_difference
 from forkhunt.triage.causes.inspector import get_inspectors
 from forkhunt.triage.causes.matching import Matcher
-from forkhunt.triage.reports import find_reported_deviation, run_report_scenario
+from forkhunt.triage.detection.reports import find_reported_deviation, run_report_scenario
 
 
 def _find_first_violation(result: RunResult, client: str) -> Violation | None:

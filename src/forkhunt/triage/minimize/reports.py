@@ -18,16 +18,16 @@ from forkhunt.triage.attribution.code_paths import create_path_recorder
 from forkhunt.triage.attribution.occurrences import Occurrence
 from forkhunt.triage.attribution.reports import diagnose_report
 from forkhunt.triage.budgets import take_within_work
-from forkhunt.triage.failure_checks import is_failure_blocking
-from forkhunt.triage.minimize.goals import Goal
-from forkhunt.triage.minimize.minimizer import Minimizer
-from forkhunt.triage.reports import (
+from forkhunt.triage.detection.failure_checks import is_failure_blocking
+from forkhunt.triage.detection.reports import (
     find_report_evidence,
     find_reported_deviation,
     list_stall_references,
     run_report_scenario,
 )
-from forkhunt.triage.stalls import attribute_stall, exceeds_fault_budget, is_stalled
+from forkhunt.triage.detection.stalls import attribute_stall, exceeds_fault_budget, is_stalled
+from forkhunt.triage.minimize.goals import Goal
+from forkhunt.triage.minimize.minimizer import Minimizer
 
 
 class _ReportGoal(Goal):

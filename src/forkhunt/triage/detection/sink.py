@@ -27,26 +27,27 @@ from forkhunt.simulator.releases import list_comparable_groups
 from forkhunt.simulator.result import ClientFailure, Hit, RunResult
 from forkhunt.simulator.run import OVERSIZED_FILES_MESSAGE, get_faulty_nodes
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.triage import reports, tuning
-from forkhunt.triage.deviation_checks import (
+from forkhunt.triage import tuning
+from forkhunt.triage.detection import reports
+from forkhunt.triage.detection.deviation_checks import (
     confirm_deviation,
     has_equal_inputs,
     list_earlier_crashes,
     list_leading_deviations,
     move_crashes_between_steps,
 )
-from forkhunt.triage.failure_checks import (
+from forkhunt.triage.detection.failure_checks import (
     find_blocking_failure,
     is_deep_run,
     is_out_of_fuel,
     needs_byzantine_quorum,
 )
-from forkhunt.triage.reports import ObservedReport, ReportEvidence
-from forkhunt.triage.self_disagreement import find_self_disagreement
-from forkhunt.triage.stall_checks import examine_stall
-from forkhunt.triage.stalls import Stall
+from forkhunt.triage.detection.reports import ObservedReport, ReportEvidence
+from forkhunt.triage.detection.self_disagreement import find_self_disagreement
+from forkhunt.triage.detection.stall_checks import examine_stall
+from forkhunt.triage.detection.stalls import Stall
+from forkhunt.triage.detection.variants import ReportFilter
 from forkhunt.triage.substitution import has_exact_shadows, replace_client
-from forkhunt.triage.variants import ReportFilter
 
 
 class _Symptom(NamedTuple):

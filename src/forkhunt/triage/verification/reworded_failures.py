@@ -14,7 +14,7 @@ from forkhunt.simulator.result import ClientFailure
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.simulator.trace import TraceStep
 from forkhunt.triage.substitution import create_uniform_scenario
-from forkhunt.triage.succession import Succession
+from forkhunt.triage.verification.succession import Succession
 
 _WORD: Final = re.compile(r"\b[a-z_]{3,}\b")
 # Words are compared by this many letters, so that most endings do not matter.

@@ -10,7 +10,7 @@ from forkhunt.model.scenario import Forge, Scenario, Submit
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.observers.deviations import ALL_NODES, run_with_shadows
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.triage.inputs.encoding import (
+from forkhunt.triage.replay.inputs.encoding import (
     ForgeryCall,
     Observation,
     RunInputs,

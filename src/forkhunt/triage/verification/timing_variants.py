@@ -20,8 +20,8 @@ from forkhunt.model.upgrades import list_first_clients, list_intended_upgrades, 
 from forkhunt.model.violation import Violation
 from forkhunt.simulator.result import RunResult
 from forkhunt.triage import tuning
-from forkhunt.triage.binding import Binding
 from forkhunt.triage.budgets import take_within_work
+from forkhunt.triage.verification.binding import Binding
 
 # The limits of `Milliseconds`, and of the fields of `Network`.
 _MAX_TIME_MS: Final = 86_400_000

@@ -11,15 +11,15 @@ from typing import Final
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.upgrades import list_intended_upgrades, list_upgrades, restrict_upgrades
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.triage.binding import Binding, apply_binding
-from forkhunt.triage.deviation_checks import has_equal_inputs
-from forkhunt.triage.lineage import MAX_UPGRADE_BINDING_COUNT, Lineage
-from forkhunt.triage.reports import list_evident_reports
-from forkhunt.triage.sink import add_deviations
+from forkhunt.triage.detection.deviation_checks import has_equal_inputs
+from forkhunt.triage.detection.reports import list_evident_reports
+from forkhunt.triage.detection.sink import add_deviations
 from forkhunt.triage.substitution import has_exact_shadows
-from forkhunt.triage.succession import Succession
-from forkhunt.triage.timing_variants import TimingVariants
 from forkhunt.triage.unit_result import extend_to_restart
+from forkhunt.triage.verification.binding import Binding, apply_binding
+from forkhunt.triage.verification.lineage import MAX_UPGRADE_BINDING_COUNT, Lineage
+from forkhunt.triage.verification.succession import Succession
+from forkhunt.triage.verification.timing_variants import TimingVariants
 
 # No client name has a space.
 _SOURCE_NAME: Final = "upgrade source"

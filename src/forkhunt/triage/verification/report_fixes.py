@@ -21,12 +21,8 @@ from forkhunt.simulator.result import ClientFailure, RunResult
 from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator
 from forkhunt.triage.attribution.code_paths import list_failing_nodes
 from forkhunt.triage.attribution.occurrences import Occurrence
-from forkhunt.triage.binding import Binding
-from forkhunt.triage.deviation_checks import list_rule_breaking_side
-from forkhunt.triage.faulty_outputs import UNKNOWN, OutputChecker
-from forkhunt.triage.inputs.replay import apply_recorded_inputs
-from forkhunt.triage.moved_triggers import MovedTriggers, TriggerSearch, replace_triggers
-from forkhunt.triage.reports import (
+from forkhunt.triage.detection.deviation_checks import list_rule_breaking_side
+from forkhunt.triage.detection.reports import (
     STALL_KINDS,
     find_report_evidence,
     find_reported_deviation,
@@ -35,15 +31,19 @@ from forkhunt.triage.reports import (
     list_stall_references,
     run_report_scenario,
 )
-from forkhunt.triage.rerun import skip_rejected_scenario
-from forkhunt.triage.reworded_failures import RewordedFailure
-from forkhunt.triage.stalls import Stall, attribute_stall, is_stalled, is_waiting_for_timeouts
+from forkhunt.triage.detection.stalls import Stall, attribute_stall, is_stalled, is_waiting_for_timeouts
+from forkhunt.triage.replay.inputs.replay import apply_recorded_inputs
 from forkhunt.triage.substitution import create_uniform_scenario
-from forkhunt.triage.succession import Succession
-from forkhunt.triage.successor_restarts import list_affected_successors
-from forkhunt.triage.timing_variants import MissedInputs, TimingVariants
 from forkhunt.triage.unit_result import UnitResultBuilder
-from forkhunt.triage.upgrade_checks import list_failing_upgrade_targets
+from forkhunt.triage.verification.binding import Binding
+from forkhunt.triage.verification.faulty_outputs import UNKNOWN, OutputChecker
+from forkhunt.triage.verification.moved_triggers import MovedTriggers, TriggerSearch, replace_triggers
+from forkhunt.triage.verification.rerun import skip_rejected_scenario
+from forkhunt.triage.verification.reworded_failures import RewordedFailure
+from forkhunt.triage.verification.succession import Succession
+from forkhunt.triage.verification.successor_restarts import list_affected_successors
+from forkhunt.triage.verification.timing_variants import MissedInputs, TimingVariants
+from forkhunt.triage.verification.upgrade_checks import list_failing_upgrade_targets
 
 # `explain/replay.py` has the meaning of each.
 ReportDoubt = Literal[

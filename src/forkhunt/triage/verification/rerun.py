@@ -20,10 +20,10 @@ from forkhunt.model.work import RerunRequest, SearchOptions
 from forkhunt.simulator.releases import are_all_comparable
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
-from forkhunt.triage.binding import bind_scenario, list_bindings
-from forkhunt.triage.lineage import Lineage
 from forkhunt.triage.unit_result import UnitResultBuilder
-from forkhunt.triage.upgrade_checks import has_unchecked_upgrade
+from forkhunt.triage.verification.binding import bind_scenario, list_bindings
+from forkhunt.triage.verification.lineage import Lineage
+from forkhunt.triage.verification.upgrade_checks import has_unchecked_upgrade
 
 # A report that has recurred is not fixed, and all other builds must rerun each untested occurrence near it.
 MAX_DEFERRED_NEIGHBOR_COUNT: Final = 32

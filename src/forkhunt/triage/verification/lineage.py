@@ -26,7 +26,7 @@ from forkhunt.model.upgrades import (
 )
 from forkhunt.runtimes.native.archive import unpack_build
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.triage.binding import (
+from forkhunt.triage.verification.binding import (
     Binding,
     apply_binding,
     complete_binding,

@@ -14,8 +14,14 @@ from forkhunt.model.scenario import Forge, Scenario, Submit
 from forkhunt.model.scenario_codec import decode_scenario
 from forkhunt.model.segment import StartPayload
 from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator
-from forkhunt.triage.inputs.encoding import ForgeryCall, Observation, RunInputs, compute_digest, decode_inputs
-from forkhunt.triage.inputs.recording import (
+from forkhunt.triage.replay.inputs.encoding import (
+    ForgeryCall,
+    Observation,
+    RunInputs,
+    compute_digest,
+    decode_inputs,
+)
+from forkhunt.triage.replay.inputs.recording import (
     DESCRIPTION_METHODS,
     create_observation,
     override_protocol,

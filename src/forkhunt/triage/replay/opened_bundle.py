@@ -89,7 +89,7 @@ def _decode_bundle(
     has_other_builds: bool = False,
 ) -> OpenBundle:
     from forkhunt.simulator.simulator import SIMULATOR_VERSION
-    from forkhunt.triage.inputs.replay import load_recorded_inputs
+    from forkhunt.triage.replay.inputs.replay import load_recorded_inputs
 
     reproduction, report = (bundle.minimized if prefers_minimized else None) or bundle.original, bundle.report
     if reproduction is not None:

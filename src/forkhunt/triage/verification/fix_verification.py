@@ -25,22 +25,27 @@ from forkhunt.simulator.result import ClientFailure, Hit, RunResult
 from forkhunt.simulator.simulator import Observer, Simulator
 from forkhunt.triage import tuning
 from forkhunt.triage.attribution.behaviors import list_needed_violations
-from forkhunt.triage.binding import Binding, bind_scenario
-from forkhunt.triage.failure_checks import is_failure_blocking
-from forkhunt.triage.faulty_outputs import UNKNOWN, OutputCheck, OutputChecker
-from forkhunt.triage.inputs.replay import apply_recorded_inputs
-from forkhunt.triage.old_hits import OldHitFilter
-from forkhunt.triage.report_fixes import ReportDoubt, find_report_doubt, has_reported_files
-from forkhunt.triage.reports import ObservedReport
-from forkhunt.triage.reproduction import find_divergence
-from forkhunt.triage.rerun import generate_neighbors, rerun_scenarios, retarget_rules, skip_rejected_scenario
-from forkhunt.triage.stalls import attribute_stall, is_stalled
-from forkhunt.triage.succession import Succession
-from forkhunt.triage.successor_restarts import list_diverging_successors
-from forkhunt.triage.timing_variants import MissedInputs, TimingVariants
+from forkhunt.triage.detection.failure_checks import is_failure_blocking
+from forkhunt.triage.detection.reports import ObservedReport
+from forkhunt.triage.detection.stalls import attribute_stall, is_stalled
+from forkhunt.triage.replay.inputs.replay import apply_recorded_inputs
+from forkhunt.triage.replay.reproduction import find_divergence
 from forkhunt.triage.unit_result import UnitResultBuilder, extend_to_restart
-from forkhunt.triage.upgrade_checks import list_failing_upgrade_targets
-from forkhunt.triage.variant_runs import VariantRuns, copy_triggers
+from forkhunt.triage.verification.binding import Binding, bind_scenario
+from forkhunt.triage.verification.faulty_outputs import UNKNOWN, OutputCheck, OutputChecker
+from forkhunt.triage.verification.old_hits import OldHitFilter
+from forkhunt.triage.verification.report_fixes import ReportDoubt, find_report_doubt, has_reported_files
+from forkhunt.triage.verification.rerun import (
+    generate_neighbors,
+    rerun_scenarios,
+    retarget_rules,
+    skip_rejected_scenario,
+)
+from forkhunt.triage.verification.succession import Succession
+from forkhunt.triage.verification.successor_restarts import list_diverging_successors
+from forkhunt.triage.verification.timing_variants import MissedInputs, TimingVariants
+from forkhunt.triage.verification.upgrade_checks import list_failing_upgrade_targets
+from forkhunt.triage.verification.variant_runs import VariantRuns, copy_triggers
 
 # `explain/replay.py` has the meaning of each.
 FixReasonKind = Literal[

@@ -15,8 +15,8 @@ from forkhunt.simulator.result import ClientFailure
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
 from forkhunt.triage.attribution.occurrences import Occurrence
-from forkhunt.triage.reports import ObservedReport, ReportEvidence
-from forkhunt.triage.reproduction import attach_report_inputs
+from forkhunt.triage.detection.reports import ObservedReport, ReportEvidence
+from forkhunt.triage.replay.reproduction import attach_report_inputs
 
 
 class ReportFilter:

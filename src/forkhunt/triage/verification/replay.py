@@ -11,13 +11,13 @@ from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.run import NEVER
 from forkhunt.simulator.simulator import Simulator, create_simulator
 from forkhunt.simulator.trace import TraceStep
-from forkhunt.triage.binding import bind_scenario
-from forkhunt.triage.fix_verification import FixCheck, FixVerifier
-from forkhunt.triage.lineage import Lineage
-from forkhunt.triage.opened_bundle import OpenBundle
-from forkhunt.triage.reports import is_report_reproduced, is_report_shown
-from forkhunt.triage.reproduction import is_reproduced
+from forkhunt.triage.detection.reports import is_report_reproduced, is_report_shown
+from forkhunt.triage.replay.opened_bundle import OpenBundle
+from forkhunt.triage.replay.reproduction import is_reproduced
 from forkhunt.triage.unit_result import observe_task
+from forkhunt.triage.verification.binding import bind_scenario
+from forkhunt.triage.verification.fix_verification import FixCheck, FixVerifier
+from forkhunt.triage.verification.lineage import Lineage
 
 
 class Replay(NamedTuple):

@@ -16,9 +16,13 @@ from forkhunt.simulator.oracle import Divergence, Finalization
 from forkhunt.simulator.releases import count_clients
 from forkhunt.simulator.result import ClientFailure, RunResult, SelfDisagreement
 from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator
-from forkhunt.triage.deviation_checks import get_minority_client, list_confirmed_deviations, list_suspects
-from forkhunt.triage.failure_checks import generate_fuel_retries, is_out_of_fuel
-from forkhunt.triage.stalls import Stall, StallReason, keep_unsynced_writes
+from forkhunt.triage.detection.deviation_checks import (
+    get_minority_client,
+    list_confirmed_deviations,
+    list_suspects,
+)
+from forkhunt.triage.detection.failure_checks import generate_fuel_retries, is_out_of_fuel
+from forkhunt.triage.detection.stalls import Stall, StallReason, keep_unsynced_writes
 from forkhunt.triage.substitution import create_uniform_scenario, substitute_client
 
 STALL_KINDS: Final = ("stall", "lag")

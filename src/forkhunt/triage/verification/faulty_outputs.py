@@ -23,8 +23,8 @@ from forkhunt.simulator.run import NEVER, get_crashing_nodes
 from forkhunt.triage import tuning
 from forkhunt.triage.attribution.behaviors import list_needed_violations
 from forkhunt.triage.budgets import take_within_work
-from forkhunt.triage.inputs.replay import load_recorded_inputs
-from forkhunt.triage.succession import NodeComparison, Succession
+from forkhunt.triage.replay.inputs.replay import load_recorded_inputs
+from forkhunt.triage.verification.succession import NodeComparison, Succession
 
 # For each client on each side. A shadow can leave the run on a node that proposes, and follow it on another.
 _COMPARED_NODE_COUNT: Final = 4

@@ -23,10 +23,10 @@ from forkhunt.simulator.run import Run, derive_seed
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.simulator.state import MAX_SHADOWS
 from forkhunt.triage import tuning
-from forkhunt.triage.binding import Binding, bind_scenario
-from forkhunt.triage.inputs.replay import apply_recorded_inputs
-from forkhunt.triage.lineage import Lineage
+from forkhunt.triage.replay.inputs.replay import apply_recorded_inputs
 from forkhunt.triage.substitution import replace_client
+from forkhunt.triage.verification.binding import Binding, bind_scenario
+from forkhunt.triage.verification.lineage import Lineage
 
 
 class NodeComparison(NamedTuple):

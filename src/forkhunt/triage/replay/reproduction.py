@@ -12,7 +12,7 @@ from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator
 from forkhunt.simulator.trace import TraceStep
-from forkhunt.triage.inputs.recording import record_inputs
+from forkhunt.triage.replay.inputs.recording import record_inputs
 
 _STEP_DIGEST_SIZE = 2
 

@@ -17,10 +17,10 @@ from forkhunt.simulator.result import Hit, RunResult
 from forkhunt.simulator.run import Run, get_crashing_nodes
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
-from forkhunt.triage.reports import STALL_KINDS, list_stall_references
-from forkhunt.triage.stalls import is_stalled
-from forkhunt.triage.succession import Succession
-from forkhunt.triage.timing_variants import TimingVariants
+from forkhunt.triage.detection.reports import STALL_KINDS, list_stall_references
+from forkhunt.triage.detection.stalls import is_stalled
+from forkhunt.triage.verification.succession import Succession
+from forkhunt.triage.verification.timing_variants import TimingVariants
 
 _CONTROL_COUNT: Final = 8
 # If the stored run is one more hit of their bug, it alone fails after the restart at most once in 55 times.

@@ -1,0 +1,1 @@
+"""Decides which runs are notable: stalls, failures, deviations and their reports."""

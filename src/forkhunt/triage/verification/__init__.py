@@ -1,0 +1,1 @@
+"""Tests whether other builds have fixed a finding or report."""
