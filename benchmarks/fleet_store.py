@@ -27,9 +27,11 @@ from fleet_results import (
 )
 
 from forkhunt.cluster import api, records, tasks
-from forkhunt.cluster.coordinator import checkpoint, grouping, tuning
-from forkhunt.cluster.coordinator.reducer import apply_record
-from forkhunt.cluster.coordinator.state import BuildState, CoordinatorState
+from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.gate import grouping
+from forkhunt.cluster.coordinator.replication import checkpoint
+from forkhunt.cluster.coordinator.state.reducer import apply_record
+from forkhunt.cluster.coordinator.state.state import BuildState, CoordinatorState
 from forkhunt.cluster.storage.log_store import LogStore
 from forkhunt.cluster.storage.server import CHECKPOINT_NAME
 from forkhunt.cluster.streams import Entry

@@ -19,7 +19,7 @@ from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.admin.launcher import initialize_cluster
 from forkhunt.cluster.config import Cluster, Endpoint
 from forkhunt.cluster.coordinator import tuning
-from forkhunt.cluster.coordinator.server import serve_coordinator
+from forkhunt.cluster.coordinator.http.server import serve_coordinator
 from forkhunt.cluster.storage.messages import PullReply, PullRequest
 from forkhunt.cluster.storage.server import serve_storage
 from forkhunt.cluster.transport.pool import ConnectionPool

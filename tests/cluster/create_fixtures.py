@@ -15,9 +15,9 @@ from cluster_harness import COORDINATORS, STORAGE_NODES, ScriptedWorker, ThreadC
 
 from forkhunt.cluster import api, records, tasks
 from forkhunt.cluster.admin.backup import create_backup, restore_backup
-from forkhunt.cluster.coordinator import checkpoint
-from forkhunt.cluster.coordinator.reducer import apply_record
-from forkhunt.cluster.coordinator.state import CoordinatorState
+from forkhunt.cluster.coordinator.replication import checkpoint
+from forkhunt.cluster.coordinator.state.reducer import apply_record
+from forkhunt.cluster.coordinator.state.state import CoordinatorState
 from forkhunt.cluster.storage.log_store import LogStore
 from forkhunt.cluster.streams import Entry, covers_lengths
 from forkhunt.model import work

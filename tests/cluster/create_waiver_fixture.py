@@ -16,7 +16,7 @@ from cluster_harness import COORDINATORS, STORAGE_NODES, ScriptedWorker, ThreadC
 
 from forkhunt.cluster import api, tasks
 from forkhunt.cluster.admin.backup import create_backup
-from forkhunt.cluster.coordinator.results import ResultRecorder
+from forkhunt.cluster.coordinator.scheduling.results import ResultRecorder
 from forkhunt.model.finding import Report
 from forkhunt.model.work import ExploreResult, Statistics
 

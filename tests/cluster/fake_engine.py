@@ -77,7 +77,7 @@ def write_builds(directory: Path, behavior: Behavior) -> dict[str, Build]:
 
 def accept_fake_scenarios() -> None:
     """Let this process's coordinators take this engine's scenarios, which are not JSON."""
-    from forkhunt.cluster.coordinator import validation
+    from forkhunt.cluster.coordinator.http import validation
 
     validate_scenarios = validation.validate_scenarios
     validation.validate_scenarios = lambda scenarios, build_set: validate_scenarios(

@@ -15,7 +15,7 @@ from forkhunt.cluster import api, tasks
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.admin.launcher import initialize_cluster
 from forkhunt.cluster.coordinator import tuning
-from forkhunt.cluster.coordinator.server import Coordinator
+from forkhunt.cluster.coordinator.http.server import Coordinator
 from forkhunt.cluster.transport import serving
 from forkhunt.cluster.transport.certificates import issue_certificate
 from forkhunt.cluster.transport.errors import RequestError

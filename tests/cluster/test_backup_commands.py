@@ -23,11 +23,11 @@ from test_storage_faults import create_restore_entry, damage_entries
 
 from forkhunt.cluster import records, tasks
 from forkhunt.cluster.admin import backup
-from forkhunt.cluster.coordinator import checkpoint
-from forkhunt.cluster.coordinator.health import get_node_statuses
-from forkhunt.cluster.coordinator.log import ReplicatedLog
-from forkhunt.cluster.coordinator.reducer import apply_record
-from forkhunt.cluster.coordinator.state import CoordinatorState
+from forkhunt.cluster.coordinator.http.health import get_node_statuses
+from forkhunt.cluster.coordinator.replication import checkpoint
+from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
+from forkhunt.cluster.coordinator.state.reducer import apply_record
+from forkhunt.cluster.coordinator.state.state import CoordinatorState
 from forkhunt.cluster.storage.log_store import LogStore
 from forkhunt.cluster.storage.losses import TOMBSTONE_DATA
 from forkhunt.cluster.storage.node import StorageNode

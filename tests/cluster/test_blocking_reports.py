@@ -9,7 +9,7 @@ from fake_engine import Behavior
 from forkhunt.cluster import api, tasks
 from forkhunt.cluster.admin import text as cluster_text
 from forkhunt.cluster.admin.export import open_exporter
-from forkhunt.cluster.coordinator import reports as coordinator_reports
+from forkhunt.cluster.coordinator.gate import reports as coordinator_reports
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.worker.executor import JobRunner
 from forkhunt.cluster.worker.jobs import FeedUpdate, Job
@@ -213,7 +213,7 @@ def test_waiver_does_not_cover_a_bug_that_shares_only_one_of_its_repairs(
 
 
 def test_verdict_lists_its_latest_waivers_and_counts_all(cluster, worker, monkeypatch):
-    monkeypatch.setattr("forkhunt.cluster.coordinator.gate.MAX_LISTED_ITEMS", 2)
+    monkeypatch.setattr("forkhunt.cluster.coordinator.gate.gate.MAX_LISTED_ITEMS", 2)
     reports = (Report("client_failure", key, "alpha", "a trap", b"scenario") for key in "abc")
     campaign = submit_reports(cluster, worker, *reports)
     subjects = sorted(report.id for report in cluster.admin.list_reports(campaign))

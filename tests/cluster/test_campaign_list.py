@@ -4,8 +4,9 @@ import pytest
 from fake_engine import Behavior
 
 from forkhunt.cluster.admin import client
-from forkhunt.cluster.coordinator import gate, tuning
-from forkhunt.cluster.coordinator.log import ReplicatedLog
+from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.gate import gate
+from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
 
 CAMPAIGN_COUNT = 5
 

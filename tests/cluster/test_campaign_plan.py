@@ -13,11 +13,12 @@ from cluster_harness import ScriptedWorker, create_spec, get_codes, wait_until
 from fake_engine import Behavior
 
 from forkhunt.cluster import api, records, tasks
-from forkhunt.cluster.coordinator import gate, tuning
-from forkhunt.cluster.coordinator.clock import CampaignClock
-from forkhunt.cluster.coordinator.fleet import Fleet
-from forkhunt.cluster.coordinator.reducer import apply_record
-from forkhunt.cluster.coordinator.state import CoordinatorState
+from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.gate import gate
+from forkhunt.cluster.coordinator.scheduling.clock import CampaignClock
+from forkhunt.cluster.coordinator.scheduling.fleet import Fleet
+from forkhunt.cluster.coordinator.state.reducer import apply_record
+from forkhunt.cluster.coordinator.state.state import CoordinatorState
 from forkhunt.cluster.transport.blobs import BlobStore
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.worker import agent

@@ -12,7 +12,7 @@ import pytest
 from storage_harness import DirectCluster, flip_bits, generate_chunks
 
 from forkhunt.cluster import records
-from forkhunt.cluster.coordinator import quorum
+from forkhunt.cluster.coordinator.replication import quorum
 from forkhunt.cluster.storage import node
 from forkhunt.cluster.storage.log_store import LogStore
 from forkhunt.cluster.streams import Entry

@@ -8,8 +8,8 @@ from create_waiver_fixture import submit_concurrent_reports
 from msgspec import structs
 
 from forkhunt.cluster import api, records
-from forkhunt.cluster.coordinator.gate import evaluate_gate
-from forkhunt.cluster.coordinator.reducer import apply_record
+from forkhunt.cluster.coordinator.gate.gate import evaluate_gate
+from forkhunt.cluster.coordinator.state.reducer import apply_record
 from forkhunt.model.campaign import GateOptions
 
 OLD_LOGS = [Path(__file__).parent / "fixtures" / f"waiver-{commit}" for commit in ("bd9548c", "b9eb912")]

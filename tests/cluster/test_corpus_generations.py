@@ -10,10 +10,11 @@ import pytest
 
 from forkhunt.cluster import records, tasks
 from forkhunt.cluster.api import BuildSet, CampaignSpec
-from forkhunt.cluster.coordinator import corpus, tuning
-from forkhunt.cluster.coordinator.feeds import FeedServer
-from forkhunt.cluster.coordinator.reducer import apply_record
-from forkhunt.cluster.coordinator.state import CampaignState, CoordinatorState, PackedIndexes
+from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.http.feeds import FeedServer
+from forkhunt.cluster.coordinator.state import corpus
+from forkhunt.cluster.coordinator.state.reducer import apply_record
+from forkhunt.cluster.coordinator.state.state import CampaignState, CoordinatorState, PackedIndexes
 from forkhunt.model.errors import UnavailableError
 from forkhunt.model.work import CorpusEntry, ExploreResult, Statistics
 

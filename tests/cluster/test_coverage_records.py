@@ -8,8 +8,8 @@ from fake_engine import COVERAGE
 
 from forkhunt.cluster import records, tasks
 from forkhunt.cluster.admin.text import format_verdict
-from forkhunt.cluster.coordinator.coverage import apply_coverage
-from forkhunt.cluster.coordinator.results import ResultRecorder
+from forkhunt.cluster.coordinator.scheduling.results import ResultRecorder
+from forkhunt.cluster.coordinator.state.coverage import apply_coverage
 from forkhunt.cluster.transport.certificates import issue_certificate
 from forkhunt.model.coverage import BuildCoverage, CodeSet
 from forkhunt.model.work import ExploreResult, Statistics

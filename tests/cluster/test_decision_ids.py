@@ -6,10 +6,10 @@ import pytest
 from test_grouping import analyze, create_cause, list_groups  # noqa: F401
 
 from forkhunt.cluster.api import Decision, DecisionRequest
-from forkhunt.cluster.coordinator import decisions
-from forkhunt.cluster.coordinator.grouping import get_merge_target
-from forkhunt.cluster.coordinator.reducer import apply_record
-from forkhunt.cluster.coordinator.state import CoordinatorState
+from forkhunt.cluster.coordinator.gate.grouping import get_merge_target
+from forkhunt.cluster.coordinator.http import decisions
+from forkhunt.cluster.coordinator.state.reducer import apply_record
+from forkhunt.cluster.coordinator.state.state import CoordinatorState
 from forkhunt.cluster.records import DecisionMade
 from forkhunt.cluster.transport.certificates import issue_certificate
 from forkhunt.cluster.transport.errors import RequestError

@@ -10,10 +10,10 @@ from cluster_harness import COORDINATORS, STORAGE_NODES, ScriptedWorker, ThreadC
 from fake_engine import Behavior
 
 from forkhunt.cluster import api, records, tasks
-from forkhunt.cluster.coordinator.fleet import Fleet
-from forkhunt.cluster.coordinator.planner import UnitPlanner
-from forkhunt.cluster.coordinator.reducer import apply_record
-from forkhunt.cluster.coordinator.state import CoordinatorState
+from forkhunt.cluster.coordinator.scheduling.fleet import Fleet
+from forkhunt.cluster.coordinator.scheduling.planner import UnitPlanner
+from forkhunt.cluster.coordinator.state.reducer import apply_record
+from forkhunt.cluster.coordinator.state.state import CoordinatorState
 from forkhunt.cluster.storage.messages import ExchangeRequest
 from forkhunt.cluster.streams import Entry
 from forkhunt.model.work import ExploreResult

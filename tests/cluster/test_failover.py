@@ -9,14 +9,11 @@ from fake_engine import Behavior
 from msgspec.structs import replace
 
 from forkhunt.cluster import records, tasks
-from forkhunt.cluster.coordinator import (
-    checkpoint,
-    planner,
-    quorum,
-    reducer,
-    server,
-    tuning,
-)
+from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.http import server
+from forkhunt.cluster.coordinator.replication import checkpoint, quorum
+from forkhunt.cluster.coordinator.scheduling import planner
+from forkhunt.cluster.coordinator.state import reducer
 from forkhunt.cluster.storage import log_store
 from forkhunt.cluster.storage.messages import ExchangeRequest
 from forkhunt.cluster.streams import Entry

@@ -9,9 +9,9 @@ from cluster_harness import ScriptedWorker, ThreadCluster, create_spec, get_code
 from fake_engine import Behavior
 
 from forkhunt.cluster import api, records, tasks
-from forkhunt.cluster.coordinator import gate
-from forkhunt.cluster.coordinator.reducer import apply_record
-from forkhunt.cluster.coordinator.state import CoordinatorState
+from forkhunt.cluster.coordinator.gate import gate
+from forkhunt.cluster.coordinator.state.reducer import apply_record
+from forkhunt.cluster.coordinator.state.state import CoordinatorState
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.model.work import (
     Analysis,

@@ -8,7 +8,8 @@ from cluster_harness import COORDINATORS, wait_until
 from msgspec import structs
 
 from forkhunt.cluster import api, tasks
-from forkhunt.cluster.coordinator import tuning, views
+from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.http import views
 from forkhunt.model.behavior import Behavior
 from forkhunt.model.evidence import CauseLocation, Evidence, Intervention
 from forkhunt.model.finding import Report
@@ -158,7 +159,9 @@ def test_new_bug_in_the_same_function_does_not_take_over_a_finding_of_other_buil
 def test_finding_that_a_scheduling_pass_saves_is_merged_too(analyze, cluster, worker, monkeypatch):
     analyze(create_cause("a", 1, 2, isolation=1))
     # As if the coordinator failed right after it stored the last confirmation.
-    monkeypatch.setattr("forkhunt.cluster.coordinator.results.save_confirmed_occurrences", AsyncMock())
+    monkeypatch.setattr(
+        "forkhunt.cluster.coordinator.scheduling.results.save_confirmed_occurrences", AsyncMock()
+    )
     analyze(create_cause("b", 2, 3))
     worker.poll_tasks()
     wait_until(lambda: list_groups(list(cluster.admin.list_findings())) == {"a": "a", "b": "a"})

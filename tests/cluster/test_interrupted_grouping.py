@@ -5,7 +5,7 @@ from cluster_harness import ScriptedWorker
 from test_grouping import create_cause
 
 from forkhunt.cluster import tasks
-from forkhunt.cluster.coordinator import grouping
+from forkhunt.cluster.coordinator.gate import grouping
 from forkhunt.model.work import Analysis
 
 

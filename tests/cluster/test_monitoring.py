@@ -14,7 +14,7 @@ from forkhunt.cluster import api
 from forkhunt.cluster.api import NodeStatus
 from forkhunt.cluster.config import Endpoint
 from forkhunt.cluster.coordinator import tuning
-from forkhunt.cluster.coordinator.health import get_node_statuses
+from forkhunt.cluster.coordinator.http.health import get_node_statuses
 from forkhunt.cluster.host.logs import LineFormatter
 from forkhunt.cluster.transport.certificates import issue_certificate
 from forkhunt.cluster.transport.errors import RequestError

@@ -13,8 +13,8 @@ from test_reruns import create_state
 
 from forkhunt.cli.main import run_command
 from forkhunt.cluster import api, records, tasks
-from forkhunt.cluster.coordinator import grouping
-from forkhunt.cluster.coordinator.reducer import apply_record
+from forkhunt.cluster.coordinator.gate import grouping
+from forkhunt.cluster.coordinator.state.reducer import apply_record
 from forkhunt.cluster.transport.certificates import issue_certificate
 from forkhunt.files.bundle import read_bundle
 from forkhunt.model.work import Analysis, Confirmation, RecheckResult, Statistics

@@ -9,10 +9,11 @@ from fake_engine import Behavior
 from forkhunt.cluster import api, records, tasks
 from forkhunt.cluster.admin import gate_reports
 from forkhunt.cluster.admin import text as cluster_text
-from forkhunt.cluster.coordinator import planner, tuning
-from forkhunt.cluster.coordinator.fleet import Fleet
-from forkhunt.cluster.coordinator.reducer import apply_record
-from forkhunt.cluster.coordinator.state import CoordinatorState
+from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.scheduling import planner
+from forkhunt.cluster.coordinator.scheduling.fleet import Fleet
+from forkhunt.cluster.coordinator.state.reducer import apply_record
+from forkhunt.cluster.coordinator.state.state import CoordinatorState
 from forkhunt.cluster.worker import results
 from forkhunt.cluster.worker.executor import derive_seed
 from forkhunt.model.work import CorpusEntry, DuplicateHits, ExploreResult, Observations, Statistics

@@ -7,9 +7,10 @@ from msgspec import structs
 
 from forkhunt.cluster import records
 from forkhunt.cluster.api import BuildReference
-from forkhunt.cluster.coordinator import reruns, views
-from forkhunt.cluster.coordinator.gate import evaluate_gate
-from forkhunt.cluster.coordinator.reducer import apply_record
+from forkhunt.cluster.coordinator.gate.gate import evaluate_gate
+from forkhunt.cluster.coordinator.http import views
+from forkhunt.cluster.coordinator.state import reruns
+from forkhunt.cluster.coordinator.state.reducer import apply_record
 
 # Commit b9eb912 wrote it. Its second campaign was `clean` with the first one's finding `fixed`, a submitted
 # scenario of its own, and a waiver of the failing rerun of two others.

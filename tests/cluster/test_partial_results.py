@@ -10,7 +10,7 @@ from fake_engine import Behavior
 from msgspec import structs
 
 from forkhunt.cluster import api, records, tasks
-from forkhunt.cluster.coordinator.log import ReplicatedLog
+from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
 from forkhunt.cluster.worker import results
 from forkhunt.model.finding import Report
 from forkhunt.model.work import (

@@ -3,7 +3,7 @@
 import asyncio
 
 from forkhunt.cluster.coordinator import tuning
-from forkhunt.cluster.coordinator.log import ReplicatedLog
+from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
 from forkhunt.cluster.records import Payload, encode_entry
 from forkhunt.cluster.streams import Entry
 

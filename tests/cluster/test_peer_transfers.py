@@ -12,8 +12,9 @@ from cluster_harness import TIMEOUT_S, ThreadCluster, create_spec, wait_until
 
 from forkhunt.cluster.admin.campaigns import create_build_set
 from forkhunt.cluster.config import Cluster, Endpoint
-from forkhunt.cluster.coordinator import tracker, tuning
-from forkhunt.cluster.coordinator.builds import BuildCache
+from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.replication.builds import BuildCache
+from forkhunt.cluster.coordinator.scheduling import tracker
 from forkhunt.cluster.tasks import SourceRequest
 from forkhunt.cluster.transport.blobs import BlobStore
 from forkhunt.cluster.transport.errors import RequestError

@@ -14,11 +14,15 @@ from msgspec.structs import replace
 from test_reruns import collect_reruns, read_scenarios
 
 from forkhunt.cluster import api, records, tasks
-from forkhunt.cluster.coordinator import checkpoint, gate, planner, reruns, seeds, views
-from forkhunt.cluster.coordinator.fleet import Fleet
-from forkhunt.cluster.coordinator.log import ReplicatedLog
-from forkhunt.cluster.coordinator.reducer import apply_record
-from forkhunt.cluster.coordinator.state import CampaignState, CoordinatorState
+from forkhunt.cluster.coordinator.gate import gate
+from forkhunt.cluster.coordinator.http import views
+from forkhunt.cluster.coordinator.replication import checkpoint
+from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
+from forkhunt.cluster.coordinator.scheduling import planner
+from forkhunt.cluster.coordinator.scheduling.fleet import Fleet
+from forkhunt.cluster.coordinator.state import reruns, seeds
+from forkhunt.cluster.coordinator.state.reducer import apply_record
+from forkhunt.cluster.coordinator.state.state import CampaignState, CoordinatorState
 from forkhunt.cluster.streams import Lengths, covers_lengths
 from forkhunt.model.campaign import GateOptions
 from forkhunt.model.work import ExploreResult, Observations

@@ -8,11 +8,12 @@ import pytest
 from cluster_harness import ScriptedWorker, ThreadCluster
 
 from forkhunt.cluster.api import Decision, DecisionRequest
-from forkhunt.cluster.coordinator import decisions, grouping
-from forkhunt.cluster.coordinator.decision_records import SYSTEM_ACTOR, SYSTEM_REASONS
-from forkhunt.cluster.coordinator.log import ReplicatedLog
-from forkhunt.cluster.coordinator.reducer import apply_record
-from forkhunt.cluster.coordinator.state import CoordinatorState
+from forkhunt.cluster.coordinator.gate import grouping
+from forkhunt.cluster.coordinator.http import decisions
+from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
+from forkhunt.cluster.coordinator.state.decision_records import SYSTEM_ACTOR, SYSTEM_REASONS
+from forkhunt.cluster.coordinator.state.reducer import apply_record
+from forkhunt.cluster.coordinator.state.state import CoordinatorState
 from forkhunt.cluster.records import DecisionMade
 
 

@@ -9,7 +9,7 @@ import pytest
 from cluster_harness import TIMEOUT_S, create_spec, get_codes
 
 from forkhunt.cluster import records, tasks
-from forkhunt.cluster.coordinator.log import ReplicatedLog
+from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
 from forkhunt.cluster.storage.messages import ExchangeReply
 from forkhunt.cluster.streams import Entry
 from forkhunt.cluster.transport import peers

@@ -7,8 +7,8 @@ from test_blocking_reports import FAILURE, submit_reports
 from test_grouping import analyze, create_cause  # noqa: F401
 
 from forkhunt.cluster import api, tasks
-from forkhunt.cluster.coordinator import grouping
-from forkhunt.cluster.coordinator.state import BuildState, CoordinatorState
+from forkhunt.cluster.coordinator.gate import grouping
+from forkhunt.cluster.coordinator.state.state import BuildState, CoordinatorState
 from forkhunt.cluster.transport.certificates import issue_certificate
 from forkhunt.model.evidence import BrokenRule
 from forkhunt.model.finding import Cause, Report

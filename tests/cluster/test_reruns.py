@@ -11,10 +11,12 @@ from cluster_harness import ScriptedWorker, ThreadCluster, create_spec, get_code
 from fake_engine import Behavior
 
 from forkhunt.cluster import api, records, tasks
-from forkhunt.cluster.coordinator import checkpoint, reruns, tuning
-from forkhunt.cluster.coordinator.reducer import apply_record
-from forkhunt.cluster.coordinator.results import ResultRecorder
-from forkhunt.cluster.coordinator.state import CoordinatorState
+from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.replication import checkpoint
+from forkhunt.cluster.coordinator.scheduling.results import ResultRecorder
+from forkhunt.cluster.coordinator.state import reruns
+from forkhunt.cluster.coordinator.state.reducer import apply_record
+from forkhunt.cluster.coordinator.state.state import CoordinatorState
 from forkhunt.cluster.worker import agent
 from forkhunt.cluster.worker.executor import derive_seed
 from forkhunt.model.work import Analysis, DuplicateHits, ExploreResult, RecheckResult, Statistics

@@ -11,8 +11,8 @@ import pytest
 from cluster_harness import create_spec, wait_until
 
 from forkhunt.cluster import tasks
-from forkhunt.cluster.coordinator.results import ResultRecorder
-from forkhunt.cluster.coordinator.scheduler import Scheduler
+from forkhunt.cluster.coordinator.scheduling.results import ResultRecorder
+from forkhunt.cluster.coordinator.scheduling.scheduler import Scheduler
 from forkhunt.cluster.transport.pool import ConnectionPool
 from forkhunt.cluster.worker import link, pool
 from forkhunt.cluster.worker.jobs import Job

@@ -16,7 +16,9 @@ from fake_engine import Behavior, create_cause, create_reproduction
 
 from forkhunt.cluster import api, records, tasks
 from forkhunt.cluster.admin.backup import create_backup, restore_backup
-from forkhunt.cluster.coordinator import checkpoint, results, tuning
+from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.replication import checkpoint
+from forkhunt.cluster.coordinator.scheduling import results
 from forkhunt.cluster.storage.messages import ExchangeRequest
 from forkhunt.cluster.streams import Entry
 from forkhunt.cluster.transport.errors import RequestError

@@ -6,8 +6,8 @@ import pytest
 from forkhunt.cluster import tasks
 from forkhunt.cluster.api import BuildSet
 from forkhunt.cluster.coordinator import tuning
-from forkhunt.cluster.coordinator.sampling import HitSampler
-from forkhunt.cluster.coordinator.state import BuildState
+from forkhunt.cluster.coordinator.scheduling.sampling import HitSampler
+from forkhunt.cluster.coordinator.state.state import BuildState
 from forkhunt.model.work import Analysis, DuplicateHits, ExploreResult, Statistics
 
 OVERLOAD = {"analyze": 50.0, "explore": 50.0}

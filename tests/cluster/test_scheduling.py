@@ -10,7 +10,7 @@ from cluster_harness import ScriptedWorker
 
 from forkhunt.cluster import tasks
 from forkhunt.cluster.coordinator import tuning
-from forkhunt.cluster.coordinator.scheduler import Scheduler
+from forkhunt.cluster.coordinator.scheduling.scheduler import Scheduler
 from forkhunt.cluster.worker.executor import JobRunner
 from forkhunt.cluster.worker.jobs import FeedUpdate, Job
 from forkhunt.model.work import (

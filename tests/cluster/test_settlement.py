@@ -8,7 +8,8 @@ from test_reruns import FIXED, PASSED
 from test_restore import store_entry
 
 from forkhunt.cluster import records, tasks
-from forkhunt.cluster.coordinator import planner, tuning
+from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.scheduling import planner
 from forkhunt.cluster.streams import Entry
 
 

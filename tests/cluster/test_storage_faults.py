@@ -11,7 +11,8 @@ from cluster_harness import COORDINATORS, STORAGE_NODES, ThreadCluster, get_code
 
 from forkhunt.cluster import api, records, tasks
 from forkhunt.cluster.admin.backup import create_backup, restore_backup
-from forkhunt.cluster.coordinator import quorum, tuning
+from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.replication import quorum
 from forkhunt.cluster.storage import log_store, node
 from forkhunt.cluster.storage.messages import Acknowledgement, ExchangeRequest
 from forkhunt.cluster.streams import Entry

@@ -23,7 +23,8 @@ from test_storage_verification import get_states
 
 from forkhunt.cluster import api, records
 from forkhunt.cluster.admin.backup import create_backup
-from forkhunt.cluster.coordinator import log, tuning
+from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.replication import log
 from forkhunt.cluster.storage import node, server
 from forkhunt.cluster.storage.messages import PullReply, PullRequest
 from forkhunt.cluster.streams import Entry

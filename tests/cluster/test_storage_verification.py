@@ -12,7 +12,7 @@ import pytest
 from cluster_harness import COORDINATORS, STORAGE_NODES, wait_until
 from test_storage_faults import damage_entries, restart_coordinators
 
-from forkhunt.cluster.coordinator.health import get_node_statuses
+from forkhunt.cluster.coordinator.http.health import get_node_statuses
 from forkhunt.cluster.storage import node
 from forkhunt.cluster.transport import blobs
 from forkhunt.cluster.transport.errors import RequestError

@@ -19,9 +19,9 @@ from forkhunt.cluster import api, records
 from forkhunt.cluster.admin.backup import restore_backup
 from forkhunt.cluster.admin.export import open_exporter
 from forkhunt.cluster.config import Cluster
-from forkhunt.cluster.coordinator import checkpoint
-from forkhunt.cluster.coordinator.gate import evaluate_gate
-from forkhunt.cluster.coordinator.state import CoordinatorState
+from forkhunt.cluster.coordinator.gate.gate import evaluate_gate
+from forkhunt.cluster.coordinator.replication import checkpoint
+from forkhunt.cluster.coordinator.state.state import CoordinatorState
 from forkhunt.cluster.storage.builds import find_build_references
 from forkhunt.cluster.storage.log_store import LogStore
 from forkhunt.cluster.streams import Entry
@@ -131,11 +131,14 @@ def test_checkpoint_equals_a_replay_of_the_log(directory):
     assert checkpoint.decode_checkpoint((directory / "checkpoint").read_bytes()) is None
 
 
-@pytest.mark.parametrize("name", ["cluster/coordinator/state.py", "files/migrations.py", "model/finding.py"])
+@pytest.mark.parametrize(
+    "name", ["cluster/coordinator/state/state.py", "files/migrations.py", "model/finding.py"]
+)
 def test_checkpoint_of_other_sources_is_ignored(tmp_path, name):
-    shutil.copytree(Path(checkpoint.__file__).parents[2], tmp_path / "forkhunt")
+    shutil.copytree(Path(checkpoint.__file__).parents[3], tmp_path / "forkhunt")
     program = (
-        "import sys, msgspec; from forkhunt.cluster.coordinator import checkpoint, state; "
+        "import sys, msgspec; from forkhunt.cluster.coordinator.state import state; "
+        "from forkhunt.cluster.coordinator.replication import checkpoint; "
         "data = msgspec.msgpack.encode(state.CoordinatorState()); "
         "sys.stdout.buffer.write(checkpoint.compress_checkpoint(data))"
     )

@@ -10,7 +10,8 @@ from cluster_harness import TIMEOUT_S, ScriptedWorker, wait_until
 from fake_engine import Behavior
 
 from forkhunt.cluster import tasks
-from forkhunt.cluster.coordinator import server, tuning
+from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.http import server
 from forkhunt.cluster.transport.blobs import BlobStore
 
 

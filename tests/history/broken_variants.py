@@ -4,7 +4,10 @@ import asyncio
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 
-from forkhunt.cluster.coordinator import gate, log, quorum, reruns, tuning
+from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.gate import gate
+from forkhunt.cluster.coordinator.replication import log, quorum
+from forkhunt.cluster.coordinator.state import reruns
 from forkhunt.cluster.storage import log_store, node
 from forkhunt.cluster.transport import blobs
 from forkhunt.cluster.transport.peers import call_hedged

@@ -13,7 +13,7 @@ from typing import TypeVar
 import msgspec
 
 from forkhunt.cluster.config import Cluster
-from forkhunt.cluster.coordinator.health import get_node_statuses
+from forkhunt.cluster.coordinator.http.health import get_node_statuses
 from forkhunt.cluster.host.disk import get_lock_owner
 from forkhunt.cluster.storage.messages import PullReply, PullRequest
 from forkhunt.cluster.streams import covers_lengths

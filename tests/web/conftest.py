@@ -14,7 +14,7 @@ import pytest
 from cluster_harness import COORDINATORS, STORAGE_NODES, TIMEOUT_S, ThreadCluster
 from playwright.sync_api import Page, expect, sync_playwright
 
-from forkhunt.cluster.coordinator.server import serve_coordinator
+from forkhunt.cluster.coordinator.http.server import serve_coordinator
 from forkhunt.web.assets import create_asset_routes
 
 # test_second_host.py sets these: the cluster's address, and a command prefix for the reader's host.

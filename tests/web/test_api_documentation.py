@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from forkhunt.cluster.coordinator import server as coordinator_server
+from forkhunt.cluster.coordinator.http import server as coordinator_server
 from forkhunt.cluster.storage import server as storage_server
 from forkhunt.cluster.transport import serving
 

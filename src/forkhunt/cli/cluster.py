@@ -11,7 +11,7 @@ from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.admin.launcher import LocalCluster, initialize_cluster
 from forkhunt.cluster.api import NodeStatus
 from forkhunt.cluster.config import CONFIG_NAME, STORAGE_COUNT, Cluster, parse_address
-from forkhunt.cluster.coordinator.health import get_node_statuses
+from forkhunt.cluster.coordinator.http.health import get_node_statuses
 from forkhunt.cluster.host import disk
 from forkhunt.cluster.host.processes import get_core_count
 from forkhunt.cluster.transport.errors import RequestError

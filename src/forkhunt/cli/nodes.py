@@ -95,7 +95,7 @@ def run_storage(node: ServerOptions) -> None:
 @options.expand_parameter("node", ServerOptions)
 def run_coordinator(node: ServerOptions) -> None:
     """Run a coordinator. Its directory holds only a cache of builds, and how far it has read the log."""
-    from forkhunt.cluster.coordinator.server import serve_coordinator
+    from forkhunt.cluster.coordinator.http.server import serve_coordinator
     from forkhunt.cluster.transport.serving import run_until_stopped
     from forkhunt.web.assets import create_asset_routes
 

@@ -27,7 +27,8 @@ from forkhunt.model.work import CorpusEntry, Statistics
 
 RECORD_VERSION: Final = 1
 # Rises whenever a recheck, a rerun or the run of a submitted scenario can find more than it did. Those of an
-# earlier `check_version` then run again, as do the reports that did not block (coordinator/migrations.py).
+# earlier `check_version` then run again, as do the reports that did not block
+# (coordinator/state/migrations.py).
 CHECK_VERSION: Final = 4
 # A larger entry holds scenarios, and is stored as a Zstandard frame.
 MAX_PLAIN_ENTRY_SIZE: Final = 2048

@@ -24,7 +24,7 @@ from forkhunt.cluster.config import (
     Endpoint,
     validate_addresses,
 )
-from forkhunt.cluster.coordinator.health import get_node_statuses
+from forkhunt.cluster.coordinator.http.health import get_node_statuses
 from forkhunt.cluster.host import disk, logs
 from forkhunt.cluster.worker.jobs import DEFAULT_ENGINE
 from forkhunt.files.atomic_file import PRIVATE_MODE, create_full_disk_error, write_atomically

@@ -1,0 +1,1 @@
+"""Verdicts and groupings, as functions of the coordinator's state."""

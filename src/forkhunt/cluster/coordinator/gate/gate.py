@@ -1,0 +1,311 @@
+"""The release gate. It ignores merges, and gives `clean` only with no finding and no blocking reason."""
+
+import heapq
+import math
+from collections import ChainMap
+from collections.abc import Iterator
+from itertools import groupby, islice
+from typing import Final
+
+from forkhunt.cluster.api import Decision, Reason, Verdict, compute_id, format_report_title
+from forkhunt.cluster.coordinator.gate.reports import (
+    count_reports,
+    find_reports,
+    find_unexplained_occurrences,
+)
+from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
+from forkhunt.cluster.coordinator.state import reruns
+from forkhunt.cluster.coordinator.state.state import (
+    FIRED_FAULTS_KEY,
+    BuildState,
+    CampaignState,
+    CoordinatorState,
+)
+from forkhunt.cluster.coordinator.state.waivers import classify_report
+from forkhunt.cluster.records import ReportAdded
+from forkhunt.cluster.tasks import AnalyzeTask, ConfirmTask, MinimizeTask, RecheckTask, RerunTask
+from forkhunt.model.inheritance import UNREPRODUCED_FINDING, UNREPRODUCED_REPORT
+from forkhunt.model.upgrades import format_upgrade
+
+MAX_LISTED_ITEMS: Final = 100
+# The kind of subject for evidence that its own builds no longer show. No later builds can prove its fix.
+_UNTESTABLE_KIND: Final = "untestable"
+_SHARED_WAIVER_NOTE: Final = "; a waiver holds for all builds"
+
+
+async def read_verdict(log: ReplicatedLog, state: CoordinatorState, campaign_id: str) -> Verdict:
+    """Return the verdict from a majority read that began after this call."""
+    while True:
+        known = state.campaigns.get(state.resolve_campaign_id(campaign_id))
+        known_close = known and (known.close_reason, known.resume_count)
+        await log.synchronize()
+        campaign = state.get_campaign(campaign_id)
+        verdict = evaluate_gate(state, campaign)
+        # A read is not atomic: it can see the close, yet miss a unit issued just before the close.
+        if verdict.verdict != "clean" or known_close == (campaign.close_reason, campaign.resume_count):
+            return verdict
+
+
+def evaluate_gate(state: CoordinatorState, campaign: CampaignState) -> Verdict:
+    """Return the verdict that `state` supports."""
+    all_builds = state.get_equivalent_builds(campaign.build_set)
+    regenerations = {
+        item.subject: item for builds in all_builds for item in reruns.list_regenerations(state, builds)
+    }.values()
+    shared_waivers = {item.subject: item.waiver for item in regenerations if item.waiver}
+    unsaved = [reason.subject for reason in _find_unsaved_divergences(state, all_builds[0]) if reason.subject]
+    shared_waivers |= {key: waiver for key in unsaved if (waiver := reruns.find_shared_waiver(state, key))}
+    shared_waivers |= _find_untestable_waivers(state, all_builds[0])
+    waivers = ChainMap(state.waivers.get(all_builds[0].digest_key, {}), shared_waivers)
+    shown_waivers = {
+        *waivers.values(),
+        *map(state.decisions.__getitem__, state.waiver_keys.get(all_builds[0].digest_key, ())),
+    }
+    saved_sets = [builds.saved for builds in all_builds]
+    saved = saved_sets[0] if len(saved_sets) == 1 else set().union(*saved_sets)
+    verdict = Verdict(
+        "blocked",
+        campaign.id,
+        {name: build.digest for name, build in campaign.spec.build_set.builds.items()},
+        findings=list(
+            islice(filter(saved.__contains__, state.finding_ids), min(len(saved), MAX_LISTED_ITEMS))
+        ),
+        finding_count=len(saved),
+        report_counts=count_reports(state, campaign),
+        waivers=heapq.nlargest(
+            MAX_LISTED_ITEMS, shown_waivers, key=lambda item: (item.created_at, item.id, item.subject)
+        )[::-1],
+        waiver_count=len(shown_waivers),
+        over_budget_fork_count=sum(builds.over_budget_fork_count for builds in all_builds),
+        dropped_hit_count=sum(
+            builds.dropped_hit_count for builds in (all_builds[0], *reruns.find_origins(state, all_builds[0]))
+        )
+        + sum(item.origin.count_hits("unit") for item in regenerations if item.waiver),
+        state_counts=campaign.statistics.state_counts,
+        slow_builds=campaign.statistics.find_slow_builds(),
+        coverage={
+            client: history.summarize(campaign.statistics.scenario_count)
+            for client, history in sorted(campaign.coverage.items())
+        },
+    )
+    if saved:
+        verdict.reasons = [Reason("finding", f"saved findings that reproduce on these builds: {len(saved)}")]
+    else:
+        reasons = (
+            reason for reason in find_blocking_reasons(state, campaign) if reason.subject not in waivers
+        )
+        verdict.reasons = list(islice(_sort_reasons(reasons), MAX_LISTED_ITEMS))
+        verdict.verdict = "incomplete" if verdict.reasons else "clean"
+    return verdict
+
+
+def _sort_reasons(reasons: Iterator[Reason]) -> Iterator[Reason]:
+    """Reasons with one code come in the order of their records, which differs between coordinators."""
+    for _, group in groupby(reasons, lambda reason: reason.code):
+        yield from sorted(group, key=lambda reason: (reason.message, reason.subject or ""))
+
+
+def find_blocking_reasons(state: CoordinatorState, campaign: CampaignState) -> Iterator[Reason]:
+    """Yield everything that forbids `clean` besides saved findings, whether it is waived or not."""
+    if campaign.close_reason is None:
+        yield Reason("open", "the campaign has not finished; it advances only while it has workers")
+    yield from _find_early_close(campaign)
+    if message := campaign.spec.build_set.describe_repeated_build():
+        yield Reason("repeated_build", message)
+    yield from _find_unmet_minimums(campaign)
+    for restore in state.restores.values():
+        message = "the cluster was restored from a backup; whatever was saved after that backup is lost"
+        if not restore.created_at:
+            message = "two or more storage disks were empty, old or corrupt at once; saved data may be lost"
+        yield Reason("restored", message, restore.id)
+    for builds in sorted(state.get_equivalent_builds(campaign.build_set), key=lambda item: item.id):
+        yield from _find_unfinished_work(state, builds)
+        yield from _find_omitted_hits(state, builds, campaign.peak_fleet[1])
+        yield from _find_dropped_hits(state, builds)
+        yield from _find_unresolved_divergences(builds)
+        yield from _find_inconclusive_rechecks(state, builds)
+        yield from _find_inconclusive_reruns(state, builds)
+    yield from _find_unsaved_divergences(state, state.builds[campaign.build_set])
+    for report, client, is_blocking, message in find_reports(state, campaign):
+        if is_blocking:
+            summary = message.partition("\n")[0]  # A backtrace can follow.
+            yield Reason("report", f"{format_report_title(report.kind, client)}: {summary}", report.id)
+    yield from find_unexplained_occurrences(state, campaign)
+
+
+def _find_early_close(campaign: CampaignState) -> Iterator[Reason]:
+    spec = campaign.spec
+    if campaign.close_reason is None:
+        return
+    is_early = campaign.is_below_limit()
+    if campaign.close_reason == "duration":
+        missing_s = math.ceil(campaign.compute_missing_work_s())
+        progress = f"other work had used up its duration; core-seconds of search missing: {missing_s:,}"
+    elif spec.duration_s is not None:
+        progress = f"{campaign.elapsed_s:,.0f} of {spec.duration_s:,.10g} s"
+    elif spec.scenario_limit is not None:
+        progress = f"{campaign.explored_count:,} of {spec.scenario_limit:,} scenarios"
+    else:
+        is_early = campaign.close_reason != "stopped"
+        progress = f"{campaign.explored_count:,} scenarios"
+    if is_early:
+        events = {"stopped": "was stopped", "failures": "was closed by failed units"}
+        event = events.get(campaign.close_reason, "was closed")
+        subject = compute_id("stop", campaign.id, campaign.close_reason)
+        yield Reason("stopped", f"the campaign {event} after {progress}", subject)
+
+
+def _find_untestable_waivers(state: CoordinatorState, builds: BuildState) -> dict[str, Decision]:
+    """Return, by subject, the waivers on other builds of evidence that no longer reproduces."""
+    return {
+        subject: waiver
+        for key in sorted({origin.digest_key for origin in reruns.find_origins(state, builds)})
+        for subject, waiver in state.waivers.get(key, {}).items()
+        if subject.startswith(_UNTESTABLE_KIND)
+    }
+
+
+def _find_inconclusive_rechecks(state: CoordinatorState, builds: BuildState) -> Iterator[Reason]:
+    waivers = state.waivers.get(builds.digest_key, {})
+    for finding, recheck in builds.rechecks.items():
+        if recheck.inconclusive_reasons:
+            reasons = sorted(recheck.inconclusive_reasons)
+            message = f"the recheck of {finding} is inconclusive: {'; '.join(reasons)}"
+            subject = compute_id("inconclusive", builds.id, finding, reasons)
+            # An earlier release can have stored a waiver of that subject.
+            if reasons == [UNREPRODUCED_FINDING] and subject not in waivers:
+                subject = compute_id(_UNTESTABLE_KIND, finding, sorted(state.reproductions[finding]))
+                message += _SHARED_WAIVER_NOTE
+            yield Reason("inconclusive", message, subject)
+
+
+def _find_inconclusive_reruns(state: CoordinatorState, builds: BuildState) -> Iterator[Reason]:
+    """Reports share a subject only if they are shown to have one cause."""
+    waivers = ChainMap(state.waivers.get(builds.digest_key, {}), _find_untestable_waivers(state, builds))
+    for reason, task_ids in builds.inconclusive_reruns.items():
+        reports = {}
+        for task_id in task_ids:
+            report = reruns.find_rerun_report(state, builds, task_id)
+            subject = compute_id("inconclusive", builds.id, reason, report.id if report else task_id)
+            if reason.endswith(UNREPRODUCED_REPORT) and subject not in waivers:
+                subject = compute_id(
+                    _UNTESTABLE_KIND, report.id if report else task_id.removesuffix(builds.id)
+                )
+            reports[subject] = report
+        listed: list[ReportAdded] = []
+        for subject in sorted(reports, key=lambda item: (item not in waivers, item)):
+            if report := reports[subject]:
+                if subject not in waivers and classify_report(state, report, listed) == "covered":
+                    continue
+                listed.append(report)
+            message = f"the rerun of {report.id if report else 'an earlier report'} is inconclusive: {reason}"
+            message += _SHARED_WAIVER_NOTE * subject.startswith(_UNTESTABLE_KIND)
+            yield Reason("inconclusive", message, subject)
+
+
+def _find_unmet_minimums(campaign: CampaignState) -> Iterator[Reason]:
+    statistics, gate, repeated = campaign.statistics, campaign.spec.gate, campaign.repeated_counts
+    fired_count = sum(statistics.get_fault_counts().values()) - repeated.get(FIRED_FAULTS_KEY, 0)
+    counts = {
+        "unique scenarios": (statistics.unique_scenario_count, gate.min_unique_scenarios),
+        "faults that fired": (fired_count, gate.min_fired_faults),
+    }
+    for name in campaign.spec.build_set.builds:
+        description = f"heights at which {name} was compared with another build"
+        compared_count = statistics.compared_counts.get(name, 0) - repeated.get(name, 0)
+        counts[description] = (compared_count, gate.min_compared_heights)
+    for upgrade in (format_upgrade(pair) for pair in campaign.spec.search.upgrades if pair[0] != pair[1]):
+        counts[f"runs with an upgrade from {upgrade}"] = (statistics.upgrade_counts.get(upgrade, 0), 1)
+    for description, (count, minimum) in counts.items():
+        if count < minimum:
+            yield Reason("minimum", f"{description}: {count}, below the minimum of {minimum}")
+
+
+def _find_unfinished_work(state: CoordinatorState, builds: BuildState) -> Iterator[Reason]:
+    for kind, count in reruns.count_tasks(state, builds).items():
+        yield Reason("work", f"unfinished {kind} tasks: {count}")
+    if builds.pending_occurrences:
+        quarantined = {getattr(task, "occurrence", None) for task in builds.quarantined.values()}
+        if count := len(builds.pending_occurrences.keys() - quarantined):
+            yield Reason("work", f"divergences that await confirmation: {count}")
+    if builds.incomplete_reruns:
+        subject = compute_id("rejected", builds.id, sorted(builds.incomplete_reruns))
+        message = (
+            "scenarios are unchecked: the plug-in rejects them, they exceed the simulator's limits, "
+            "or `upgrades` does not say between which builds to run their upgrade"
+        )
+        yield Reason("rejected", message, subject)
+    for task_id in (key for key, item in builds.quarantined.items() if not reruns.is_regeneration(item)):
+        failures = builds.failures[task_id]
+        message = f"task {task_id} failed {len(failures)} times: {failures[-1].failure.message}"
+        # A rerun or a recheck can grow, and a waiver must not cover the scenarios that are added later.
+        task = reruns.find_task(state, builds, task_id)
+        subject = f"{task_id}-{task.start + len(task.batches)}" if isinstance(task, RerunTask) else task_id
+        if isinstance(task, RecheckTask):
+            subject += f"-{sum(map(len, state.reproductions[task.finding].values()))}"
+        yield Reason("quarantined", message, subject)
+
+
+def _find_unsaved_divergences(state: CoordinatorState, builds: BuildState) -> Iterator[Reason]:
+    """Only a saved finding or a minimized report gets the test of a fix. A waiver holds for all builds."""
+    for origin in reruns.find_origins(state, builds):
+        if origin.digest_key != builds.digest_key and (subjects := _list_unsaved_subjects(state, origin)):
+            campaign = min(item.id for item in state.campaigns.values() if item.build_set == origin.id)
+            message = f"problems of {campaign} whose triage failed, so that no fix is tested: {len(subjects)}"
+            yield Reason("unsaved", message, compute_id("unsaved", subjects))
+
+
+def _list_unsaved_subjects(state: CoordinatorState, builds: BuildState) -> list[str]:
+    """Return the unwaived subjects of the evidence on `builds` whose triage no remaining task will end."""
+    subjects = [
+        *builds.unreproduced,
+        *(
+            key
+            for key, task in builds.quarantined.items()
+            if isinstance(task, MinimizeTask) or (isinstance(task, AnalyzeTask) and not task.is_sample)
+        ),
+    ]
+    if not (builds.get_tasks(AnalyzeTask) or builds.saved.issuperset(builds.hits)):
+        confirming = {
+            task.finding for task in builds.get_tasks(ConfirmTask).values() if isinstance(task, ConfirmTask)
+        }
+        confirming.update(pending.occurrence.finding for pending in builds.find_confirmed_occurrences())
+        unsaved = (key for key in builds.hits if key not in state.findings and key not in confirming)
+        subjects += (_compute_hits_subject(builds, finding) for finding in unsaved)
+    return sorted(set(subjects).difference(state.waivers.get(builds.digest_key, ())))
+
+
+def _compute_hits_subject(builds: BuildState, finding: str) -> str:
+    # The subject depends on the count, so that a waiver does not cover later hits.
+    return compute_id("hits", builds.id, finding, builds.hits[finding])
+
+
+def _find_omitted_hits(state: CoordinatorState, builds: BuildState, executor_count: int) -> Iterator[Reason]:
+    for origin, open_count, failed_ids, subject, _ in reruns.list_regenerations(state, builds):
+        hours = open_count * reruns.estimate_regeneration_seconds(state, builds, origin) / 3600
+        message = (
+            f"{origin.count_hits('unit'):,} hits of other builds must be regenerated and rerun; "
+            f"units left: {open_count:,}, about {hours:,.1f} core-hours"
+        )
+        if executor_count:
+            message += f", or {hours / executor_count:,.1f} hours on {executor_count:,} executors"
+        if failed_ids:
+            message += f"; {len(failed_ids)} failed: {builds.failures[failed_ids[0]][-1].failure.message}"
+        yield Reason("omitted_hits", message, subject)
+
+
+def _find_dropped_hits(state: CoordinatorState, builds: BuildState) -> Iterator[Reason]:
+    for origin in reruns.find_origins(state, builds):
+        if count := origin.dropped_hit_count:
+            message = (
+                f"an earlier version of forkhunt dropped {count:,} hits of other builds; they cannot be rerun"
+            )
+            yield Reason("dropped_hits", message, compute_id("dropped", origin.id, count))
+
+
+def _find_unresolved_divergences(builds: BuildState) -> Iterator[Reason]:
+    for task_id, message in builds.unreproduced.items():
+        yield Reason("unreproduced", f"a divergence did not reproduce: {message}", task_id)
+    for finding, count in builds.hits.items():
+        message = f"divergences attributed to {finding}, which has not passed its replays: {count}"
+        yield Reason("unconfirmed", message, _compute_hits_subject(builds, finding))

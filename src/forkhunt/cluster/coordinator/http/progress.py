@@ -1,0 +1,52 @@
+"""What a campaign is doing, and how long it has left. The dashboard and `forkhunt run` show both."""
+
+from typing import Final
+
+from msgspec import structs
+
+from forkhunt.cluster.api import CampaignStatus
+from forkhunt.cluster.coordinator.state.state import CoordinatorState
+
+# By kind of task, in the order of display.
+_ACTIVITIES: Final = {
+    "recheck": "rechecking earlier findings",
+    "rerun": "rerunning earlier hits",
+    "analyze": "analyzing divergences",
+    "confirm": "confirming findings",
+    "minimize": "minimizing reports",
+}
+
+
+def add_progress(state: CoordinatorState, status: CampaignStatus) -> CampaignStatus:
+    """Return `status` with its `activity`, `progress` and `remaining_s`."""
+    spec, progress, remaining_s = status.spec, None, None
+    if spec.duration_s:
+        progress = min(1.0, status.elapsed_s / spec.duration_s)
+        remaining_s = (1 - progress) * spec.duration_s
+    elif spec.scenario_limit:
+        progress = min(1.0, status.statistics.scenario_count / spec.scenario_limit)
+        if progress and status.elapsed_s:
+            remaining_s = status.elapsed_s * (1 - progress) / progress
+    return structs.replace(
+        status,
+        activity=_describe_activity(state, status),
+        progress=progress,
+        remaining_s=remaining_s if status.close_reason is None else None,
+    )
+
+
+def _describe_activity(state: CoordinatorState, status: CampaignStatus) -> str:
+    if status.is_settled:
+        return "finished"
+    counts = status.task_counts
+    parts = [f"{text} ({counts[kind]:,} left)" for kind, text in _ACTIVITIES.items() if kind in counts]
+    if status.close_reason is not None:
+        campaign = state.campaigns[status.id]
+        build_sets = {builds.id for builds in state.get_equivalent_builds(campaign.build_set)}
+        for other in () if campaign.open_unit_count else state.campaigns.values():
+            if other.build_set in build_sets and (other.open_unit_count or other.close_reason is None):
+                return f"finished; the verdict waits for {other.id}, which tests the same builds"
+        return ", ".join(parts) or "waiting for the last tasks"
+    if status.statistics.scenario_count:
+        return ", ".join(["searching", *parts])
+    return ", ".join(parts if parts and status.cpu_seconds else ["starting: loading the builds", *parts])

@@ -1,0 +1,415 @@
+"""The coordinator's program and its HTTP API (docs/http-api.md)."""
+
+import asyncio
+import logging
+import socket
+import time
+from collections.abc import Sequence
+from functools import partial
+from pathlib import Path
+from typing import Annotated, Final
+
+import msgspec
+from aiohttp import web
+
+from forkhunt.cluster import api, records
+from forkhunt.cluster.config import READERS, WORKERS, Cluster, Role
+from forkhunt.cluster.coordinator.gate import gate
+from forkhunt.cluster.coordinator.http import decisions, validation, views
+from forkhunt.cluster.coordinator.http.campaign_list import CampaignQuery, read_statuses, select_campaigns
+from forkhunt.cluster.coordinator.http.feeds import FeedServer, is_task_feed
+from forkhunt.cluster.coordinator.http.monitoring import Monitor
+from forkhunt.cluster.coordinator.http.progress import add_progress
+from forkhunt.cluster.coordinator.http.shedding import QueryShedder
+from forkhunt.cluster.coordinator.replication import checkpoint
+from forkhunt.cluster.coordinator.replication.builds import BuildCache
+from forkhunt.cluster.coordinator.replication.high_water_mark import HighWaterMark
+from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
+from forkhunt.cluster.coordinator.scheduling.recovery import recover_findings
+from forkhunt.cluster.coordinator.scheduling.results import ResultRecorder
+from forkhunt.cluster.coordinator.scheduling.scheduler import Scheduler
+from forkhunt.cluster.coordinator.scheduling.tracker import BuildTracker
+from forkhunt.cluster.coordinator.state import reruns
+from forkhunt.cluster.coordinator.state.reducer import apply_record
+from forkhunt.cluster.coordinator.state.state import CampaignState, CoordinatorState
+from forkhunt.cluster.streams import Lengths
+from forkhunt.cluster.tasks import (
+    MAX_SUBMISSION_SIZE,
+    RELEASE,
+    FeedPage,
+    FeedRequest,
+    PayloadRequest,
+    PollRequest,
+    ScenarioTask,
+    SourceLease,
+    SourceRequest,
+    Submission,
+    compress_items,
+    get_inputs,
+)
+from forkhunt.cluster.transport.blobs import DIGEST_ROUTE
+from forkhunt.cluster.transport.errors import RequestError
+from forkhunt.cluster.transport.peers import Peer, connect_coordinators, connect_storage, create_session
+from forkhunt.cluster.transport.serving import Call, Route, serve_routes
+from forkhunt.model.errors import InputError, UnavailableError
+from forkhunt.model.finding import Report, Reproduction
+
+ADMINS: Final[tuple[Role, ...]] = ("admin",)
+
+_logger = logging.getLogger(__name__)
+
+
+class _FindingQuery(msgspec.Struct, forbid_unknown_fields=True):
+    after: str = ""
+    limit: Annotated[int, msgspec.Meta(ge=1, le=api.MAX_PAGE_LENGTH)] = api.MAX_PAGE_LENGTH
+    campaign: str | None = None
+    occurrence: str | None = None
+
+
+class _HealthQuery(msgspec.Struct, forbid_unknown_fields=True):
+    probes_storage: bool = False
+
+
+class _Sender(msgspec.Struct):
+    release: str = "an earlier release"
+
+
+class _StartQuery(msgspec.Struct, forbid_unknown_fields=True):
+    request_id: api.RequestId | None = None
+
+
+async def serve_coordinator(
+    cluster: Cluster, directory: Path, listener: socket.socket, page_routes: Sequence[Route] = ()
+) -> None:
+    """Run a coordinator with its cache in `directory`, which the caller has locked, until cancelled."""
+    tls = cluster.create_tls_context("coordinator", is_server=True)
+    async with create_session(cluster, "coordinator") as session:
+        nodes = connect_storage(session, cluster)
+        state = CoordinatorState()
+        coordinator = Coordinator(nodes, state, directory, connect_coordinators(session, cluster))
+        monitor = Monitor(cluster, coordinator.log, state, coordinator.scheduler)
+        routes = [*coordinator.get_routes(), *monitor.get_routes(), *page_routes]
+        async with (
+            serve_routes(routes, listener, tls, msgspec.json, api.MAX_BODY_SIZE),
+            asyncio.TaskGroup() as group,
+        ):
+            # This waits for the storage nodes, and requests are refused meanwhile.
+            state.replace_content(await checkpoint.load_checkpoint(nodes))
+            mark = HighWaterMark(directory, coordinator.log, state)
+            group.create_task(coordinator.log.serve_waiters(mark.validate_state))
+            group.create_task(mark.write_periodically())
+            group.create_task(coordinator.scheduler.run_passes())
+            group.create_task(checkpoint.write_checkpoints(nodes, state))
+
+
+async def _require_same_release(call: Call) -> None:
+    """Another release can miss what this one finds. Its worker waits, because an upgrade may be under way."""
+    if (release := (await call.read_body(_Sender)).release) != RELEASE:
+        raise UnavailableError(
+            f"the worker runs {release}, and this coordinator forkhunt {RELEASE}; install that release"
+        )
+
+
+class Coordinator:
+    """No handler answers from `state` before a majority read that began after its request."""
+
+    def __init__(
+        self, nodes: Sequence[Peer], state: CoordinatorState, directory: Path, coordinators: Sequence[Peer]
+    ):
+        self.state = state
+        self.log = ReplicatedLog(
+            nodes,
+            state.applied,
+            partial(apply_record, state),
+            partial(recover_findings, state),
+            lambda: state.restore_lengths,
+        )
+        self.scheduler = Scheduler(self.log, state, coordinators)
+        self._recorder = ResultRecorder(self.log, state)
+        self._builds = BuildCache(directory / "builds", nodes)
+        self._tracker = BuildTracker(len(coordinators))
+        self._feeds = FeedServer(self.log, state)
+        self._decision_lock = asyncio.Lock()
+
+    def get_routes(self) -> list[Route]:
+        """Return the API."""
+        routes = [
+            Route("GET", "/v1/health", (*READERS, *WORKERS, "coordinator"), self._get_health),
+            Route("GET", "/v1/gate/{campaign}", READERS, self._get_verdict),
+            Route("GET", "/v1/campaigns", READERS, self._list_campaigns),
+            Route("GET", "/v1/campaigns/{campaign}", READERS, self._get_campaign),
+            Route("GET", "/v1/campaigns/{campaign}/reports", READERS, self._list_reports),
+            Route("GET", "/v1/campaigns/{campaign}/coverage", READERS, self._get_coverage),
+            Route("GET", "/v1/reports/{report}", READERS, self._get_report),
+            Route("GET", "/v1/findings", READERS, self._list_findings),
+            Route("GET", "/v1/findings/{finding}", READERS, self._get_finding),
+            Route("GET", f"/v1/builds/{DIGEST_ROUTE}", READERS + WORKERS, self._get_build),
+            Route("PUT", f"/v1/builds/{DIGEST_ROUTE}", ADMINS, self._put_build),
+            Route("GET", f"/v1/builds/{DIGEST_ROUTE}/status", ADMINS, self._get_build_status),
+            Route("POST", "/v1/campaigns", ADMINS, self._start_campaign),
+            Route("POST", "/v1/campaigns/{campaign}/stop", ADMINS, self._stop_campaign),
+            Route("POST", "/v1/campaigns/{campaign}/scenarios", ADMINS, self._submit_scenarios),
+            Route("POST", "/v1/decisions", ADMINS, self._make_decision),
+            Route("POST", "/v1/work/poll", WORKERS, self._serve_poll),
+            Route("POST", "/v1/work/results", WORKERS, self._record_submission),
+            Route("POST", "/v1/work/payloads", WORKERS, self._read_payloads),
+            Route("POST", "/v1/work/feeds", WORKERS, self._read_feed),
+            Route("POST", "/v1/work/sources", WORKERS, self._lease_source),
+        ]
+        serve_query = QueryShedder(self.log).serve_query
+        return [
+            route._replace(handler=partial(serve_query, route.handler)) if route.roles == READERS else route
+            for route in routes
+        ]
+
+    async def _read_campaign(self, call: Call) -> CampaignState:
+        await self.log.synchronize()
+        return self.state.get_campaign(call.request.match_info["campaign"])
+
+    async def _read_status(self, campaign_id: str, call: Call) -> api.CampaignStatus:
+        verdict = await gate.read_verdict(self.log, self.state, campaign_id)
+        campaign = self.state.get_campaign(campaign_id)
+        status = views.describe_campaign(self.state, campaign, verdict, call.identity.client)
+        if campaign.close_reason is None:
+            # The saved time advances only with new units, and triage can hold those back for minutes.
+            status.elapsed_s = self.scheduler.get_elapsed_s(campaign.id)
+        return add_progress(self.state, status)
+
+    async def _get_health(self, call: Call) -> api.Health:
+        unreachable: list[int] = []
+        if call.read_query(_HealthQuery).probes_storage:
+            unreachable, _ = await asyncio.gather(self.log.find_unreachable_nodes(), self.log.synchronize())
+        else:
+            await self.log.synchronize()
+        health = api.Health(
+            self.state.applied, *self.scheduler.count_workers(), unreachable_storage=unreachable
+        )
+        if call.identity.role in (*ADMINS, "coordinator"):
+            health.workers = self.scheduler.fleet.describe_workers()
+            health.orphan_lengths = self.log.get_orphan_lengths()
+        return health
+
+    async def _get_verdict(self, call: Call) -> api.Verdict:
+        verdict = await gate.read_verdict(self.log, self.state, call.request.match_info["campaign"])
+        return views.restrict_verdict(self.state, verdict, call.identity.client)
+
+    async def _list_campaigns(self, call: Call) -> api.CampaignList:
+        query = call.read_query(CampaignQuery)
+        await self.log.synchronize()
+        ids, previous = select_campaigns(self.state, query)
+        statuses = await read_statuses(self.state, ids, partial(self._read_status, call=call))
+        return api.CampaignList(statuses, previous)
+
+    async def _get_campaign(self, call: Call) -> api.CampaignStatus:
+        return await self._read_status(call.request.match_info["campaign"], call)
+
+    async def _list_reports(self, call: Call) -> api.ReportList:
+        campaign = await self._read_campaign(call)
+        return api.ReportList(views.list_reports(self.state, campaign, call.identity.client))
+
+    async def _get_coverage(self, call: Call) -> msgspec.Raw:
+        coverage = views.describe_coverage(await self._read_campaign(call), call.identity.client)
+        # The order of a set of names differs between processes.
+        return msgspec.Raw(msgspec.json.encode(coverage, order="deterministic"))
+
+    async def _get_report(self, call: Call) -> api.ReportDetail:
+        await self.log.synchronize()
+        added = views.get_report(self.state, call.request.match_info["report"], call.identity.client)
+        report = await self.log.read_payload(added.report, Report)
+        return api.ReportDetail(added.id, report, self.state.builds[added.build_set].build_set)
+
+    async def _read_finding_query(self, call: Call) -> tuple[_FindingQuery, CampaignState | None]:
+        query = call.read_query(_FindingQuery)
+        await self.log.synchronize()
+        return query, None if query.campaign is None else self.state.get_campaign(query.campaign)
+
+    async def _list_findings(self, call: Call) -> api.FindingPage:
+        query, campaign = await self._read_finding_query(call)
+        return views.list_findings(self.state, query.after, query.limit, campaign, call.identity.client)
+
+    async def _get_finding(self, call: Call) -> api.FindingDetail:
+        query, campaign = await self._read_finding_query(call)
+        finding, client = call.request.match_info["finding"], call.identity.client
+        saved = views.get_finding(self.state, finding, client, campaign, query.occurrence)
+        occurrence = saved.occurrence
+        original = await self.log.read_payload(occurrence.original, Reproduction)
+        minimized = await self.log.read_payload(occurrence.minimized, Reproduction)
+        # Records are applied during those reads, and the rest must be from one state.
+        return api.FindingDetail(
+            finding=views.describe_finding(self.state, saved, campaign, call.identity.client),
+            cause=occurrence.cause,
+            build_set=self.state.builds[occurrence.build_set].build_set,
+            original=original,
+            minimized=minimized,
+            confirmed_by=saved.confirmed_by,
+            occurrence=occurrence.id,
+            occurrences=sorted(
+                item.occurrence.id for item in views.list_occurrences(self.state, finding, client)
+            ),
+            decisions=[] if call.identity.client else views.list_decisions(self.state, occurrence.finding),
+        )
+
+    async def _get_build(self, call: Call) -> web.FileResponse:
+        digest = call.request.match_info["digest"]
+        if call.identity.role == "worker":
+            return await self._builds.start_transfer(digest)
+        if call.identity.client is not None:
+            await self.log.synchronize()
+            views.check_build_access(self.state, digest, call.identity.client)
+        return web.FileResponse(await self._builds.fetch_build(digest))
+
+    async def _get_build_status(self, call: Call) -> api.BuildStatus:
+        await self.log.synchronize()
+        return api.BuildStatus(await self._builds.is_saved(call.request.match_info["digest"]))
+
+    async def _lease_source(self, call: Call) -> SourceLease | None:
+        request = await call.read_body(SourceRequest)
+        assert call.request.remote is not None
+        return await self._tracker.lease_source(request, call.request.remote, call.identity.name)
+
+    async def _put_build(self, call: Call) -> dict[str, str]:
+        digest = call.request.match_info["digest"]
+        await self.log.synchronize()  # Without a majority, refuse now and not after the long timeout.
+        await self._builds.receive_build(digest, call.request.content.iter_any())
+        return {"digest": digest}
+
+    async def _start_campaign(self, call: Call) -> api.CampaignStatus:
+        spec = await call.read_body(api.CampaignSpec)
+        request_id = call.read_query(_StartQuery).request_id
+        validation.validate_spec(spec)
+        await self.log.synchronize()
+        campaign_id = self.state.resolve_campaign_id(spec.get_id())
+        if campaign_id in self.state.campaigns:
+            await self._resume_campaign(self.state.campaigns[campaign_id], request_id, call)
+        elif message := spec.build_set.describe_repeated_build():
+            raise RequestError(400, message)
+        else:
+            sequence_number = len(self.state.campaigns) + 1
+            builds = spec.build_set.builds
+            # At once, because each download first waits for a storage node that may be paused.
+            paths = await asyncio.gather(*(self._builds.fetch_build(item.digest) for item in builds.values()))
+            for (name, build), path in zip(builds.items(), paths, strict=True):
+                validation.validate_runtime(name, build, path)
+                await asyncio.to_thread(validation.validate_upgrades, spec, name, path)
+                await self._builds.save_build(build.digest)
+            build_set = spec.build_set.get_id()
+            await self._save_record(
+                records.CampaignStarted(
+                    campaign_id, build_set, spec, call.identity.name, time.time(), request_id, sequence_number
+                ),
+                call,
+            )
+        return await self._read_status(campaign_id, call)
+
+    async def _resume_campaign(self, campaign: CampaignState, request_id: str | None, call: Call) -> None:
+        if request_id in campaign.request_ids:
+            return
+        attempts = tuple(
+            failure.attempt
+            for builds in self.state.get_equivalent_builds(campaign.build_set)
+            for task_id in builds.quarantined
+            for failure in builds.failures[task_id]
+        )
+        # An earlier release could close a campaign below its limit.
+        is_unfinished = campaign.close_reason in (None, "failures") or (
+            "stopped" not in campaign.closes
+            and campaign.is_below_limit()
+            and not self.state.builds[campaign.build_set].saved
+        )
+        has_effect = bool(attempts or (is_unfinished and campaign.next_part))
+        # Even a request without an effect is recorded, because a late copy of it could have one.
+        if has_effect or request_id:
+            resume_count = campaign.resume_count + has_effect
+            await self._save_record(
+                records.CampaignResumed(campaign.id, resume_count, attempts, request_id), call
+            )
+
+    async def _stop_campaign(self, call: Call) -> api.CampaignStatus:
+        campaign = await self._read_campaign(call)
+        # Starting the campaign again can revoke any other close.
+        if "stopped" not in campaign.closes:
+            elapsed_s = self.scheduler.get_elapsed_s(campaign.id)
+            await self._save_record(records.CampaignClosed(campaign.id, "stopped", elapsed_s), call)
+        return await self._read_status(campaign.id, call)
+
+    async def _submit_scenarios(self, call: Call) -> api.CampaignStatus:
+        request = await call.read_body(api.SubmitRequest)
+        campaign = await self._read_campaign(call)
+        await asyncio.to_thread(validation.validate_scenarios, request.scenarios, campaign.spec.build_set)
+        for scenario in dict.fromkeys(request.scenarios):
+            task_id = api.compute_id("submitted", campaign.id, scenario)
+            if task_id not in self.state.added_ids:
+                position = self.log.append_payload([scenario])
+                task = ScenarioTask(
+                    id=task_id, build_set=campaign.build_set, campaign=campaign.id, scenarios=position
+                )
+                self.log.append_record(records.TaskAdded(task))
+        await self.log.save_records()
+        self.scheduler.request_pass()
+        return await self._read_status(campaign.id, call)
+
+    async def _make_decision(self, call: Call) -> api.Decision:
+        request = await call.read_body(api.DecisionRequest)
+        await self.log.synchronize()
+        # Each decision is validated against those that this coordinator is still saving.
+        async with self._decision_lock:
+            while (decision := decisions.find_decision(self.state, request)) is None:
+                decision = decisions.create_decision(self.state, request, call.identity.name)
+                for split in decisions.list_implied_splits(self.state, decision):
+                    self.log.append_record(records.DecisionMade(split))
+                await self._save_record(records.DecisionMade(decision), call)
+        return decision
+
+    async def _save_record(self, record: records.LogRecord, call: Call) -> None:
+        self.log.append_record(record)
+        await self.log.save_records()
+        _logger.info("admin request saved", extra={"actor": call.identity.name, "path": call.request.path})
+        self.scheduler.request_pass()
+
+    async def _serve_poll(self, call: Call) -> object:
+        await _require_same_release(call)
+        poll = await call.read_body(PollRequest)
+        poll.campaign = poll.campaign and self.state.resolve_campaign_id(poll.campaign)
+        return await self.scheduler.serve_poll(poll)
+
+    async def _record_submission(self, call: Call) -> Lengths:
+        call = call._replace(request=call.request.clone(client_max_size=MAX_SUBMISSION_SIZE))
+        await _require_same_release(call)
+        submission = await call.read_body(Submission)
+        fleet = self.scheduler.fleet
+        fleet.update_cpu_seconds(submission.worker, submission.unreported_cpu_seconds)
+        try:
+            await self._recorder.record_submission(submission, max(0.0, fleet.unreported_cpu_seconds))
+        except (InputError, UnavailableError, OSError):
+            raise
+        except Exception as error:
+            # After status 500, the worker would repeat the request for ever. Now it reports a failure.
+            _logger.exception("result not recorded", extra={"task": submission.task.id})
+            raise RequestError(422, f"the coordinator cannot record it: {error!r}") from None
+        self.scheduler.request_pass()
+        return self.state.applied
+
+    async def _read_payloads(self, call: Call) -> bytes:
+        request = await call.read_body(PayloadRequest)
+        await self.log.synchronize()
+        if not self._is_task_input(request):
+            raise RequestError(410, f"no unfinished task {request.task!r} has the input {request.position}")
+        if request.position in self.state.hints.repeated_batches:
+            return msgspec.msgpack.encode(compress_items([]))
+        [payload] = await self.log.read_payloads([request.position])
+        return payload
+
+    def _is_task_input(self, request: PayloadRequest) -> bool:
+        builds = self.state.builds.get(request.build_set)
+        task = builds and reruns.find_task(self.state, builds, request.task)
+        return bool(task and request.position in get_inputs(task))
+
+    async def _read_feed(self, call: Call) -> FeedPage:
+        request = await call.read_body(FeedRequest)
+        if not is_task_feed(self.state, request):
+            await self.log.synchronize()
+            if not is_task_feed(self.state, request):
+                raise RequestError(
+                    410, f"no unfinished task {request.task!r} needs {request.snapshot.feed!r}"
+                )
+        return await self._feeds.read_page(request)

@@ -1,0 +1,105 @@
+"""Checkpoints spare a starting coordinator the replay of the whole log. Nothing depends on one."""
+
+import asyncio
+import hashlib
+import io
+import logging
+from collections.abc import Sequence
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import Final
+
+import msgspec
+import zstandard
+
+from forkhunt.cluster.coordinator.replication import quorum
+from forkhunt.cluster.coordinator.state.state import CoordinatorState
+from forkhunt.cluster.storage.losses import has_unread_restore
+from forkhunt.cluster.storage.messages import ExchangeReply, ExchangeRequest
+from forkhunt.cluster.transport.errors import RequestError
+from forkhunt.cluster.transport.peers import Peer, call_hedged, call_with_retries
+from forkhunt.model.errors import UnavailableError
+
+
+def compute_header(package_directory: Path) -> bytes:
+    """Return a first line that changes with any source of `CoordinatorState` or of the reducer."""
+    paths = (
+        path for name in ("cluster", "files", "model") for path in (package_directory / name).rglob("*.py")
+    )
+    digest = hashlib.sha256(b"".join(map(Path.read_bytes, sorted(paths)))).hexdigest()
+    return f"forkhunt checkpoint {digest}\n".encode()
+
+
+# A checkpoint with another header is ignored.
+HEADER: Final = compute_header(Path(__file__).parents[3])
+RECORDS_PER_CHECKPOINT: Final = 200_000
+CHECK_INTERVAL_S: Final = 10.0
+HEDGE_DELAY_S: Final = 0.3
+RETRY_DELAY_S: Final = 0.1
+UPLOAD_TIMEOUT_S: Final = 100.0
+
+_logger = logging.getLogger(__name__)
+
+
+def compress_checkpoint(encoded_state: bytes) -> bytes:
+    """Return the checkpoint for a state in MessagePack."""
+    return HEADER + zstandard.ZstdCompressor(level=1, write_checksum=True).compress(encoded_state)
+
+
+def decode_checkpoint(data: bytes) -> CoordinatorState | None:
+    """Return the state in `data`, or None if it is corrupt or of another version."""
+    if not data.startswith(HEADER):
+        return None
+    try:
+        decompressor = zstandard.ZstdDecompressor().decompressobj()
+        content = decompressor.decompress(data[len(HEADER) :])
+        return msgspec.msgpack.decode(content, type=CoordinatorState) if decompressor.eof else None
+    except (zstandard.ZstdError, msgspec.DecodeError):
+        return None
+
+
+async def load_checkpoint(nodes: Sequence[Peer]) -> CoordinatorState:
+    """Return the state in any node's checkpoint, or the empty state once two nodes have none."""
+    lacking_nodes: set[Peer] = set()
+
+    async def download_checkpoint(node: Peer) -> CoordinatorState:
+        with suppress(RequestError):
+            async with node.open_request("GET", "/v1/checkpoint") as response:
+                if state := decode_checkpoint(await response.read()):
+                    return state
+        lacking_nodes.add(node)
+        if len(lacking_nodes) < 2:
+            raise UnavailableError("the node has no usable checkpoint")
+        return CoordinatorState()  # The third node is not awaited: it may be paused.
+
+    state = await call_with_retries(
+        partial(call_hedged, nodes, download_checkpoint, HEDGE_DELAY_S), RETRY_DELAY_S
+    )
+    # A disk that survived a restore can hold a checkpoint of records that did not.
+    return CoordinatorState() if state.applied and await _has_later_restore(nodes, state) else state
+
+
+async def _has_later_restore(nodes: Sequence[Peer], state: CoordinatorState) -> bool:
+    request = ExchangeRequest([], state.applied)
+    calls = [partial(node.post, "/v1/exchange", request, ExchangeReply) for node in nodes]
+    return has_unread_restore(await quorum.collect_majority(calls))
+
+
+async def write_checkpoints(nodes: Sequence[Peer], state: CoordinatorState) -> None:
+    """Upload a checkpoint after every `RECORDS_PER_CHECKPOINT` records, until cancelled."""
+    record_count = sum(state.applied.values())
+    while True:
+        await asyncio.sleep(CHECK_INTERVAL_S)
+        if sum(state.applied.values()) >= record_count + RECORDS_PER_CHECKPOINT:
+            record_count = sum(state.applied.values())
+            data = await asyncio.to_thread(compress_checkpoint, msgspec.msgpack.encode(state))
+            await asyncio.gather(*(_upload_checkpoint(node, data) for node in nodes))
+
+
+async def _upload_checkpoint(node: Peer, data: bytes) -> None:
+    try:
+        async with node.open_request("PUT", "/v1/checkpoint", io.BytesIO(data), UPLOAD_TIMEOUT_S):
+            pass
+    except UnavailableError as error:
+        _logger.warning("a checkpoint was not stored: %s", error)

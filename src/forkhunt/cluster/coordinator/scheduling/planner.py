@@ -1,0 +1,327 @@
+"""Decides which tasks to run next, and how large new units are (journal/cluster-scheduling.md)."""
+
+import math
+import random
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from itertools import islice
+from typing import Final
+
+from forkhunt.cluster.api import compute_id
+from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.scheduling.fleet import Fleet
+from forkhunt.cluster.coordinator.scheduling.shares import Shares, count_reruns
+from forkhunt.cluster.coordinator.state import reruns
+from forkhunt.cluster.coordinator.state.state import BuildState, CampaignState, CoordinatorState, Queue
+from forkhunt.cluster.records import CloseReason
+from forkhunt.cluster.tasks import (
+    TRIAGE_TASK_TYPES,
+    AnalyzeTask,
+    AuditTask,
+    ConfirmTask,
+    ExploreTask,
+    MinimizeTask,
+    PollRequest,
+    RecheckTask,
+    RerunTask,
+    ResultLimits,
+    ScenarioTask,
+    Task,
+    get_kind,
+)
+
+_PLAIN_TASK_TYPES: Final = (ScenarioTask, MinimizeTask, ExploreTask, AuditTask)
+# The order of `find_urgent_tasks`.
+TASK_ORDER: Final = (ConfirmTask, AnalyzeTask, RecheckTask, *_PLAIN_TASK_TYPES, RerunTask)
+
+
+def find_urgent_tasks(state: CoordinatorState, fleet: Fleet, shares: Shares, queue: Queue) -> Iterator[Task]:
+    """Yield the unleased tasks of `queue` that precede its new units, by priority."""
+    builds = state.builds[queue.build_set]
+    if not queue.has_only_checks:
+        yield from _find_confirmations(builds, fleet)
+        yield from _find_analyses(builds, fleet, 0)
+        if not builds.saved:
+            yield from islice(_find_rechecks(state, builds, fleet), _get_urgent_recheck_limit(builds, fleet))
+        for task_type in _PLAIN_TASK_TYPES:
+            yield from _find_unleased(builds, task_type, fleet)
+        if builds.saved:
+            return
+    elif shares.is_awaited(builds):
+        yield from _find_rechecks(state, builds, fleet)
+    # These limits leave executors to the search.
+    is_searching = builds.id in shares.open_campaigns
+    limit = fleet.executor_count // (2 if is_searching else 1)
+    yield from _find_reruns(state, fleet, shares, builds, max(tuning.MIN_URGENT_RERUN_COUNT, limit))
+    # The releases before the first omitted hit must not slow the campaign that has those hits.
+    if builds.digest_key in shares.current_keys or builds.id in shares.ids_since_omission:
+        yield from _find_regenerations(state, fleet, builds, limit)
+
+
+def find_spare_tasks(state: CoordinatorState, fleet: Fleet, shares: Shares, queue: Queue) -> Iterator[Task]:
+    """Yield the unleased tasks of `queue` for executors that would otherwise be idle."""
+    builds = state.builds[queue.build_set]
+    if not queue.has_only_checks:
+        # A close or a backlog stops the search, so the fleet would wait for a few executors.
+        is_stalled = builds.id not in shares.open_campaigns or (
+            builds.saved and _is_large(fleet) and _has_backlog(builds, fleet)
+        )
+        yield from _find_analyses(builds, fleet, fleet.executor_count // (1 if is_stalled else 8))
+        yield from _find_unleased(builds, ExploreTask, fleet)
+        if builds.saved:
+            return
+    yield from _find_rechecks(state, builds, fleet)
+    yield from _find_reruns(state, fleet, shares, builds, fleet.executor_count)
+    yield from _find_regenerations(state, fleet, builds, fleet.executor_count)
+
+
+def choose_result_limits(state: CoordinatorState, fleet: Fleet, task: Task) -> ResultLimits:
+    """Return limits that keep the traffic independent of the hits, and nearly so of the size of `fleet`."""
+    is_large = _is_large(fleet)
+    if not isinstance(task, ExploreTask):
+        return ResultLimits(thins_samples=is_large)
+    campaign = state.campaigns[task.campaign]
+    # One round of a large fleet's units can have several times the limit.
+    expected_count = campaign.hit_count * campaign.open_unit_count // max(1, campaign.completed_unit_count)
+    omits_hits = state.builds[task.build_set].count_hits("hits") + expected_count >= tuning.MAX_KEPT_HITS
+    if not is_large:
+        return ResultLimits(omits_hits, thins_samples=omits_hits)
+    unit_interval_s = task.event_budget / tuning.EVENTS_PER_CORE_SECOND / max(1, len(fleet.leases))
+    return ResultLimits(
+        omits_hits,
+        thins_samples=True,
+        corpus_size=math.ceil(tuning.CORPUS_BYTES_PER_SECOND * unit_interval_s / task.part_count),
+        has_audit=random.random() < tuning.AUDITS_PER_SECOND * unit_interval_s,
+    )
+
+
+def can_run_task(state: CoordinatorState, fleet: Fleet, poll: PollRequest, task: Task) -> bool:
+    """Return whether the worker of `poll` should take `task`."""
+    builds = state.builds[task.build_set]
+
+    def is_accepted(other: PollRequest) -> bool:
+        return isinstance(task, TRIAGE_TASK_TYPES) or _is_served(state, other.campaign, builds)
+
+    # Otherwise a task that ends its worker would take the same others with it until all are quarantined.
+    if _has_lost_worker([builds], task.id) and any(
+        _has_lost_worker(state.builds.values(), task_id) for task_id in poll.held
+    ):
+        return False
+    failed_workers = [failure.worker for failure in builds.failures.get(task.id, ())]
+    avoided = [list(task.avoided_workers), failed_workers]
+    if len(failed_workers) >= tuning.MAX_ATTEMPTS - 1:
+        avoided.reverse()  # The finder's machine is better than a quarantine.
+    return is_accepted(poll) and fleet.is_suitable(
+        poll.worker, avoided, lambda other: is_accepted(other) and builds.id not in other.failed_build_sets
+    )
+
+
+def is_duration_over(campaign: CampaignState, elapsed_s: float) -> bool:
+    """Return whether `campaign` has a duration, and needs no further search at `elapsed_s`."""
+    duration_s = campaign.spec.duration_s
+    return duration_s is not None and elapsed_s >= duration_s and not campaign.compute_missing_work_s()
+
+
+def get_close_reason(campaign: CampaignState, elapsed_s: float) -> CloseReason | None:
+    """Return why the open `campaign` should close, if it should."""
+    spec = campaign.spec
+    if (
+        campaign.quarantined_unit_count
+        >= tuning.MIN_QUARANTINED_UNITS_TO_CLOSE + campaign.completed_unit_count
+    ):
+        return "failures"
+    if is_duration_over(campaign, elapsed_s) and campaign.next_part:
+        return "duration"
+    is_exhausted = campaign.explored_count + campaign.reserved_count >= (spec.scenario_limit or math.inf)
+    # An open unit can end below its `scenario_limit`, which frees the rest of `reserved_count`.
+    if is_exhausted and campaign.open_unit_count == campaign.quarantined_unit_count:
+        return "failures" if campaign.is_below_limit() else "scenarios"
+    return None
+
+
+class UnitPlanner:
+    """Creates the units of one campaign during one scheduling pass, before their records are applied."""
+
+    def __init__(self, state: CoordinatorState, fleet: Fleet, campaign: CampaignState, stream: int):
+        self.campaign = campaign
+        self.open_unit_count = campaign.open_unit_count
+        self._state = state
+        self._executor_count = fleet.executor_count
+        # Divides a scenario limit. Each further unit would queue behind those of all other open campaigns.
+        self._executor_share = math.ceil(fleet.executor_count / max(1, len(state.campaign_index.open)))
+        self._max_factor = min(
+            max(tuning.MAX_BUDGET_FACTOR, len(fleet.workers) // tuning.WORKERS_PER_BUDGET_FACTOR),
+            1 + campaign.completed_unit_count // tuning.COMPLETED_UNITS_PER_BUDGET_STEP,
+        )
+        self._stream = stream
+        self._next_part = campaign.next_part
+        limit = campaign.spec.scenario_limit
+        self._unreserved_count = limit and limit - campaign.explored_count - campaign.reserved_count
+        builds = state.builds[campaign.build_set]
+        # Rechecks come first, because they turn the earlier findings into known causes.
+        is_first_unit = campaign.next_part == 0 and get_kind(ExploreTask) not in builds.cpu_seconds
+        awaits_rechecks = is_first_unit and bool(builds.get_tasks(RecheckTask))
+        self._is_held_back = awaits_rechecks or _has_backlog(builds, fleet)
+        self._candidate_count = len(builds.get_tasks(AnalyzeTask))
+
+    def create_unit(self, poll: PollRequest) -> ExploreTask | None:
+        """Return the next unit for the worker of `poll`, or None if there should be none now."""
+        campaign = self.campaign
+        size = math.ceil(self._executor_count / tuning.EXECUTORS_PER_BASE_BUDGET)
+        part_count = min(size, poll.executor_count)
+        if self._is_held_back or self._is_window_full(part_count) or poll.campaign not in (None, campaign.id):
+            return None
+        scenario_limit = None
+        if (remaining := self._unreserved_count) is not None:
+            if remaining <= 0:
+                return None
+            scenario_limit = min(remaining, max(tuning.MIN_SCENARIO_LIMIT, remaining // self._executor_share))
+            part_count = min(part_count, remaining // scenario_limit)
+            self._unreserved_count = remaining - scenario_limit * part_count
+        task = ExploreTask(
+            id=compute_unit_id(campaign.id, self._stream, self._next_part),
+            build_set=campaign.build_set,
+            campaign=campaign.id,
+            seed=campaign.spec.seed,
+            first_part=self._next_part,
+            part_count=part_count,
+            event_budget=tuning.BASE_EVENT_BUDGET * min(self._max_factor, math.ceil(size / part_count)),
+            scenario_limit=scenario_limit,
+            options=campaign.spec.search,
+            corpus=self._state.get_snapshot(self._state.get_corpus_feed(campaign)),
+            known=self._state.get_snapshot(campaign.build_set),
+        )
+        self._next_part += part_count
+        self.open_unit_count += 1
+        return task
+
+    def _is_window_full(self, part_count: int) -> bool:
+        """The window counts parts. Its first wave of candidates does not depend on the size of the fleet."""
+        window = (
+            tuning.INITIAL_UNIT_WINDOW
+            + tuning.UNIT_WINDOW_GROWTH * self.campaign.completed_unit_count * part_count
+            - tuning.UNIT_WINDOW_PER_CANDIDATE * self._candidate_count
+        )
+        return self.open_unit_count * part_count >= max(tuning.MIN_UNIT_WINDOW, window)
+
+
+def compute_unit_id(campaign_id: str, stream: int, first_part: int) -> str:
+    """Return the id that the writer of `stream` gives to a unit."""
+    return compute_id("unit", campaign_id, stream, first_part)
+
+
+def _is_served(state: CoordinatorState, campaign_filter: str | None, builds: BuildState) -> bool:
+    if campaign_filter is None:
+        return True
+    if (campaign := state.campaigns.get(campaign_filter)) is None:
+        return False
+    # All tasks of such builds are served, because their rechecks precede their reruns.
+    return state.builds[campaign.build_set].digest_key == builds.digest_key or any(
+        reruns.delays_settlement(state, builds, origin)
+        for origin in state.get_equivalent_builds(campaign.build_set)
+    )
+
+
+def _has_lost_worker(all_builds: Iterable[BuildState], task_id: str) -> bool:
+    failures = (item for builds in all_builds for item in builds.failures.get(task_id, ()))
+    return any(item.failure.is_worker_lost for item in failures)
+
+
+def _is_large(fleet: Fleet) -> bool:
+    return fleet.executor_count > tuning.EXECUTORS_PER_BASE_BUDGET
+
+
+def _has_backlog(builds: BuildState, fleet: Fleet) -> bool:
+    # Each running analysis occupies an executor, so beyond twice `executor_count`, most are queued.
+    # Before the first cause is known, further units would only add candidates of the same bugs.
+    has_cause = builds.saved or builds.pending_occurrences
+    count = fleet.executor_count if has_cause else min(fleet.executor_count, tuning.INITIAL_UNIT_WINDOW)
+    return len(builds.get_tasks(AnalyzeTask)) >= max(tuning.MIN_CANDIDATE_BACKLOG, 2 * count)
+
+
+def _has_workers(state: CoordinatorState, fleet: Fleet, builds: BuildState) -> bool:
+    return any(_is_served(state, campaign_id, builds) for campaign_id in fleet.campaign_filters)
+
+
+def _find_reruns(
+    state: CoordinatorState, fleet: Fleet, shares: Shares, builds: BuildState, limit: int
+) -> Iterator[Task]:
+    """Yield unleased reruns on `builds`, of which at most `limit` run at once."""
+    # Each hit of an unknown cause is a candidate to analyze, so reruns pause on a backlog and ramp up.
+    is_held_back = builds.get_tasks(RecheckTask) or _has_backlog(builds, fleet)
+    if (
+        not is_held_back
+        and _has_workers(state, fleet, builds)
+        and not reruns.is_superseded(state, builds, shares.current_keys)
+    ):
+        limit = min(limit, tuning.INITIAL_UNIT_WINDOW + builds.completed_rerun_count)
+        yield from filter(None, islice(reruns.find_reruns(state, builds, fleet.leases), limit))
+
+
+def _find_regenerations(
+    state: CoordinatorState, fleet: Fleet, builds: BuildState, limit: int
+) -> Iterator[Task]:
+    """Yield unleased reruns of omitted hits on `builds`, until `limit` reruns run there."""
+    if (
+        _has_workers(state, fleet, builds)
+        # This work is cheaper, and can block the builds.
+        and not any(map(builds.get_tasks, (RecheckTask, *TRIAGE_TASK_TYPES)))
+        and reruns.list_regenerations(state, builds)
+    ):
+        limit = min(limit, tuning.INITIAL_UNIT_WINDOW + builds.completed_rerun_count)
+        free_count = max(0, limit - count_reruns(fleet, [builds.id])[builds.id])
+        yield from islice(reruns.find_regeneration_tasks(state, builds, fleet.leases), free_count)
+
+
+def _find_unleased(builds: BuildState, task_type: type[Task], fleet: Fleet) -> Iterator[Task]:
+    return (task for task_id, task in builds.get_tasks(task_type).items() if task_id not in fleet.leases)
+
+
+def _get_urgent_recheck_limit(builds: BuildState, fleet: Fleet) -> int | None:
+    """Triage or the first recheck often blocks `builds`, and then the other rechecks change no verdict."""
+    if builds.get_tasks(ConfirmTask) or builds.get_tasks(AnalyzeTask):
+        return 0
+    if get_kind(RecheckTask) in builds.cpu_seconds:
+        return None
+    return int(fleet.leases.keys().isdisjoint(builds.get_tasks(RecheckTask).keys()))
+
+
+def _find_rechecks(state: CoordinatorState, builds: BuildState, fleet: Fleet) -> Iterator[Task]:
+    """Yield unleased rechecks. Among the first, that of the finding with the most hits comes first.
+
+    Its bug is the likeliest to remain. Until it is a known cause, its hits in other rechecks need analyses.
+    """
+    tasks = (task for task in _find_unleased(builds, RecheckTask, fleet) if isinstance(task, RecheckTask))
+    while batch := list(islice(tasks, tuning.SORTED_RECHECK_COUNT)):
+        yield from sorted(batch, key=lambda task: -state.hit_counts.get(task.finding, 0))
+
+
+def _find_confirmations(builds: BuildState, fleet: Fleet) -> Iterator[Task]:
+    """Confirm one occurrence of a finding at a time. The others matter only if it is rejected."""
+    chosen: dict[str, str] = {}
+    for task in builds.get_tasks(ConfirmTask).values():
+        is_chosen = (
+            isinstance(task, ConfirmTask)
+            and chosen.setdefault(task.finding, task.occurrence) == task.occurrence
+        )
+        if is_chosen and task.id not in fleet.leases:
+            yield task
+
+
+def _find_analyses(builds: BuildState, fleet: Fleet, extra_count: int) -> Iterator[Task]:
+    """Limit the analyses of one split, since the first usually makes the rest cheap duplicates.
+
+    The limit rises while a split gives only duplicates, and falls back to 1 at a new cause. Before the
+    first result, most of `extra_count` would only find the same cause.
+    """
+    tasks = [task for task in builds.get_tasks(AnalyzeTask).values() if isinstance(task, AnalyzeTask)]
+    running = Counter(task.split for task in tasks if task.id in fleet.leases)
+    max_duplicate_count = max(1, fleet.executor_count // 4)
+    for task in tasks:
+        if (duplicate_count := builds.consecutive_duplicate_counts.get(task.split)) is None:
+            limit = min(1 + extra_count, tuning.MAX_FIRST_ANALYSES)
+        else:
+            limit = 1 + min(duplicate_count, max_duplicate_count) + extra_count
+        if task.id not in fleet.leases and running[task.split] < limit:
+            running[task.split] += 1
+            yield task

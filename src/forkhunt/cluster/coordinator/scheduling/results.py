@@ -1,0 +1,501 @@
+"""Turns what workers submit into records."""
+
+import logging
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+import msgspec
+from msgspec import structs
+
+from forkhunt.cluster import records
+from forkhunt.cluster.api import compute_id
+from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.gate import grouping
+from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
+from forkhunt.cluster.coordinator.scheduling.recovery import detach_outdated_result
+from forkhunt.cluster.coordinator.scheduling.sampling import HitSampler
+from forkhunt.cluster.coordinator.state import report_records, reruns
+from forkhunt.cluster.coordinator.state.corpus import create_corpus_records
+from forkhunt.cluster.coordinator.state.coverage import find_new_coverage
+from forkhunt.cluster.coordinator.state.findings import count_confirmations, is_form_needed, is_other_bug
+from forkhunt.cluster.coordinator.state.report_records import MAX_MESSAGE_LENGTH
+from forkhunt.cluster.coordinator.state.state import CampaignState, CoordinatorState
+from forkhunt.cluster.streams import Position, covers_lengths
+from forkhunt.cluster.tasks import (
+    MAX_BATCH_LENGTH,
+    Analyzed,
+    AnalyzeTask,
+    Audited,
+    AuditTask,
+    BatchKind,
+    Confirmed,
+    ConfirmTask,
+    Explored,
+    ExploreTask,
+    Failed,
+    HitBatch,
+    Minimized,
+    MinimizeTask,
+    OmittedHits,
+    Rechecked,
+    RecheckTask,
+    RerunTask,
+    ScenarioTask,
+    Submission,
+    compress_items,
+    create_hit_batches,
+    decompress_items,
+    get_kind,
+    hash_report,
+)
+from forkhunt.cluster.transport.errors import RequestError
+from forkhunt.cluster.transport.serving import TokenBucket
+from forkhunt.model.finding import Cause, Report, ReportKind, Reproduction
+from forkhunt.model.grouping import can_represent
+from forkhunt.model.work import (
+    Analysis,
+    AuditSample,
+    Confirmation,
+    DuplicateHits,
+    ExploreResult,
+    Statistics,
+)
+
+_logger = logging.getLogger(__name__)
+
+
+class ResultRecorder:
+    """Every method is harmless to repeat, here or on another coordinator."""
+
+    def __init__(self, log: ReplicatedLog, state: CoordinatorState):
+        self._log = log
+        self._state = state
+        self._audit_bucket = TokenBucket(tuning.AUDITS_PER_SECOND, tuning.AUDIT_BURST)
+        self._sampler = HitSampler()
+
+    async def record_submission(self, submission: Submission, unreported_cpu_seconds: float) -> None:
+        """Return once everything in `submission` is saved."""
+        # The records must depend on those of the task, which another coordinator may have written.
+        await self._log.synchronize()
+        task = submission.task
+        if task.build_set not in self._state.builds:
+            raise RequestError(404, f"build set {task.build_set!r} does not exist")
+        candidate = None
+        if isinstance(task, AnalyzeTask) and isinstance(submission.outcome, Analyzed):
+            candidate = await self._read_candidate(task)
+            if candidate and not self._log.is_applied(task.candidate):
+                # The task predates a restore that orphaned its payload, which later backups would omit.
+                task = msgspec.structs.replace(task, candidate=self._log.append_payload(candidate))
+                submission = msgspec.structs.replace(submission, task=task)
+        submission = detach_outdated_result(self._state, submission, is_candidate_lost=candidate is None)
+        writer = _SubmissionWriter(self._log, self._state, submission, self._audit_bucket, self._sampler)
+        writer.append_records(candidate, unreported_cpu_seconds)
+        await self._log.save_records()
+        if isinstance(task, ConfirmTask):
+            await save_confirmed_occurrences(self._log, self._state)
+
+    async def _read_candidate(self, task: AnalyzeTask) -> Reproduction | None:
+        """Return the candidate of `task`, or None if a restore has lost it."""
+        try:
+            return await self._log.read_payload(task.candidate, Reproduction)
+        except RequestError:
+            if self._log.is_applied(task.candidate):
+                raise
+            return None
+
+
+async def save_confirmed_occurrences(log: ReplicatedLog, state: CoordinatorState) -> None:
+    """Save a finding for each occurrence that has passed all replays, and then regroup the findings."""
+    confirmed = [
+        pending for builds in state.builds.values() for pending in builds.find_confirmed_occurrences()
+    ]
+    for pending in confirmed:
+        occurrence = pending.occurrence
+        builds = state.builds[occurrence.build_set]
+        if is_other_bug(occurrence.cause, builds.causes.get(occurrence.finding, occurrence.cause)):
+            cause = grouping.assign_signature(state, builds, occurrence.cause)
+            finding = grouping.compute_finding_id(builds, cause.signature)
+            occurrence = structs.replace(occurrence, finding=finding, cause=cause)
+        shown = state.findings.get(occurrence.finding)
+        generation = int(shown is not None and shown.occurrence.build_set != occurrence.build_set)
+        workers = tuple(sorted(pending.confirmed_by.values()))
+        log.append_record(records.OccurrenceSaved(occurrence, workers, generation))
+        _logger.info("finding confirmed", extra={"finding": occurrence.finding})
+    if confirmed:
+        await log.save_records()
+    # The coordinator that saved a finding can have failed before its merges.
+    while state.hints.ungrouped_ids:
+        build_set = state.hints.ungrouped_ids.pop()
+        if decisions := list(grouping.list_new_decisions(state, state.builds[build_set])):
+            for decision in decisions:
+                log.append_record(records.DecisionMade(decision))
+            await log.save_records()
+
+
+class _SubmissionWriter:
+    """Appends the completion last. A stream is saved in order, so it implies all that the task found."""
+
+    def __init__(
+        self,
+        log: ReplicatedLog,
+        state: CoordinatorState,
+        submission: Submission,
+        audit_bucket: TokenBucket,
+        sampler: HitSampler,
+    ):
+        self._log = log
+        self._state = state
+        self._submission = submission
+        self._audit_bucket = audit_bucket
+        self._sampler = sampler
+        self._builds = state.builds[submission.task.build_set]
+        self._is_repeated = reruns.find_task(state, self._builds, submission.task.id) is None
+        # Set if the task's divergences come from scenarios that this other build set already keeps.
+        self._rerun_of: str | None = None
+        if isinstance(task := submission.task, RerunTask) and not task.event_budget:
+            self._rerun_of = task.origin
+        self._hits: dict[str, int] = {}
+        self._has_new_occurrence = False
+        self._untested_counts: Counter[str] = Counter()
+        # By `HitsOmitted.report_kind`: the reports whose occurrences the unit stands for.
+        self._omitted_reports: dict[ReportKind | None, list[Report]] = {}
+        self._is_final = not isinstance(submission.outcome, Explored) or submission.outcome.is_final
+        if not self._is_repeated and not covers_lengths(state.applied, submission.required_lengths):
+            # A restore can have lost what this run left out as known or sent ahead, so the task runs again.
+            self._is_final = False
+
+    def append_records(self, candidate: Reproduction | None, unreported_cpu_seconds: float) -> None:
+        submission, builds = self._submission, self._builds
+        statistics = Statistics()
+        candidates: Iterable[Reproduction] = ()
+        rerun_start = submission.task.start if isinstance(submission.task, RerunTask) else None
+        details: dict[str, Any] = {"rerun_start": rerun_start}
+        if isinstance(submission.outcome, Failed):
+            message = submission.outcome.message[:MAX_MESSAGE_LENGTH]
+            failure, task_id = structs.replace(submission.outcome, message=message), submission.task.id
+            self._log.append_record(
+                records.TaskFailed(
+                    builds.id,
+                    task_id,
+                    submission.worker,
+                    submission.attempt,
+                    failure,
+                    rerun_start,
+                    records.CHECK_VERSION,
+                )
+            )
+            return
+        match submission.task, submission.outcome:
+            case (ExploreTask() | ScenarioTask()) as task, Explored(result=result):
+                campaign = self._state.get_campaign(task.campaign)
+                self._add_exploration(campaign, result)
+                self._add_coverage(campaign, result)
+                statistics, candidates = result.statistics, result.candidates
+            case RerunTask() as task, Explored(result=result):
+                self._add_duplicates(result.duplicates)
+                self._add_reports(result.reports)
+                statistics, candidates = result.statistics, result.candidates
+                for scenario in submission.outcome.split_scenarios:
+                    self._add_single_rerun(task, scenario)
+                details["rerun_end"] = task.start + len(task.batches)
+                details["inconclusive_reasons"] = submission.outcome.observations.inconclusive_reasons
+            case MinimizeTask() as task, Minimized(report=report):
+                self._add_minimized_report(task, report)
+            case AnalyzeTask() as task, Analyzed(analysis=analysis) if candidate is not None:
+                self._add_analysis(task, candidate, analysis)
+                candidates = analysis.candidates
+            case ConfirmTask() as task, Confirmed(confirmations=confirmations):
+                self._add_confirmations(task, confirmations)
+            case RecheckTask() as task, Rechecked(result=recheck):
+                if reproduction := recheck.reproduction:
+                    position = self._log.append_payload(reproduction)
+                    cause = recheck.cause or task.cause
+                    self._count_hits(cause.signature, 1)
+                    self._add_occurrence(cause, reproduction, position, reproduction, submission.worker)
+                    self._keep_hits([reproduction.scenario])
+                self._add_reports(recheck.reports)
+                statistics, candidates = recheck.statistics, recheck.candidates
+                reasons = tuple(text[:MAX_MESSAGE_LENGTH] for text in recheck.inconclusive_reasons)
+                details.update(rechecked=task.reproductions, inconclusive_reasons=reasons)
+            case AuditTask(), Audited(report=report):
+                self._add_reports([report] if report else [])
+            case _, Explored(is_final=False):
+                pass
+            case task, outcome:
+                raise RequestError(400, f"a {get_kind(task)} task cannot end as {type(outcome).__name__}")
+        observations = submission.outcome.observations
+        self._add_duplicates(observations.duplicates)
+        self._add_reports(observations.reports)
+        for identity, count in observations.untested_counts:
+            self._untested_counts[report_records.get_symptom(identity)] += count
+        # A unit is a pure function, so a late copy of its result must not outdate the waiver of a count.
+        if self._untested_counts and not (self._is_repeated and isinstance(submission.task, ExploreTask)):
+            details["untested_counts"] = dict(self._untested_counts)
+        # Otherwise two build sets would go on rerunning each other's hits. New occurrences soon end.
+        if self._has_new_occurrence or not self._is_derived_from_rerun():
+            self._keep_incidental_hits(observations.hit_scenarios)
+        elif isinstance(submission.task, AnalyzeTask):
+            # Only builds that are not blocked rerun these, and a hit there blocks them. So that ends too.
+            self._keep_incidental_hits(observations.hit_scenarios, is_derived=True)
+        candidates = (*candidates, *observations.candidates)
+        cpu_seconds = sum(builds.cpu_seconds.values()) + submission.cpu_seconds + unreported_cpu_seconds
+        candidate_ids = tuple(
+            self._add_candidate(item, cpu_seconds, submission.worker, self._rerun_of) for item in candidates
+        )
+        if isinstance(submission.outcome, Explored):
+            for hit_class, sample, finder, rerun_of in self._sampler.take_samples(builds):
+                self._add_candidate(sample, cpu_seconds, finder, rerun_of, hit_class)
+            self._add_packed_hits(submission.outcome)
+            details["stage_cpu_seconds"] = submission.outcome.stage_cpu_seconds
+        if self._is_final:
+            self._log.append_record(
+                records.TaskCompleted(
+                    builds.id,
+                    submission.task.id,
+                    submission.worker,
+                    submission.cpu_seconds,
+                    statistics,
+                    self._hits,
+                    candidate_ids,
+                    work_seconds=submission.work_seconds,
+                    check_version=records.CHECK_VERSION,
+                    **details,
+                )
+            )
+
+    def _add_single_rerun(self, task: RerunTask, scenario: bytes) -> None:
+        if (task_id := reruns.compute_single_task_id(task, scenario)) in self._state.added_ids:
+            return
+        is_submitted = task.batch_kind == "submitted"
+        payload = self._log.append_payload([scenario] if is_submitted else compress_items([scenario]))
+        kind: BatchKind = "submitted" if is_submitted else "hits"
+        single = reruns.create_single_task(task_id, task.build_set, task.origin, kind, payload)
+        self._log.append_record(records.TaskAdded(single))
+
+    def _is_derived_from_rerun(self) -> bool:
+        task = self._submission.task
+        return (task.rerun_of if isinstance(task, AnalyzeTask) else self._rerun_of) is not None
+
+    def _add_duplicates(self, duplicates: Sequence[DuplicateHits]) -> None:
+        for duplicate in duplicates:
+            finding = self._count_hits(duplicate.signature, duplicate.hit_count)
+            if duplicate.hit_class and not self._is_repeated:
+                self._sampler.offer_sample(self._builds, duplicate, self._submission.worker, self._rerun_of)
+            if self._can_keep_duplicate(finding):
+                position = self._log.append_payload(duplicate.sample)
+                self._log.append_record(records.DuplicateKept(finding, position, self._builds.id))
+        if self._rerun_of is None:
+            self._keep_hits(
+                hit for item in duplicates for hit in item.ambiguous_scenarios + item.tied_scenarios
+            )
+
+    def _add_packed_hits(self, outcome: Explored) -> None:
+        for signature, count in outcome.unsampled_counts.items():
+            self._count_hits(signature, count)
+        if self._rerun_of is None and isinstance(self._submission.task, RerunTask):
+            # Every release that keeps the bug of a report returns the same variants of its scenario.
+            self._keep_incidental_hits(
+                scenario for batch in outcome.hit_batches for scenario in decompress_items(batch.data)
+            )
+        elif self._rerun_of is None:
+            self._keep_batches(outcome.hit_batches)
+        if outcome.omitted_digests:
+            self._omitted_reports.setdefault(None, [])
+        for report_kind, reports in self._omitted_reports.items():
+            if not isinstance(unit := self._submission.task, ExploreTask):
+                raise RequestError(400, f"a {get_kind(unit)} task cannot omit hits")
+            digests, count = ({}, 0) if report_kind else (outcome.omitted_digests, outcome.omitted_count)
+            count += sum(1 + len(report.other_scenarios) for report in reports)
+            hits = OmittedHits(unit, digests, count, tuple(map(hash_report, reports)))
+            self._log.append_record(records.HitsOmitted(hits, report_kind))
+
+    def _keep_hits(self, scenarios: Iterable[bytes]) -> None:
+        self._keep_batches(create_hit_batches(scenarios))
+
+    def _keep_incidental_hits(self, scenarios: Iterable[bytes], *, is_derived: bool = False) -> None:
+        """Each new executor runs the same ones to fill its caches, and one copy is rerun on all builds."""
+        clients = self._builds.build_set.protocol, sorted(self._builds.build_set.builds)
+        by_id = {compute_id("hit", clients, scenario): scenario for scenario in scenarios}
+        new_ids = [key for key in by_id if key not in self._state.hints.recent_batches]
+        for start in range(0, len(new_ids), MAX_BATCH_LENGTH):
+            ids = tuple(new_ids[start : start + MAX_BATCH_LENGTH])
+            self._keep_batches(create_hit_batches(by_id[key] for key in ids), ids, is_derived=is_derived)
+
+    def _keep_batches(
+        self,
+        batches: Iterable[HitBatch],
+        scenario_ids: tuple[str, ...] = (),
+        report_kind: ReportKind | None = None,
+        *,
+        is_derived: bool = False,
+    ) -> None:
+        for batch in batches:
+            batch_id = compute_id("batch", self._builds.id, batch.data, *filter(None, [report_kind]))
+            if batch_id not in self._state.hints.recent_batches:
+                position = self._log.append_payload(batch.data)
+                self._log.append_record(
+                    records.HitsKept(
+                        self._builds.id,
+                        position,
+                        batch.hit_count,
+                        batch_id,
+                        scenario_ids,
+                        report_kind,
+                        is_derived,
+                    )
+                )
+
+    def _add_exploration(self, campaign: CampaignState, result: ExploreResult) -> None:
+        self._add_duplicates(result.duplicates)
+        self._add_reports(result.reports)
+        for record in create_corpus_records(self._state, campaign, result.corpus):
+            self._log.append_record(record)
+        if not self._is_repeated:
+            self._add_audits(result.audit_samples)
+
+    def _add_coverage(self, campaign: CampaignState, result: ExploreResult) -> None:
+        if coverage := find_new_coverage(campaign.coverage, result.coverage):
+            scenario_count = campaign.statistics.scenario_count + result.statistics.scenario_count
+            self._log.append_record(records.CoverageExtended(campaign.id, scenario_count, coverage))
+
+    def _add_analysis(self, task: AnalyzeTask, candidate: Reproduction, analysis: Analysis) -> None:
+        self._add_reports([analysis.report] if analysis.report else [])
+        if analysis.cause is None:
+            message = analysis.report.message if analysis.report else "the analysis gave no cause"
+            self._log.append_record(
+                records.CandidateUnreproduced(self._builds.id, task.id, message[:MAX_MESSAGE_LENGTH])
+            )
+            return
+        if analysis.minimized:
+            cause = grouping.assign_signature(self._state, self._builds, analysis.cause)
+            finding = grouping.compute_finding_id(self._builds, cause.signature)
+            # A sample was already counted as a duplicate, though not of a new finding.
+            self._count_hits(cause.signature, not task.is_sample or finding not in self._builds.hits)
+            if is_form_needed(self._builds, finding, cause):
+                original = analysis.original or candidate
+                if original.event_count > tuning.MAX_FURTHER_ORIGINAL_EVENT_COUNT and any(
+                    key == finding or can_represent(other, cause)
+                    for key, other in self._builds.causes.items()
+                ):
+                    original = analysis.minimized
+                position = task.candidate if original == candidate else self._log.append_payload(original)
+                self._add_occurrence(cause, original, position, analysis.minimized, task.finder)
+            else:
+                self._log.append_record(records.CauseAdded(self._builds.id, cause))
+            if task.rerun_of is None and analysis.minimized.scenario != candidate.scenario:
+                self._keep_hits([analysis.minimized.scenario])
+        else:
+            self._count_hits(analysis.cause.signature, 1)
+        for finding in self._hits:
+            if task.rerun_of is None and self._can_keep_duplicate(finding):
+                self._log.append_record(records.DuplicateKept(finding, task.candidate, self._builds.id))
+
+    def _add_occurrence(
+        self, cause: Cause, original: Reproduction, position: Position, minimized: Reproduction, finder: str
+    ) -> None:
+        finding = grouping.compute_finding_id(self._builds, cause.signature)
+        occurrence_id = compute_id("occurrence", self._submission.task.id, cause, original, minimized)
+        if not is_form_needed(self._builds, finding, cause) or occurrence_id in self._state.added_ids:
+            return
+        occurrence = records.Occurrence(
+            id=occurrence_id,
+            finding=finding,
+            build_set=self._builds.id,
+            cause=cause,
+            original=position,
+            minimized=position if minimized == original else self._log.append_payload(minimized),
+            height=original.height,
+            atom_count=original.atom_count,
+            minimized_atom_count=minimized.atom_count,
+            finder=finder,
+            confirmation_count=count_confirmations([original, minimized]),
+        )
+        self._log.append_record(records.OccurrenceAdded(occurrence))
+        self._has_new_occurrence = True
+
+    def _add_confirmations(self, task: ConfirmTask, confirmations: tuple[Confirmation, ...]) -> None:
+        self._add_reports(item.report for item in confirmations if item.report)
+        expected = Confirmation(task.replay_count, task.replay_count)
+        if (
+            confirmations != (expected,) * len(task.forms)
+            and task.occurrence in self._builds.pending_occurrences
+        ):
+            self._log.append_record(records.OccurrenceRejected(self._builds.id, task.occurrence))
+
+    def _add_candidate(
+        self,
+        candidate: Reproduction,
+        cpu_seconds_before: float,
+        finder: str,
+        rerun_of: str | None,
+        hit_class: str = "",
+    ) -> str:
+        """Add the analysis of `candidate`. With a `hit_class`, it is a sample of that class of duplicates."""
+        task_id = compute_id("candidate", self._builds.id, candidate)
+        if task_id not in self._state.added_ids:
+            task = AnalyzeTask(
+                id=task_id,
+                build_set=self._builds.id,
+                candidate=self._log.append_payload(candidate),
+                split=hit_class or compute_id("split", sorted(sorted(names) for names in candidate.clients)),
+                finder=finder,
+                cpu_seconds_before=cpu_seconds_before,
+                rerun_of=rerun_of,
+                is_sample=bool(hit_class),
+                is_from_search=not hit_class and isinstance(self._submission.task, ExploreTask),
+            )
+            self._log.append_record(records.TaskAdded(task))
+        return task_id
+
+    def _count_hits(self, signature: str, count: int) -> str:
+        finding = grouping.compute_finding_id(self._builds, signature)
+        self._hits[finding] = self._hits.get(finding, 0) + count
+        return finding
+
+    def _can_keep_duplicate(self, finding: str) -> bool:
+        """Return whether rechecks search around another hit. All hits are rerun in any case."""
+        kept_count = sum(map(len, self._state.reproductions.get(finding, {}).values()))
+        return not self._is_repeated and self._rerun_of is None and kept_count < tuning.MAX_KEPT_REPRODUCTIONS
+
+    def _add_reports(self, reports: Iterable[Report]) -> None:
+        for report in dict.fromkeys(reports):
+            # Only a completion has the counts.
+            is_stored = report_records.append_report(
+                self._log, self._state, self._submission.task, report, can_omit=self._is_final
+            )
+            scenarios = report.other_scenarios if is_stored else (report.scenario, *report.other_scenarios)
+            if not is_stored:
+                self._untested_counts[report_records.get_symptom(report)] += len(scenarios)
+            if scenarios:
+                self._keep_occurrences(report, scenarios)
+
+    def _keep_occurrences(self, report: Report, scenarios: Sequence[bytes]) -> None:
+        """Have other builds rerun the `scenarios` of `report`, whatever its minimization or a waiver does."""
+        task, report_kind = self._submission.task, None if report.is_blocking else report.kind
+        if isinstance(task, RerunTask) and not task.event_budget:
+            return  # Its origin keeps them.
+        can_regenerate = isinstance(task, ExploreTask) and self._is_final
+        if can_regenerate and not reruns.has_space_for_hits(self._builds, report_kind):
+            self._omitted_reports.setdefault(report_kind, []).append(report)
+        else:
+            self._keep_batches(create_hit_batches(scenarios), report_kind=report_kind)
+
+    def _add_minimized_report(self, task: MinimizeTask, report: Report) -> None:
+        if (added := self._builds.reports.get(task.report_id)) and not self._is_repeated:
+            report_records.append_minimized_report(self._log, self._builds, added, report)
+
+    def _add_audits(self, samples: Iterable[AuditSample]) -> None:
+        unit = self._submission.task
+        campaign = unit.campaign if isinstance(unit, ExploreTask) else None
+        for sample in samples:
+            if self._audit_bucket.take_token():
+                position = self._log.append_payload(sample)
+                task = AuditTask(
+                    id=compute_id("audit", position),
+                    build_set=self._builds.id,
+                    avoided_workers=(self._submission.worker,),
+                    sample=position,
+                    campaign=campaign,
+                )
+                self._log.append_record(records.TaskAdded(task))

@@ -1,0 +1,177 @@
+"""The part of the reducer that takes an occurrence to a saved finding, and that to its rechecks."""
+
+import bisect
+import math
+from collections.abc import Iterable
+from itertools import groupby
+
+from forkhunt.cluster import records
+from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.state.state import BuildState, CoordinatorState, PendingOccurrence, Recheck
+from forkhunt.cluster.streams import Position
+from forkhunt.cluster.tasks import ConfirmTask, RecheckTask
+from forkhunt.model.finding import Cause, Reproduction
+from forkhunt.model.grouping import can_share_id
+
+
+def count_confirmations(forms: Iterable[Reproduction]) -> int:
+    """Return the number of tasks that divide the replays of `forms`."""
+    event_count = tuning.REPLAY_COUNT * sum(form.event_count for form in set(forms))
+    task_count = math.ceil(event_count / tuning.EVENTS_PER_CONFIRMATION)
+    return min(max(task_count, tuning.MIN_CONFIRMATION_COUNT), tuning.REPLAY_COUNT)
+
+
+def _get_confirmation_ids(occurrence: records.Occurrence) -> list[str]:
+    return [f"confirm-{index}-{occurrence.id}" for index in range(occurrence.confirmation_count)]
+
+
+def is_other_bug(cause: Cause, shown: Cause) -> bool:
+    """Test whether two causes have one id only because neither of their writers knew the other."""
+    return cause != shown and not (can_share_id(cause, shown) or can_share_id(shown, cause))
+
+
+def is_form_needed(builds: BuildState, finding: str, cause: Cause) -> bool:
+    """Test whether a finding would show the form of `cause`, once that has passed its replays."""
+    shown = builds.causes.get(finding)
+    return shown is None or cause.isolation > shown.isolation or is_other_bug(cause, shown)
+
+
+def add_occurrence(state: CoordinatorState, occurrence: records.Occurrence) -> None:
+    """Add `occurrence` with its confirmation tasks, unless its finding has as good a form."""
+    builds = state.builds[occurrence.build_set]
+    if occurrence.id in state.added_ids or not is_form_needed(builds, occurrence.finding, occurrence.cause):
+        return
+    state.added_ids.add(occurrence.id)
+    builds.pending_occurrences[occurrence.id] = PendingOccurrence(occurrence)
+    for index, task_id in enumerate(_get_confirmation_ids(occurrence)):
+        task = ConfirmTask(
+            id=task_id,
+            build_set=builds.id,
+            avoided_workers=(occurrence.finder,) if index < tuning.MIN_CONFIRMATION_COUNT else (),
+            occurrence=occurrence.id,
+            finding=occurrence.finding,
+            forms=tuple(dict.fromkeys([occurrence.original, occurrence.minimized])),
+            replay_count=len(range(index, tuning.REPLAY_COUNT, occurrence.confirmation_count)),
+        )
+        builds.add_task(task)
+
+
+def remove_occurrence(builds: BuildState, occurrence_id: str) -> None:
+    """Remove a pending occurrence and its confirmation tasks."""
+    if pending := builds.pending_occurrences.pop(occurrence_id, None):
+        for task_id in _get_confirmation_ids(pending.occurrence):
+            builds.remove_task(task_id)
+
+
+def save_occurrence(state: CoordinatorState, record: records.OccurrenceSaved) -> None:
+    """List the finding of `record`, and keep both forms for rechecks."""
+    occurrence, finding = record.occurrence, record.occurrence.finding
+    builds = state.builds[occurrence.build_set]
+    builds.saved.add(finding)
+    remove_occurrence(builds, occurrence.id)
+    # Every order of arrival must give the same list.
+    ordered = sorted(
+        (record, *builds.occurrences.get(finding, ())),
+        key=lambda saved: (
+            saved.occurrence.id,
+            saved.occurrence.original,
+            saved.generation,
+            saved.confirmed_by,
+        ),
+    )
+    distinct = (next(copies) for _, copies in groupby(ordered, lambda saved: saved.occurrence.id))
+    shown, *others = sorted(distinct, key=lambda saved: saved.occurrence.cause.isolation, reverse=True)
+    previous = builds.occurrences.get(finding, [record])[0]
+    builds.occurrences[finding], builds.causes[finding] = [shown, *others], shown.occurrence.cause
+    for displaced in (previous, record):
+        if is_other_bug(displaced.occurrence.cause, shown.occurrence.cause):
+            # It is confirmed, so a coordinator saves it again, under an id of its own.
+            workers = dict(
+                zip(_get_confirmation_ids(displaced.occurrence), displaced.confirmed_by, strict=False)
+            )
+            builds.pending_occurrences[displaced.occurrence.id] = PendingOccurrence(
+                displaced.occurrence, workers
+            )
+    for other in [pending.occurrence for pending in builds.pending_occurrences.values()]:
+        if other.finding == finding and not is_form_needed(builds, finding, other.cause):
+            remove_occurrence(builds, other.id)
+    if finding not in state.findings:
+        bisect.insort(state.finding_ids, finding)
+    state.findings[finding] = min(
+        (other.occurrences[finding] for other in state.builds.values() if finding in other.saved),
+        key=lambda forms: (min(saved.generation for saved in forms), forms[0].occurrence.build_set),
+    )[0]
+    keep_reproductions(state, finding, builds.id, [occurrence.minimized, occurrence.original])
+
+
+def count_hits(
+    state: CoordinatorState, builds: BuildState, hits: dict[str, int], *, is_repeated: bool
+) -> None:
+    """Add the `hits` of a completion, which are counts by finding id."""
+    for finding, count in hits.items():
+        # A repeated completion counts nothing, but a divergence that only it saw still forbids `clean`.
+        for table in (builds.hits, state.hit_counts):
+            table[finding] = table.get(finding, 0) + (0 if is_repeated else count)
+
+
+def keep_reproductions(state: CoordinatorState, finding: str, origin: str, positions: list[Position]) -> None:
+    """Add the payloads at `positions`, from the build set `origin`, to the rechecks of `finding`."""
+    by_origin = state.reproductions.setdefault(finding, {})
+    by_origin[origin] = sorted({*by_origin.get(origin, []), *positions})
+    if finding in state.findings:
+        for builds in state.builds.values():
+            update_recheck(state, builds, finding)
+
+
+def update_recheck(state: CoordinatorState, builds: BuildState, finding: str) -> None:
+    """Add a task to `builds` for the uncovered reproductions of `finding`, unless it is saved there."""
+    occurrence = state.findings[finding].occurrence
+    if builds.build_set.protocol != state.builds[occurrence.build_set].build_set.protocol:
+        return
+    # The id is constant, so the lease of a running recheck also holds back the next one.
+    task_id = f"recheck-{finding}-{builds.id}"
+    if finding in builds.saved:
+        if builds.rechecks.pop(finding, None):
+            del builds.recheck_findings[task_id]
+            builds.remove_task(task_id)
+        return
+    builds.recheck_findings[task_id] = finding
+    covered = builds.rechecks.setdefault(finding, Recheck(task_id)).covered
+    by_origin = state.reproductions[finding]
+    origins = [origin for origin, positions in by_origin.items() if not covered.issuperset(positions)]
+    if not origins:
+        builds.remove_task(task_id)
+        return
+    # A task has one `origin`. `occurrence.build_set` is first, and so gets `RECHECK_EVENT_BUDGET`.
+    origin = min(origins, key=lambda item: (item != occurrence.build_set, item))
+    uncovered = tuple(position for position in by_origin[origin] if position not in covered)
+    # The evidence of a fix comes from the smallest form.
+    minimized = [
+        saved.occurrence.minimized for saved in state.builds[origin].occurrences.get(finding, [])[:1]
+    ]
+    task = RecheckTask(
+        id=task_id,
+        build_set=builds.id,
+        finding=finding,
+        origin=origin,
+        cause=state.builds[origin].causes.get(finding, occurrence.cause),
+        reproductions=tuple(dict.fromkeys((*uncovered, *minimized))),
+        event_budget=tuning.LATE_REPRODUCTION_EVENT_BUDGET * len(uncovered)
+        if covered
+        else tuning.RECHECK_EVENT_BUDGET,
+    )
+    (builds.quarantined if task_id in builds.quarantined else builds.get_tasks(RecheckTask))[task_id] = task
+
+
+def complete_recheck(state: CoordinatorState, builds: BuildState, record: records.TaskCompleted) -> bool:
+    """Return whether `record` covers a reproduction that no earlier completion did."""
+    finding = builds.recheck_findings.get(record.task)
+    if finding is None:
+        return False
+    recheck = builds.rechecks[finding]
+    recheck.inconclusive_reasons.update(record.inconclusive_reasons or ())
+    is_new = not recheck.covered.issuperset(record.rechecked)
+    recheck.covered.update(record.rechecked)
+    recheck.candidates.update(record.candidates)
+    update_recheck(state, builds, finding)
+    return is_new

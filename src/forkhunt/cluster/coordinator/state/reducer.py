@@ -1,0 +1,346 @@
+"""Applies records to the state.
+
+A record arrives once, after all that its writer had seen. Concurrent records arrive in any order, and
+every order must give the same verdicts and the same findings.
+"""
+
+import bisect
+from collections.abc import Iterable
+
+from msgspec import structs
+
+from forkhunt.cluster import records
+from forkhunt.cluster.api import compute_id
+from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.state import findings, report_records, reruns
+from forkhunt.cluster.coordinator.state.corpus import evict_generations
+from forkhunt.cluster.coordinator.state.coverage import apply_coverage
+from forkhunt.cluster.coordinator.state.decision_records import apply_decision
+from forkhunt.cluster.coordinator.state.migrations import apply_legacy_record, is_outdated_check
+from forkhunt.cluster.coordinator.state.seeds import ScenarioCounter
+from forkhunt.cluster.coordinator.state.state import (
+    FIRED_FAULTS_KEY,
+    BuildState,
+    CampaignState,
+    CoordinatorState,
+    Feed,
+    Queue,
+)
+from forkhunt.cluster.streams import Position
+from forkhunt.cluster.tasks import (
+    TRIAGE_TASK_TYPES,
+    AnalyzeTask,
+    AuditTask,
+    ConfirmTask,
+    ExploreTask,
+    KnownCause,
+    RecheckTask,
+    RerunTask,
+    ScenarioTask,
+    Task,
+    add_statistics,
+    get_kind,
+)
+from forkhunt.model.finding import KnownReport, ReportForm
+
+
+def apply_record(state: CoordinatorState, position: Position, record: records.LogRecord) -> None:
+    """Update `state` with the record at `position`."""
+    stream = position[0]
+    if apply_legacy_record(state, position, record):
+        return
+    match record:
+        case records.CampaignStarted():
+            _start_campaign(state, record)
+            state.hints.queue_campaign(record.id)
+            for builds in state.builds.values() if record.spec.gate.blocking_reports else ():
+                report_records.keep_blocking_reports(state, builds)
+        case records.CampaignClosed():
+            campaign = state.campaigns[record.campaign]
+            campaign.closes[record.reason] = max(campaign.closes.get(record.reason, 0), record.resume_count)
+            campaign.elapsed_s = max(campaign.elapsed_s, record.elapsed_s)
+            _update_close_reason(state, campaign)
+            state.hints.unsettled_ids.add(campaign.build_set)
+            _update_unsettled_ids(state, state.builds[campaign.build_set])
+        case records.CampaignResumed():
+            _resume_campaign(state, record)
+        case records.UnitIssued():
+            _issue_unit(state, stream, record)
+            state.hints.queue_campaign(record.task.campaign)
+        case records.TaskAdded():
+            _add_stored_task(state, stream, record.task)
+        case records.TaskCompleted():
+            _complete_task(state, record)
+            builds, is_check = state.builds[record.build_set], bool(record.rechecked or record.rerun_end)
+            state.hints.add_cpu_seconds(Queue(builds.id, is_check and bool(builds.saved)), record.cpu_seconds)
+            _update_unsettled_ids(state, builds, has_grace_period=is_check and not builds.saved)
+        case records.TaskFailed():
+            _fail_task(state, record)
+        case records.CorpusExtended():
+            is_new = record.feed not in state.feeds
+            _extend_feed(state, record.feed, position, record.entry, record.entry.features)
+            if is_new:
+                evict_generations(state, record.feed)
+        case records.CoverageExtended():
+            apply_coverage(state.campaigns[record.campaign].coverage, record)
+        case records.OccurrenceAdded(occurrence=occurrence):
+            _extend_feed(state, occurrence.build_set, position, KnownCause(occurrence.id, occurrence.cause))
+            findings.add_occurrence(state, occurrence)
+        case records.OccurrenceRejected():
+            _extend_feed(state, record.build_set, position, KnownCause(record.occurrence))
+            findings.remove_occurrence(state.builds[record.build_set], record.occurrence)
+        case records.OccurrenceSaved():
+            if not state.builds[record.occurrence.build_set].saved:
+                # The share that all blocked builds have together did not get that time.
+                state.hints.cpu_seconds.pop(Queue(record.occurrence.build_set), None)
+            findings.save_occurrence(state, record)
+            state.hints.ungrouped_ids.add(record.occurrence.build_set)
+        case records.CauseAdded(cause=cause):
+            _extend_feed(state, record.build_set, position, KnownCause(cause.signature, cause))
+        case records.DuplicateKept():
+            findings.keep_reproductions(state, record.finding, record.build_set, [record.reproduction])
+        case records.HitsKept():
+            if record.id:
+                state.hints.add_batch(record.id, record.scenario_ids, record.scenarios)
+            report_records.add_hits(state, position, record)
+        case records.HitsOmitted():
+            report_records.add_hits(state, position, record)
+        case records.CandidateUnreproduced():
+            messages = state.builds[record.build_set].unreproduced
+            messages[record.task] = min(record.message, messages.get(record.task, record.message))
+        case records.ReportAdded():
+            report_records.add_report(state, position, record)
+            if record.is_blocking:
+                _announce_report(state, position, record, None)
+        case records.ReportMinimized():
+            report_records.add_minimized_report(state, position, record)
+            _announce_report(state, position, state.builds[record.build_set].reports[record.id], record.form)
+        case records.DecisionMade(decision=decision):
+            apply_decision(state, decision)
+        case records.BackupRestored():
+            state.restores[record.id] = record
+            state.restore_lengths[stream] = position[1] + 1
+
+
+def _start_campaign(state: CoordinatorState, record: records.CampaignStarted) -> None:
+    new = CampaignState(record.id, record.spec, record.build_set, record.started_at, record.sequence_number)
+    campaign = state.campaigns.setdefault(record.id, new)
+    # The earlier of two copies can be a refused attempt that was saved late.
+    campaign.sequence_number, campaign.started_at, _ = max(campaign.get_start_order(), new.get_start_order())
+    campaign.request_ids.update(filter(None, [record.request_id]))
+    state.invalidate_campaign_index()
+    derived_id = record.spec.get_id()
+    state.stored_campaign_ids[derived_id] = min(
+        record.id, state.stored_campaign_ids.get(derived_id, record.id)
+    )
+    if record.build_set not in state.builds:
+        build_set = record.spec.build_set
+        builds = BuildState(record.build_set, build_set, build_set.get_digest_key())
+        state.builds[builds.id] = builds
+        for finding in state.findings:
+            findings.update_recheck(state, builds, finding)
+
+
+def _update_unsettled_ids(
+    state: CoordinatorState, builds: BuildState, *, has_grace_period: bool = False
+) -> None:
+    if builds.id not in state.hints.unsettled_ids or any(builds.tasks.values()):
+        return
+    if builds.saved or not reruns.count_tasks(state, builds):
+        state.hints.unsettled_ids.remove(builds.id)
+        if has_grace_period:
+            state.hints.grace_seconds[builds.id] = tuning.SETTLEMENT_GRACE_S
+
+
+def _update_close_reason(state: CoordinatorState, campaign: CampaignState) -> None:
+    reasons = [
+        reason
+        for reason, resume_count in campaign.closes.items()
+        if resume_count >= campaign.resume_count
+        or reason == "stopped"
+        or (reason != "failures" and not campaign.is_below_limit())
+    ]
+    campaign.close_reason = min(reasons, default=None)
+    state.invalidate_campaign_index()
+
+
+def _resume_campaign(state: CoordinatorState, record: records.CampaignResumed) -> None:
+    campaign = state.campaigns[record.campaign]
+    campaign.request_ids.update(filter(None, [record.request_id]))
+    campaign.resume_count = max(campaign.resume_count, record.resume_count)
+    _update_close_reason(state, campaign)
+    for builds in state.get_equivalent_builds(campaign.build_set):
+        builds.retried_attempts.update(record.attempts)
+        for task_id, failures in list(builds.failures.items()):
+            failures[:] = [item for item in failures if item.attempt not in builds.retried_attempts]
+            if len(failures) < tuning.MAX_ATTEMPTS and (task := builds.quarantined.pop(task_id, None)):
+                if not reruns.is_chunk_task(task):
+                    builds.add_task(task)
+                if isinstance(task, ExploreTask):
+                    state.campaigns[task.campaign].quarantined_unit_count -= 1
+
+
+def _add_stored_task(state: CoordinatorState, stream: int, task: Task) -> None:
+    builds = state.builds[task.build_set]
+    if isinstance(task, ScenarioTask):
+        reruns.keep_batch(builds, "submitted", stream, task.scenarios)
+    elif isinstance(task, AnalyzeTask) and task.rerun_of is None:
+        reruns.keep_batch(builds, "reproduction", stream, task.candidate)
+    if isinstance(task, AuditTask) and task.id == compute_id("audit", task.sample):
+        builds.add_task(task)  # No other record has its id, which would take memory for ever.
+    elif task.id not in state.added_ids:
+        state.added_ids.add(task.id)
+        builds.add_task(task)
+        if isinstance(task, ScenarioTask):
+            state.hints.unsettled_ids.add(builds.id)
+        if isinstance(task, AnalyzeTask) and task.rerun_of:
+            builds.unexplained_reruns[task.id] = task.rerun_of
+
+
+def _announce_report(
+    state: CoordinatorState, position: Position, added: records.ReportAdded, form: ReportForm | None
+) -> None:
+    known = KnownReport(added.kind, added.key, added.client, added.suspects, added.id, form)
+    _extend_feed(state, added.build_set, position, KnownCause(added.id, report=known))
+
+
+def _issue_unit(state: CoordinatorState, stream: int, record: records.UnitIssued) -> None:
+    task = record.task
+    campaign = state.campaigns[task.campaign]
+    campaign.explored_scenarios.streams[task.id] = campaign.unique_scenarios.streams[task.id] = stream
+    campaign.next_part = max(campaign.next_part, task.first_part + task.part_count)
+    campaign.elapsed_s = max(campaign.elapsed_s, record.elapsed_s)
+    campaign.peak_fleet = max(campaign.peak_fleet, record.peak_fleet)
+    campaign.open_unit_count += 1
+    campaign.timeline.add_unit(task.id, record.elapsed_s, record.feature_count)
+    campaign.reserved_count += (task.scenario_limit or 0) * task.part_count
+    state.builds[task.build_set].add_task(task)
+
+
+def _complete_task(state: CoordinatorState, record: records.TaskCompleted) -> None:
+    builds = state.builds[record.build_set]
+    if is_outdated_check(state, record):
+        _count_hits(state, builds, record, is_repeated=False)
+        return
+    if record.statistics.rejected_scenario_count:
+        builds.incomplete_reruns.add((record.task, record.rerun_end))
+    for reason in record.inconclusive_reasons or () if record.rerun_end else ():
+        builds.inconclusive_reruns.setdefault(reason, set()).add(record.task)
+    # Another attempt at the task can have tested other occurrences.
+    for symptom, count in record.untested_counts.items():
+        builds.untested_counts[symptom] = builds.untested_counts.get(symptom, 0) + count
+    task = reruns.find_task(state, builds, record.task)
+    if reruns.is_chunk_task(task) and not reruns.complete_rerun(state, builds, task, record.rerun_end):
+        task = None
+    is_new_cause = any(finding not in builds.hits for finding in record.hits)
+    _count_hits(state, builds, record, is_repeated=task is None)
+    if record.rechecked and not findings.complete_recheck(state, builds, record):
+        return
+    if task is None:
+        return
+    own_seconds = max(0.0, record.cpu_seconds - sum(record.stage_cpu_seconds.values()))
+    task_kind = reruns.REGENERATION_KIND if reruns.is_regeneration(task) else get_kind(task)
+    for kind, seconds in {task_kind: own_seconds, **record.stage_cpu_seconds}.items():
+        builds.cpu_seconds[kind] = builds.cpu_seconds.get(kind, 0.0) + seconds
+    builds.over_budget_fork_count += record.statistics.over_budget_fork_count
+    builds.dropped_hit_count += record.dropped_hit_count
+    builds.triage_work_seconds += record.work_seconds if isinstance(task, TRIAGE_TASK_TYPES) else 0.0
+    match task:
+        case AuditTask(campaign=str(campaign_id)):
+            state.campaigns[campaign_id].work_seconds += record.work_seconds
+        case RerunTask():
+            builds.completed_rerun_count += 1
+        case ExploreTask() | ScenarioTask():
+            campaign = state.campaigns[task.campaign]
+            campaign.feature_count = state.count_features(campaign)
+            _count_unit(campaign, task, record, task.id in builds.quarantined)
+            if campaign.closes and campaign.close_reason is None:
+                _update_close_reason(state, campaign)
+        case AnalyzeTask():
+            if record.hits:
+                builds.unexplained_reruns.pop(task.id, None)
+            duplicate_count = builds.consecutive_duplicate_counts.get(task.split, 0)
+            builds.consecutive_duplicate_counts[task.split] = 0 if is_new_cause else duplicate_count + 1
+            for finding in record.hits:
+                earliest = builds.first_hit_cpu_seconds.get(finding, task.cpu_seconds_before)
+                builds.first_hit_cpu_seconds[finding] = min(earliest, task.cpu_seconds_before)
+        case ConfirmTask():
+            builds.pending_occurrences[task.occurrence].confirmed_by[task.id] = record.worker
+        case RecheckTask():
+            return  # The task remains if reproductions were kept while it ran.
+    builds.remove_task(task.id)
+
+
+def _count_hits(
+    state: CoordinatorState, builds: BuildState, record: records.TaskCompleted, *, is_repeated: bool
+) -> None:
+    """Count the most hits of any completion of a task. They differ if its chunk or the known causes grew."""
+    hits = record.hits
+    # The units of blocked builds are too many to remember, and each pins its inputs.
+    if hits and not (builds.saved and record.task.startswith("unit-")):
+        offset = record.rerun_end if record.rerun_start is None else (record.rerun_start,)
+        counted = builds.task_hits.setdefault(compute_id("hits", record.task, offset, record.rechecked), {})
+        hits = {finding: max(0, count - counted.get(finding, 0)) for finding, count in hits.items()}
+        counted.update({finding: counted.get(finding, 0) + count for finding, count in hits.items()})
+        is_repeated = False
+    findings.count_hits(state, builds, hits, is_repeated=is_repeated)
+
+
+def _count_unit(
+    campaign: CampaignState,
+    task: ExploreTask | ScenarioTask,
+    record: records.TaskCompleted,
+    was_quarantined: bool,
+) -> None:
+    statistics = record.statistics
+    if isinstance(task, ExploreTask):
+        parts = range(task.first_part, task.first_part + task.part_count)
+        stream = campaign.unique_scenarios.streams[task.id]
+        counts = {FIRED_FAULTS_KEY: sum(statistics.get_fault_counts().values()), **statistics.compared_counts}
+        for key, count in counts.items():
+            counter = campaign.distinct_counters.setdefault(key, ScenarioCounter())
+            repeated_count = count - counter.add_parts(stream, parts, count)
+            campaign.repeated_counts[key] = campaign.repeated_counts.get(key, 0) + repeated_count
+        campaign.explored_count += campaign.explored_scenarios.complete_unit(
+            task.id, parts, statistics.scenario_count
+        )
+        count = campaign.unique_scenarios.complete_unit(task.id, parts, statistics.unique_scenario_count)
+        statistics = structs.replace(statistics, unique_scenario_count=count)
+    campaign.statistics = add_statistics([campaign.statistics, statistics])
+    campaign.unit_cpu_seconds += record.cpu_seconds
+    campaign.hit_count += sum(record.hits.values())
+    if isinstance(task, ExploreTask):
+        campaign.work_seconds += record.work_seconds
+        if (
+            not campaign.legacy_elapsed_s
+            < campaign.timeline.issue_times_s[task.id]
+            < (campaign.spec.duration_s or 0)
+        ):
+            campaign.legacy_search_seconds += record.work_seconds
+        campaign.reserved_count -= (task.scenario_limit or 0) * task.part_count
+        campaign.open_unit_count -= 1
+        campaign.timeline.complete_unit(task.id, statistics)
+        campaign.completed_unit_count += 1
+        campaign.quarantined_unit_count -= was_quarantined
+
+
+def _fail_task(state: CoordinatorState, record: records.TaskFailed) -> None:
+    builds = state.builds[record.build_set]
+    task = reruns.find_task(state, builds, record.task)
+    if task is None or record.attempt in builds.retried_attempts:
+        return
+    if isinstance(task, RerunTask) and record.rerun_start not in (None, task.start):
+        return  # A concurrent completion would have removed this failure, had it been applied later.
+    failures = builds.failures.setdefault(task.id, [])
+    if all(failure.attempt != record.attempt for failure in failures):
+        bisect.insort(failures, record, key=lambda failure: failure.attempt)
+    if len(failures) >= tuning.MAX_ATTEMPTS and task.id not in builds.quarantined:
+        builds.quarantined[task.id] = builds.get_tasks(type(task)).pop(task.id, task)
+        if isinstance(task, ExploreTask):
+            state.campaigns[task.campaign].quarantined_unit_count += 1
+
+
+def _extend_feed(
+    state: CoordinatorState, name: str, position: Position, item: object, features: Iterable[int] = ()
+) -> None:
+    state.feeds.setdefault(name, Feed()).append_item(position, item, features)

@@ -1,0 +1,460 @@
+"""The result of applying the log's records with `reducer.py`. A checkpoint is a copy of it."""
+
+import math
+from collections import OrderedDict
+from collections.abc import Iterable
+from functools import cached_property
+from itertools import pairwise
+from typing import Any, Final, NamedTuple
+
+from msgspec import Struct, field, msgpack
+
+from forkhunt.cluster.api import BuildSet, CampaignSpec, Decision, compute_id
+from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.state.coverage import CoverageHistory
+from forkhunt.cluster.coordinator.state.seeds import ScenarioCounter
+from forkhunt.cluster.records import (
+    BackupRestored,
+    CloseReason,
+    DuplicateKept,
+    Occurrence,
+    OccurrenceSaved,
+    ReportAdded,
+    TaskFailed,
+)
+from forkhunt.cluster.streams import Lengths, Position
+from forkhunt.cluster.tasks import BatchKind, FeedSnapshot, Task, compress_items, get_kind
+from forkhunt.cluster.timeline import Timeline
+from forkhunt.cluster.transport.errors import RequestError
+from forkhunt.model.finding import Cause, ReportForm, ReportKind
+from forkhunt.model.work import Statistics
+
+_INDEX_BLOCK_LENGTH: Final = 1024
+# No client name has a space.
+FIRED_FAULTS_KEY: Final = "fired faults"
+
+
+class PackedIndexes(Struct):
+    """An append-only list of ascending indexes. A full block holds their differences, about a byte each."""
+
+    blocks: list[bytes] = []
+    tail: list[int] = []
+
+    def __len__(self) -> int:
+        return len(self.blocks) * _INDEX_BLOCK_LENGTH + len(self.tail)
+
+    def append_index(self, index: int) -> None:
+        """Add `index` at the end."""
+        self.tail.append(index)
+        if len(self.tail) == _INDEX_BLOCK_LENGTH:
+            differences = [right - left for left, right in pairwise([0, *self.tail])]
+            # The copy drops the spare capacity of the encoder's buffer.
+            self.blocks.append(bytes(memoryview(msgpack.encode(differences))))
+            self.tail = []
+
+    def get_index(self, number: int) -> int:
+        """Return the index that was appended after `number` others."""
+        block, offset = divmod(number, _INDEX_BLOCK_LENGTH)
+        if block == len(self.blocks):
+            return self.tail[offset]
+        return sum(msgpack.decode(self.blocks[block], type=list[int])[: offset + 1])
+
+
+class CampaignState(Struct):
+    """`reserved_count` is the sum of the scenario limits of the `open_unit_count` unfinished units."""
+
+    id: str
+    spec: CampaignSpec
+    build_set: str
+    started_at: float
+    sequence_number: int = 0
+    elapsed_s: float = 0.0
+    close_reason: CloseReason | None = None
+    statistics: Statistics = Statistics()
+    next_part: int = 0
+    explored_count: int = 0
+    reserved_count: int = 0
+    open_unit_count: int = 0
+    completed_unit_count: int = 0
+    quarantined_unit_count: int = 0
+    # These give `explored_count` and `statistics.unique_scenario_count`.
+    explored_scenarios: ScenarioCounter = field(default_factory=ScenarioCounter)
+    unique_scenarios: ScenarioCounter = field(default_factory=ScenarioCounter)
+    # By client, or `FIRED_FAULTS_KEY`: the compared heights or faults in `statistics` of repeated parts.
+    repeated_counts: dict[str, int] = {}
+    distinct_counters: dict[str, ScenarioCounter] = {}
+    timeline: Timeline = field(default_factory=Timeline)
+    unit_cpu_seconds: float = 0.0
+    # The coverage of the corpus after the campaign's last unit. Later campaigns extend that corpus.
+    feature_count: int = 0
+    hit_count: int = 0
+    resume_count: int = 0
+    # Of the requests that started or resumed it.
+    request_ids: set[str] = set()
+    # The highest `resume_count` at which it was closed for each reason.
+    closes: dict[CloseReason, int] = {}
+    # A `resume_count`, and the most executors that the campaign has had at once since then.
+    peak_fleet: tuple[int, int] = (0, 0)
+    # By client name.
+    coverage: dict[str, CoverageHistory] = {}
+    # The sum of `Submission.work_seconds` over its units and their audits.
+    work_seconds: float = 0.0
+    # By stream: the range of `CoordinatorState.work_seconds` that an earlier release counted as its own.
+    counted_work: dict[int, tuple[float, float]] = {}
+    # The highest `elapsed_s` and `peak_fleet` that such a release saved.
+    legacy_elapsed_s: float = 0.0
+    legacy_peak_fleet: tuple[int, int] = (0, 0)
+    # The work of the units that were issued up to `legacy_elapsed_s`, or beyond the duration.
+    legacy_search_seconds: float = 0.0
+
+    def get_start_order(self) -> tuple[int, float, str]:
+        """Return a key that sorts campaigns oldest first. Only earlier releases need the wall clock."""
+        return self.sequence_number, self.started_at, self.id
+
+    def compute_missing_work_s(self) -> float:
+        """Return the search that is missing because an earlier release counted other work instead."""
+        planned_s = (self.spec.duration_s or 0.0) * max(1, self.legacy_peak_fleet[1]) * tuning.FULL_RATE_SHARE
+        counted_s = min(planned_s, math.fsum(end - start for start, end in self.counted_work.values()))
+        return max(0.0, tuning.FULL_RATE_SHARE * counted_s - self.legacy_search_seconds)
+
+    def is_below_limit(self) -> bool:
+        """Return whether the campaign has a duration or a scenario limit that it has yet to reach."""
+        if self.spec.duration_s is not None:
+            return self.elapsed_s < self.spec.duration_s or self.compute_missing_work_s() > 0
+        return self.explored_count < (self.spec.scenario_limit or 0)
+
+    def get_corpus_name(self) -> str:
+        """Return the corpus's name. It leaves out the digests, so that later releases inherit it."""
+        build_set = self.spec.build_set
+        return compute_id("corpus", build_set.protocol, sorted(build_set.builds), self.spec.search)
+
+
+class PendingOccurrence(Struct):
+    """`confirmed_by` gives the worker of each confirmation that has passed, by task id."""
+
+    occurrence: Occurrence
+    confirmed_by: dict[str, str] = {}
+
+
+class Recheck(Struct):
+    """The reproductions that a finding's completed rechecks have `covered`, and what else they found."""
+
+    task: str
+    covered: set[Position] = set()
+    # The ids of the analyses of other divergences near the finding.
+    candidates: set[str] = set()
+    inconclusive_reasons: set[str] = set()
+
+
+class Series(Struct):
+    """Kept batches of one kind: the indexes of their payloads, by chunk. Only the last chunk grows."""
+
+    kind: BatchKind
+    payload_stream: int
+    chunks: list[list[int]] = []
+    last_chunk_weight: int = 0
+    # In scenarios.
+    length: int = 0
+    # Instead of `chunks` for the kind `unit`, which has millions of chunks with one index each.
+    unit_indexes: PackedIndexes = field(default_factory=PackedIndexes)
+    # As in `HitsKept`.
+    report_kind: ReportKind | None = None
+
+    def count_chunks(self) -> int:
+        """Return the number of chunks."""
+        return len(self.chunks) or len(self.unit_indexes)
+
+    def get_chunk(self, index: int) -> list[int]:
+        """Return the payload indexes of a chunk."""
+        return self.chunks[index] if self.chunks else [self.unit_indexes.get_index(index)]
+
+
+class RerunCursor(Struct):
+    """The chunks below `next_chunk` have run, except that those in `offsets` have run only so far."""
+
+    next_chunk: int = 0
+    offsets: dict[int, int] = {}
+
+
+class BuildState(Struct):
+    """Everything about one build set, from all its campaigns. Keys are ids of findings unless noted."""
+
+    id: str
+    build_set: BuildSet
+    digest_key: str
+    # Unfinished tasks by kind and id. A quarantined task is in `quarantined` instead.
+    tasks: dict[str, dict[str, Task]] = {}
+    quarantined: dict[str, Task] = {}
+    failures: dict[str, list[TaskFailed]] = {}
+    pending_occurrences: dict[str, PendingOccurrence] = {}
+    saved: set[str] = set()
+    # The causes of the saved findings, in the client names of this set.
+    causes: dict[str, Cause] = {}
+    # Every saved occurrence. The first is the one that is shown, and that `causes` has.
+    occurrences: dict[str, list[OccurrenceSaved]] = {}
+    hits: dict[str, int] = {}
+    # The most hits that any completion of a task had, by a key from `reducer._count_hits`.
+    task_hits: dict[str, dict[str, int]] = {}
+    # The sum of `Submission.work_seconds` over the tasks of `TRIAGE_TASK_TYPES`.
+    triage_work_seconds: float = 0.0
+    first_hit_cpu_seconds: dict[str, float] = {}
+    rechecks: dict[str, Recheck] = {}
+    # The keys of `rechecks`, by task id.
+    recheck_findings: dict[str, str] = {}
+    # Messages by the id of the analysis.
+    unreproduced: dict[str, str] = {}
+    reports: dict[str, ReportAdded] = {}
+    # By symptom: the ids of its reports, and the occurrences that were neither tested nor stored.
+    symptom_reports: dict[str, set[str]] = {}
+    untested_counts: dict[str, int] = {}
+    # The kind, `is_blocking` and payload of each report that other builds rerun once a campaign blocks on it.
+    unkept_reports: set[tuple[ReportKind, bool, Position]] = set()
+    # By `AnalyzeTask.split`: the number of consecutive analyses that found no new cause.
+    consecutive_duplicate_counts: dict[str, int] = {}
+    cpu_seconds: dict[str, float] = {}
+    # By report id: the payload that replaces the first.
+    minimized_reports: dict[str, Position] = {}
+    report_forms: dict[str, ReportForm] = {}
+    # By the position of each payload of a report, minimized or not: its id.
+    report_ids: dict[Position, str] = {}
+    minimized_messages: dict[str, str] = {}
+    # The `scenario_id` of each minimized form that other builds rerun.
+    kept_form_ids: set[str] = set()
+    # Without those of variants.
+    report_causes: dict[str, Cause] = {}
+    # By series id: the scenarios that this set keeps, and how far it has rerun those of other sets.
+    series: dict[str, Series] = {}
+    rerun_cursors: dict[str, RerunCursor] = {}
+    # These move to `series` once a campaign blocks on their `report_kind`.
+    inactive_series: dict[str, Series] = {}
+    kept_batch_count: int = 0
+    rerun_batch_count: int = 0
+    completed_rerun_count: int = 0
+    completed_regeneration_count: int = 0
+    # By the id of the analysis: the origin of each divergence in a rerun that has no cause yet.
+    unexplained_reruns: dict[str, str] = {}
+    # The id and end of each rerun that skipped scenarios which the plug-in rejects.
+    incomplete_reruns: set[tuple[str, int]] = set()
+    # Why reports of other sets are not fixed on this one, although their reruns did not show them: the ids
+    # of those reruns, by reason.
+    inconclusive_reruns: dict[str, set[str]] = {}
+    retried_attempts: set[str] = set()
+    over_budget_fork_count: int = 0
+    dropped_hit_count: int = 0
+
+    def count_hits(self, kind: BatchKind) -> int:
+        """Return the number of scenarios in the series of `kind`."""
+        return sum(series.length for series in self.series.values() if series.kind == kind)
+
+    def get_tasks(self, task_type: type[Task]) -> dict[str, Task]:
+        """Return the runnable tasks of one type, oldest first."""
+        return self.tasks.setdefault(get_kind(task_type), {})
+
+    def add_task(self, task: Task) -> None:
+        """Make `task` runnable."""
+        self.get_tasks(type(task))[task.id] = task
+
+    def remove_task(self, task_id: str) -> None:
+        """Forget the task `task_id` and its failures, even if it is quarantined."""
+        for tasks in (*self.tasks.values(), self.quarantined):
+            tasks.pop(task_id, None)
+        self.failures.pop(task_id, None)
+
+    def find_task(self, task_id: str) -> Task | None:
+        """Return the unfinished task `task_id`, even if it is quarantined. See also `reruns.find_task`."""
+        for tasks in (*self.tasks.values(), self.quarantined):
+            if task_id in tasks:
+                return tasks[task_id]
+        return None
+
+    def find_confirmed_occurrences(self) -> list[PendingOccurrence]:
+        """Return the occurrences that have passed every replay and are yet to be saved."""
+        return [
+            pending
+            for pending in self.pending_occurrences.values()
+            if len(pending.confirmed_by) >= pending.occurrence.confirmation_count
+        ]
+
+
+class Feed(Struct):
+    """By stream: the `indexes` of the items' records, their full `blocks`, and the encoded rest in `tails`.
+
+    `size` is uncompressed. `features` is the coverage of a corpus. `is_evicted` leaves only `indexes`.
+    """
+
+    blocks: dict[int, list[bytes]] = {}
+    tails: dict[int, list[bytes]] = {}
+    indexes: dict[int, PackedIndexes] = {}
+    is_evicted: bool = False
+    size: int = 0
+    features: set[int] = set()
+
+    def append_item(self, position: Position, item: object, features: Iterable[int] = ()) -> None:
+        """Add the `item` of the record at `position`."""
+        stream, index = position
+        self.indexes.setdefault(stream, PackedIndexes()).append_index(index)
+        if self.is_evicted:
+            return
+        self.features.update(features)
+        tail = self.tails.setdefault(stream, [])
+        tail.append(msgpack.encode(item))
+        self.size += len(tail[-1])
+        if len(tail) == tuning.FEED_BLOCK_LENGTH:
+            self.blocks.setdefault(stream, []).append(compress_items(self.tails.pop(stream)))
+
+
+class CampaignIndex(NamedTuple):
+    """The open campaigns, and the latest campaign of each protocol."""
+
+    open: list[CampaignState]
+    latest: list[CampaignState]
+
+
+class Queue(NamedTuple):
+    """The tasks of a build set. Blocked builds have another queue for their rechecks and reruns."""
+
+    build_set: str
+    has_only_checks: bool = False
+
+
+class SchedulingHints(Struct):
+    """What only scheduling reads. It can depend on the order of the records."""
+
+    # Each queue's part of about the last `tuning.USAGE_WINDOW_S` CPU seconds.
+    cpu_seconds: dict[Queue, float] = {}
+    # The build sets that have had tasks ever since a campaign on them closed or got a scenario.
+    unsettled_ids: set[str] = set()
+    # By build set that has just settled with a check: the fleet's CPU seconds in which tasks unsettle it.
+    grace_seconds: dict[str, float] = {}
+    # The build sets with a saved form whose merges this coordinator has yet to look for.
+    ungrouped_ids: set[str] = set()
+    # By each id in a `HitsKept`, oldest first: the lowest position of its payload.
+    recent_batches: OrderedDict[str, Position] = field(default_factory=OrderedDict)
+    # Payloads of hits that reruns can skip. No coordinator lists the lowest copy.
+    repeated_batches: set[Position] = set()
+    # By campaign: the value of `turn_count` at its start or its last unit.
+    turns: dict[str, int] = {}
+    turn_count: int = 0
+
+    def queue_campaign(self, campaign_id: str) -> None:
+        """Put a campaign behind all others, so that neither old nor new ones can starve it."""
+        self.turns[campaign_id] = self.turn_count = self.turn_count + 1
+
+    def add_batch(self, batch_id: str, scenario_ids: Iterable[str], payload: Position) -> None:
+        """Note a stored batch of hits. Two coordinators can store one result at the same time."""
+        lowest, *others = sorted({payload, self.recent_batches.get(batch_id, payload)})
+        self.recent_batches[batch_id] = lowest
+        self.repeated_batches.update(others)
+        self.recent_batches.update(dict.fromkeys(scenario_ids, lowest))
+        while len(self.recent_batches) > tuning.MAX_RECENT_BATCHES:
+            self.recent_batches.popitem(last=False)
+
+    def add_cpu_seconds(self, queue: Queue, seconds: float) -> None:
+        """Count a completed task of `queue`."""
+        self.grace_seconds = {
+            key: left - seconds for key, left in self.grace_seconds.items() if left > seconds
+        }
+        decay = math.exp(-seconds / tuning.USAGE_WINDOW_S)
+        self.cpu_seconds = {key: value * decay for key, value in self.cpu_seconds.items()}
+        self.cpu_seconds[queue] = self.cpu_seconds.get(queue, 0.0) + (1 - decay) * tuning.USAGE_WINDOW_S
+
+
+class CoordinatorState(Struct, dict=True):
+    """`findings` holds the first saved occurrence of each finding, and `finding_ids` its sorted keys."""
+
+    applied: Lengths = field(default_factory=dict)
+    campaigns: dict[str, CampaignState] = {}
+    builds: dict[str, BuildState] = {}
+    findings: dict[str, OccurrenceSaved] = {}
+    finding_ids: list[str] = []
+    hit_counts: dict[str, int] = {}
+    # By finding id and the build set on which they were saved: the payloads that a recheck runs.
+    reproductions: dict[str, dict[str, list[Position]]] = {}
+    # By stream: the records that wait for the completion that gives their build set (migrations.py).
+    unassigned_duplicates: dict[int, list[DuplicateKept]] = {}
+    feeds: dict[str, Feed] = {}
+    # By the keys of decision_records.py.
+    decisions: dict[str, Decision] = {}
+    # By finding id: the keys of its merges that no split has revoked.
+    merges: dict[str, set[str]] = {}
+    # By the id of a merge: its key, and those of its splits.
+    merge_keys: dict[str, set[str]] = {}
+    # The findings that an admin has split from another.
+    split_finding_ids: set[str] = set()
+    # By digest key: one waiver of each subject, and the keys of all.
+    waivers: dict[str, dict[str, Decision]] = {}
+    waiver_keys: dict[str, set[str]] = {}
+    restores: dict[str, BackupRestored] = {}
+    # The shortest prefix of the log that holds their records.
+    restore_lengths: Lengths = field(default_factory=dict)
+    # Tasks and occurrences that were ever added, other than units, audits and rechecks.
+    added_ids: set[str] = set()
+    # The stored ids of campaigns, by the id that this release derives from their specs.
+    stored_campaign_ids: dict[str, str] = {}
+    # By stream: the sum of `TaskCompleted.work_seconds` without reruns and audits (migrations.py).
+    work_seconds: dict[int, float] = {}
+
+    @cached_property
+    def hints(self) -> SchedulingHints:
+        """No verdict reads it, and no checkpoint has it."""
+        return SchedulingHints()
+
+    @cached_property
+    def report_cache(self) -> dict[object, Any]:
+        """What was derived from the reports since one was last added. No checkpoint has it."""
+        return {}
+
+    @cached_property
+    def campaign_index(self) -> CampaignIndex:
+        """Keeps the cost of a poll independent of the closed campaigns. No checkpoint has it."""
+        ordered = sorted(self.campaigns.values(), key=CampaignState.get_start_order)
+        latest = {item.spec.build_set.protocol: item for item in ordered}
+        open_campaigns = [item for item in self.campaigns.values() if item.close_reason is None]
+        return CampaignIndex(open_campaigns, list(latest.values()))
+
+    def replace_content(self, other: "CoordinatorState") -> None:
+        """Take over the fields of `other`. No record has been applied yet, and the log shares `applied`."""
+        self.applied.update(other.applied)
+        for name in set(self.__struct_fields__) - {"applied"}:
+            setattr(self, name, getattr(other, name))
+        self.__dict__.clear()
+
+    def invalidate_campaign_index(self) -> None:
+        """Call this when a campaign is added, or its `close_reason` changes."""
+        self.__dict__.pop("campaign_index", None)
+
+    def resolve_campaign_id(self, campaign_id: str) -> str:
+        """Return the id under which the campaign is stored, if it is."""
+        if campaign_id in self.campaigns:
+            return campaign_id
+        return self.stored_campaign_ids.get(campaign_id, campaign_id)
+
+    def get_campaign(self, campaign_id: str) -> CampaignState:
+        """Return a campaign, or raise `RequestError`."""
+        if (campaign_id := self.resolve_campaign_id(campaign_id)) not in self.campaigns:
+            raise RequestError(404, f"campaign {campaign_id!r} does not exist")
+        return self.campaigns[campaign_id]
+
+    def get_equivalent_builds(self, build_set: str) -> list[BuildState]:
+        """Return the build sets with the digests of `build_set`, under any client names."""
+        key = self.builds[build_set].digest_key
+        return [builds for builds in self.builds.values() if builds.digest_key == key]
+
+    def list_generations(self, corpus_name: str) -> list[str]:
+        """Return the feeds of a corpus, oldest first (corpus.py)."""
+        return sorted(name for name in self.feeds if name.startswith(corpus_name))
+
+    def get_corpus_feed(self, campaign: CampaignState) -> str:
+        """Return the current generation of the corpus that `campaign` uses."""
+        corpus_name = campaign.get_corpus_name()
+        return max(self.list_generations(corpus_name), default=corpus_name)
+
+    def count_features(self, campaign: CampaignState) -> int:
+        """Return the coverage of the corpus that `campaign` uses."""
+        feed = self.feeds.get(self.get_corpus_feed(campaign))
+        return len(feed.features) if feed else 0
+
+    def get_snapshot(self, feed: str) -> FeedSnapshot:
+        """Return the current version of `feed`. That of known causes is named after its build set."""
+        indexes = self.feeds[feed].indexes if feed in self.feeds else {}
+        return FeedSnapshot(feed, {stream: len(part) for stream, part in indexes.items()})
