@@ -9,7 +9,7 @@ LINT_CHECKS := lint-ruff lint-mypy lint-imports $(CLIENT_LINT_CHECKS)
 TEST_CHECKS := $(CLIENTS:%=test-client-%) test-python
 PARALLEL_MAKE = $(MAKE) --no-print-directory --jobs --keep-going --output-sync=target
 
-.PHONY: setup demo test score lint lock $(LINT_CHECKS) $(TEST_CHECKS)
+.PHONY: setup demo test test-quick score lint lock $(LINT_CHECKS) $(TEST_CHECKS)
 
 # Fills the cache of compiled code, so that the first run does not wait for it.
 setup: $(INSTALLED)
@@ -20,6 +20,9 @@ demo: $(INSTALLED)
 
 test: $(INSTALLED)
 	+@$(PARALLEL_MAKE) $(LINT_CHECKS) $(TEST_CHECKS)
+
+test-quick: $(INSTALLED)
+	$(BIN)/pytest --quiet --numprocesses logical --maxprocesses 16 --dist worksteal -m "not slow" $(PYTEST_FLAGS)
 
 # docs/benchmarks.md describes it. SCORE_FLAGS=--help lists its options.
 score: $(INSTALLED)
