@@ -10,8 +10,8 @@ from forkhunt.explain.wording import format_labels, format_violation
 from forkhunt.model import abi
 from forkhunt.model.build import Build
 from forkhunt.model.protocol import Protocol
-from forkhunt.model.scenario import SCENARIO_VERSION, Crash, Match, Rule, Scenario
-from forkhunt.model.scenario_codec import fill_crash_model
+from forkhunt.model.scenario import Crash, Match, Rule, Scenario
+from forkhunt.model.scenario_factory import create_scenario
 from forkhunt.model.segment import NO_RECEIVER
 from forkhunt.observers.symptoms import compare_values
 from forkhunt.simulator.result import RunResult
@@ -64,15 +64,7 @@ def check_build(protocol: Protocol, build: Build, references: Mapping[str, Build
 
 
 def _create_scenario(protocol: Protocol, clients: Sequence[str], *rules: Rule) -> Scenario:
-    scenario = Scenario(
-        version=SCENARIO_VERSION,
-        protocol=protocol.name,
-        heights=_HEIGHTS,
-        clients=tuple(clients),
-        stakes=(100,) * len(clients),
-        rules=rules,
-    )
-    return fill_crash_model(scenario, protocol)
+    return create_scenario(protocol, clients, stake=100, heights=_HEIGHTS, rules=rules)
 
 
 def _add_transactions(protocol: Protocol, scenario: Scenario, seed: int) -> Scenario:

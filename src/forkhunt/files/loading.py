@@ -17,9 +17,10 @@ from forkhunt.model.description import validate_variables
 from forkhunt.model.documents import FieldError
 from forkhunt.model.errors import InputError
 from forkhunt.model.protocol import Protocol
-from forkhunt.model.scenario import SCENARIO_VERSION, Inject, Scenario
+from forkhunt.model.scenario import Inject, Scenario
 from forkhunt.model.scenario_codec import convert_scenario
 from forkhunt.model.scenario_encoding import validate_encoding
+from forkhunt.model.scenario_factory import create_scenario
 from forkhunt.model.scenario_validation import validate_clients
 from forkhunt.model.segment import StartPayload
 from forkhunt.model.settings import BuildSettings
@@ -146,7 +147,7 @@ def _validate_templates(campaign: Campaign, protocol: Protocol) -> None:
             continue
         if not protocol.has_connections:
             raise FieldError(("protocol",), f"protocol {protocol.name!r} does not use daemon descriptions")
-        scenario = Scenario(version=SCENARIO_VERSION, protocol=protocol.name, clients=(name,), stakes=(1,))
+        scenario = create_scenario(protocol, (name,))
         genesis = msgspec.json.decode(protocol.encode_genesis(scenario), type=StartPayload)
         validate_variables(build.daemon, genesis.nodes[0], ("daemon",))
 

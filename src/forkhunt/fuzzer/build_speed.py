@@ -4,7 +4,7 @@ from typing import Final
 
 from forkhunt.fuzzer.run_counter import RunCounter
 from forkhunt.model.campaign import MIN_NODES
-from forkhunt.model.scenario import SCENARIO_VERSION, Scenario
+from forkhunt.model.scenario_factory import create_scenario
 from forkhunt.runtimes.work_clock import WorkBudget
 
 # About five times what an event takes with fast builds.
@@ -19,12 +19,7 @@ def measure_builds(counter: RunCounter) -> None:
     if unit_work <= _SLOW_EVENT_WORK * (counter.counts["event_count"] + counter.counts["small_event_count"]):
         return
     for name in simulator.client_names:
-        scenario = Scenario(
-            version=SCENARIO_VERSION,
-            protocol=simulator.protocol.name,
-            clients=(name,) * MIN_NODES,
-            stakes=(1,) * MIN_NODES,
-        )
+        scenario = create_scenario(simulator.protocol, (name,) * MIN_NODES)
         budget = WorkBudget(_SAMPLE_WORK)
         event_count = simulator.run(scenario, work_limit=budget.limit).event_count
         counter.build_work[name] = 1000 * budget.spent // max(1, event_count)

@@ -8,8 +8,8 @@ from msgspec import structs
 from forkhunt.fuzzer import tuning
 from forkhunt.model.groups import get_honest_nodes, shuffle_nodes, sort_nodes, take_within
 from forkhunt.model.protocol import Protocol
-from forkhunt.model.scenario import MAX_UINT64, SCENARIO_VERSION, Network, Scenario
-from forkhunt.model.scenario_codec import fill_crash_model
+from forkhunt.model.scenario import MAX_UINT64, Network, Scenario
+from forkhunt.model.scenario_factory import create_scenario
 from forkhunt.model.upgrades import replace_first_clients
 
 
@@ -87,13 +87,11 @@ def generate_network(random: Random) -> Network:
 
 def create_cluster(random: Random, protocol: Protocol, node_count: int, heights: int) -> Scenario:
     """Return a scenario with stakes and a network, whose clients are still unnamed."""
-    scenario = Scenario(
-        version=SCENARIO_VERSION,
-        protocol=protocol.name,
+    return create_scenario(
+        protocol,
+        ("",) * node_count,
         seed=generate_seed(random),
         heights=heights,
-        clients=("",) * node_count,
         stakes=generate_stakes(random, node_count),
         network=generate_network(random),
     )
-    return fill_crash_model(scenario, protocol)

@@ -10,6 +10,7 @@ from forkhunt.model.code_path import CodePath
 from forkhunt.model.failures import list_failure_frames
 from forkhunt.model.finding import Report
 from forkhunt.model.scenario import PLAIN_STAKE, Scenario
+from forkhunt.model.scenario_factory import create_scenario
 from forkhunt.observers.input_traces.recording import InputTrace
 from forkhunt.observers.input_traces.replay import FAILED, OBSERVED
 from forkhunt.runtimes.wasm.probes import Relation
@@ -62,7 +63,7 @@ class CodePathRecorder:
         by_node = self._collect_sites(traces)
         if not (failing := [sites for node, sites in by_node.items() if node in nodes]):
             return None
-        common = self._list_common_functions(scenario)
+        common = self._list_common_functions()
         # Which of their branches run depends on the size and the timing of the cluster.
         common_sites = {site for site, frames in enumerate(replayer.frames) if frames[0].function in common}
         return structs.replace(
@@ -71,15 +72,10 @@ class CodePathRecorder:
             allowed_sites=self._create_mask(common_sites.union(*by_node.values())),
         )
 
-    def _list_common_functions(self, scenario: Scenario) -> set[str]:
+    def _list_common_functions(self) -> set[str]:
         """Return the functions that a cluster without rules runs."""
-        plain = Scenario(
-            version=scenario.version,
-            protocol=scenario.protocol,
-            heights=_PLAIN_HEIGHT_COUNT,
-            clients=(self._client,) * _PLAIN_NODE_COUNT,
-            stakes=(PLAIN_STAKE,) * _PLAIN_NODE_COUNT,
-        )
+        clients = (self._client,) * _PLAIN_NODE_COUNT
+        plain = create_scenario(self._simulator.protocol, clients, PLAIN_STAKE, heights=_PLAIN_HEIGHT_COUNT)
         by_node = self._collect_sites(self._inspector.record_traces(self._simulator.origin, plain))
         return self._list_functions(set().union(*by_node.values()))
 

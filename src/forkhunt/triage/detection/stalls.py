@@ -38,6 +38,7 @@ from forkhunt.model.scenario import (
     Scenario,
     Submit,
 )
+from forkhunt.model.scenario_factory import create_scenario
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.runtimes.work_clock import WorkBudget
 from forkhunt.simulator.history import decode_finalization
@@ -241,16 +242,11 @@ class _StallTest:
         return self.list_stalling_alone(_select_rules(self._scenario, Submit)) == names
 
 
-def _create_default_scenario(scenario: Scenario, *rules: Rule) -> Scenario:
+def _create_default_scenario(protocol: Protocol, scenario: Scenario, *rules: Rule) -> Scenario:
     """Return a cluster with the default genesis: an odd one can leave a protocol without validators."""
     clients = scenario.clients * math.ceil(MIN_NODES / len(scenario.clients))
-    return Scenario(
-        version=scenario.version,
-        protocol=scenario.protocol,
-        heights=scenario.heights,
-        clients=clients,
-        stakes=(1,) * len(clients),
-        rules=rules,
+    return create_scenario(
+        protocol, clients, heights=scenario.heights, rules=rules, crash_model=scenario.crash_model
     )
 
 
@@ -266,7 +262,7 @@ def _find_common_halt(simulator: Simulator, scenario: Scenario) -> Stall | None:
         return None
     fired = sorted(workload_result.fired_rules)[: tuning.MAX_HALTING_RULE_COUNT]
     for rules in ((), *((workload.rules[index],) for index in fired)):
-        default = _create_default_scenario(scenario, *rules)
+        default = _create_default_scenario(simulator.protocol, scenario, *rules)
         uniform = (create_uniform_scenario(default, name) for name in simulator.client_names)
         with suppress(InputError):  # The transaction needs its genesis.
             result = simulator.run(default)
@@ -336,12 +332,13 @@ def _has_constant_weights(simulator: Simulator, scenario: Scenario) -> bool:
 
 def _find_missing_recovery(simulator: Simulator, scenario: Scenario) -> Stall | None:
     """Return a halt of every build after the transient faults of `scenario`, in a default cluster."""
-    needs_workload = simulator.run(_create_default_scenario(scenario)).ending != "finished"
+    needs_workload = (
+        simulator.run(_create_default_scenario(simulator.protocol, scenario)).ending != "finished"
+    )
     for workload in [(Submit,)] if needs_workload else [(), (Submit,)]:
         reference, faulty = (
-            structs.replace(
-                _create_default_scenario(scenario, *_select_rules(scenario, *rule_types).rules),
-                crash_model=scenario.crash_model,
+            _create_default_scenario(
+                simulator.protocol, scenario, *_select_rules(scenario, *rule_types).rules
             )
             for rule_types in (workload, (*workload, *_TRANSIENT_FAULTS))
         )

@@ -12,6 +12,7 @@ from forkhunt.model import abi
 from forkhunt.model.behavior import Deviation
 from forkhunt.model.scenario import PLAIN_STAKE, Scenario
 from forkhunt.model.scenario_codec import encode_scenario
+from forkhunt.model.scenario_factory import create_scenario
 from forkhunt.model.upgrades import list_upgrades
 from forkhunt.model.violation import FINALIZE_QUORUM, Violation
 from forkhunt.observers.node_outputs import BuildOutputs, Output
@@ -460,16 +461,13 @@ class OutputChecker:
         Return None if it fails or breaks a rule in that run. Also if it votes at other times than its
         predecessor without any fault: it may then have only postponed the faulty vote.
         """
-        succession, node, scenario = self._succession, violation.node, self._decode_scenario()
+        succession, node = self._succession, violation.node
         build, result = succession.run_substitute(self._encoded, self._inputs, node, name)
         if build.failure or any(node in (item.node, *item.violating_nodes) for item in result.violations):
             return None
-        plain = Scenario(
-            version=scenario.version,
-            protocol=scenario.protocol,
-            heights=_PLAIN_NODE_COUNT,
-            clients=(violation.client,) * _PLAIN_NODE_COUNT,
-            stakes=(PLAIN_STAKE,) * _PLAIN_NODE_COUNT,
+        clients = (violation.client,) * _PLAIN_NODE_COUNT
+        plain = create_scenario(
+            succession.simulator.protocol, clients, PLAIN_STAKE, heights=_PLAIN_NODE_COUNT
         )
         actual, _, new = succession.compare_nodes(encode_scenario(plain), b"", [0])[0]
         if _list_vote_times(new[name], NEVER) != _list_vote_times(actual, NEVER):

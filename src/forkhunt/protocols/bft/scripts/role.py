@@ -4,7 +4,8 @@ from typing import Any, Final
 
 from msgspec import structs
 
-from forkhunt.model.scenario import MAX_HEIGHTS, SCENARIO_VERSION, Nodes, Scenario
+from forkhunt.model.scenario import MAX_HEIGHTS, Nodes, Scenario
+from forkhunt.model.scenario_factory import create_scenario
 from forkhunt.model.scripts import (
     Grammar,
     Interpreter,
@@ -76,12 +77,11 @@ class RoundScripting(BftInterface, Scripting):
 
     def create_roles(self, script: Script) -> NodeRoles:
         fields, stakes = script.setup.fields, assign_stakes(script.setup.fields)
-        scenario = Scenario(
-            version=SCENARIO_VERSION,
-            protocol=self.name,
+        scenario = create_scenario(
+            self,
+            ("",) * len(stakes.nodes),
             seed=fields.get("seed", 0),
             heights=MAX_HEIGHTS,
-            clients=("",) * len(stakes.nodes),
             stakes=stakes.sort_by_node(stakes.genesis),
             genesis=self.create_script_genesis(script.setup, len(stakes.nodes)),
         )
