@@ -11,6 +11,7 @@ from msgspec import Meta, field, structs
 from forkhunt.model.build import Build
 from forkhunt.model.coverage import Coverage
 from forkhunt.model.finding import Cause, KnownReport, Report, Reproduction
+from forkhunt.model.fixes import FixResult, FixTarget
 from forkhunt.model.scenario import Record
 
 Strategy = Literal["guided", "unguided", "random", "twins", "byzzfuzz"]
@@ -154,6 +155,8 @@ class ExploreRequest(Record):
     known_reports: tuple[KnownReport, ...] = ()
     coverage_share: float = 0.0
     is_first: bool = False
+    # The scenarios of earlier findings and reports, around which a share of the unit searches.
+    regressions: tuple[bytes, ...] = ()
 
 
 class DuplicateHits(Record):
@@ -234,6 +237,35 @@ class RecheckResult(Record):
     reports: tuple[Report, ...] = ()
     cause: Cause | None = None
     inconclusive_reasons: tuple[str, ...] = ()
+
+
+class VerifyRequest(Record):
+    """Tests whether `target`, which was saved on other builds, is fixed.
+
+    `accepted_keys` are the `FixResult.keys` of its fixes and closures in earlier releases. The search around
+    it uses at least `event_budget`. `known` and `known_reports` are as in `ExploreRequest`.
+    """
+
+    target: FixTarget
+    seed: int = 0
+    event_budget: int = RECHECK_EVENT_BUDGET
+    accepted_keys: tuple[str, ...] = ()
+    known: tuple[Cause, ...] = ()
+    known_reports: tuple[KnownReport, ...] = ()
+
+
+class VerifyResult(Record):
+    """`fix` is the outcome, and `result` has every problem that the new builds showed, as for a rerun.
+
+    If a finding reproduces, `reproduction` is its hit, and `cause` its cause in the new client names.
+    `regressions` are the minimized scenarios in those names, for `ExploreRequest.regressions`.
+    """
+
+    fix: FixResult
+    result: ExploreResult
+    reproduction: Reproduction | None = None
+    cause: Cause | None = None
+    regressions: tuple[bytes, ...] = ()
 
 
 class RerunRequest(Record):

@@ -1,0 +1,58 @@
+"""The wording of the result of a test of a fix. Only codes are stored, so these texts can change."""
+
+from typing import Final
+
+from forkhunt.model.fixes import EvidenceKind, FixEvidence, FixReason, FixReasonCode
+
+_REASONS: Final[dict[FixReasonCode, str]] = {
+    "same_cause": "with seed = {seed}, the scenario or a variant of it still shows the bug",
+    "divergence": "with seed = {seed}, these builds diverge at height {height}",
+    "blocking_report": "with seed = {seed}, these builds have a blocking {kind} report on {clients}",
+    "rejected": "the plug-in rejects a stored scenario, or its run exceeds the simulator's limits",
+    "unreproduced": "on this version of forkhunt, the old builds do not show the bug either",
+    "unchanged_culprit": "{clients} has the file of the faulty build",
+    "no_successor": "no build belongs to the client {clients}; set `client` in the campaign file",
+    "shadow_dispute": "on the inputs of the old run, {clients} fails or disagrees with other builds",
+    "substitution": "{clients} still shows a problem among the old builds",
+    "missed_upgrade": "the scenario restarts a node into another build, and these builds have no such pair",
+    "missing_sanitizer": "the report needs a sanitized variant, which {clients} lacks",
+    "missed_nodes": "the run no longer reaches height {height} on the nodes that diverged",
+    "missed_rules": "the rules with the indexes {rules} fire only on the old builds",
+    "missed_transactions": "{clients} accepts none of the transactions that the old build accepted",
+    "missed_votes": "no log line of {clients} matches the pattern that showed the violation",
+    "missed_values": "these builds do not report the value that differed at height {height}",
+    "log_failure": "only `log.failure` showed the bug, and a release can reword that line",
+    "weak_evidence": (
+        "the bug is gone from these runs, but it depends on timing, which a release can shift: the old "
+        "builds show it in only {hit_count} of {run_count} runs with other seeds and clocks"
+    ),
+    "timeout": "the test did not finish within {timeout}",
+}
+_EVIDENCE: Final[dict[EvidenceKind, str]] = {
+    "shadows": (
+        "in {run_count} trials on the inputs of the old run, every new build reaches the step at which the "
+        "old builds differ, and all agree there"
+    ),
+    "timing_independent": (
+        "the old builds show the bug in {hit_count} of {run_count} runs with other seeds and clocks, and the "
+        "new builds in none"
+    ),
+    "masked_hits": (
+        "the old builds show this cause in {hit_count} of {run_count} variants, and the new builds in none"
+    ),
+    "same_events": (
+        "in {hit_count} runs in which the old builds show the bug, the new builds have the same events up to "
+        "that point, and do not show it"
+    ),
+    "accepted": "it was fixed or closed in an earlier release, and has not returned",
+}
+
+
+def format_fix_reason(reason: FixReason) -> str:
+    """Return a clause that describes `reason`."""
+    return _REASONS[reason.code].format(clients=" and ".join(reason.clients), **dict(reason.fields))
+
+
+def format_fix_evidence(evidence: FixEvidence) -> str:
+    """Return a clause that describes `evidence`."""
+    return _EVIDENCE[evidence.kind].format(hit_count=evidence.hit_count, run_count=evidence.run_count)
