@@ -1,5 +1,8 @@
 """The faults of an earlier runtime are repeated only on the builds of its recording."""
 
+import json
+
+import pytest
 from program_builds import PROGRAMS
 
 from forkhunt.cli.main import run_command
@@ -7,7 +10,10 @@ from forkhunt.engine.local import create_engine
 from forkhunt.files.build_settings import split_build
 from forkhunt.files.bundle import read_bundle
 from forkhunt.files.loading import load_campaign
+from forkhunt.model.revision import Revision
 from forkhunt.model.work import RecheckRequest
+from forkhunt.triage.replay.inputs.encoding import decode_inputs
+from forkhunt.triage.replay.inputs.revisions import read_revision
 
 BUNDLE_PATH = PROGRAMS.parent / "untyped-values.bundle"
 
@@ -44,3 +50,29 @@ def test_replay_on_other_builds_compares_types(tmp_path, capsys):
 def test_finding_whose_upgrade_lacked_an_initial_file_still_replays():
     # Commit ab81701 saved this fork, after an upgrade that did not get the new release's /data/config.
     assert run_command(["replay", str(PROGRAMS.parent / "hidden-initial-file.bundle")]) == 0
+
+
+@pytest.mark.parametrize(
+    ("name", "revision"),
+    [
+        ("refused-remap", Revision.INITIAL),
+        ("untyped-values", Revision.NORMALIZED_NUMBERS),
+        ("extended-sync", Revision.NORMALIZED_NUMBERS),
+        ("hidden-initial-file", Revision.LOST_HEIGHTS),
+        ("whole-file-sync", Revision.MERGED_INITIAL_FILES),
+    ],
+)
+def test_flags_of_earlier_recordings_give_their_revision(name, revision):
+    original = read_bundle(PROGRAMS.parent / f"{name}.bundle").original
+    assert read_revision(decode_inputs(original.inputs), original.simulator_version) == revision
+
+
+def test_finding_of_simulator_version_2_keeps_its_trace_digest(tmp_path, capsys):
+    # Commit 7df98ba saved this fork, in which a write with O_DSYNC also made a distant page durable.
+    stored, minimized = PROGRAMS.parent / "whole-file-sync.bundle", tmp_path / "bundle"
+    assert run_command(["minimize", str(stored), "--output", str(minimized)]) == 0
+    for path in stored, minimized:
+        for options in [], ["--minimized"]:
+            capsys.readouterr()
+            assert run_command(["replay", str(path), "--json", *options]) == 0
+            assert json.loads(capsys.readouterr().out)["trace_digest"].startswith("b2bf41ed47337612")

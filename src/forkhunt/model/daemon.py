@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from forkhunt.model.description import Command, LogPatterns, Query, TransactionRequest, Variables
 from forkhunt.model.events import EventTrigger
+from forkhunt.model.revision import CURRENT_REVISION, Revision
 from forkhunt.model.scenario import MAX_HEIGHTS
 
 
@@ -25,10 +26,6 @@ class RpcPlan(NamedTuple):
     query: Query | None = None
     submit: TransactionRequest | None = None
     variables: Variables = MappingProxyType({})
-    # As in `StartPayload`.
-    keeps_whole_fractions: bool = False
-    ignores_value_types: bool = False
-    ignores_lost_heights: bool = False
 
 
 class Launch(NamedTuple):
@@ -51,11 +48,7 @@ class Launch(NamedTuple):
     # Commands that run in order before the first start, and commands that start with the daemon.
     setup: tuple[Command, ...] = ()
     processes: tuple[Command, ...] = ()
-    # As in `StartPayload`.
-    extends_syncs: bool = False
-    refuses_remaps: bool = False
-    ignores_early_keepalive: bool = False
-    hides_initial_files: bool = False
+    revision: Revision = CURRENT_REVISION
 
 
 class Daemon(ABC):

@@ -7,6 +7,7 @@ from typing import Final
 from msgspec import Struct
 
 from forkhunt.model.events import EventTrigger
+from forkhunt.model.revision import CURRENT_REVISION, Revision
 
 SEGMENT_TYPE: Final = 1
 # A vote that a node logged. Its type gives the index of the pattern that matched.
@@ -41,28 +42,18 @@ DATA_OFFSET: Final = BODY_OFFSET + SEGMENT_HEADER.size
 class StartPayload(Struct, omit_defaults=True):
     """The JSON payload of START. `nodes` has the template variables of each node, `host` among them.
 
-    Only earlier recordings replay with the flags:
-
-    - `keeps_whole_fractions`: a queried fraction is a double, and 1.0 differs from 1.
-    - `ignores_value_types`: every value is UNTYPED.
-    - `extends_syncs`: a sync also covers the changes that other threads make during it.
-    - `refuses_remaps`: `mremap` of anonymous memory fails, so that `realloc` copies.
-    - `ignores_early_keepalive`: a socket sends no probe if keepalive was set before `connect`.
-    - `ignores_lost_heights`: the final query does not return to a height that had only errors.
-    - `hides_initial_files`: a directory that an earlier release created has no initial files.
+    A plug-in leaves `revision` unset. Only the replay of an earlier revision's recording sets it.
     """
 
     heights: int
     nodes: list[dict[str, str]]
     triggers: tuple[EventTrigger, ...] = ()
     variant: int = 0
-    keeps_whole_fractions: bool = False
-    ignores_value_types: bool = False
-    extends_syncs: bool = False
-    refuses_remaps: bool = False
-    ignores_early_keepalive: bool = False
-    ignores_lost_heights: bool = False
-    hides_initial_files: bool = False
+    revision: Revision | None = None
+
+    def get_revision(self) -> Revision:
+        """Return the revision with which the nodes run."""
+        return CURRENT_REVISION if self.revision is None else self.revision
 
 
 def encode_message(message_type: int, height: int, round_number: int, body: bytes) -> bytes:

@@ -26,7 +26,7 @@ from forkhunt.simulator.summary import has_honest_fork, judge_run, summarize_run
 from forkhunt.simulator.trace import TraceStep, read_step
 
 # Rises whenever an existing scenario could run differently (docs/formats.md).
-SIMULATOR_VERSION: Final = 2
+SIMULATOR_VERSION: Final = 3
 MAX_BUILDS: Final = 62
 _EVENT_WORK: Final = 0.05
 _suppresses_errors: Final = ContextVar("suppresses_errors", default=False)

@@ -44,7 +44,7 @@ class Host:
         self, launch: Launch, index: int, seed: int, outbox: Outbox, console: Console, has_weak_model: bool
     ) -> None:
         self.has_weak_model = has_weak_model
-        self.ignores_early_keepalive = launch.ignores_early_keepalive
+        self.revision = launch.revision
         self._console = console
         self._launch, self._index, self._seed, self._outbox = launch, index, seed, outbox
         self._hosts = hosts = [address.host for address in launch.addresses]

@@ -30,7 +30,7 @@ def mount_volume(
 ) -> Volume:
     """Return the volume on the ABI files `saved_files`. An ext4 disk is never without its one file."""
     volume = Ext4Volume(outbox) if VOLUME_FILE in saved_files else WeakVolume(daemon, outbox)
-    volume.extends_syncs, volume.hides_initial_files = launch.extends_syncs, launch.hides_initial_files
+    volume.revision = launch.revision
     for path in sorted(launch.disks):
         volume.add_disk(path)
     for path, file in system_files.items():

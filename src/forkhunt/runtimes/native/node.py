@@ -99,7 +99,7 @@ class NativeNode:
             if self._daemon.transport == "host"
             else FramedTransport(self._daemon, launch.addresses, index, self._outbox)
         )
-        machine = Machine(self._image, transport, volume, random, {}, launch.refuses_remaps)
+        machine = Machine(self._image, transport, volume, random, {}, launch.revision)
         processes = ProcessGroup(machine, 2 * self._seed, launch.environment)
         self._running = _Running(processes, transport, volume)
         if isinstance(transport, Host):

@@ -11,6 +11,7 @@ from functools import cache
 from random import Random
 from typing import Final, NamedTuple
 
+from forkhunt.model.revision import CURRENT_REVISION, Revision
 from forkhunt.runtimes.native.call_names import CALL_NAMES, CALL_NUMBERS
 from forkhunt.runtimes.native.errors import (
     ClientError,
@@ -122,8 +123,7 @@ class Machine(NamedTuple):
     volume: Volume
     random: Random
     unix_bindings: UnixBindings
-    # As in `StartPayload`.
-    refuses_remaps: bool = False
+    revision: Revision = CURRENT_REVISION
 
 
 class Process:
@@ -134,14 +134,14 @@ class Process:
 
     def __init__(self, machine: Machine, seed: int) -> None:
         charge_work(_START_WORK)
-        self._image, network, volume, self._random, unix_bindings, refuses_remaps = machine
+        self._image, network, volume, self._random, unix_bindings, revision = machine
         self._sandbox = sandbox = Sandbox(self._image.descriptor)
         schedule_random = Random(seed)
         self.scheduler = scheduler = ThreadScheduler(sandbox, schedule_random)
         self._descriptors = descriptors = DescriptorTable(sandbox)
         self._transfers = Transfers(sandbox, scheduler, descriptors)
         self._signals = Signals(sandbox, scheduler)
-        self._memory = Memory(sandbox, descriptors, refuses_remaps)
+        self._memory = Memory(sandbox, descriptors, revision)
         sync_latency_ns = schedule_random.choice(_SYNC_LATENCIES_NS)
         file_system = FileSystem(sandbox, scheduler, descriptors, self._transfers, volume, sync_latency_ns)
         paths = Paths(sandbox, descriptors, volume, file_system)

@@ -28,6 +28,7 @@ from forkhunt.model.events import (
     QUERY_END_EVENT,
     QUERY_START_EVENT,
 )
+from forkhunt.model.revision import Revision
 from forkhunt.model.segment import NON_STRING, RESULTS_TYPE_SHIFT, STRING, UNTYPED
 from forkhunt.runtimes.interface import StepError
 from forkhunt.runtimes.native.console import Console
@@ -62,19 +63,16 @@ def _decode_number(text: str) -> float | msgspec.Raw:
     return msgspec.Raw(str(number.normalize(_EXACT_CONTEXT)).encode())
 
 
-# By `RpcPlan.keeps_whole_fractions`.
-_JSON_DECODERS: Final = {
-    False: msgspec.json.Decoder(float_hook=_decode_number),
-    True: msgspec.json.Decoder(),
-}
+_JSON_DECODER: Final = msgspec.json.Decoder(float_hook=_decode_number)
 
 
-def _select_value(body: bytes, field: str | None, keeps_whole_fractions: bool) -> tuple[bytes | None, int]:
+def _select_value(body: bytes, field: str | None, revision: Revision) -> tuple[bytes | None, int]:
     """Return the `field` of the JSON `body` in a canonical form, or None if absent or null, and its type."""
     if field is None:
         return body, UNTYPED
     try:
-        value: Any = _JSON_DECODERS[keeps_whole_fractions].decode(body)
+        decoder = _JSON_DECODER if revision >= Revision.NORMALIZED_NUMBERS else msgspec.json
+        value: Any = decoder.decode(body)
         for key in field.split(".") if field else ():
             value = value[int(key) if isinstance(value, list) else key]
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, Inexact):
@@ -222,17 +220,17 @@ class RpcClient:
             return MILLISECOND_NS
         # Many command-line clients print nothing for a missing key, and still succeed.
         has_answer = response.is_success and (body or not request.command)
-        plan, value, value_type = self._launch.rpc, None, UNTYPED
+        revision, value, value_type = self._launch.revision, None, UNTYPED
         if has_answer:
-            value, value_type = _select_value(body, request.field, plan.keeps_whole_fractions)
-        if request.pattern is not None or plan.ignores_value_types:
+            value, value_type = _select_value(body, request.field, revision)
+        if request.pattern is not None or revision < Revision.VALUE_TYPES:
             value_type = UNTYPED
         if value is not None and request.pattern is not None:
             value = match["value"] if (match := re.search(request.pattern.encode(), value)) else None
         if value is None:
             self._log_error("query", response.summary)
             if self._has_stopped_retrying():
-                if self._height in self._reported and not plan.ignores_lost_heights:
+                if self._height in self._reported and revision >= Revision.LOST_HEIGHTS:
                     self._lost_heights.add_error(self._height)
                 self._skip_height()
                 return 0

@@ -6,6 +6,7 @@ from collections import deque
 from typing import Final
 
 from forkhunt.model.abi import PAYLOAD_CAPACITY
+from forkhunt.model.revision import Revision
 from forkhunt.model.segment import DATA_OFFSET, FIN, PROBE, RST, SEGMENT_HEADER, SYN
 from forkhunt.runtimes.native.linux.sockets import (
     BUFFER_SIZE,
@@ -31,8 +32,7 @@ _WINDOW_UPDATE_SIZE: Final = BUFFER_SIZE // 4
 class Stack(typing.Protocol):
     """What a connection needs from its host."""
 
-    # As in `StartPayload`.
-    ignores_early_keepalive: bool
+    revision: Revision
 
     def get_time(self) -> int:
         """Return the monotonic clock in nanoseconds."""
@@ -236,7 +236,7 @@ class Connection(Link):
             self.socket.is_connecting = False
             self.socket.notify()
             self._send(0)
-            if not self._stack.ignores_early_keepalive:
+            if self._stack.revision >= Revision.EARLY_KEEPALIVE:
                 self.check_keepalive()
         self._remove_if_finished()
 

@@ -8,6 +8,7 @@ from collections.abc import Callable, Mapping
 from itertools import count
 from typing import Final
 
+from forkhunt.model.revision import CURRENT_REVISION, Revision
 from forkhunt.runtimes.native.disk_file import DiskFile
 from forkhunt.runtimes.native.errors import SystemCallError
 from forkhunt.runtimes.native.linux.files import Directory, File, HardLink
@@ -33,8 +34,7 @@ class Volume(ABC):
         # The monotonic clock at the current step.
         self.time_ms = 0
         self._initial_inodes = count(_FIRST_INITIAL_INODE)
-        # As in `StartPayload`.
-        self.extends_syncs = self.hides_initial_files = False
+        self.revision: Revision = CURRENT_REVISION
         # A crash model can count its operations, and then has the count at the start of the ending sync.
         self._operation_count = 0
         self._sync_start_count: int | None = None
@@ -77,7 +77,7 @@ class Volume(ABC):
 
     def start_sync(self, sync: Callable[[], None]) -> Callable[[], None]:
         """Return the function that ends a sync which starts now. It calls `sync`."""
-        start_count = None if self.extends_syncs else self._operation_count
+        start_count = self._operation_count if self.revision >= Revision.EXACT_SYNCS else None
 
         def end_sync() -> None:
             self._sync_start_count = start_count

@@ -15,6 +15,8 @@ from forkhunt.simulator.trace import TraceStep
 from forkhunt.triage.replay.inputs.recording import record_inputs
 
 _STEP_DIGEST_SIZE = 2
+# Later changes of the runtime are conditional on the recorded `Revision`, so digests stay comparable.
+_FIRST_COMPARABLE_VERSION = 2
 
 
 def _list_values(divergence: Divergence) -> tuple[str, ...]:
@@ -71,10 +73,10 @@ def find_divergence(result: RunResult, reproduction: Reproduction) -> Divergence
 def is_reproduced(result: RunResult, reproduction: Reproduction) -> bool:
     """Test a replay on the same builds.
 
-    Trace digests are comparable within one simulator version, unless a host's limit changed either run.
+    Trace digests are comparable since simulator version 2, unless a host's limit changed either run.
     """
     is_portable = bool(reproduction.trace_digest) and not result.depends_on_host
-    is_comparable = is_portable and reproduction.simulator_version == SIMULATOR_VERSION
+    is_comparable = is_portable and reproduction.simulator_version >= _FIRST_COMPARABLE_VERSION
     has_equal_trace = not is_comparable or result.trace_digest == reproduction.trace_digest
     return has_equal_trace and find_divergence(result, reproduction) is not None
 

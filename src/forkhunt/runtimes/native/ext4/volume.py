@@ -6,6 +6,7 @@ from collections.abc import Mapping
 from itertools import count
 from typing import Any
 
+from forkhunt.model.revision import Revision
 from forkhunt.runtimes.native.disk_file import DiskFile
 from forkhunt.runtimes.native.ext4 import operations
 from forkhunt.runtimes.native.ext4.tree import PAGE_SIZE, ROOT_NUMBER, Inode, Tree, decode_tree
@@ -79,7 +80,7 @@ class Ext4Volume(Volume):
             origins[parent].append((name, number))
         for parent in numbers:
             # An earlier release can have created a directory that is an initial one of this release.
-            inode = None if self.hides_initial_files else tree.inodes.get(parent)
+            inode = tree.inodes.get(parent) if self.revision >= Revision.MERGED_INITIAL_FILES else None
             created = [
                 (name, number)
                 for name, number in (inode.entries.items() if inode else ())

@@ -8,6 +8,7 @@ from typing import Final
 
 from msgspec.structs import replace
 
+from forkhunt.model.revision import Revision
 from forkhunt.runtimes.native.confinement import ARCH_SET_CPUID, IMAGE_DESCRIPTOR, MAP_FLAGS
 from forkhunt.runtimes.native.disk_file import DiskFile
 from forkhunt.runtimes.native.errors import ClientError, DeniedCallError
@@ -44,9 +45,9 @@ def _is_client_range(start: int, end: int) -> bool:
 class Memory:
     """Tracks which ranges are mapped, and forwards changes to the host's kernel."""
 
-    def __init__(self, sandbox: Sandbox, descriptors: DescriptorTable, refuses_remaps: bool) -> None:
+    def __init__(self, sandbox: Sandbox, descriptors: DescriptorTable, revision: Revision) -> None:
         self._sandbox = sandbox
-        self._refuses_remaps = refuses_remaps
+        self._revision = revision
         self._descriptors = descriptors
         # The sorted starts and ends of the mapped ranges: an odd insertion point is inside one.
         self._bounds: list[int] = []
@@ -159,7 +160,8 @@ class Memory:
         return 0
 
     def sys_mremap(self, address: int, old_size: int, size: int, flags: int, *_: int) -> int:
-        if self._refuses_remaps and not any(self.mappings.find_overlapping(address, address + 1)):
+        is_anonymous = not any(self.mappings.find_overlapping(address, address + 1))
+        if is_anonymous and self._revision < Revision.ANONYMOUS_REMAPS:
             return -errno.ENOMEM if self._sandbox.pages.has_any(address, 1, READABLE) else -errno.EFAULT
         if to_int32(flags) & ~_MREMAP_MAYMOVE or not old_size:
             raise DeniedCallError(f"flags {to_int32(flags):#x} and old size {old_size}")

@@ -12,6 +12,7 @@ from msgspec import Meta, Struct
 
 from forkhunt.model import abi
 from forkhunt.model.errors import InputError
+from forkhunt.model.revision import Revision
 from forkhunt.model.scenario import MAX_INSTANCES
 
 INPUTS_VERSION: Final = 1
@@ -72,17 +73,14 @@ class RunInputs(Struct, kw_only=True, omit_defaults=True, forbid_unknown_fields=
     # A limit that MessagePack's 64 bits cannot hold is a decimal string.
     fault_limits: dict[bytes, int | Annotated[str, Meta(pattern="^[0-9]{1,40}$")]] = {}
     descriptions: dict[bytes, str] = {}
-    # False for a daemon's run from before its queries gave whole numbers the form of integers.
+    # Of the runtime that made the recording of a daemon's run.
+    revision: Revision | None = None
+    # Simulator version 2 stored these instead. Only `read_revision` uses them.
     normalizes_numbers: bool = False
-    # False for a daemon's run from before its queries told a string from a number with its text.
     compares_value_types: bool = False
-    # False for a daemon's run from before a sync covered only the changes that preceded its start.
     has_exact_syncs: bool = False
-    # False for a daemon's run from before keepalive could be set before `connect`.
     has_early_keepalive: bool = False
-    # False for a daemon's run from before the final query returned to the heights that had only errors.
     checks_lost_heights: bool = False
-    # False for a daemon's run from before an upgrade added initial files to a directory of the old release.
     merges_initial_files: bool = False
 
 

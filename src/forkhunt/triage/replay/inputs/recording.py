@@ -6,6 +6,7 @@ from functools import partial
 from typing import Any, Final
 
 from forkhunt.model.protocol import Adversary, History, Message, Protocol
+from forkhunt.model.revision import CURRENT_REVISION
 from forkhunt.model.scenario import Forge, Scenario, Submit
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.observers.deviations import ALL_NODES, run_with_shadows
@@ -65,12 +66,7 @@ class _Recorder:
             round_steps=protocol.round_steps,
             has_comparable_outputs=protocol.has_comparable_outputs,
             genesis=protocol.encode_genesis(scenario),
-            normalizes_numbers=protocol.has_connections,
-            compares_value_types=protocol.has_connections,
-            has_exact_syncs=protocol.has_connections,
-            has_early_keepalive=protocol.has_connections,
-            checks_lost_heights=protocol.has_connections,
-            merges_initial_files=protocol.has_connections,
+            revision=CURRENT_REVISION if protocol.has_connections else None,
             initial_weights=tuple(protocol.get_initial_weights(scenario)),
             transactions=tuple(protocol.encode_transactions(scenario)) if has_transactions else (),
         )

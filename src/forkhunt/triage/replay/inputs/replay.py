@@ -1,18 +1,16 @@
 """Replays recorded inputs through a wrapper around the installed plug-in, on any builds."""
 
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import cached_property, partial
 from typing import Any, NoReturn
-
-import msgspec
 
 from forkhunt.model.errors import InputError
 from forkhunt.model.formatter import Formatter
 from forkhunt.model.protocol import Adversary, HeaderLayout, History, Message, Protocol
+from forkhunt.model.revision import CURRENT_REVISION
 from forkhunt.model.scenario import Forge, Scenario, Submit
 from forkhunt.model.scenario_codec import decode_scenario
-from forkhunt.model.segment import StartPayload
 from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator
 from forkhunt.triage.replay.inputs.encoding import (
     ForgeryCall,
@@ -26,6 +24,7 @@ from forkhunt.triage.replay.inputs.recording import (
     create_observation,
     override_protocol,
 )
+from forkhunt.triage.replay.inputs.revisions import read_revision, set_revision
 
 
 def _list_submit_rules(scenario: Scenario) -> list[Submit]:
@@ -218,21 +217,6 @@ def _disable_payloads(protocol: Protocol, error: InputError) -> Protocol:
     )
 
 
-def _set_start_fields(genesis: bytes, fields: Mapping[str, bool]) -> bytes:
-    """Return a daemon's `genesis` with those `fields` of `StartPayload`. Any other genesis stays as it is."""
-    payload = _decode_start_payload(genesis)
-    if payload is None or (changed := msgspec.structs.replace(payload, **fields)) == payload:
-        return genesis
-    return msgspec.json.encode(changed)
-
-
-def _decode_start_payload(genesis: bytes) -> StartPayload | None:
-    try:
-        return msgspec.json.decode(genesis, type=StartPayload)
-    except (msgspec.DecodeError, UnicodeDecodeError):
-        return None
-
-
 def load_recorded_inputs(
     protocol: Protocol,
     encoded: bytes,
@@ -252,21 +236,10 @@ def load_recorded_inputs(
     if not inputs:
         return protocol, decode_scenario(encoded, protocol)
     recorded = decode_inputs(inputs)
-    earlier_fields: dict[str, bool] = {}
-    if protocol.has_connections and (payload := _decode_start_payload(recorded.genesis)):
-        earlier_fields = {
-            "keeps_whole_fractions": payload.keeps_whole_fractions or not recorded.normalizes_numbers,
-            "ignores_value_types": payload.ignores_value_types or not recorded.compares_value_types,
-            "extends_syncs": payload.extends_syncs or not recorded.has_exact_syncs,
-            "ignores_early_keepalive": payload.ignores_early_keepalive or not recorded.has_early_keepalive,
-            "ignores_lost_heights": payload.ignores_lost_heights or not recorded.checks_lost_heights,
-            "hides_initial_files": payload.hides_initial_files or not recorded.merges_initial_files,
-            "refuses_remaps": payload.refuses_remaps or simulator_version == 1,
-        }
-        # The plug-in never sets these fields, so they must not count as a change of the encoding.
-        recorded.genesis = _set_start_fields(recorded.genesis, dict.fromkeys(earlier_fields, False))
-        if has_other_builds:
-            earlier_fields = {}
+    revision = read_revision(recorded, simulator_version) if protocol.has_connections else None
+    if revision is not None:
+        # The plug-in never sets the revision, so it must not count as a change of the encoding.
+        recorded.genesis = set_revision(recorded.genesis, CURRENT_REVISION)
     protocol = override_protocol(
         protocol,
         message_types=recorded.message_types,
@@ -285,12 +258,13 @@ def load_recorded_inputs(
         overrides["create_formatter"] = lambda scenario: Formatter(wrapper, scenario)
     replayer = _Replayer(protocol, scenario, recorded)
 
-    def encode_earlier_genesis(scenario: Scenario) -> bytes:
-        return _set_start_fields(replayer.encode_genesis(scenario), earlier_fields)
+    def encode_genesis(scenario: Scenario) -> bytes:
+        genesis = replayer.encode_genesis(scenario)
+        return genesis if revision is None or has_other_builds else set_revision(genesis, revision)
 
     wrapper: Protocol = override_protocol(
         protocol,
-        encode_genesis=encode_earlier_genesis if any(earlier_fields.values()) else replayer.encode_genesis,
+        encode_genesis=encode_genesis,
         get_initial_weights=replayer.get_initial_weights,
         encode_transactions=replayer.encode_transactions,
         create_adversary=replayer.create_adversary,

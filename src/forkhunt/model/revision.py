@@ -1,0 +1,34 @@
+"""The revisions of what a daemon observes. A recorded run replays with the revision that recorded it."""
+
+from enum import IntEnum
+
+
+class Revision(IntEnum):
+    """Each name is a change of behavior, and applies to a run if `revision >= Revision.NAME`.
+
+    A change that can alter an existing run gets a name here, and keeps the old behavior below its value.
+    The changes of one release share a value, and `SIMULATOR_VERSION` rises with it.
+    """
+
+    INITIAL = 0
+    # `mremap` of anonymous memory succeeds, so `realloc` need not copy.
+    ANONYMOUS_REMAPS = 1
+    # The queried numbers 1.0 and 1 are equal.
+    NORMALIZED_NUMBERS = 2
+    # A queried string differs from the number with its text.
+    VALUE_TYPES = 3
+    # A sync does not cover the changes that other threads make during it.
+    EXACT_SYNCS = 4
+    # Keepalive that was set before `connect` sends probes.
+    EARLY_KEEPALIVE = 5
+    # The final query returns to each height that had only errors.
+    LOST_HEIGHTS = 6
+    # An upgrade adds initial files to a directory that the old release created.
+    MERGED_INITIAL_FILES = 7
+
+    # Simulator version 3.
+    # `msync` and synchronous writes make only their range durable.
+    RANGE_SYNCS = 8
+
+
+CURRENT_REVISION = max(Revision)
