@@ -1,5 +1,11 @@
-# Copies the locked go.etcd.io modules to `upstream`, with links that give it the layout of etcd's repository.
+# Copies the go.etcd.io modules to `upstream`, with links that give it the layout of etcd's repository.
 # `modules` is a module cache that leads to those copies. Unlike `vendor`, it leaves the executable as it is.
+# A release without a go.mod here gets the dependencies that it requires itself.
+if ! test -e go.mod; then
+    go mod download "go.etcd.io/etcd/server/v3@v$RELEASE"
+    go mod init forkhunt/etcd
+    go get -tool "go.etcd.io/etcd/server/v3@v$RELEASE"
+fi
 go mod download
 cache=$(go env GOMODCACHE)
 mkdir -p modules upstream/client

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 from msgspec import structs
 
+from forkhunt.builder.recipes import CLIENTS_DIRECTORY
 from forkhunt.builder.toolchains import run_with_toolchain
 from forkhunt.files.loading import load_campaign, load_scenario
 from forkhunt.files.plugins import load_protocol
@@ -94,7 +95,7 @@ def test_cometbft_signs_twice_only_if_a_power_loss_undoes_its_signing_state(buil
 
 
 def test_the_guide_tells_a_synced_log_from_an_unsynced_one(tmp_path):
-    directory = shutil.copytree(Path(__file__).with_name("raftkv"), tmp_path / "raftkv")
+    directory = shutil.copytree(CLIENTS_DIRECTORY / "hashicorp-raft/raftkv", tmp_path / "raftkv")
     script = re.findall(r"```sh\n.*\n((?:.+\n)+?)```", GUIDE)[0]
     result = run_with_toolchain("go", script, directory, {}, print)
     assert result.returncode == 0, result.stdout

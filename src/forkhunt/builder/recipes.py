@@ -1,6 +1,7 @@
 """The bundled client sources, and the recipe files beside them."""
 
-from collections.abc import Collection
+import re
+from collections.abc import Collection, Iterable
 from pathlib import Path
 from typing import Final
 
@@ -13,6 +14,9 @@ from forkhunt.model.scenario import Record
 _PACKAGED_SOURCES: Final = Path(__file__).parent / "clients"
 CLIENTS_DIRECTORY: Final = (
     _PACKAGED_SOURCES if _PACKAGED_SOURCES.is_dir() else Path(__file__).parents[3] / "clients"
+)
+_VERSION: Final = re.compile(
+    r"v?(?P<version>(?P<numbers>\d{1,9}(?:\.\d{1,9}){2})(?:-[a-z0-9.-]{1,40})?)", re.A
 )
 
 
@@ -36,6 +40,24 @@ class ClientRecipe(Record):
     toolchain: str
     commands: dict[str, str]
     upstream_directory: str | None = None
+    # Only for a release: the value of $RELEASE in `commands`, and the build's own `daemon` table.
+    version: str | None = None
+    daemon: str = ""
+
+
+class ReleaseRecipe(Record):
+    """How to build any release of one daemon: as a `ClientRecipe` in `directory`/vVERSION.
+
+    `defaults` are built if the user names no release. Where a release renamed an option, `daemon_before`
+    has, by that version, TOML that overrides the description for earlier releases. The lowest match applies.
+    """
+
+    directory: str
+    toolchain: str
+    commands: dict[str, str]
+    defaults: tuple[str, ...]
+    upstream_directory: str | None = None
+    daemon_before: dict[str, str] = {}
 
 
 class Demo(Record):
@@ -47,12 +69,13 @@ class Demo(Record):
 
 
 class Recipe(Record):
-    """The clients of one protocol, by client name.
+    """The clients of one protocol, by client name. A recipe file has either `clients` or `release`.
 
     `campaign` has further tables for the campaign file. `protocol` is its plug-in, if not the recipe's name.
     """
 
-    clients: dict[str, ClientRecipe]
+    clients: dict[str, ClientRecipe] = {}
+    release: ReleaseRecipe | None = None
     protocol: str | None = None
     campaign: str = ""
     demo: Demo = Demo()
@@ -97,6 +120,37 @@ def select_clients(recipe: Recipe, names: Collection[str]) -> dict[str, ClientRe
     return {name: client for name, client in recipe.clients.items() if not names or name in names}
 
 
-def load_recipe(protocol: str) -> Recipe:
-    """Return the recipe of `protocol`, one of `list_protocols()`."""
-    return msgspec.toml.decode((CLIENTS_DIRECTORY / "recipes" / f"{protocol}.toml").read_bytes(), type=Recipe)
+def load_recipe(protocol: str, releases: Iterable[str] = ()) -> Recipe:
+    """Return the recipe of `protocol`, one of `list_protocols()`, with a client for each of `releases`."""
+    path = CLIENTS_DIRECTORY / "recipes" / f"{protocol}.toml"
+    recipe = msgspec.toml.decode(path.read_bytes(), type=Recipe)
+    releases = list(releases)
+    if recipe.release is None:
+        if releases:
+            raise InputError(f"protocol {protocol!r} has a fixed set of clients, so it takes no --release")
+        return recipe
+    versions = [_match_version(release)["version"] for release in releases or recipe.release.defaults]
+    clients = {version: _create_release_client(recipe.release, version) for version in versions}
+    return msgspec.structs.replace(recipe, clients=clients)
+
+
+def _match_version(release: str) -> re.Match[str]:
+    if (match := _VERSION.fullmatch(release.strip().lower())) is None:
+        raise InputError(f"release {release!r} is not a version; expected three numbers, such as 1.2.3")
+    return match
+
+
+def _parse_version(release: str) -> tuple[int, ...]:
+    return tuple(map(int, _match_version(release)["numbers"].split(".")))
+
+
+def _create_release_client(release: ReleaseRecipe, version: str) -> ClientRecipe:
+    later_versions = [key for key in release.daemon_before if _parse_version(version) < _parse_version(key)]
+    return ClientRecipe(
+        directory=f"{release.directory}/v{version}",
+        toolchain=release.toolchain,
+        commands=release.commands,
+        upstream_directory=release.upstream_directory,
+        version=version,
+        daemon=release.daemon_before[min(later_versions, key=_parse_version)] if later_versions else "",
+    )

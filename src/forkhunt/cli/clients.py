@@ -42,6 +42,10 @@ def run_build(
     clients: Annotated[
         list[str] | None, typer.Option("--client", metavar="NAME", help="Build only this client. Repeatable.")
     ] = None,
+    releases: Annotated[
+        list[str] | None,
+        typer.Option("--release", metavar="VERSION", help="A daemon's release to build. Repeatable."),
+    ] = None,
     keeps_unpatched: Annotated[
         bool, typer.Option("--keep-unpatched", help="Add each changed client's unpatched build, to compare.")
     ] = False,
@@ -55,6 +59,7 @@ def run_build(
         bugs=bugs or (),
         patches=patches or (),
         clients=clients or (),
+        releases=releases or (),
         keeps_unpatched=keeps_unpatched,
         runtime=runtime,
         protocol=protocol,
