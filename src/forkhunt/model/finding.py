@@ -7,14 +7,16 @@ from typing import Final, Literal, Self
 from msgspec import field, structs
 
 from forkhunt.model.behavior import Behavior
+from forkhunt.model.blame import Blame, BlameBasis, format_clients
 from forkhunt.model.code_path import CodePath
 from forkhunt.model.evidence import BrokenRule, CauseLocation, Evidence, Intervention
 from forkhunt.model.failures import get_backtrace, list_failure_frames
 from forkhunt.model.scenario import Record
+from forkhunt.model.symptom import ReportSymptom, decode_symptom
 from forkhunt.model.triggers import Trigger
 
 # The summaries of release 0.1.0 have no such prefix, and their first colon follows the statement.
-_SUMMARY_PREFIX: Final = re.compile(r"(every build|\S+( and \S+)*)(?=: )")
+_SUMMARY_PREFIX: Final = re.compile(r"(every build|\S+( (and|or) \S+)*)(?=: )")
 
 ReportKind = Literal[
     "stall", "lag", "client_failure", "self_contradiction", "self_disagreement", "nondeterminism",
@@ -44,11 +46,12 @@ class Reproduction(Record):
 class Cause(Record):
     """Why a divergence happens. Findings with equal `signature` are one finding.
 
-    `clients` are the suspected client names (empty: unattributed), `behavior` is how they behaved
-    differently on equal inputs, and `trigger` lists the features of the minimized scenario. In a fork the
-    nodes decided differently, and `clients` held `stake_share` of the stake; otherwise they executed one
-    decision differently. One signature can have several causes, each with the `evidence` of one analysis.
-    `locations` has the best first. `summary` is only for display, and is empty until the engine adds it.
+    `clients` are the builds that `blame` names. Earlier releases stored no `blame`, and no `clients` for an
+    unattributed fork. `behavior` is how a build behaved differently on equal inputs, and `trigger` lists the
+    features of the minimized scenario. In a fork the nodes decided differently, and `clients` held
+    `stake_share` of the stake; otherwise they executed one decision differently. One signature can have
+    several causes, each with the `evidence` of one analysis. `locations` has the best first. `summary` is
+    only for display, and is empty until the engine adds it.
 
     A finding shows its form with the highest `isolation` from other bugs. If its evidence is verified,
     `fault_count` estimates how many bugs the form can need. Otherwise, `removed_by` has the signatures of
@@ -73,13 +76,28 @@ class Cause(Record):
     hit_classes: tuple[str, ...] = ()
     hit_key: str = ""
     removed_by: tuple[str, ...] = ()
+    blame: BlameBasis | None = None
+
+    @property
+    def culprits(self) -> tuple[str, ...]:
+        """The builds that are shown to be at fault."""
+        return () if self.blame == "undecided" else self.clients
+
+    def replace_blame(self, blame: Blame) -> Self:
+        """Return this cause with the builds of `blame`. If it is undecided, each location is only a hint."""
+        locations = self.locations
+        if not blame.culprits:
+            locations = tuple(structs.replace(item, confidence="low") for item in locations)
+        cause = structs.replace(self, clients=blame.clients, blame=blame.basis, locations=locations)
+        return cause.rename_clients({})
 
     def rename_clients(self, names: Mapping[str, str]) -> Self:
         """Return this cause with the client names that `names` maps its own to."""
         clients = tuple(sorted({names.get(name, name) for name in self.clients}))
         # A summary starts with the names. That of an earlier release's recheck has those of other builds.
         prefix = _SUMMARY_PREFIX.match(self.summary)
-        summary = " and ".join(clients) + self.summary[prefix.end() :] if clients and prefix else self.summary
+        subject = format_clients(clients, self.blame)
+        summary = subject + self.summary[prefix.end() :] if clients and prefix else self.summary
         locations = (
             structs.replace(item, client=names.get(item.client, item.client)) for item in self.locations
         )
@@ -154,8 +172,9 @@ class Report(Record):
 
     `is_attributed` marks a stall or lag that experiments tied to `client`. `simulator_version` is that of
     the run which gave the report. `inputs` and `minimized_inputs` are as in `Reproduction`. Minimization adds
-    a `cause` if it finds evidence inside the build. If the evidence cannot tell builds apart, `client` is
-    None and `suspects` has them all. One that `is_variant` was stored after another of its symptom.
+    a `cause` if it finds evidence inside the build. If `blame` names several builds, `client` is None and
+    `suspects` has them all. Earlier releases stored no `blame`. One that `is_variant` was stored after
+    another of its symptom.
     `other_scenarios` have the symptom too, and the minimization tests them for its cause. `trigger` and
     `minimized_message` describe `minimized_scenario`. With `is_cause_incidental`, the interventions of
     `cause` are not shown to remove the report. `is_unexplained` and `code_path` are as in `ReportForm`.
@@ -182,6 +201,18 @@ class Report(Record):
     is_cause_incidental: bool = False
     is_unexplained: bool = False
     code_path: CodePath | None = None
+    blame: BlameBasis | None = None
+
+    @property
+    def symptom(self) -> ReportSymptom:
+        """The structure of `key`."""
+        return self.identity.symptom
+
+    @property
+    def culprits(self) -> tuple[str, ...]:
+        """The builds that are shown to be at fault."""
+        is_undecided = self.blame == "undecided" or (self.blame is None and self.client is None)
+        return () if is_undecided else self.named_clients
 
     @property
     def form(self) -> ReportForm:
@@ -229,6 +260,11 @@ class KnownReport(Record):
     suspects: tuple[str, ...] = ()
     id: str = ""
     form: ReportForm | None = None
+
+    @property
+    def symptom(self) -> ReportSymptom:
+        """The structure of `key`."""
+        return decode_symptom(self.key, is_stall=self.kind in ("stall", "lag"))
 
     @property
     def identity(self) -> "KnownReport":
