@@ -29,6 +29,8 @@ class Revision(IntEnum):
     # Simulator version 3.
     # `msync` and synchronous writes make only their range durable.
     RANGE_SYNCS = 8
+    # A thread that spins without a call waits for the other threads.
+    SPIN_LOOPS = 8
 
 
 CURRENT_REVISION = max(Revision)

@@ -33,6 +33,7 @@ _HANDLED_SIGNALS: Final = (
     signal.SIGILL,
     signal.SIGFPE,
     signal.SIGTRAP,
+    stub.INTERRUPT_SIGNAL,
 )
 _ADDRESS_SPACE_END: Final = 0x7FFF_FFFF_F000
 _AUDIT_ARCH_X86_64: Final = 0xC000003E
@@ -98,7 +99,9 @@ def _encode_setup() -> tuple[list[HostCall], bytes]:
     action = store_words(handler, 0x0C000004, 0, -1)
     # SIGSYS adds SA_NODEFER and blocks nothing, so that the stub can return without rt_sigreturn.
     actions = dict.fromkeys(_HANDLED_SIGNALS, action) | {
-        signal.SIGSYS: store_words(handler, 0x4C000004, 0, 0)
+        signal.SIGSYS: store_words(handler, 0x4C000004, 0, 0),
+        # SA_RESTART repeats a notification that the interrupt cancels.
+        stub.INTERRUPT_SIGNAL: store_words(handler, 0x1C000004, 0, -1),
     }
     mask = ~sum(1 << number - 1 for number in _HANDLED_SIGNALS)
     program = _encode_filter()

@@ -47,6 +47,8 @@ class ExecutableImage:
 
     def __init__(self, build: bytes, name: str) -> None:
         self.name = name
+        # Shared by the `SpinDetector` of each process.
+        self.spin_addresses: set[int] = set()
         self.descriptor = _create_executable_file()
         weakref.finalize(self, os.close, self.descriptor)
         entries = {}

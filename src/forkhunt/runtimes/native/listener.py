@@ -15,7 +15,8 @@ from forkhunt.runtimes.compilation import compile_function
 from forkhunt.runtimes.native.call_names import CALL_NUMBERS
 from forkhunt.runtimes.pointers import call_function, clear_memory, load_int64, load_uint32, store_int64
 
-_POLL_TIMEOUT_MS: Final = 100
+# Also the delay with which a spin loop is noticed.
+_POLL_TIMEOUT_MS: Final = 10
 _IOCTL, _POLL = CALL_NUMBERS["ioctl"], CALL_NUMBERS["poll"]
 _NOTIFY_RECEIVE: Final = 0xC0502100
 _NOTIFY_SEND: Final = 0xC0182101

@@ -1,6 +1,5 @@
 """One supervised process: runs its threads, one at a time, and dispatches their system calls."""
 
-import contextlib
 import errno
 import mmap
 import os
@@ -40,17 +39,17 @@ from forkhunt.runtimes.native.linux.transfers import Transfers
 from forkhunt.runtimes.native.linux.unix_sockets import UnixBindings, UnixSockets
 from forkhunt.runtimes.native.processor import (
     CPUID_CODE,
-    MAX_INSTRUCTION_SIZE,
     Trap,
     emulate_instruction,
     get_missing_instruction,
 )
 from forkhunt.runtimes.native.sandbox import BUSY_LOOP_MESSAGE, Sandbox
-from forkhunt.runtimes.native.scheduler import MAX_TIME_SLICE, Thread, ThreadScheduler
+from forkhunt.runtimes.native.scheduler import MAX_TIME_SLICE, SECOND_NS, Thread, ThreadScheduler
+from forkhunt.runtimes.native.spin_loops import SpinDetector, SpinLoop
 from forkhunt.runtimes.native.stub import (
     CLOCK_NS,
+    INTERRUPT_SIGNAL,
     LOG_LENGTH,
-    PAGE_SIZE,
     RAX,
     REGISTERS_OFFSET,
     RIP,
@@ -75,6 +74,10 @@ _CALL_WORK: Final = 5
 # The additional work of a call that the stub passes to the supervisor.
 _SUPERVISED_CALL_WORK: Final = 20
 _START_WORK: Final = 5_000
+# A spin loop counts as this many calls, which is about what it costs to find.
+_SPIN_CALL_COUNT: Final = 2_000
+# For so long after the end of its step, the timers of other threads can still release a spinning thread.
+_MAX_SPIN_NS: Final = 8 * SECOND_NS
 _SYSCALL_SIZE: Final = 2
 # Each instance draws one. With 0, other threads run during a sync only if the time slice ends.
 _SYNC_LATENCIES_NS: Final = (0, 0, 10_000, 100_000)
@@ -168,6 +171,10 @@ class Process:
         }
 
         self.call_count, self._next_check_count = 0, _CHECK_INTERVAL
+        self._spin_detector = SpinDetector(sandbox, self._image.spin_addresses)
+        self._spin_loops: list[SpinLoop] = []
+        if revision >= Revision.SPIN_LOOPS:
+            sandbox.on_poll_timeout = self._spin_detector.request_probe
 
     def start(
         self, command: Sequence[str], environment: Mapping[str, str], write_output: Sink, write_error: Sink
@@ -189,7 +196,11 @@ class Process:
         self._reset_cpu_time()
         self._memory.mappings.compared_size = 0
         scheduler.follow_wall_clock()
-        while (thread := scheduler.pick_thread(horizon_ns)) is not None:
+        while thread := (
+            self._pick_beside_spin_loops(horizon_ns)
+            if self._spin_loops
+            else scheduler.pick_thread(horizon_ns)
+        ):
             wait, result = thread.wait, None
             if wait is not None and (result := scheduler.finish_wait(thread, wait)) is None:
                 continue
@@ -205,6 +216,15 @@ class Process:
             scheduler.charge_cpu_time()
         if self._memory.mappings.writable:
             self._memory.mappings.collect_stores()
+
+    def _pick_beside_spin_loops(self, horizon_ns: int) -> Thread:
+        """Take a runnable thread. A step cannot end while a thread is parked in a spin loop."""
+        for loop in [loop for loop in self._spin_loops if self._spin_detector.is_released(loop)]:
+            self._spin_loops.remove(loop)
+            self.scheduler.runnable.append(loop.thread)
+        if (thread := self.scheduler.pick_thread(horizon_ns + _MAX_SPIN_NS)) is None:
+            raise ClientError(BUSY_LOOP_MESSAGE)
+        return thread
 
     def close_descriptors(self) -> None:
         """Close the files and connections, as the end of a process does."""
@@ -228,6 +248,7 @@ class Process:
             words[TIME_SLICE] = time_slice
             try:
                 sandbox.resume()
+                is_spinning = frame[SIGNAL_INFO_OFFSET] == INTERRUPT_SIGNAL and self._park_if_spinning(thread)
             except ClientError:
                 self._transfers.replay_log()  # A value can precede a busy loop.
                 raise
@@ -260,6 +281,8 @@ class Process:
                 if number in _ALLOCATOR_CALLS:
                     time_slice = min(max(0, unused_count), MAX_TIME_SLICE)
                     continue
+            elif is_spinning:
+                return
             elif self._handle_trap(thread):
                 unused_count = 0
 
@@ -268,6 +291,20 @@ class Process:
             if unused_count <= 0 or not time_slice:
                 runnable.append(thread)
                 return
+
+    def _park_if_spinning(self, thread: Thread) -> bool:
+        """Run the interrupted thread to its next trap, or park it in a spin loop and return True."""
+        sandbox = self._sandbox
+        while sandbox.frame[SIGNAL_INFO_OFFSET] == INTERRUPT_SIGNAL:
+            if (words := self._spin_detector.probe()) is not None:
+                self._spin_loops.append(SpinLoop(thread, words))
+                self.call_count += _SPIN_CALL_COUNT
+                charge_work(_SPIN_CALL_COUNT * _SUPERVISED_CALL_WORK)
+                self._reset_cpu_time()
+                return True
+            if sandbox.frame[SIGNAL_INFO_OFFSET] == INTERRUPT_SIGNAL:
+                sandbox.resume()
+        return False
 
     def _check_progress(self) -> None:
         """Keep a thread that never blocks from stopping the other threads or the run."""
@@ -284,18 +321,11 @@ class Process:
         self._metered_end_count = self.call_count + _METERED_CALL_COUNT
         self._sandbox.reset_cpu_time()
 
-    def _read_code(self, size: int) -> bytes:
-        """Return up to `size` bytes at the instruction pointer."""
-        address = self._sandbox.registers[RIP]
-        for length in size, min(size, -address % PAGE_SIZE):
-            with contextlib.suppress(SystemCallError):
-                return self._sandbox.read_unchecked(address, length)
-        return b""
-
     def _is_at_trapped_cpuid(self) -> bool:
         address, size = self._sandbox.registers[RIP], len(CPUID_CODE)
         return (
-            self._sandbox.pages.has_any(address, size, mmap.PROT_EXEC) and self._read_code(size) == CPUID_CODE
+            self._sandbox.pages.has_any(address, size, mmap.PROT_EXEC)
+            and self._sandbox.read_code(size) == CPUID_CODE
         )
 
     def _handle_trap(self, thread: Thread) -> bool:
@@ -303,14 +333,12 @@ class Process:
         registers = self._sandbox.registers
         signal_number = self._sandbox.frame[SIGNAL_INFO_OFFSET]
         trap = None
-        if signal_number == signal.SIGTRAP and (trap := _TRAPS.get(self._read_code(1))) is not None:
+        if signal_number == signal.SIGTRAP and (trap := _TRAPS.get(self._sandbox.read_code(1))) is not None:
             registers[RIP] += 1
         elif signal_number == signal.SIGSEGV and self._is_at_trapped_cpuid():
             trap = Trap.CPUID
             registers[RIP] += len(CPUID_CODE)
-        elif signal_number == signal.SIGILL and (
-            name := get_missing_instruction(self._read_code(MAX_INSTRUCTION_SIZE))
-        ):
+        elif signal_number == signal.SIGILL and (name := get_missing_instruction(self._sandbox.read_code())):
             raise MissingInstructionError(
                 f"{self._image.name} ran the instruction {name}, which this processor lacks; "
                 "build it for x86-64-v2"

@@ -28,6 +28,7 @@ from forkhunt.runtimes.native.confinement import (
 from forkhunt.runtimes.native.errors import ClientError, SandboxError, SystemCallError
 from forkhunt.runtimes.native.listener import Listener
 from forkhunt.runtimes.native.pages import CHARGED, READABLE, PageFlags
+from forkhunt.runtimes.native.processor import MAX_INSTRUCTION_SIZE
 from forkhunt.runtimes.native.stub import CLIENT_TURN
 from forkhunt.runtimes.work_clock import WORK_PER_SECOND, charge_work
 
@@ -44,6 +45,8 @@ class Sandbox:
     def __init__(self, image_descriptor: int) -> None:
         self._host_calls: list[str] = []
         self.pages = PageFlags()
+        # Called whenever the process has run for a poll interval without a trap.
+        self.on_poll_timeout: Callable[[], None] | None = None
         with contextlib.ExitStack() as resources:
             try:
                 self._spawn(image_descriptor, resources)
@@ -117,8 +120,14 @@ class Sandbox:
         while not self._listener.exchange_messages() or self.words[CLIENT_TURN]:
             self._check_alive()
             self.check_cpu_time()
+            if self.on_poll_timeout is not None:
+                self.on_poll_timeout()
         if self._host_calls:
             self._finish_host_calls()
+
+    def interrupt(self) -> None:
+        """Make the running process trap with `INTERRUPT_SIGNAL`, unless it is in the stub."""
+        self._child.send_signal(stub.INTERRUPT_SIGNAL)
 
     def _create_kill_error(self) -> SandboxError:
         return SandboxError(f"the host killed client process {self._child.pid}; is it out of memory?")
@@ -155,8 +164,13 @@ class Sandbox:
             self._cpu_deadline += time.thread_time() - start
 
     def _read_cpu_time(self) -> float:
-        # The clock id is that of clock_getcpuclockid. Expensive calls burn the supervisor's time instead.
-        return time.clock_gettime(~self._child.pid << 3 | 2) + time.thread_time()
+        # Expensive calls burn the supervisor's time instead of the client's.
+        return self.read_client_cpu_time() + time.thread_time()
+
+    def read_client_cpu_time(self) -> float:
+        """Return the CPU seconds that the process has used on the host."""
+        # The clock id is that of clock_getcpuclockid.
+        return time.clock_gettime(~self._child.pid << 3 | 2)
 
     def queue_host_call(self, call: HostCall) -> None:
         """Have the process make a real system call before its next instruction."""
@@ -214,6 +228,14 @@ class Sandbox:
             raise SystemCallError(errno.EFAULT) from None
         self._check_transfer(len(data), size)
         return data
+
+    def read_code(self, size: int = MAX_INSTRUCTION_SIZE) -> bytes:
+        """Return up to `size` bytes at the instruction pointer."""
+        address = self.registers[stub.RIP]
+        for length in size, min(size, -address % stub.PAGE_SIZE):
+            with contextlib.suppress(SystemCallError):
+                return self.read_unchecked(address, length)
+        return b""
 
     def write(self, address: int, data: bytes | bytearray) -> None:
         """Overwrite memory that the client can write."""
@@ -274,6 +296,7 @@ class Sandbox:
     def close(self) -> None:
         """Kill the process and release its descriptors."""
         self._release()
+        self.on_poll_timeout = None
         for view in (self.registers, self.frame, self.words):
             view.release()
         self.shared.close()

@@ -8,6 +8,7 @@ That round trip costs two context switches, so the stub itself answers clock rea
 reads and writes that the supervisor has prepared (call_buffer.py).
 """
 
+import signal
 import struct
 from functools import cache
 from typing import Final
@@ -22,6 +23,8 @@ CLIENT_START: Final = 0x100000
 CLIENT_END: Final = 0x7FFF_0000_0000
 # No kernel implements this number. Seccomp reports it to the supervisor.
 NOTIFY_CALL: Final = 1023
+# The supervisor sends it to stop a client between calls.
+INTERRUPT_SIGNAL: Final = int(signal.SIGUSR1)
 
 # Offsets in the stub's page. Seccomp lets system calls through only below VDSO_OFFSET.
 ENTRY_OFFSET: Final = 0x200
@@ -65,8 +68,8 @@ HOST_CALL: Final = struct.Struct("<7q")
 REGISTERS_OFFSET: Final = 40
 FPU_POINTER_OFFSET: Final = 224
 SIGNAL_INFO_OFFSET: Final = 304
-_REGISTER_NAMES: Final = "r8 r9 r10 r11 r12 r13 r14 r15 rdi rsi rbp rbx rdx rax rcx rsp rip flags".split()  # noqa: SIM905
-REGISTER_COUNT: Final = len(_REGISTER_NAMES)
+REGISTER_NAMES: Final = "r8 r9 r10 r11 r12 r13 r14 r15 rdi rsi rbp rbx rdx rax rcx rsp rip flags".split()  # noqa: SIM905
+REGISTER_COUNT: Final = len(REGISTER_NAMES)
 R8, R9, R10, R11, R12, R13, R14, R15, RDI, RSI, RBP, RBX, RDX, RAX, RCX, RSP, RIP, FLAGS = range(
     REGISTER_COUNT
 )
@@ -85,10 +88,10 @@ def _word(index: int) -> str:
 
 def _saved(register: str) -> str:
     """Address a register of the client in the ucontext at rsp."""
-    return f"qword ptr [rsp + {REGISTERS_OFFSET + 8 * _REGISTER_NAMES.index(register)}]"
+    return f"qword ptr [rsp + {REGISTERS_OFFSET + 8 * REGISTER_NAMES.index(register)}]"
 
 
-_RESTORE_REGISTERS: Final = "\n".join(f"mov {name}, {_saved(name)}" for name in _REGISTER_NAMES[:RCX])
+_RESTORE_REGISTERS: Final = "\n".join(f"mov {name}, {_saved(name)}" for name in REGISTER_NAMES[:RCX])
 
 _SOURCE: Final = f"""
 .intel_syntax noprefix
@@ -104,6 +107,13 @@ _SOURCE: Final = f"""
     jmp run_host_calls
 
 .org {HANDLER_OFFSET}
+    cmp edi, {INTERRUPT_SIGNAL}
+    jne check_frame
+    cmp qword ptr [rdx + {REGISTERS_OFFSET + 8 * RIP}], {CLIENT_START}
+    jae check_frame
+    mov rsp, rdx                    # ignore an interrupt of the stub itself
+    jmp return_through_kernel
+check_frame:
     mov rax, {_word(FRAME_ADDRESS)}
     test rax, rax
     cmovz rax, rdx
