@@ -8,19 +8,15 @@ from forkhunt.model.description import Description
 from forkhunt.model.events import LOG_EVENT
 from forkhunt.model.formatter import format_payload
 from forkhunt.model.scenario import Scenario
-from forkhunt.runtimes.native.described import DescribedDaemon
-from forkhunt.runtimes.native.runtime import NativeRuntime
+from forkhunt.runtimes.descriptions import get_description
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.simulator.trace import TraceStep
 
 
 def get_descriptions(simulator: Simulator) -> dict[str, Description]:
     """Return the description of each build that has one."""
-    return {
-        name: runtime.daemon.description
-        for name, runtime in simulator.runtimes.items()
-        if isinstance(runtime, NativeRuntime) and isinstance(runtime.daemon, DescribedDaemon)
-    }
+    descriptions = {name: get_description(runtime) for name, runtime in simulator.runtimes.items()}
+    return {name: description for name, description in descriptions.items() if description is not None}
 
 
 def format_variants(scenario: Scenario, descriptions: Mapping[str, Description]) -> list[str]:

@@ -10,7 +10,7 @@ from forkhunt.explain.daemons import select_event_lines
 from forkhunt.explain.steps import RecordDecoder, format_log_lines
 from forkhunt.model import abi
 from forkhunt.model.description import Description
-from forkhunt.model.events import LOG_EVENT
+from forkhunt.model.events import LOG_EVENT, REQUEST_EVENT
 from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.trace import TraceStep
 
@@ -95,7 +95,7 @@ class TimelineRecorder:
                     add_event("log", decoder.format_content(node, record), -1, payload)
             elif kind == abi.EVENT:
                 text = decoder.format_content(node, record).strip()
-                if is_working and argument == LOG_EVENT and not _VOTE_EVENT.match(text):
+                if is_working and argument in (LOG_EVENT, REQUEST_EVENT) and not _VOTE_EVENT.match(text):
                     add_event("log", text)
             elif kind in (abi.MESSAGE, abi.SEND) and not decoder.protocol.has_connections:
                 height, _ = decoder.get_position(kind, payload)

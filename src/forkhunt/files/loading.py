@@ -14,9 +14,11 @@ from forkhunt.model.abi import PAYLOAD_CAPACITY
 from forkhunt.model.build import RUNTIMES_BY_MAGIC_NUMBER, Build, RuntimeName, compute_file_digest
 from forkhunt.model.campaign import MAX_BUILD_SIZE, Campaign, convert_campaign
 from forkhunt.model.description import validate_variables
-from forkhunt.model.documents import FieldError
+from forkhunt.model.documents import FieldError, match_case
 from forkhunt.model.errors import InputError
 from forkhunt.model.protocol import Protocol
+from forkhunt.model.request_validation import validate_request
+from forkhunt.model.requests import Request, get_request
 from forkhunt.model.scenario import Inject, Scenario
 from forkhunt.model.scenario_codec import convert_scenario
 from forkhunt.model.scenario_encoding import validate_encoding
@@ -65,7 +67,7 @@ def load_scenario(
     """Return the TOML or JSON scenario at `path`.
 
     With `client_names`, it is about to run: it can name only those, and the plug-in must encode it.
-    `get_builds` is called only for a daemon's event, or a message above the default `message_size`.
+    `get_builds` is called only for an event, a request, or a message above the default `message_size`.
     """
     with open_document(path, MAX_SCENARIO_SIZE) as document:
         name = next((value for key, value in document.items() if key.lower() == "protocol"), None)
@@ -77,7 +79,7 @@ def load_scenario(
             validate_clients(scenario, client_names)
             validate_encoding(scenario, protocol)
             validate_injection_sizes(scenario, get_builds)
-            scenario = _resolve_event_names(scenario, get_builds)
+            scenario = _resolve_requests(_resolve_event_names(scenario, get_builds), get_builds)
         return scenario
 
 
@@ -129,14 +131,31 @@ def _resolve_event_names(scenario: Scenario, get_builds: Callable[[], Mapping[st
     if all(rule.at.event is None for rule in scenario.rules):
         return scenario
     descriptions = filter(None, (read_settings(build).daemon for build in get_builds().values()))
-    names = sorted({name for description in descriptions for name in description.log.get_event_patterns()})
+    names = sorted({name for description in descriptions for name in description.list_event_names()})
     rules = list(scenario.rules)
     for index, rule in enumerate(rules):
         if rule.at.event is not None:
-            if (event := rule.at.event.lower()) not in names:
+            if (event := match_case(rule.at.event, names)) not in names:
                 message = f"no daemon description has the event {rule.at.event!r}; events: {', '.join(names)}"
                 raise FieldError(("rules", index, "at", "event"), message)
             rules[index] = structs.replace(rule, at=structs.replace(rule.at, event=event))
+    return structs.replace(scenario, rules=tuple(rules))
+
+
+def _resolve_requests(scenario: Scenario, get_builds: Callable[[], Mapping[str, Build]]) -> Scenario:
+    """Return `scenario` with the descriptions' spelling of each request, or raise `FieldError`."""
+    if not any(map(get_request, scenario.rules)):
+        return scenario
+    descriptions = list(filter(None, (read_settings(build).daemon for build in get_builds().values())))
+    templates = {name: item for description in descriptions for name, item in description.requests.items()}
+    variables = {name: item for description in descriptions for name, item in description.variables.items()}
+    rules = list(scenario.rules)
+    for index, rule in enumerate(rules):
+        if request := get_request(rule):
+            values = {match_case(name, variables): value for name, value in request.variables.items()}
+            request = Request(match_case(request.request, templates), values, request.delay_ms)
+            validate_request(request, templates, variables, ("rules", index, "transaction"))
+            rules[index] = structs.replace(rule, transaction=request)
     return structs.replace(scenario, rules=tuple(rules))
 
 

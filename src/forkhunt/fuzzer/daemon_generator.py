@@ -1,6 +1,7 @@
 """Generates series of scenarios for described daemons, each of which extends the previous one."""
 
 from collections.abc import Collection
+from typing import Final
 
 from msgspec import structs
 
@@ -13,6 +14,8 @@ from forkhunt.model.scenario import Crash, Match, Partition, Scenario, add_rules
 from forkhunt.protocols.daemon.rounds import plan_rounds
 from forkhunt.simulator.result import RunResult
 
+_SINGLE_NODE_PROBABILITY: Final = 0.15
+
 
 class DaemonGenerator:
     """`event_names` are the events that the descriptions of all builds have."""
@@ -22,6 +25,8 @@ class DaemonGenerator:
         self._has_rounds = {"round", "prevote", "precommit"} <= set(event_names)
         self._faults: EventFaultGenerator | None = None
         self._remaining_count = 0
+        # Of the current series.
+        self._has_workload = self._is_single_node = False
 
     def add_run(self, scenario: Scenario, result: RunResult) -> None:
         """Make `scenario` the one to extend, unless it stalled, failed or forked: so would its extensions."""
@@ -35,6 +40,11 @@ class DaemonGenerator:
             self._faults = None
             return self._start_series()
         self._remaining_count -= 1
+        requests = self._generator.requests
+        if self._has_workload and (self._is_single_node or random.random() < tuning.EVEN_PROBABILITY):
+            if random.random() < tuning.OCCASIONAL_PROBABILITY:
+                return self._faults.add_requests(requests)
+            return self._faults.add_request_crash()
         if self._has_rounds and random.random() < tuning.EVEN_PROBABILITY:
             return self._faults.add_earlier_crash()
         # Planned rounds already change the quorum.
@@ -44,10 +54,19 @@ class DaemonGenerator:
 
     def _start_series(self) -> Scenario:
         random, generator, protocol = self._random, self._generator, self._protocol
+        requests = generator.requests
+        # Requests shift the timing that planned rounds need, so those keep half of the series.
+        workload_probability = tuning.EVEN_PROBABILITY if self._has_rounds else tuning.USUAL_PROBABILITY
+        self._has_workload = requests.has_requests and random.random() < workload_probability
+        self._is_single_node = (
+            self._has_workload and requests.allows_single_node and random.random() < _SINGLE_NODE_PROBABILITY
+        )
+        if self._is_single_node:
+            return self._start_single_node()
         # An upgrade replaces the plan, and starts a longer series.
         upgrade_probability = tuning.OCCASIONAL_PROBABILITY if self._has_rounds else tuning.EVEN_PROBABILITY
         has_upgrade = bool(generator.options.upgrades) and random.random() < upgrade_probability
-        has_plan = self._has_rounds and not has_upgrade and random.randrange(10) > 0
+        has_plan = self._has_rounds and not (has_upgrade or self._has_workload) and random.randrange(10) > 0
         self._remaining_count = random.choice((0, 0, 0, 1, 2)) if has_plan else random.randint(3, 7)
         node_count = min(generator.choose_node_count() for _ in range(2))
         # At the first heights, nodes are still connecting.
@@ -63,9 +82,22 @@ class DaemonGenerator:
         scenario = protocol.generate_transactions(random, generator.mix_releases(scenario))
         if has_plan:
             return plan_rounds(random, protocol, scenario)
+        if self._has_workload:
+            scenario = requests.add_workload(scenario)
         if has_upgrade:
             scenario = generator.add_upgrade(scenario, random.choice(generator.options.upgrades), height)
+        if self._has_workload and random.random() < tuning.EVEN_PROBABILITY:
+            return scenario
         return add_rules(scenario, [self._generate_outage(scenario, height + 1)])
+
+    def _start_single_node(self) -> Scenario:
+        """A single node is its own quorum, so no other node's disk can make up for a late sync."""
+        random, protocol = self._random, self._protocol
+        self._remaining_count = random.randint(3, 7)
+        scenario = create_cluster(random, protocol, 1, 3)
+        scenario = structs.replace(scenario, clients=(random.choice(self._generator.names),), stakes=(1,))
+        scenario = structs.replace(scenario, genesis=protocol.generate_genesis(random, scenario))
+        return self._generator.requests.add_workload(scenario)
 
     def _generate_outage(self, scenario: Scenario, height: int) -> Crash | Partition:
         """Leave only a quorum, for long enough that the others need a snapshot or block sync."""

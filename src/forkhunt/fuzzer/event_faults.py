@@ -6,7 +6,7 @@ of faults, each within the election or recovery that the previous one caused.
 
 import posixpath
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Sequence
 from fnmatch import fnmatchcase
 from math import inf
@@ -16,16 +16,19 @@ from typing import Final
 from msgspec import structs
 
 from forkhunt.fuzzer.faults import generate_disk_fault
-from forkhunt.model.events import DaemonEvent
+from forkhunt.fuzzer.request_generator import RequestGenerator
+from forkhunt.model.events import CHECK_PREFIX, REPLY_PREFIX, REQUEST_PREFIX, DaemonEvent
 from forkhunt.model.groups import shuffle_nodes, sort_nodes, take_within
 from forkhunt.model.protocol import Protocol
-from forkhunt.model.scenario import Crash, Match, Nodes, Partition, Rule, Scenario, Submit
+from forkhunt.model.scenario import Crash, Match, Nodes, Partition, Rule, Scenario, Submit, add_rules
 from forkhunt.simulator.result import RunResult
 
 # Counters and random names, and the characters that a glob interprets.
 _VARIABLE_PART: Final = re.compile(r"[0-9a-f]{8,}|\d+|[*?[]")
 # `time_scale` makes an election or a round about this long.
 ROUND_MS: Final = 500
+# After its reply, a request can still have effects on other nodes, or in the background.
+_EFFECT_MS: Final = ROUND_MS // 4
 
 
 def _get_kind(event: DaemonEvent) -> tuple[str, str]:
@@ -70,7 +73,8 @@ class EventFaultGenerator:
 
     def __init__(self, random: Random, protocol: Protocol, scenario: Scenario, result: RunResult) -> None:
         self._random, self._protocol, self._scenario = random, protocol, scenario
-        self._events, self._start_times = result.events, result.rule_start_times
+        self._events = [event for event in result.events if not event.name.startswith(CHECK_PREFIX)]
+        self._start_times = result.rule_start_times
         self._fault_times = sorted(
             time_ms
             for index, time_ms in self._start_times.items()
@@ -83,7 +87,7 @@ class EventFaultGenerator:
     def _choose_event(self, events: Sequence[DaemonEvent]) -> DaemonEvent:
         """Draw a directory and a kind before an occurrence, so that a rare kind is as likely as any."""
         random = self._random
-        events = _choose_group(random, events, lambda event: event.is_file_operation)
+        events = _choose_group(random, events, lambda event: (event.is_file_operation, event.is_request))
         if events[0].is_file_operation:
             events = _choose_group(random, events, lambda event: posixpath.dirname(event.detail))
             # Just before a sync, a node has sent the most that a power loss can still take back.
@@ -101,11 +105,52 @@ class EventFaultGenerator:
         heights = max(self._scenario.heights, event.height + 1)
         return structs.replace(self._scenario, rules=tuple(rules), heights=heights)
 
+    def _choose_late_event(self) -> DaemonEvent:
+        start_ms = self._random.choices((0, self._fault_times[0], self._fault_times[-1]), (1, 7, 12))[0]
+        return self._choose_event(self._list_events(start_ms))
+
+    def _list_request_effects(self) -> dict[Hashable, list[DaemonEvent]]:
+        """Return the events of all nodes from each request until soon after its end, by template and kind."""
+        effects: dict[Hashable, list[DaemonEvent]] = defaultdict(list)
+        end_times: dict[str, float] = {}
+        for event in self._events:
+            name = event.name.partition(".")[2]
+            if event.is_request:
+                end_times[name] = event.time_ms + (
+                    ROUND_MS if event.name.startswith(REQUEST_PREFIX) else _EFFECT_MS
+                )
+            for template, end_ms in end_times.items():
+                if event.time_ms <= end_ms and (name == template or not event.is_request):
+                    effects[template, _get_kind(event)].append(event)
+        return effects
+
+    def add_request_crash(self) -> Scenario:
+        """Crash a node, or all, at a request, at its reply, or at one of the operations that it causes."""
+        random = self._random
+        if not (effects := self._list_request_effects()):
+            return self.add_crash()
+        # A kind that every request has, such as a sync of the log, is no likelier than one that few have.
+        kinds = Counter(_get_kind(events[0]) for events in effects.values())
+        weights = [kinds[_get_kind(events[0])] ** -0.5 for events in effects.values()]
+        event = random.choice(random.choices(list(effects.values()), weights)[0])
+        scenario = self._add_crash_at(event)
+        others = sort_nodes(set(range(len(scenario.clients))) - {event.node})
+        if others and random.random() < (1 / 2 if event.name.startswith(REPLY_PREFIX) else 1 / 8):
+            return add_rules(scenario, [self._create_crash(Match(time_ms=event.time_ms + 1), others, 1)])
+        return scenario
+
+    def add_requests(self, generator: RequestGenerator) -> Scenario:
+        """Send requests at an event, such as an election, a snapshot or a step of a recovery."""
+        event = self._choose_late_event()
+        scenario = self._finish(event, self._scenario.rules)
+        return generator.add_requests(scenario, create_match(self._events, event))
+
     def add_crash(self) -> Scenario:
         """Crash a node at one of its events, and often again within its recovery."""
+        return self._add_crash_at(self._choose_late_event())
+
+    def _add_crash_at(self, event: DaemonEvent) -> Scenario:
         random = self._random
-        start_ms = random.choices((0, self._fault_times[0], self._fault_times[-1]), (1, 7, 12))[0]
-        event = self._choose_event(self._list_events(start_ms))
         nodes, down_ms = (event.node,), random.choice((1, 1, 30, ROUND_MS, 3 * ROUND_MS))
         crashes = [self._create_crash(create_match(self._events, event), nodes, down_ms)]
         while random.random() < 1 / 3:

@@ -10,6 +10,8 @@ from msgspec import structs
 from forkhunt.fuzzer import tuning
 from forkhunt.fuzzer.faults import FaultGenerator, add_twins
 from forkhunt.fuzzer.header import assign_clients, choose_byzantine, create_cluster
+from forkhunt.fuzzer.request_generator import RequestGenerator
+from forkhunt.model.description import Description
 from forkhunt.model.groups import shuffle_nodes
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import MAX_HEIGHTS, Crash, Match, Scenario, add_rules
@@ -29,9 +31,11 @@ class Generator:
         names: Sequence[str],
         options: SearchOptions,
         releases: Mapping[str, Sequence[str]] = MappingProxyType({}),
+        descriptions: Sequence[Description] = (),
     ) -> None:
         self.random, self.protocol, self.names, self.options = random, protocol, names, options
         self._releases = releases
+        self.requests = RequestGenerator(random, descriptions)
 
     def choose_node_count(self) -> int:
         """Draw from the campaign's distribution, with room for every build."""
@@ -117,6 +121,8 @@ class Generator:
         # A long run always has transactions, since empty blocks hardly change the state.
         if random.random() < tuning.USUAL_PROBABILITY or scenario.heights > self.options.heights:
             scenario = protocol.generate_transactions(random, scenario)
+        if self.requests.has_requests and random.random() < tuning.USUAL_PROBABILITY:
+            scenario = self.requests.add_workload(scenario)
         has_schedules = random.random() < tuning.EVEN_PROBABILITY
         # Unrelated forgeries often derail a schedule.
         if scenario.byzantine and random.random() < (

@@ -45,6 +45,8 @@ class Mutator:
         return structs.replace(scenario, seed=generate_seed(random))
 
     def _mutate_payloads(self, scenario: Scenario) -> Scenario:
+        if self._generator.requests.has_requests:
+            return self._generator.requests.mutate_request(scenario)
         return self._protocol.mutate_payloads(self._random, scenario)
 
     def _delete_rules(self, scenario: Scenario) -> Scenario:

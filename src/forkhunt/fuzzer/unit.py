@@ -15,6 +15,7 @@ from forkhunt.model.work import AuditSample, ExploreRequest, FeedbackSources, Se
 from forkhunt.observers.constants import load_dictionary
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.observers.probing import has_no_reports
+from forkhunt.runtimes.descriptions import get_description
 from forkhunt.runtimes.work_clock import WorkBudget
 from forkhunt.simulator.releases import group_releases
 from forkhunt.simulator.result import RunResult
@@ -51,7 +52,8 @@ class SearchUnit:
     def create_generator(self, stage_name: str, options: SearchOptions) -> Generator:
         """Return the generator of one stage."""
         random, releases = self.create_random(stage_name), group_releases(self.simulator)
-        return Generator(random, self.simulator.protocol, tuple(releases), options, releases)
+        descriptions = list(filter(None, map(get_description, self.simulator.origin.runtimes.values())))
+        return Generator(random, self.simulator.protocol, tuple(releases), options, releases, descriptions)
 
     def run_upgrades(self) -> None:
         """Run each declared upgrade once. The gate needs that, and a short search can miss a pair."""

@@ -7,8 +7,9 @@ from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
-from forkhunt.model.description import Command, LogPatterns, Query, TransactionRequest, Variables
+from forkhunt.model.description import LogPatterns, Query, TransactionRequest, Variables
 from forkhunt.model.events import EventTrigger
+from forkhunt.model.requests import Command, RequestTemplate, Variable
 from forkhunt.model.revision import CURRENT_REVISION, Revision
 from forkhunt.model.scenario import MAX_HEIGHTS
 
@@ -26,6 +27,8 @@ class RpcPlan(NamedTuple):
     query: Query | None = None
     submit: TransactionRequest | None = None
     variables: Variables = MappingProxyType({})
+    requests: Mapping[str, RequestTemplate] = MappingProxyType({})
+    request_variables: Mapping[str, Variable] = MappingProxyType({})
 
 
 class Launch(NamedTuple):

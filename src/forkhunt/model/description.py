@@ -9,16 +9,21 @@ from typing import Annotated, Final, Literal
 from msgspec import Meta
 
 from forkhunt.model.documents import FieldError, KeyPath
+from forkhunt.model.events import ERROR_PREFIX, REPLY_PREFIX, REQUEST_PREFIX
+from forkhunt.model.request_validation import (
+    validate_identifiers,
+    validate_request_templates,
+    validate_request_variables,
+    validate_transport,
+)
+from forkhunt.model.requests import Command, DaemonRequest, Interval, RequestTemplate, Variable
 from forkhunt.model.scenario import MAX_HEIGHTS, Record
 from forkhunt.model.segment import VOTE_TYPES
+from forkhunt.model.templates import list_variable_names, validate_pattern, validate_template
 
-Interval = Annotated[int, Meta(ge=1, le=3_600_000)]
 # One node's template variables, by name. The plug-in's genesis has them for every node.
 Variables = Mapping[str, str]
-# The path of an executable in the build, and its arguments.
-Command = Annotated[tuple[str, ...], Meta(min_length=1)]
 
-TRANSACTION_VARIABLES: Final = ("transaction", "transaction_hex", "transaction_base64")
 MAX_VARIANTS: Final = 12
 _MAX_ROUND: Final = (1 << 32) - 1
 _POSITION_GROUPS: Final = {"height", "round"}
@@ -59,24 +64,14 @@ class LogPatterns(Record):
         return self.events | votes | {name: pattern for name, pattern in named.items() if pattern is not None}
 
 
-class DaemonRequest(Record):
-    """An HTTP request to `port` of the node (a POST if it has a `body`, and else a GET), or a `command`."""
-
-    port: Annotated[int, Meta(ge=1, le=65_535)] | None = None
-    path: Annotated[str, Meta(pattern=r"^/[!-~]*$")] | None = None
-    body: str | None = None
-    method: Annotated[str, Meta(pattern=r"^[A-Z]+$")] | None = None
-    command: Command = ()
-
-
-class ResultsQuery(DaemonRequest):
+class ResultsQuery(DaemonRequest, kw_only=True):
     """Asks for the execution results at `$height`. `field` and `pattern` are as in `Query`."""
 
     field: str | None = None
     pattern: str | None = None
 
 
-class Query(DaemonRequest):
+class Query(DaemonRequest, kw_only=True):
     """Asks for the value at `$height`. `field` is a dotted path in a JSON response; without it, the body.
 
     With a `pattern`, the value is its `value` group in that text, and no match means "not yet".
@@ -91,7 +86,7 @@ class Query(DaemonRequest):
     results: ResultsQuery | None = None
 
 
-class TransactionRequest(DaemonRequest):
+class TransactionRequest(DaemonRequest, kw_only=True):
     """Submits `$transaction`. With `interval_ms`, the nodes also take turns to get a generated one."""
 
     interval_ms: Interval | None = None
@@ -120,6 +115,18 @@ class Description(Record):
     log: LogPatterns = LogPatterns()
     query: Query | None = None
     submit: TransactionRequest | None = None
+    requests: Annotated[dict[str, RequestTemplate], Meta(max_length=256)] = {}
+    variables: Annotated[dict[str, Variable], Meta(max_length=256)] = {}
+    # Whether the daemon also runs as a cluster of one node.
+    single_node: bool = False
+
+    def list_event_names(self) -> list[str]:
+        """Return the events at which a rule can start: those of the log, and of each request."""
+        prefixes = REQUEST_PREFIX, REPLY_PREFIX, ERROR_PREFIX
+        return [
+            *self.log.get_event_patterns(),
+            *(prefix + name for name in self.requests for prefix in prefixes),
+        ]
 
     def get_variant(self, index: int) -> dict[str, str]:
         """Return the variables of variant `index`, modulo the number of `variants`."""
@@ -143,7 +150,7 @@ def read_position(match: re.Match[bytes], default_height: int = 0) -> tuple[int,
 
 def create_variables(description: Description, nodes: Sequence[Variables], index: int) -> dict[str, str]:
     """Return the variables of node `index`, with its lists. An unknown name in an item raises KeyError."""
-    variables = dict(nodes[index])
+    variables = {"node_count": str(len(nodes)), **nodes[index]}
     for name, node_list in description.lists.items():
         start = 0 if node_list.limit is None else index + 1
         members = [
@@ -162,9 +169,13 @@ def _list_requests(description: Description) -> dict[str, DaemonRequest]:
     return {key: request for key, request in requests.items() if request is not None}
 
 
+def _list_shared_names(description: Description) -> set[str]:
+    return {"node_count", *description.lists}.union(*description.variants)
+
+
 def _list_templates(description: Description) -> Iterator[tuple[KeyPath, str, set[str]]]:
     """Yield each template with its key, and the variables that it can use besides the node's own."""
-    lists = set(description.lists).union(*description.variants)
+    lists = _list_shared_names(description)
     for name, node_list in description.lists.items():
         yield ("lists", name, "item"), node_list.item, set()
     for key in "arguments", "directories", "disks":
@@ -175,11 +186,6 @@ def _list_templates(description: Description) -> Iterator[tuple[KeyPath, str, se
         yield from ((("setup", index), text, lists) for text in command)
     for index, process in enumerate(description.processes):
         yield from ((("processes", index, "command"), text, lists) for text in process.command)
-    for key, request in _list_requests(description).items():
-        names = TRANSACTION_VARIABLES if key == "submit" else ("height",)
-        yield (*key.split("."), "path"), request.path or "", lists.union(names)
-        yield from (((*key.split("."), "command"), text, lists.union(names)) for text in request.command)
-        yield (*key.split("."), "body"), request.body or "", lists.union(names)
 
 
 def validate_variables(description: Description, node: Variables, path: KeyPath) -> None:
@@ -188,38 +194,25 @@ def validate_variables(description: Description, node: Variables, path: KeyPath)
         known = sorted({*node, *names})
         if unknown := [name for name in Template(text).get_identifiers() if name not in known]:
             raise FieldError((*path, *key), f"unknown variable ${unknown[0]}; expected {', '.join(known)}")
-
-
-def validate_pattern(pattern: str | None, required: set[str], optional: set[str], path: KeyPath) -> None:
-    """Raise `FieldError` unless `pattern` is None, or has the `required` groups and only `optional` ones."""
-    if pattern is None:
-        return
-    try:
-        groups = set(re.compile(pattern.encode()).groupindex)
-    except (re.error, OverflowError, RecursionError) as error:
-        raise FieldError(path, f"invalid regular expression: {error}") from None
-    if missing := required - groups:
-        raise FieldError(path, f"the pattern needs the named group (?P<{min(missing)}>...)")
-    if unknown := groups - required - optional:
-        expected = ", ".join(sorted(required | optional))
-        raise FieldError(path, f"unknown named group {min(unknown)!r}; expected {expected}")
+    node_names = {*node, *_list_shared_names(description)}
+    for name, request in _list_requests(description).items():
+        own_name = "transaction" if name == "submit" else "height"
+        for key, text in request.list_templates():
+            validate_identifiers(text, {*node_names, own_name}, (*path, *name.split("."), *key))
+    validate_request_variables(description.requests, description.variables, node_names, path)
 
 
 def validate_description(description: Description, path: KeyPath) -> None:
     """Raise `FieldError` unless the description at `path` can start a daemon and observe its values."""
     for key, text, _ in _list_templates(description):
-        if not Template(text).is_valid() or "\0" in text:
-            raise FieldError(
-                (*path, *key), "expected $name, ${name} or $$ after each $, and no null character"
-            )
+        validate_template(text, (*path, *key))
+    validate_request_templates(description.requests, description.variables, path)
     for field in "files", "directories", "disks":
         for name in getattr(description, field):
             if not posixpath.isabs(name) or posixpath.normpath(name) != name:
                 raise FieldError((*path, field), f"expected a normalized absolute path, got {name!r}")
     for name, request in _list_requests(description).items():
-        http_fields = request.port, request.path, request.body, request.method
-        if any(http_fields) if request.command else None in http_fields[:2]:
-            raise FieldError((*path, *name.split(".")), "set either port and path, or only command")
+        validate_transport(request, (*path, *name.split(".")))
         if isinstance(request, Query | ResultsQuery):
             validate_pattern(request.pattern, {"value"}, set(), (*path, *name.split("."), "pattern"))
     for index, variant in enumerate(description.variants):
@@ -241,11 +234,10 @@ def validate_description(description: Description, path: KeyPath) -> None:
     for name, pattern in log.events.items():
         validate_pattern(pattern, set(), {"value", *_POSITION_GROUPS}, (*path, "log", "events", name))
     validate_pattern(query.skip if query else None, set(), set(), (*path, "query", "skip"))
-    if (
-        query is not None
-        and "height" not in Template(f"{query.path} {query.body} {query.command}").get_identifiers()
+    if query is not None and not any(
+        "height" in list_variable_names(text, {"height"}) for _, text in query.list_templates()
     ):
-        keys = "command" if query.command else "path or body"
+        keys = "command" if query.command else "tcp" if query.tcp else "path or body"
         raise FieldError((*path, "query"), f"{keys} must contain $height")
     for index, pattern in enumerate(log.votes):
         validate_pattern(pattern, {"value"}, _POSITION_GROUPS, (*path, "log", "votes", index))

@@ -16,6 +16,9 @@ FILE_OPERATIONS: Final = ("create", "write", "truncate", "before_sync", "sync", 
 
 # The argument of an EVENT record. The first two have text. ACCEPTANCE_EVENT follows a successful `submit`.
 LOG_EVENT, FILE_EVENT, TRIGGER_EVENT, ACCEPTANCE_EVENT, QUERY_START_EVENT, QUERY_END_EVENT = range(6)
+# A REQUEST_EVENT is named by one of the prefixes and a template. The text of a NOTE_EVENT is a `RequestNote`.
+REQUEST_EVENT, NOTE_EVENT, REQUESTS_END_EVENT = range(16, 19)
+REQUEST_PREFIX, REPLY_PREFIX, ERROR_PREFIX, CHECK_PREFIX = "request.", "reply.", "error.", "check."
 # As a SUBMIT payload, it makes an instance with a QUERY_START_EVENT read all heights again, and then write a
 # QUERY_END_EVENT. It is not UTF-8, so no transaction equals it.
 FINAL_QUERY_INPUT: Final = b"\xfffinal query"
@@ -54,7 +57,7 @@ class DaemonEvent(NamedTuple):
     """One event of a run, after `restart_count` crashes of `node`.
 
     For a file operation, `name` is the operation and `detail` the path. For a log line, they are the
-    name of its pattern and the `value` group.
+    name of its pattern and the `value` group. A request's event has its variables, or its reply.
     """
 
     time_ms: int
@@ -65,3 +68,8 @@ class DaemonEvent(NamedTuple):
     detail: str
     height: int
     round: int
+
+    @property
+    def is_request(self) -> bool:
+        """Whether the harness sent a request, or got its reply or error."""
+        return self.name.startswith((REQUEST_PREFIX, REPLY_PREFIX, ERROR_PREFIX, CHECK_PREFIX))

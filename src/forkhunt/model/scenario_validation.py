@@ -3,7 +3,6 @@
 from collections import Counter
 from collections.abc import Collection
 
-from forkhunt.model.description import validate_pattern
 from forkhunt.model.documents import FieldError, KeyPath, validate_version
 from forkhunt.model.events import FILE_OPERATIONS, get_trigger
 from forkhunt.model.protocol import Protocol
@@ -24,6 +23,7 @@ from forkhunt.model.scenario import (
     get_action,
     needs_message,
 )
+from forkhunt.model.templates import validate_pattern
 
 
 def validate_header(scenario: Scenario, protocol_name: str) -> None:

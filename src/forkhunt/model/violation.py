@@ -8,6 +8,7 @@ from msgspec import Struct
 
 EQUIVOCATION: Final = "equivocation"
 FINALIZE_QUORUM: Final = "finalize_quorum"
+LOST_WRITE: Final = "lost_write"
 # The height of a violation that can affect any height, such as one in an election.
 NO_HEIGHT: Final = 0
 

@@ -3,7 +3,8 @@
 from collections.abc import Collection, Sequence
 from typing import Final
 
-from forkhunt.model.events import DaemonEvent
+from forkhunt.model.events import CHECK_PREFIX, REPLY_PREFIX, DaemonEvent
+from forkhunt.runtimes.descriptions import get_description
 from forkhunt.simulator.simulator import Simulator
 
 _RECOVERY_CRASH: Final = "crash during recovery"
@@ -19,10 +20,17 @@ _DERIVED_STATES: Final = {
 
 
 def list_event_names(simulator: Simulator) -> list[str]:
-    """Return the names of the events that the descriptions of all builds have."""
+    """Return the names of the events that the descriptions of all builds have, and of their requests."""
     daemons = [getattr(runtime, "daemon", None) for runtime in simulator.origin.runtimes.values()]
     names = (set(daemon.log_patterns.get_event_patterns() if daemon else ()) for daemon in daemons)
-    return sorted(set.intersection(*names))
+    request_names = {
+        prefix + name
+        for description in filter(None, map(get_description, simulator.origin.runtimes.values()))
+        for name, template in description.requests.items()
+        for prefix in (REPLY_PREFIX, CHECK_PREFIX)[: 1 + (template.check is not None)]
+        if template.weight
+    }
+    return sorted(set.intersection(*names) | request_names)
 
 
 def _find_lock_states(events: Sequence[DaemonEvent]) -> set[str]:
@@ -47,7 +55,11 @@ def _find_lock_states(events: Sequence[DaemonEvent]) -> set[str]:
 def _has_recovery_crash(events: Sequence[DaemonEvent]) -> bool:
     """Test whether a restarted node crashed again before it logged any event."""
     instances = {(event.node, event.restart_count) for event in events}
-    recovered = {(event.node, event.restart_count) for event in events if not event.is_file_operation}
+    recovered = {
+        (event.node, event.restart_count)
+        for event in events
+        if not (event.is_file_operation or event.is_request)
+    }
     return any(count and (node, count + 1) in instances for node, count in instances - recovered)
 
 

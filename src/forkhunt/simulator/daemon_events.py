@@ -1,7 +1,14 @@
 """Reads the events of described daemons from a run's records."""
 
 from forkhunt.model import abi
-from forkhunt.model.events import ACCEPTANCE_EVENT, EVENT_HEADER, FILE_EVENT, LOG_EVENT, DaemonEvent
+from forkhunt.model.events import (
+    ACCEPTANCE_EVENT,
+    EVENT_HEADER,
+    FILE_EVENT,
+    LOG_EVENT,
+    REQUEST_EVENT,
+    DaemonEvent,
+)
 from forkhunt.simulator.memory import KernelMemory
 from forkhunt.simulator.state import NONE, START_RULE
 
@@ -9,13 +16,13 @@ _FIELDS = ["header", "address", "time", "node", "state_code", "height", "round_n
 
 
 def read_daemon_events(memory: KernelMemory) -> tuple[DaemonEvent, ...]:
-    """Return the named log lines and the file operations of the run in `memory`, in time order."""
+    """Return the named log lines, requests and file operations of the run in `memory`, in time order."""
     records, arena, arena_address = memory.get_records(), memory.arena.data, memory["arena_address"]
     events = []
     for header, address, time_ms, node, restart_count, *position in records[records["kind"] == abi.EVENT][
         _FIELDS
     ].tolist():
-        if header >> 16 & 0xFFFF not in (LOG_EVENT, FILE_EVENT):
+        if header >> 16 & 0xFFFF not in (LOG_EVENT, FILE_EVENT, REQUEST_EVENT):
             continue
         start = address - arena_address
         text = str(arena[start + EVENT_HEADER.size : start + (header >> 32)], errors="replace")

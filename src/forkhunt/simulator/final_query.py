@@ -1,6 +1,7 @@
 """Extends a run until each daemon's `query` has read all heights again: a daemon can rewrite one."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from itertools import product
 from typing import Final
 
 from forkhunt.model import abi
@@ -39,17 +40,22 @@ def _select_running(memory: KernelMemory, instances: set[tuple[int, int]]) -> se
     }
 
 
-def run_final_queries(run: Run, reason: int, advance: Callable[[], int]) -> int:
-    """Continue `run`, which ended for `reason`, with calls of `advance`. Return the reason of its new end."""
-    memory = run.memory
-    pending = _select_running(memory, _find_instances(memory, QUERY_START_EVENT, 0))
-    # A run that has diverged keeps its trace digest, which stored findings have.
-    if not pending or judge_run(run).divergences:
-        return reason
-    for node, _ in sorted(pending):
-        _submit_input(memory.states, node, get_address(FINAL_QUERY_INPUT), len(FINAL_QUERY_INPUT))
-    stop_event_count = memory["stop_event_count"]
-    end_ms = memory["now"] + STALL_TIMEOUT_MS + _HEIGHT_TIMEOUT_MS * memory["highest_height"]
+def exchange_inputs(
+    run: Run,
+    instances: set[tuple[int, int]],
+    inputs: Iterable[bytes],
+    end_event: int,
+    timeout_ms: int,
+    advance: Callable[[], int],
+) -> int | None:
+    """Hand `inputs` to `instances`, and continue `run` until each has `end_event` or has stopped.
+
+    Return the kernel's reason if the run is out of space, or has reached a limit of its caller.
+    """
+    memory, pending = run.memory, instances
+    for payload, (node, _) in product(inputs, sorted(pending)):
+        _submit_input(memory.states, node, get_address(payload), len(payload))
+    stop_event_count, end_ms = memory["stop_event_count"], memory["now"] + timeout_ms
     memory["unfinished_count"] += 1
     memory["quiet_time"], memory["ignores_conflict"] = end_ms, 1
     while pending and memory["now"] < end_ms:
@@ -59,6 +65,19 @@ def run_final_queries(run: Run, reason: int, advance: Callable[[], int]) -> int:
         if step_reason == TIMED_OUT:
             break
         if step_reason != STOPPED or memory["event_count"] < next_event_count:
-            return step_reason  # The run is out of space, or has reached a limit of its caller.
-        pending = _select_running(memory, pending) - _find_instances(memory, QUERY_END_EVENT, first_record)
-    return reason
+            return step_reason
+        pending = _select_running(memory, pending) - _find_instances(memory, end_event, first_record)
+    memory["stop_event_count"] = stop_event_count
+    return None
+
+
+def run_final_queries(run: Run, reason: int, advance: Callable[[], int]) -> int:
+    """Continue `run`, which ended for `reason`, with calls of `advance`. Return the reason of its new end."""
+    memory = run.memory
+    pending = _select_running(memory, _find_instances(memory, QUERY_START_EVENT, 0))
+    # A run that has diverged keeps its trace digest, which stored findings have.
+    if not pending or judge_run(run).divergences:
+        return reason
+    timeout_ms = STALL_TIMEOUT_MS + _HEIGHT_TIMEOUT_MS * memory["highest_height"]
+    stop_reason = exchange_inputs(run, pending, [FINAL_QUERY_INPUT], QUERY_END_EVENT, timeout_ms, advance)
+    return reason if stop_reason is None else stop_reason

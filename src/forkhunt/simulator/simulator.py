@@ -18,6 +18,7 @@ from forkhunt.runtimes.work_clock import TICKS_ADDRESS, TICKS_PER_WORK, charge_w
 from forkhunt.simulator import entries, state
 from forkhunt.simulator.checkpoints import Checkpoint
 from forkhunt.simulator.final_query import run_final_queries
+from forkhunt.simulator.final_requests import finish_requests
 from forkhunt.simulator.memory import KernelMemory
 from forkhunt.simulator.publication import PublishedRun, publish_observation
 from forkhunt.simulator.result import RunResult
@@ -118,7 +119,8 @@ class Simulator:
             advance = partial(self._advance, run, stop_ticks, on_step, traced_node)
             run.deferred_errors = []
             if (reason := advance()) in (state.FINISHED, state.TIMED_OUT) and self.protocol.has_connections:
-                reason = run_final_queries(run, reason, advance)
+                stop_reason = finish_requests(run, advance)
+                reason = run_final_queries(run, reason, advance) if stop_reason is None else stop_reason
             return _observe_run(run, reason, observers)
 
     def resume(

@@ -17,6 +17,7 @@ from forkhunt.simulator import state
 from forkhunt.simulator.daemon_events import read_accepting_nodes, read_daemon_events, read_start_times
 from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.kernel import STALL_TIMEOUT_MS
+from forkhunt.simulator.lost_writes import find_lost_write
 from forkhunt.simulator.memory import read_payload
 from forkhunt.simulator.oracle import FaultModel, Finalization, Judgement, Wipe, judge_finalizations
 from forkhunt.simulator.result import Ending, RunResult
@@ -231,6 +232,8 @@ def summarize_run(run: Run, reason: int) -> RunResult:
     judgement = judge_run(run)
     fork_heights = [fork.height for fork in (*judgement.divergences, *judgement.over_budget_forks)]
     log = KernelStepLog(run, fork_heights + [report.height for report in judgement.contradictions])
+    # A fork loses the writes of one side, and its finding says more.
+    lost_writes = find_lost_write(run) if run.protocol.has_connections and not judgement.divergences else []
     return RunResult(
         ending=ending,
         divergences=judgement.divergences,
@@ -247,7 +250,7 @@ def summarize_run(run: Run, reason: int) -> RunResult:
         },
         step_digests=memory.step_digests[: memory["step_count"]].tobytes(),
         features=tuple(memory.new_features[: memory["feature_count"]].tolist()),
-        violations=tuple(run.protocol.find_violations(run.scenario, log)),
+        violations=(*run.protocol.find_violations(run.scenario, log), *lost_writes),
         output_size=int(nodes["output_size"].sum()),
         over_budget_forks=judgement.over_budget_forks,
         is_truncated=is_truncated,

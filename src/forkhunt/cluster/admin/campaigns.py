@@ -20,7 +20,8 @@ from forkhunt.cluster.api import (
 from forkhunt.files.loading import load_campaign, load_scenario
 from forkhunt.files.plugins import load_protocol
 from forkhunt.model.build import Build
-from forkhunt.model.campaign import parse_duration
+from forkhunt.model.campaign import Campaign, parse_duration
+from forkhunt.model.documents import FieldError
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.work import Strategy
@@ -48,8 +49,22 @@ def load_spec(
     if duration_s is None and scenario_count is None:
         duration_s, scenario_count = campaign.duration_s, campaign.scenarios
     build_set = create_build_set(campaign.protocol, load_protocol(campaign.protocol).version, builds)
+    if any(build.daemon and build.daemon.requests for build in campaign.builds.values()):
+        _try_requests(path, campaign, builds)
     seed = campaign.seed if seed is None else seed
     return CampaignSpec(build_set, duration_s, scenario_count, seed, search, campaign.gate), builds
+
+
+def _try_requests(path: Path, campaign: Campaign, builds: Mapping[str, Build]) -> None:
+    # Importing the simulator takes a second, which other campaigns do not need here.
+    from forkhunt.fuzzer.request_trials import try_requests
+    from forkhunt.simulator.simulator import create_simulator
+
+    simulator = create_simulator(load_protocol(campaign.protocol), builds)
+    try:
+        try_requests(simulator, min(campaign.search.node_counts))
+    except FieldError as error:
+        raise InputError(f"{path}: {error}") from None
 
 
 def create_build_set(protocol: str, protocol_version: int, builds: Mapping[str, Build]) -> BuildSet:

@@ -5,8 +5,14 @@ from typing import Final
 from forkhunt.model import segment
 from forkhunt.model.events import FINAL_QUERY_INPUT
 from forkhunt.model.formatter import Formatter
+from forkhunt.model.request_records import FINISH_REQUESTS_INPUT, ReadBack, decode_request_input
+from forkhunt.model.requests import Request
 
 _SHOWN_LENGTH: Final = 64
+_INPUT_NAMES: Final = {
+    FINAL_QUERY_INPUT: "a query of all heights",
+    FINISH_REQUESTS_INPUT: "the end of the requests",
+}
 _FLAG_NAMES: Final = {
     segment.SYN: "SYN",
     segment.FIN: "FIN",
@@ -36,7 +42,14 @@ class DaemonFormatter(Formatter):
         return _FLAG_NAMES.get(flags, "data" if len(data) > segment.DATA_OFFSET else "ACK")
 
     def format_transaction(self, data: bytes) -> str:
-        return "a query of all heights" if data == FINAL_QUERY_INPUT else format_text(data)
+        match decode_request_input(data):
+            case Request(name, variables, delay_ms):
+                settings = ", ".join(f"{key} = {value!r}" for key, value in variables.items())
+                text = f"the request {name}" + f" ({settings})" * bool(settings)
+                return text + f", to send {delay_ms} ms later" * bool(delay_ms)
+            case ReadBack(request=name):
+                return f"an acknowledged {name} to read back"
+        return _INPUT_NAMES.get(data) or format_text(data)
 
     def format_value(self, value: bytes) -> str:
         return format_text(value)

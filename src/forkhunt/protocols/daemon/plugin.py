@@ -11,13 +11,23 @@ from forkhunt.model import segment
 from forkhunt.model.description import MAX_VARIANTS
 from forkhunt.model.events import get_trigger
 from forkhunt.model.formatter import Formatter
-from forkhunt.model.protocol import OTHER_DECISION, HeaderLayout, History, Protocol, SectorLayout
+from forkhunt.model.protocol import (
+    OTHER_DECISION,
+    HeaderLayout,
+    History,
+    PayloadFeatures,
+    Protocol,
+    SectorLayout,
+)
+from forkhunt.model.request_records import encode_request
+from forkhunt.model.requests import Request, get_request
 from forkhunt.model.scenario import Count, Match, Record, Scenario, Submit, add_rules
-from forkhunt.model.violation import StepLog, Violation
+from forkhunt.model.violation import LOST_WRITE, StepLog, Violation
 from forkhunt.protocols.bft.monitor.monitor import ALL_RULES, MonitorOptions, check_logged_votes
 from forkhunt.protocols.bft.monitor.state import RULE_DESCRIPTIONS
 from forkhunt.protocols.daemon.formatter import DaemonFormatter, format_text
 from forkhunt.protocols.daemon.leaders import find_second_leader
+from forkhunt.protocols.daemon.simplification import simplify_requests
 
 # Few keys, so that transactions overwrite each other and their order matters.
 _KEY_COUNT: Final = 4
@@ -61,11 +71,14 @@ class DescribedProtocol(Protocol):
     # Production software relies on atomic sectors, and calls a partly written one corruption.
     sector_layout = SectorLayout(512, _FILE_HEADER_SIZE)
     has_connections = True
-    rule_descriptions = RULE_DESCRIPTIONS | {"single_leader": "A term has at most one leader."}
+    rule_descriptions = RULE_DESCRIPTIONS | {
+        "single_leader": "A term has at most one leader.",
+        LOST_WRITE: "A node that has caught up has every acknowledged write that no later request replaced.",
+    }
     monitor_options = MonitorOptions()
     has_file_system = True
     genesis_type = DaemonGenesis
-    transaction_type = str
+    transaction_type = str | Request
 
     def get_fault_limit(self, total_weight: int) -> int:
         return 0
@@ -97,9 +110,16 @@ class DescribedProtocol(Protocol):
         # Each attempt costs a run, and few descriptions have more variants than these.
         for variant in range(min(scenario.genesis.variant if scenario.genesis else 0, 4)):
             yield structs.replace(scenario, genesis=DaemonGenesis(variant))
+        yield from simplify_requests(scenario)
+
+    def describe_payloads(self, scenario: Scenario) -> PayloadFeatures:
+        requests = enumerate(map(get_request, scenario.rules))
+        by_rule = {index: frozenset({f"request {item.request}"}) for index, item in requests if item}
+        return PayloadFeatures(frozenset(), by_rule)
 
     def encode_transactions(self, scenario: Scenario) -> list[bytes]:
-        return [rule.transaction.encode() for rule in scenario.rules if isinstance(rule, Submit)]
+        transactions = (rule.transaction for rule in scenario.rules if isinstance(rule, Submit))
+        return [item.encode() if isinstance(item, str) else encode_request(item) for item in transactions]
 
     def has_forged_signature(self, scenario: Scenario, history: History, data: bytes) -> bool:
         return segment.has_valid_checksum(data)

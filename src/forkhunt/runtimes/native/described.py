@@ -78,7 +78,9 @@ class DescribedDaemon(Daemon):
             addresses=[Address(node["host"], 0) for node in decoded.nodes],
             environment={expand(name): expand(text) for name, text in description.environment.items()},
             heights=decoded.heights,
-            rpc=RpcPlan(description.query, description.submit, variables),
+            rpc=RpcPlan(
+                description.query, description.submit, variables, description.requests, description.variables
+            ),
             triggers=decoded.triggers,
             revision=decoded.get_revision(),
             disks=tuple(map(expand, description.disks)),

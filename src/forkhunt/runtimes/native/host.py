@@ -23,9 +23,11 @@ from forkhunt.runtimes.native.linux.sockets import DatagramSocket, Socket
 from forkhunt.runtimes.native.linux.streams import connect_streams
 from forkhunt.runtimes.native.outbox import Outbox
 from forkhunt.runtimes.native.process_group import ProcessGroup
+from forkhunt.runtimes.native.requests import RequestSender
 from forkhunt.runtimes.native.rpc import RpcClient
 from forkhunt.runtimes.native.scheduler import MILLISECOND_NS
 from forkhunt.runtimes.native.tcp import MAX_DATA_SIZE, Connection
+from forkhunt.runtimes.native.workload import Workload
 
 # The period of delayed acknowledgments and retransmission checks. One timer serves all connections.
 _TICK_NS: Final = 100 * MILLISECOND_NS
@@ -69,9 +71,10 @@ class Host:
         self.get_time = scheduler.get_time
         # The clock is set only when the first step runs.
         scheduler.deadlines[self._set_id_prefix] = 0
-        self._rpc = RpcClient(
-            self._launch, self._index, self._outbox, self._console, processes, self._find_local_listener
-        )
+        launch, outbox, console = self._launch, self._outbox, self._console
+        sender = RequestSender(launch.rpc.variables, processes, self._find_local_listener)
+        self._rpc = RpcClient(launch, self._index, outbox, console, scheduler, sender)
+        self._workload = Workload(launch, self._seed, sender, scheduler, outbox, console)
 
     def _create_id(self) -> int:
         self._endpoint_count += 1
@@ -199,7 +202,8 @@ class Host:
         if sender is None and message == FINAL_QUERY_INPUT:
             self._rpc.start_final_query()
         elif sender is None:
-            self._rpc.submit_transaction(message)
+            if not self._workload.take_input(message):
+                self._rpc.submit_transaction(message)
         elif len(message) >= DATA_OFFSET and has_valid_checksum(message):
             self._handle_segment(sender, message)
         else:

@@ -3,21 +3,18 @@
 It is on the node's own host, so no network rule affects it, and it pauses and restarts with the node.
 """
 
-import base64
 import re
 import zlib
 from collections import deque
 from collections.abc import Callable
-from decimal import MAX_PREC, Context, Decimal, Inexact
 from hashlib import sha256
-from string import Template
-from typing import Any, Final
+from typing import Final
 
 import msgspec
 
 from forkhunt.model import abi
 from forkhunt.model.daemon import Launch
-from forkhunt.model.description import DaemonRequest, Query, ResultsQuery
+from forkhunt.model.description import Query, ResultsQuery
 from forkhunt.model.events import (
     ACCEPTANCE_EVENT,
     CURRENT_HEIGHT,
@@ -28,18 +25,17 @@ from forkhunt.model.events import (
     QUERY_END_EVENT,
     QUERY_START_EVENT,
 )
+from forkhunt.model.requests import DaemonRequest
 from forkhunt.model.revision import Revision
-from forkhunt.model.segment import NON_STRING, RESULTS_TYPE_SHIFT, STRING, UNTYPED
+from forkhunt.model.segment import RESULTS_TYPE_SHIFT, UNTYPED
 from forkhunt.runtimes.interface import StepError
 from forkhunt.runtimes.native.console import Console
 from forkhunt.runtimes.native.described import encode_finalization
-from forkhunt.runtimes.native.errors import ClientError
-from forkhunt.runtimes.native.linux.sockets import Socket
 from forkhunt.runtimes.native.lost_heights import LostHeights
 from forkhunt.runtimes.native.outbox import Outbox
-from forkhunt.runtimes.native.process_group import ProcessGroup
-from forkhunt.runtimes.native.requests import LOGGED_BODY_SIZE, Call, CommandCall, HttpCall, Response
-from forkhunt.runtimes.native.scheduler import MILLISECOND_NS, SECOND_NS
+from forkhunt.runtimes.native.requests import LOGGED_BODY_SIZE, Call, RequestSender, Response
+from forkhunt.runtimes.native.responses import select_value
+from forkhunt.runtimes.native.scheduler import MILLISECOND_NS, SECOND_NS, ThreadScheduler
 
 _QUERY_TIMEOUT_NS: Final = 5 * SECOND_NS
 # After the final query has skipped a height, it retries the next one for this long.
@@ -48,42 +44,6 @@ _NEXT_HEIGHT_RETRY_NS: Final = SECOND_NS
 _RETRY_INTERVAL_NS: Final = 100 * MILLISECOND_NS
 # After a `log.applied` line, the daemon gets this long to finish its syncs. It is within the same step.
 _APPLY_DELAY_NS: Final = MILLISECOND_NS // 2
-# Enough for any double. It bounds how much an exponent can expand a response.
-_MAX_INTEGER_DIGITS: Final = 309
-_EXACT_CONTEXT: Final = Context(prec=MAX_PREC, traps=[Inexact])
-
-
-def _decode_number(text: str) -> float | msgspec.Raw:
-    """Return the JSON number `text` in a form that is equal exactly for equal numbers."""
-    number = _EXACT_CONTEXT.create_decimal(text)
-    if number == number.to_integral_value() and (not number or number.adjusted() < _MAX_INTEGER_DIGITS):
-        return int(number)
-    if Decimal(repr(float(text))) == number:
-        return float(text)
-    return msgspec.Raw(str(number.normalize(_EXACT_CONTEXT)).encode())
-
-
-_JSON_DECODER: Final = msgspec.json.Decoder(float_hook=_decode_number)
-
-
-def _select_value(body: bytes, field: str | None, revision: Revision) -> tuple[bytes | None, int]:
-    """Return the `field` of the JSON `body` in a canonical form, or None if absent or null, and its type."""
-    if field is None:
-        return body, UNTYPED
-    try:
-        decoder = _JSON_DECODER if revision >= Revision.NORMALIZED_NUMBERS else msgspec.json
-        value: Any = decoder.decode(body)
-        for key in field.split(".") if field else ():
-            value = value[int(key) if isinstance(value, list) else key]
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, Inexact):
-        raise ClientError("malformed report: the response to the query is not JSON") from None
-    except (LookupError, TypeError, ValueError):
-        return None, UNTYPED
-    if value is None:
-        return None, UNTYPED
-    if isinstance(value, str):
-        return value.encode(), STRING
-    return msgspec.json.encode(value, order="sorted"), NON_STRING
 
 
 class RpcClient:
@@ -95,11 +55,10 @@ class RpcClient:
         index: int,
         outbox: Outbox,
         console: Console,
-        processes: ProcessGroup,
-        find_listener: Callable[[int], Socket | None],
+        scheduler: ThreadScheduler,
+        sender: RequestSender,
     ) -> None:
-        self._launch, self._index, self._outbox, self._find_listener = launch, index, outbox, find_listener
-        self._processes, scheduler = processes, processes.daemon.scheduler
+        self._launch, self._index, self._outbox, self._sender = launch, index, outbox, sender
         self._deadlines, self._get_time = scheduler.deadlines, scheduler.get_time
         self._console = console
         self._last_errors: dict[str, str] = {}
@@ -129,21 +88,16 @@ class RpcClient:
             self._workload_interval_ns = self._submission.interval_ms * MILLISECOND_NS
             self._deadlines[self._generate_transaction] = 0
 
-    def _send(self, request: DaemonRequest, on_end: Callable[[Call], None], **variables: str) -> Call | None:
+    def _send(self, request: DaemonRequest, on_end: Callable[[Call], None], **values: bytes) -> Call | None:
         """Return the call, or None if the node cannot take it yet."""
-
-        def expand(text: str | None) -> str:
-            return Template(text or "").substitute(self._launch.rpc.variables, **variables)
-
-        if request.port is None:
-            command = list(map(expand, request.command))
-            return None if self._processes.is_full() else CommandCall(self._processes, command, on_end)
-        if (listener := self._find_listener(request.port)) is None:
-            key = "submit" if request is self._submission else "query"
+        key = "submit" if request is self._submission else "query"
+        try:
+            call = self._sender.start_call(request, values, on_end)
+        except ValueError as error:
+            raise StepError(f"daemon.{key}: {error}") from None
+        if call is None and request.port is not None:
             self._log_error(key, f"port {request.port} does not listen")
-            return None
-        method = request.method or ("GET" if request.body is None else "POST")
-        return HttpCall(listener, method, expand(request.path), expand(request.body).encode(), on_end)
+        return call
 
     def _add_event(self, event: int, round_number: int = 0) -> None:
         self._outbox.add_events([(event, EVENT_HEADER.pack(NO_TRIGGER, CURRENT_HEIGHT, round_number))])
@@ -183,7 +137,7 @@ class RpcClient:
             del self._deadlines[self._send_query]
             return
         self._has_applied = False
-        self._call = self._send(self._get_request(), self._finish_query, height=str(self._height))
+        self._call = self._send(self._get_request(), self._finish_query, height=b"%d" % self._height)
         if self._call is None and self._has_stopped_retrying():
             self._skip_height()
         delay_ns = _QUERY_TIMEOUT_NS if self._call else self._query.interval_ms * MILLISECOND_NS
@@ -222,7 +176,7 @@ class RpcClient:
         has_answer = response.is_success and (body or not request.command)
         revision, value, value_type = self._launch.revision, None, UNTYPED
         if has_answer:
-            value, value_type = _select_value(body, request.field, revision)
+            value, value_type = select_value(body, request.field, revision)
         if request.pattern is not None or revision < Revision.VALUE_TYPES:
             value_type = UNTYPED
         if value is not None and request.pattern is not None:
@@ -279,12 +233,7 @@ class RpcClient:
 
     def _send_transaction(self, transaction: bytes) -> Call | None:
         assert self._submission is not None
-        variables = {
-            "transaction": transaction.decode(errors="replace"),
-            "transaction_hex": transaction.hex(),
-            "transaction_base64": base64.b64encode(transaction).decode(),
-        }
-        return self._send(self._submission, self._finish_submission, **variables)
+        return self._send(self._submission, self._finish_submission, transaction=transaction)
 
     def _send_transactions(self) -> None:
         del self._deadlines[self._send_transactions]

@@ -63,7 +63,7 @@ def load_program(
         entry = interpreter_base + interpreter.entry
 
     variables = [f"{name}={value}" for name, value in {**_ENVIRONMENT, **environment}.items()]
-    strings = [text.encode() + b"\0" for text in (*command, *variables)]
+    strings = [text.encode(errors="surrogateescape") + b"\0" for text in (*command, *variables)]
     data = entropy + b"".join(strings)
     data_address = CLIENT_END - len(data) & -16
     addresses = list(accumulate(map(len, strings[:-1]), initial=data_address + len(entropy)))

@@ -1,0 +1,69 @@
+"""What the simulator and a node exchange about requests: SUBMIT payloads, and the notes in EVENT records."""
+
+import zlib
+from typing import Final, Literal
+
+import msgspec
+from msgspec import Struct
+
+from forkhunt.model.requests import Request
+
+# No transaction starts with either, because neither is UTF-8.
+_REQUEST_PREFIX: Final = b"\xfe"
+_READ_BACK_PREFIX: Final = b"\xfd"
+# As a SUBMIT payload, it makes an instance write a REQUESTS_END_EVENT once no request is pending.
+FINISH_REQUESTS_INPUT: Final = b"\xfffinish requests"
+
+
+class ReadBack(Struct):
+    """Asks a node for the check of an acknowledged `request`, with the `values` that its variables had."""
+
+    request_id: str
+    request: str
+    values: dict[str, bytes]
+
+
+class Sent(Struct, tag=True):
+    """A node has sent a request that can change the keys that match the globs `keys`."""
+
+    request_id: str
+    keys: list[str]
+
+
+class Acknowledged(Struct, tag=True):
+    """A `request` has succeeded. `summary` shows its variables, and `read_back` is empty without a check."""
+
+    request_id: str
+    request: str
+    summary: str
+    read_back: bytes
+
+
+class Checked(Struct, tag=True):
+    """A node has read a write back, and got `reply`. Only one that had caught up can have "lost" it."""
+
+    request_id: str
+    outcome: Literal["present", "lost", "unknown"]
+    reply: str
+
+
+RequestNote = Sent | Acknowledged | Checked
+
+
+def encode_request(request: Request) -> bytes:
+    """Return the SUBMIT payload of a rule that sends `request`."""
+    return _REQUEST_PREFIX + msgspec.json.encode(request, order="deterministic")
+
+
+def encode_read_back(read_back: ReadBack) -> bytes:
+    """Return the SUBMIT payload for `read_back`. The padding of large unique values compresses well."""
+    return _READ_BACK_PREFIX + zlib.compress(msgspec.msgpack.encode(read_back))
+
+
+def decode_request_input(payload: bytes) -> Request | ReadBack | None:
+    """Return what the SUBMIT `payload` asks for, or None for any other payload."""
+    if payload.startswith(_REQUEST_PREFIX):
+        return msgspec.json.decode(payload[1:], type=Request)
+    if payload.startswith(_READ_BACK_PREFIX):
+        return msgspec.msgpack.decode(zlib.decompress(payload[1:]), type=ReadBack)
+    return None
