@@ -20,6 +20,7 @@ from forkhunt.fuzzer.request_generator import RequestGenerator
 from forkhunt.model.events import CHECK_PREFIX, REPLY_PREFIX, REQUEST_PREFIX, DaemonEvent
 from forkhunt.model.groups import shuffle_nodes, sort_nodes, take_within
 from forkhunt.model.protocol import Protocol
+from forkhunt.model.requests import get_request
 from forkhunt.model.scenario import Crash, Match, Nodes, Partition, Rule, Scenario, Submit, add_rules
 from forkhunt.simulator.result import RunResult
 
@@ -113,9 +114,10 @@ class EventFaultGenerator:
         """Return the events of all nodes from each request until soon after its end, by template and kind."""
         effects: dict[Hashable, list[DaemonEvent]] = defaultdict(list)
         end_times: dict[str, float] = {}
+        names = {request.request for request in map(get_request, self._scenario.rules) if request}
         for event in self._events:
             name = event.name.partition(".")[2]
-            if event.is_request:
+            if event.is_request and name in names:
                 end_times[name] = event.time_ms + (
                     ROUND_MS if event.name.startswith(REQUEST_PREFIX) else _EFFECT_MS
                 )
