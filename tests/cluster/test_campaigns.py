@@ -1,11 +1,15 @@
 """Whole campaigns, with real agents and executor processes."""
 
+import asyncio
+import threading
+
 import pytest
-from cluster_harness import ThreadCluster, get_codes
-from fake_engine import Behavior, FakeEngine
+from cluster_harness import STORAGE_NODES, TIMEOUT_S, ThreadCluster, get_codes, wait_until
+from fake_engine import Behavior, FakeEngine, write_builds
 
 from forkhunt.cluster import api, tasks
 from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.replication.builds import BuildCache
 from forkhunt.model.campaign import GateOptions
 
 
@@ -96,3 +100,26 @@ def test_open_campaigns_take_turns_on_one_executor(cluster, worker):
         worker.complete_unit(unit := worker.take_task(tasks.ExploreTask))
         served.append(unit.campaign)
     assert served == 2 * campaigns
+
+
+def test_late_copy_of_a_start_does_not_cost_a_campaign_its_turn(cluster, worker, monkeypatch):
+    """A slow request to start a campaign is also sent to the next coordinator, and both save it."""
+    first_caches, is_released, save_build = [], threading.Event(), BuildCache.save_build
+
+    async def delay_first_start(self, digest):
+        if not first_caches:
+            first_caches.append(self)
+            await asyncio.to_thread(is_released.wait, TIMEOUT_S)
+        await save_build(self, digest)
+
+    for build in write_builds(cluster.directory / "inputs", Behavior()).values():
+        path = f"/v1/builds/{build.digest}"
+        cluster.send_request("coordinator-0", "admin", "PUT", path, build.path.read_bytes())
+    for name in STORAGE_NODES:
+        wait_until(lambda name=name: len(cluster.inspect_storage(name).builds) == 2)
+    monkeypatch.setattr(BuildCache, "save_build", delay_first_start)
+    campaigns = [cluster.start_campaign(seed=seed) for seed in range(2)]
+    record_count = sum(cluster.admin.get_health().lengths.values())
+    is_released.set()
+    wait_until(lambda: sum(cluster.admin.get_health().lengths.values()) > record_count)
+    assert worker.take_task(tasks.ExploreTask).campaign == campaigns[0]

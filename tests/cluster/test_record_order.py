@@ -7,6 +7,7 @@ from itertools import chain
 from typing import Any, NamedTuple
 
 import fake_engine
+import msgspec
 import pytest
 from cluster_harness import TIMEOUT_S, ScriptedWorker
 from msgspec import msgpack
@@ -313,3 +314,42 @@ def test_repeated_parts_of_unequal_sizes_are_never_overcounted(seed):
             total += counter.complete_unit("unit", range(part, part + 1), count := generator.randrange(50))
             counts[part] = max(count, counts.get(part, 0))
             assert total <= sum(counts.values())
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_interval_set_agrees_with_a_set_of_integers(seed):
+    generator, intervals, expected = random.Random(seed), seeds.IntervalSet(), set()
+    for _ in range(40):
+        added = range(start := generator.randrange(100), start + generator.randrange(1, 9))
+        assert intervals.add_interval(added.start, added.stop) == len(expected.intersection(added))
+        expected.update(added)
+        assert intervals.bounds == [n for n in range(110) if (n in expected) != (n - 1 in expected)]
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_total_of_repeated_parts_does_not_depend_on_their_order(seed):
+    generator = random.Random(seed)
+    units = [
+        (stream, range(start, start + 7), generator.randrange(100))
+        for stream in STREAMS
+        for start in generator.sample(range(5_000 + stream % 7, 5_700, 7), 50)
+    ]
+    totals = set()
+    for _ in range(5):
+        generator.shuffle(units)
+        counter = seeds.ScenarioCounter()
+        totals.add(sum(counter.add_parts(*unit) for unit in units))
+    assert len(totals) == 1
+
+
+def test_counter_of_hour_72_is_as_small_as_that_of_hour_1():
+    """Each unit rewrites its block, so the block's size is the cost of a unit."""
+
+    def measure_size(hour):
+        counter, first_part = seeds.ScenarioCounter(), hour * 300_000 * 64
+        for index in range(200):
+            # Two schedulers alternate.
+            counter.add_parts(index % 2, range(first_part + 64 * index, first_part + 64 * index + 64), 7_000)
+        return len(msgspec.msgpack.encode(counter))
+
+    assert measure_size(72) <= measure_size(1) < 100

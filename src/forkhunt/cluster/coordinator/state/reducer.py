@@ -51,8 +51,10 @@ def apply_record(state: CoordinatorState, position: Position, record: records.Lo
         return
     match record:
         case records.CampaignStarted():
+            # A hedged request can save a second copy late, which must not cost the campaign its turn.
+            if record.id not in state.campaigns:
+                state.hints.queue_campaign(record.id)
             _start_campaign(state, record)
-            state.hints.queue_campaign(record.id)
             for builds in state.builds.values() if record.spec.gate.blocking_reports else ():
                 report_records.keep_blocking_reports(state, builds)
         case records.CampaignClosed():
@@ -296,7 +298,9 @@ def _count_unit(
     if isinstance(task, ExploreTask):
         parts = range(task.first_part, task.first_part + task.part_count)
         stream = campaign.unique_scenarios.streams[task.id]
-        counts = {FIRED_FAULTS_KEY: sum(statistics.get_fault_counts().values()), **statistics.compared_counts}
+        # A client that `statistics` omits would leave a permanent gap in its counter's `completed_parts`.
+        counts = dict.fromkeys(campaign.spec.build_set.builds, 0) | statistics.compared_counts
+        counts[FIRED_FAULTS_KEY] = sum(statistics.get_fault_counts().values())
         for key, count in counts.items():
             counter = campaign.distinct_counters.setdefault(key, ScenarioCounter())
             repeated_count = count - counter.add_parts(stream, parts, count)

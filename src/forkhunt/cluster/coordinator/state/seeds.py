@@ -1,21 +1,46 @@
-"""Counts each scenario of a campaign once, although two schedulers can issue the same part numbers."""
+"""Counts each scenario of a campaign once, although two schedulers can issue the same part numbers.
 
-from collections.abc import Iterable
-from typing import Final, NamedTuple
+Adding a unit takes the same time at any part number, and every order of units gives the same total
+(journal/bugs/part-number-masks.md).
+"""
 
-from msgspec import Struct
+from bisect import bisect_left, bisect_right
+from typing import Final
+
+from msgspec import Struct, field
 
 # Part numbers that agree in this many leading bits share a block, so memory is logarithmic in their count.
 SIGNIFICANT_BIT_COUNT: Final = 9
 
 
-class PartSet(NamedTuple):
-    """The parts of a block that one scheduler has completed, with `scenario_count` scenarios in total."""
+class IntervalSet(Struct):
+    """`bounds` has the start and the end of each half-open interval, ascending. Adjacent ones are merged."""
 
-    scenario_count: int
-    max_part_size: int
-    # A little-endian bit mask of the other parts, which is empty once one scheduler has completed all.
-    missing_parts: bytes
+    bounds: list[int] = []
+
+    def add_interval(self, start: int, end: int) -> int:
+        """Add the integers from `start` up to `end`. Return how many of them the set already had."""
+        low, high = bisect_left(self.bounds, start), bisect_right(self.bounds, end)
+        # An odd index is inside an interval.
+        overlap = [start] * (low % 2) + self.bounds[low:high] + [end] * (high % 2)
+        self.bounds[low:high] = [start] * (1 - low % 2) + [end] * (1 - high % 2)
+        return sum(overlap[1::2]) - sum(overlap[::2])
+
+
+class Block(Struct, array_like=True):
+    """The completed parts in one range of part numbers. Both tables are by the stream of the scheduler."""
+
+    scenario_counts: dict[int, int] = {}
+    max_part_sizes: dict[int, int] = {}
+    # The completions of a part other than its first.
+    repeated_count: int = 0
+
+    def count_distinct_scenarios(self) -> int:
+        """Return a lower bound of the sum, over the parts, of each part's largest completion."""
+        counts = self.scenario_counts.values()
+        # The copies of a part are from different streams, so only its largest can exceed `second_size`.
+        second_size = min(sorted(self.max_part_sizes.values())[-2:], default=0)
+        return max(sum(counts) - self.repeated_count * second_size, *counts, 0)
 
 
 class ScenarioCounter(Struct):
@@ -23,8 +48,10 @@ class ScenarioCounter(Struct):
 
     # By the id of each unfinished unit: the stream of its scheduler.
     streams: dict[str, int] = {}
-    # By the first part number of the block, and by stream.
-    blocks: dict[int, dict[int, PartSet]] = {}
+    # It has a gap for each run of unfinished units.
+    completed_parts: IntervalSet = field(default_factory=IntervalSet)
+    # By the first part number of the block.
+    blocks: dict[int, Block] = {}
 
     def complete_unit(self, unit_id: str, parts: range, scenario_count: int) -> int:
         """Add the `scenario_count` scenarios of a unit. Return the change of the campaign's total."""
@@ -32,32 +59,20 @@ class ScenarioCounter(Struct):
 
     def add_parts(self, stream: int, parts: range, scenario_count: int) -> int:
         """Add what the scheduler of `stream` has counted in `parts`. Return the change of the total."""
-        change = 0
-        sizes = [len(range(index, scenario_count, len(parts))) for index in range(len(parts))]
-        part = parts.start
-        while sizes:
-            block_length = 1 << max(0, part.bit_length() - SIGNIFICANT_BIT_COUNT)
-            offset, all_parts = part % block_length, (1 << block_length) - 1
-            added, sizes = sizes[: block_length - offset], sizes[block_length - offset :]
-            block = self.blocks.setdefault(part - offset, {})
-            change -= _count_distinct_scenarios(block.values(), all_parts)
-            count, max_size, mask = block.get(stream) or (0, 0, _encode_mask(all_parts))
-            missing = int.from_bytes(mask, "little") & ~(((1 << len(added)) - 1) << offset)
-            block[stream] = PartSet(count + sum(added), max(max_size, *added), _encode_mask(missing))
-            change += _count_distinct_scenarios(block.values(), all_parts)
-            part += len(added)
+        # The first `larger_count` parts have one scenario more than `part_size`.
+        part_size, larger_count = divmod(scenario_count, len(parts))
+        change, start = 0, parts.start
+        while start < parts.stop:
+            block_length = 1 << max(0, start.bit_length() - SIGNIFICANT_BIT_COUNT)
+            block_start = start - start % block_length
+            end = min(parts.stop, block_start + block_length)
+            extra_count = len(range(start, min(end, parts.start + larger_count)))
+            block = self.blocks.setdefault(block_start, Block())
+            change -= block.count_distinct_scenarios()
+            counts, sizes = block.scenario_counts, block.max_part_sizes
+            counts[stream] = counts.get(stream, 0) + part_size * (end - start) + extra_count
+            sizes[stream] = max(sizes.get(stream, 0), part_size + bool(extra_count))
+            block.repeated_count += self.completed_parts.add_interval(start, end)
+            change += block.count_distinct_scenarios()
+            start = end
         return change
-
-
-def _encode_mask(mask: int) -> bytes:
-    return mask.to_bytes((mask.bit_length() + 7) // 8, "little")
-
-
-def _count_distinct_scenarios(part_sets: Iterable[PartSet], all_parts: int) -> int:
-    total, uncounted = 0, all_parts
-    for count, max_part_size, mask in sorted(part_sets, reverse=True):
-        missing = int.from_bytes(mask, "little")
-        repeated_count = (all_parts & ~missing & ~uncounted).bit_count()
-        total += max(0, count - repeated_count * max_part_size)
-        uncounted &= missing
-    return total
