@@ -25,7 +25,7 @@ from forkhunt.cluster.worker import link as worker_link
 from forkhunt.cluster.worker.agent import Agent
 from forkhunt.cluster.worker.builds import WorkerBuilds
 from forkhunt.cluster.worker.jobs import Job
-from forkhunt.cluster.worker.link import CoordinatorLink
+from forkhunt.cluster.worker.link import open_link
 from forkhunt.cluster.worker.pool import ExecutorPool, FeedVersion
 from forkhunt.model import work
 
@@ -115,7 +115,7 @@ def run_agents(
                 session = await stack.enter_async_context(peers.create_session(cluster, "worker"))
                 name = f"machine-{index}/0"
                 cache_directory = directory / "agents" / str(index)
-                link = CoordinatorLink(peers.connect_coordinators(session, cluster), name)
+                link = await stack.enter_async_context(open_link(cluster, name))
                 store = LinkingStore(cache_directory / "builds", originals, arguments.transfer_seconds)
                 listener = socket.create_server(("127.0.0.1", 0))
                 port = None if arguments.no_peers else listener.getsockname()[1]

@@ -20,7 +20,7 @@ class FakeCoordinator:
 def test_result_goes_to_a_second_coordinator_while_the_first_request_is_open(monkeypatch):
     monkeypatch.setattr("forkhunt.cluster.worker.link.TRANSFER_TIMEOUT_S", 3600.0)
     coordinators = [FakeCoordinator(is_paused) for is_paused in (True, False)]
-    link = CoordinatorLink(coordinators, "worker")
+    link = CoordinatorLink(coordinators, "worker", coordinators, coordinators)
     link.poll_interval_s = 0.01
     asyncio.run(asyncio.wait_for(link.submit_result("result"), TIMEOUT_S))
     assert [coordinator.bodies for coordinator in coordinators] == [["result"], ["result"]]

@@ -8,7 +8,7 @@ from contextlib import AsyncExitStack
 import msgspec
 import pytest
 from aiohttp import web
-from cluster_harness import TIMEOUT_S, ThreadCluster, create_spec, wait_until
+from cluster_harness import STORAGE_NODES, TIMEOUT_S, ThreadCluster, create_spec, wait_until
 
 from forkhunt.cluster.admin.campaigns import create_build_set
 from forkhunt.cluster.config import Cluster, Endpoint
@@ -18,10 +18,10 @@ from forkhunt.cluster.coordinator.scheduling import tracker
 from forkhunt.cluster.tasks import SourceRequest
 from forkhunt.cluster.transport.blobs import BlobStore
 from forkhunt.cluster.transport.errors import RequestError
-from forkhunt.cluster.transport.peers import Peer, connect_coordinators, create_session
+from forkhunt.cluster.transport.peers import Peer, create_session
 from forkhunt.cluster.transport.serving import Route, serve_routes
 from forkhunt.cluster.worker import builds as worker_builds
-from forkhunt.cluster.worker.link import CoordinatorLink
+from forkhunt.cluster.worker.link import open_link
 from forkhunt.model.build import Build
 
 CONTENT = b"\0asm." * 100_000
@@ -44,7 +44,7 @@ class Workers(AsyncExitStack):
         session = await self.enter_async_context(create_session(self.config, "worker"))
         listener = socket.create_server(("127.0.0.1", 0))
         self.ports[name] = listener.getsockname()[1]
-        link = CoordinatorLink(connect_coordinators(session, self.config), name)
+        link = await self.enter_async_context(open_link(self.config, name))
         store = BlobStore(self.config.directory / name)
         builds = worker_builds.WorkerBuilds(name, link, session, store, self.ports[name])
         route = builds.get_route() if handler is None else Route("GET", PATH, ("worker",), handler)
@@ -225,3 +225,37 @@ def test_idle_worker_downloads_the_builds_of_an_open_campaign(cluster, monkeypat
     wait_until(lambda: all((cluster.directory / "idle/builds" / item.digest).exists() for item in builds))
     status = cluster.admin.get_campaign(campaign)
     assert (status.statistics.scenario_count, status.task_counts) == (0, {})
+
+
+@pytest.mark.parametrize("prefetch_count", [0, 3, 6])
+def test_requests_for_sources_do_not_delay_the_download_that_they_wait_for(
+    stopped_cluster, monkeypatch, prefetch_count
+):
+    monkeypatch.setattr(tuning, "MAX_WORKER_TRANSFERS", 1)
+    cluster, expired_leases, expire_lease = stopped_cluster, [], tracker.BuildTracker._expire_lease
+
+    def record_expiry(self, lease_id):
+        expired_leases.extend(self._leases.keys() & {lease_id})
+        expire_lease(self, lease_id)
+
+    monkeypatch.setattr(tracker.BuildTracker, "_expire_lease", record_expiry)
+    cluster.start_nodes(*STORAGE_NODES, "coordinator-0")
+    cluster.wait_until_ready()
+    contents = {hashlib.sha256(item).hexdigest(): item for item in (b"\0asm%d" % n for n in range(12))}
+    for digest, content in contents.items():
+        cluster.send_request("coordinator-0", "admin", "PUT", f"/v1/builds/{digest}", content)
+    builds = [Build(digest, "wasm", cluster.directory) for digest in contents]
+    build_sets = [create_build_set("fake", 1, {"a": builds[n], "b": builds[n + 6]}) for n in range(6)]
+    config = Cluster(cluster.directory, coordinators=[str(cluster.addresses["coordinator-0"])])
+    store = BlobStore(cluster.directory / "cache")
+
+    async def fetch_all_builds():
+        async with create_session(config, "worker") as session, open_link(config, "worker") as link:
+            cache = worker_builds.WorkerBuilds("worker", link, session, store, None)
+            await asyncio.gather(
+                *map(cache.prefetch_builds, build_sets[:prefetch_count]),
+                *map(cache.fetch_builds, build_sets[prefetch_count:]),
+            )
+
+    asyncio.run(fetch_all_builds())
+    assert (store.digests, expired_leases) == (contents.keys(), [])

@@ -23,6 +23,7 @@ from forkhunt.cluster.transport.metrics import create_metric, create_metrics_rou
 from forkhunt.cluster.transport.peers import connect_storage, create_session
 from forkhunt.cluster.transport.serving import Call, Route, serve_routes
 from forkhunt.files.atomic_file import commit_file, create_temporary_file
+from forkhunt.model.campaign import MAX_BUILD_SIZE
 
 MAX_BODY_SIZE: Final = 128 << 20
 CHECKPOINT_NAME: Final = "checkpoint"
@@ -119,7 +120,7 @@ def _create_routes(node: StorageNode) -> list[Route]:
         Route("POST", "/v1/pull", ["storage", "coordinator", "admin"], serve_pull),
         Route("POST", "/v1/entries", ["coordinator", "storage"], read_entries),
         Route("GET", build_path, ["coordinator", "storage", "admin"], read_build),
-        Route("PUT", build_path, ["coordinator"], write_build),
+        Route("PUT", build_path, ["coordinator"], write_build, MAX_BUILD_SIZE),
         Route("POST", f"{build_path}/acknowledge", ["coordinator"], acknowledge_build),
         Route("GET", "/v1/checkpoint", ["coordinator"], read_checkpoint),
         Route("PUT", "/v1/checkpoint", ["coordinator"], write_checkpoint),

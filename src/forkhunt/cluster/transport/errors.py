@@ -1,5 +1,7 @@
 """Errors that cross the network."""
 
+from typing import Final
+
 import msgspec
 
 from forkhunt.model.errors import InputError, UnavailableError
@@ -15,6 +17,10 @@ class RequestError(InputError):
 
 class WriteRefusedError(UnavailableError):
     """A server's disk is full or failing. Reads can still succeed."""
+
+
+# All that a request to another node raises. A background task must survive each of them.
+REQUEST_ERRORS: Final = (UnavailableError, RequestError)
 
 
 class ErrorReply(msgspec.Struct):

@@ -79,25 +79,17 @@ class Peer:
                         timeout.reschedule(asyncio.get_running_loop().time() + timeout_s)
         except TimeoutError:
             raise UnavailableError(f"{self._address}: timed out") from None
-        return self._decode_reply(b"".join(chunks), reply_type)
-
-    def _decode_reply(self, content: bytes, reply_type: type[T]) -> T:
-        reply: T = self._codec.decode(content, type=reply_type)
+        try:
+            reply: T = self._codec.decode(b"".join(chunks), type=reply_type)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            # One node's damage must not end the processes that talk to it.
+            raise UnavailableError(f"{self._address}: invalid reply: {error}") from None
         return reply
 
     async def download_blob(self, digest: str, store: BlobStore) -> None:
         """Copy a build from this server into `store`."""
         async with self.open_request("GET", f"/v1/builds/{digest}") as response:
             await store.write_blob(digest, response.content.iter_any())
-
-
-class _StoragePeer(Peer):
-    def _decode_reply(self, content: bytes, reply_type: type[T]) -> T:
-        """One node's damage must not end the processes that talk to it."""
-        try:
-            return super()._decode_reply(content, reply_type)
-        except msgspec.DecodeError as error:
-            raise UnavailableError(f"{self._address}: invalid reply: {error}") from None
 
 
 async def _read_error(response: aiohttp.ClientResponse) -> bytes:
@@ -107,12 +99,14 @@ async def _read_error(response: aiohttp.ClientResponse) -> bytes:
         return error.partial
 
 
-def create_session(cluster: Cluster, identity: str) -> aiohttp.ClientSession:
-    """Return a connection pool that authenticates as `identity`."""
+def create_session(
+    cluster: Cluster, identity: str, worker_connection_limit: int = WORKER_CONNECTIONS_PER_SERVER
+) -> aiohttp.ClientSession:
+    """Return a connection pool that authenticates as `identity`. The limit is for each server."""
     connector = aiohttp.TCPConnector(
         ssl=cluster.create_tls_context(identity),
         limit=0,
-        limit_per_host=WORKER_CONNECTIONS_PER_SERVER if identity == "worker" else 0,
+        limit_per_host=worker_connection_limit if identity == "worker" else 0,
         keepalive_timeout=KEEPALIVE_S,
         socket_factory=_create_socket,
     )
@@ -129,7 +123,7 @@ def _create_socket(address: aiohttp.AddrInfoType) -> socket.socket:
 def connect_storage(session: aiohttp.ClientSession, cluster: Cluster) -> list[Peer]:
     """Return the storage nodes, by index."""
     return [
-        _StoragePeer(session, address, f"storage-{index}", msgspec.msgpack)
+        Peer(session, address, f"storage-{index}", msgspec.msgpack)
         for index, address in enumerate(cluster.storage)
     ]
 

@@ -21,7 +21,6 @@ from forkhunt.cluster.config import Role
 from forkhunt.cluster.transport.acceptor import accept_connections
 from forkhunt.cluster.transport.errors import ErrorReply, RequestError, WriteRefusedError
 from forkhunt.files.atomic_file import is_disk_full
-from forkhunt.model.campaign import MAX_BUILD_SIZE
 from forkhunt.model.errors import InputError, UnavailableError
 
 T = TypeVar("T")
@@ -67,12 +66,13 @@ class Call(NamedTuple):
 
 
 class Route(NamedTuple):
-    """`handler` returns a response, or a value to encode."""
+    """`handler` returns a response, or a value to encode. `max_upload_size` limits a body that it streams."""
 
     method: str
     path: str
     roles: Collection[Role]
     handler: Callable[[Call], Awaitable[object]]
+    max_upload_size: int | None = None
 
 
 class TokenBucket:
@@ -129,9 +129,8 @@ async def serve_routes(
                 raise RequestError(429, f"more than {REQUESTS_PER_SECOND} requests a second")
             if identity.role not in route.roles:
                 raise RequestError(403, f"role {identity.role} cannot {route.method} {request.path}")
-            # Only builds are streamed, and no other body can be as large.
-            if route.method == "PUT" and (request.content_length or 0) > MAX_BUILD_SIZE:
-                raise RequestError(413, f"the request exceeds the limit of {MAX_BUILD_SIZE} bytes")
+            if route.max_upload_size and (request.content_length or 0) > route.max_upload_size:
+                raise RequestError(413, f"the request exceeds the limit of {route.max_upload_size} bytes")
             reply = await route.handler(Call(request, identity, codec))
             if isinstance(reply, web.StreamResponse):
                 return reply

@@ -21,11 +21,11 @@ from forkhunt.cluster.tasks import Assignment, Explored, ExploreTask, Failed, Ou
 from forkhunt.cluster.transport.blobs import BlobStore
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.metrics import create_metric, create_metrics_route
-from forkhunt.cluster.transport.peers import call_with_retries, connect_coordinators, create_session
+from forkhunt.cluster.transport.peers import call_with_retries, create_session
 from forkhunt.cluster.transport.serving import serve_routes
 from forkhunt.cluster.worker.builds import WorkerBuilds
 from forkhunt.cluster.worker.jobs import Job, find_full_disk
-from forkhunt.cluster.worker.link import CoordinatorLink, ObsoleteTaskError
+from forkhunt.cluster.worker.link import CoordinatorLink, ObsoleteTaskError, open_link
 from forkhunt.cluster.worker.pool import ExecutorPool
 from forkhunt.cluster.worker.results import (
     SampleThinner,
@@ -69,10 +69,7 @@ async def serve_worker(
     """Run a worker with its cache in `directory`, which the caller has locked, until cancelled."""
     name = f"{host_name}/{secrets.token_hex(4)}"
     async with create_session(cluster, "worker") as session, pool.run_executors(), AsyncExitStack() as stack:
-        poll_session = await stack.enter_async_context(create_session(cluster, "worker"))
-        link = CoordinatorLink(
-            connect_coordinators(session, cluster), name, connect_coordinators(poll_session, cluster)
-        )
+        link = await stack.enter_async_context(open_link(cluster, name))
         port = None if peer_listener is None else peer_listener.getsockname()[1]
         builds = WorkerBuilds(name, link, session, BlobStore(directory / "builds"), port)
         agent = Agent(name, link, builds, pool, campaign, directory)

@@ -52,6 +52,9 @@ class WorkerBuilds:
         # The verified builds, by digest.
         self._paths: dict[str, Path] = {}
         self._waiting_task_count = 0
+        # These allow two long polls for sources at once, however many build sets the worker needs.
+        self._prefetch_lock = asyncio.Lock()
+        self._task_poll_lock = asyncio.Lock()
         self._get_lock = lru_cache(_MAX_CONCURRENT_BUILD_SETS)(lambda _digests: asyncio.Lock())
 
     def get_route(self) -> Route:
@@ -62,16 +65,17 @@ class WorkerBuilds:
         """Return the local builds by client name. A cached file is verified at its first use."""
         self._waiting_task_count += 1
         try:
-            return build_set.locate_builds(await self._fetch_paths(build_set))
+            return build_set.locate_builds(await self._fetch_paths(build_set, self._task_poll_lock))
         finally:
             self._waiting_task_count -= 1
 
     async def prefetch_builds(self, build_set: BuildSet) -> None:
         """Download builds that no task needs yet. An error recurs in the first task, which reports it."""
         with suppress(RequestError, OSError):
-            await self._fetch_paths(build_set)
+            async with self._prefetch_lock:
+                await self._fetch_paths(build_set, asyncio.Lock())
 
-    async def _fetch_paths(self, build_set: BuildSet) -> dict[str, Path]:
+    async def _fetch_paths(self, build_set: BuildSet, poll_lock: asyncio.Lock) -> dict[str, Path]:
         digests = frozenset(build.digest for build in build_set.builds.values())
         async with self._get_lock(digests):
             paths = self._paths
@@ -79,7 +83,7 @@ class WorkerBuilds:
                 for digest in unverified:
                     if path := await self._store.verify_blob(digest):
                         paths[digest] = _prepare_build(path)
-                await self._download_builds(digests, paths)
+                await self._download_builds(digests, paths, poll_lock)
         return paths
 
     def clear_verified_builds(self) -> None:
@@ -92,14 +96,17 @@ class WorkerBuilds:
             raise RequestError(404, f"build {digest} is not stored")
         return web.FileResponse(path)
 
-    async def _download_builds(self, digests: Collection[str], paths: dict[str, Path]) -> None:
+    async def _download_builds(
+        self, digests: Collection[str], paths: dict[str, Path], poll_lock: asyncio.Lock
+    ) -> None:
         """Add the missing `digests` to `paths`. Each request also offers those in `paths` to others."""
         lease: SourceLease | None = None
         failure_count = 0
-        while True:
-            needed = [digest for digest in digests if digest not in paths]
+
+        async def lease_source(needed: list[str]) -> SourceLease | None:
+            """End `lease`, and return the next for one of `needed`."""
             if not (needed or lease or self._port):
-                return
+                return None
             request = SourceRequest(
                 worker=self._worker,
                 port=self._port,
@@ -110,9 +117,14 @@ class WorkerBuilds:
                 has_failed=lease is not None and lease.digest not in paths,
                 is_prefetch=not self._waiting_task_count,
             )
-            lease = await self._link.lease_source(request)
-            if not needed:
-                return
+            return await self._link.lease_source(request)
+
+        while any(digest not in paths for digest in digests):
+            if lease and poll_lock.locked():
+                # The lease must not stay in use while this request waits for `poll_lock`.
+                lease = await lease_source([])
+            async with poll_lock:
+                lease = await lease_source([digest for digest in digests if digest not in paths])
             if lease is None:
                 continue
             download = (
@@ -127,6 +139,7 @@ class WorkerBuilds:
                 failure_count += 1
             else:
                 failure_count = 0 if lease.peer else failure_count
+        await lease_source([])
 
     async def _download_from_peer(self, endpoint: PeerEndpoint, digest: str) -> None:
         """Raise `UnavailableError` for any fault of the peer."""

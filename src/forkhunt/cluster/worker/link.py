@@ -3,12 +3,13 @@
 import asyncio
 import logging
 import random
-from collections.abc import Awaitable, Callable, Sequence
-from contextlib import suppress
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from contextlib import asynccontextmanager, suppress
 from functools import partial
 from http import HTTPStatus
 from typing import Any, Final, TypeVar
 
+from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.streams import Lengths, covers_lengths
 from forkhunt.cluster.tasks import (
     MAX_SOURCE_WAIT_S,
@@ -26,13 +27,15 @@ from forkhunt.cluster.tasks import (
     get_inputs,
 )
 from forkhunt.cluster.transport.blobs import BlobStore
-from forkhunt.cluster.transport.errors import RequestError
+from forkhunt.cluster.transport.errors import REQUEST_ERRORS, RequestError
 from forkhunt.cluster.transport.peers import (
     TRANSFER_TIMEOUT_S,
     Peer,
     call_hedged,
     call_with_retries,
     cancel_futures,
+    connect_coordinators,
+    create_session,
     discard_outcome,
 )
 from forkhunt.cluster.worker.pool import FeedVersion
@@ -51,6 +54,8 @@ MAX_CACHED_FEED_SIZE: Final = 160 << 20
 MAX_HEDGED_FEED_ITEMS: Final = 100
 # The share of poll intervals in which a standby coordinator is probed.
 STANDBY_PROBE_SHARE: Final = 0.15
+# A long poll for a task, one for a prefetch, and the end of a lease (builds.py).
+SOURCE_CONNECTION_LIMIT: Final = 3
 
 _logger = logging.getLogger(__name__)
 
@@ -72,11 +77,19 @@ class _CachedFeed:
 class CoordinatorLink:
     """Polls the first coordinator that works, so that workers normally agree on one scheduler.
 
-    `poll_peers` are the same coordinators on other connections, so that no transfer delays a heartbeat.
+    Heartbeats, requests for sources, and transfers each have their own connections to the coordinators.
+    The first two are long polls, which would otherwise hold the connections that a transfer needs.
     """
 
-    def __init__(self, coordinators: Sequence[Peer], worker: str, poll_peers: Sequence[Peer] = ()):
-        self._poll_peers = poll_peers or coordinators
+    def __init__(
+        self,
+        coordinators: Sequence[Peer],
+        worker: str,
+        poll_peers: Sequence[Peer],
+        source_peers: Sequence[Peer],
+    ):
+        self._poll_peers = poll_peers
+        self._source_peers = source_peers
         self.poll_interval_s = 1.0
         self._coordinators = coordinators
         self._index = 0
@@ -89,7 +102,7 @@ class CoordinatorLink:
         self._feeds: dict[str, _CachedFeed] = {}
 
     async def send_poll(self, poll: PollRequest) -> PollReply:
-        """Poll once. After an `UnavailableError`, the next poll goes to the next coordinator."""
+        """Poll once. Any failure raises `UnavailableError`, and selects the next coordinator."""
         index = self._index
         poll.is_fallback = index > 0
         # With fixed timeouts, a fleet that connects at once abandons handshakes faster than they finish.
@@ -100,7 +113,7 @@ class CoordinatorLink:
                 reply = await self._shield_request(
                     peer, "/v1/work/poll", poll, PollReply, timeout_s + TRANSFER_TIMEOUT_S
                 )
-        except (UnavailableError, TimeoutError) as error:
+        except (*REQUEST_ERRORS, TimeoutError) as error:
             message = str(error) or f"coordinator {index} gave no reply in {timeout_s:g} s"
             _logger.warning("poll failed: %s", message)
             self._index = (index + 1) % len(self._coordinators)
@@ -123,7 +136,7 @@ class CoordinatorLink:
             # With a standby connection, a failover does not make the whole fleet handshake at once.
             is_standby_due = not self._failure_count and random.random() < STANDBY_PROBE_SHARE
             if index < self._index or (index > self._index and is_standby_due):
-                with suppress(UnavailableError):
+                with suppress(*REQUEST_ERRORS):
                     # A probe that gives up early wastes a handshake of a coordinator that is overloaded.
                     peer = self._poll_peers[index]
                     async with peer.open_request("GET", "/v1/health", None, TRANSFER_TIMEOUT_S) as response:
@@ -175,7 +188,13 @@ class CoordinatorLink:
         """Return where to download a build. All workers ask the scheduler, so that they form one swarm."""
         reply_type: type[SourceLease | None] = SourceLease | None  # type: ignore[assignment]
         hedge_delay_s = 2 * self.poll_interval_s + (MAX_SOURCE_WAIT_S if request.needed else 0)
-        return await self._post(self._index, "/v1/work/sources", request, reply_type, hedge_delay_s)
+
+        def send_request(peer: Peer) -> Awaitable[SourceLease | None]:
+            return self._shield_request(peer, "/v1/work/sources", request, reply_type, TRANSFER_TIMEOUT_S)
+
+        peers = [*self._source_peers[self._index :], *self._source_peers[: self._index]]
+        hedged_call = partial(call_hedged, peers, send_request, hedge_delay_s)
+        return await call_with_retries(hedged_call, MAX_RETRY_DELAY_S)
 
     async def download_build(self, digest: str, store: BlobStore) -> None:
         """Copy a build from a coordinator into `store`."""
@@ -212,3 +231,17 @@ class CoordinatorLink:
         if index == self._read_index:
             self._read_index = self._coordinators.index(peer)
         return reply
+
+
+@asynccontextmanager
+async def open_link(cluster: Cluster, worker: str) -> AsyncIterator[CoordinatorLink]:
+    """Yield the link of `worker` to the coordinators of `cluster`, and close its connections afterward."""
+    async with (
+        create_session(cluster, "worker") as session,
+        create_session(cluster, "worker") as poll_session,
+        create_session(cluster, "worker", SOURCE_CONNECTION_LIMIT) as source_session,
+    ):
+        transfers, polls, sources = (
+            connect_coordinators(item, cluster) for item in (session, poll_session, source_session)
+        )
+        yield CoordinatorLink(transfers, worker, polls, sources)

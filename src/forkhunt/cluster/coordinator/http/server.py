@@ -51,6 +51,7 @@ from forkhunt.cluster.transport.blobs import DIGEST_ROUTE
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.peers import Peer, connect_coordinators, connect_storage, create_session
 from forkhunt.cluster.transport.serving import Call, Route, serve_routes
+from forkhunt.model.campaign import MAX_BUILD_SIZE
 from forkhunt.model.errors import InputError, UnavailableError
 from forkhunt.model.finding import Report, Reproduction
 
@@ -144,7 +145,7 @@ class Coordinator:
             Route("GET", "/v1/findings", READERS, self._list_findings),
             Route("GET", "/v1/findings/{finding}", READERS, self._get_finding),
             Route("GET", f"/v1/builds/{DIGEST_ROUTE}", READERS + WORKERS, self._get_build),
-            Route("PUT", f"/v1/builds/{DIGEST_ROUTE}", ADMINS, self._put_build),
+            Route("PUT", f"/v1/builds/{DIGEST_ROUTE}", ADMINS, self._put_build, MAX_BUILD_SIZE),
             Route("GET", f"/v1/builds/{DIGEST_ROUTE}/status", ADMINS, self._get_build_status),
             Route("POST", "/v1/campaigns", ADMINS, self._start_campaign),
             Route("POST", "/v1/campaigns/{campaign}/stop", ADMINS, self._stop_campaign),

@@ -17,8 +17,8 @@ from forkhunt.cluster.coordinator.replication import quorum
 from forkhunt.cluster.coordinator.state.state import CoordinatorState
 from forkhunt.cluster.storage.losses import has_unread_restore
 from forkhunt.cluster.storage.messages import ExchangeReply, ExchangeRequest
-from forkhunt.cluster.transport.errors import RequestError
-from forkhunt.cluster.transport.peers import Peer, call_hedged, call_with_retries
+from forkhunt.cluster.transport.errors import REQUEST_ERRORS, RequestError
+from forkhunt.cluster.transport.peers import MIN_UPLOAD_RATE, Peer, call_hedged, call_with_retries
 from forkhunt.model.errors import UnavailableError
 
 
@@ -76,8 +76,12 @@ async def load_checkpoint(nodes: Sequence[Peer]) -> CoordinatorState:
     state = await call_with_retries(
         partial(call_hedged, nodes, download_checkpoint, HEDGE_DELAY_S), RETRY_DELAY_S
     )
-    # A disk that survived a restore can hold a checkpoint of records that did not.
-    return CoordinatorState() if state.applied and await _has_later_restore(nodes, state) else state
+    try:
+        # A disk that survived a restore can hold a checkpoint of records that did not.
+        return CoordinatorState() if state.applied and await _has_later_restore(nodes, state) else state
+    except REQUEST_ERRORS as error:
+        _logger.warning("the checkpoint cannot be validated, so the whole log is read: %s", error)
+        return CoordinatorState()
 
 
 async def _has_later_restore(nodes: Sequence[Peer], state: CoordinatorState) -> bool:
@@ -98,8 +102,9 @@ async def write_checkpoints(nodes: Sequence[Peer], state: CoordinatorState) -> N
 
 
 async def _upload_checkpoint(node: Peer, data: bytes) -> None:
+    timeout_s = UPLOAD_TIMEOUT_S + len(data) / MIN_UPLOAD_RATE
     try:
-        async with node.open_request("PUT", "/v1/checkpoint", io.BytesIO(data), UPLOAD_TIMEOUT_S):
+        async with node.open_request("PUT", "/v1/checkpoint", io.BytesIO(data), timeout_s):
             pass
-    except UnavailableError as error:
+    except REQUEST_ERRORS as error:
         _logger.warning("a checkpoint was not stored: %s", error)

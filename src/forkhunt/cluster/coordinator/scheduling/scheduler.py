@@ -37,6 +37,7 @@ from forkhunt.cluster.tasks import (
     count_parts,
     get_host,
 )
+from forkhunt.cluster.transport.errors import REQUEST_ERRORS
 from forkhunt.cluster.transport.peers import Peer
 from forkhunt.model.errors import UnavailableError
 
@@ -127,7 +128,7 @@ class Scheduler:
                 continue
             try:
                 await self._run_pass()
-            except UnavailableError as error:
+            except REQUEST_ERRORS as error:
                 self._takeover_at = None  # The workers now try the other coordinators.
                 for waiter in self._get_waiters():
                     waiter.reply.set_exception(UnavailableError(str(error)))
