@@ -234,13 +234,15 @@ class Assignment(Struct):
 class PollReply(Struct):
     """The worker must poll again within `interval_s`. An idle one downloads `upcoming_builds` meanwhile.
 
-    `lengths` is the prefix of the log on which `assignments` rely.
+    `lengths` is the prefix of the log on which `assignments` rely. For `no_task_s`, the coordinator held the
+    poll because it had no task.
     """
 
     assignments: list[Assignment]
     interval_s: float
     upcoming_builds: list[BuildSet] = []
     lengths: Lengths = {}
+    no_task_s: float = 0.0
 
 
 class PayloadRequest(Struct):

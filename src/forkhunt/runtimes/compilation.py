@@ -16,6 +16,7 @@ from numba.core import caching
 
 from forkhunt.files.atomic_file import create_temporary_file
 from forkhunt.files.cache import get_cache_directory
+from forkhunt.files.compilation_listener import mark_compilation
 from forkhunt.runtimes import precompilation
 from forkhunt.runtimes.linking import CalleeDispatcher, EntryDispatcher, ParameterTypes
 from forkhunt.runtimes.pointers import Function
@@ -114,6 +115,7 @@ def compile_exclusively(
             package_directory = find_package_root(Path(function.__code__.co_filename).parent)
             precompilation.start_precompilation(package_directory, directory.parent / "precompilation.lock")
         lock_path = directory / f"{Path(function.__code__.co_filename).stem}.{function.__name__}.lock"
+        stack.enter_context(mark_compilation())
         stack.enter_context(FileLock(lock_path, is_singleton=True, poll_interval=0.005))
 
     with ExitStack() as stack:

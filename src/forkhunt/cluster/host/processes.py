@@ -27,6 +27,13 @@ def get_cpu_seconds(process_id: int) -> float | None:
     return sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK")
 
 
+def get_host_cpu_seconds() -> dict[str, float]:
+    """Return the time that all cores have spent in each mode of proc_stat(5)."""
+    modes = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
+    _, *ticks = Path("/proc/stat").read_bytes().partition(b"\n")[0].split()
+    return {mode: int(count) / os.sysconf("SC_CLK_TCK") for mode, count in zip(modes, ticks, strict=False)}
+
+
 def get_private_memory(process_id: int) -> int:
     """Return the resident bytes of a process that no file or shared memory backs, or 0 if it is gone."""
     try:

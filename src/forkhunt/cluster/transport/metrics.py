@@ -1,4 +1,4 @@
-"""Prometheus metrics (docs/deployment.md). Values are read at each scrape, never on a request's path."""
+"""Prometheus metrics (docs/deployment.md). These values are read at each scrape."""
 
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
@@ -8,8 +8,8 @@ from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, PROCESS_COLLECTOR, Metri
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 
 from forkhunt.cluster.config import READERS
-from forkhunt.cluster.host import logs
-from forkhunt.cluster.transport.serving import Call, Route
+from forkhunt.cluster.host import logs, processes
+from forkhunt.cluster.transport.serving import METRICS_KEY, Call, Route
 
 
 class _Collector(NamedTuple):
@@ -37,9 +37,12 @@ def create_metrics_route(collect_metrics: Callable[[], Awaitable[Iterable[Metric
 
     async def get_metrics(call: Call) -> web.Response:
         message_counts = {(level,): count for level, count in logs.message_counts.items()}
+        cpu_times = {(mode,): seconds for mode, seconds in processes.get_host_cpu_seconds().items()}
         metrics = [
             *await collect_metrics(),
             create_metric("log_messages_total", "Messages logged.", message_counts, ("level",)),
+            create_metric("host_cpu_seconds_total", "Time of all the machine's cores.", cpu_times, ("mode",)),
+            *call.request.app[METRICS_KEY].registry.collect(),
             *PROCESS_COLLECTOR.collect(),
         ]
         body = generate_latest(_Collector(metrics))

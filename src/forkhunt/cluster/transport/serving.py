@@ -16,10 +16,12 @@ from typing import Any, Final, NamedTuple, TypeVar
 import msgspec
 import uvloop
 from aiohttp import web
+from aiohttp.abc import AbstractAccessLogger
 
 from forkhunt.cluster.config import Role
 from forkhunt.cluster.transport.acceptor import accept_connections
 from forkhunt.cluster.transport.errors import ErrorReply, RequestError, WriteRefusedError
+from forkhunt.cluster.transport.request_metrics import RequestMetrics
 from forkhunt.files.atomic_file import is_disk_full
 from forkhunt.model.errors import InputError, UnavailableError
 
@@ -27,6 +29,8 @@ T = TypeVar("T")
 
 REQUESTS_PER_SECOND: Final = 2000
 REQUEST_BURST: Final = 4000
+METRICS_KEY: Final = web.AppKey("metrics", RequestMetrics)
+_ROUTE_KEY: Final = web.RequestKey("route", tuple[RequestMetrics, str])
 
 _logger = logging.getLogger(__name__)
 
@@ -94,6 +98,16 @@ class TokenBucket:
         return True
 
 
+class _MetricsLogger(AbstractAccessLogger):
+    """aiohttp calls an access logger once it has written a reply, so a transfer's time counts too."""
+
+    def log(self, request: web.BaseRequest, response: web.StreamResponse, time: float) -> None:
+        # A request that does not parse has no route. Any other path would add a series for each typo.
+        if isinstance(request, web.Request) and _ROUTE_KEY in request:
+            metrics, route = request[_ROUTE_KEY]
+            metrics.record_request(route, request, response.content_length or 0, time)
+
+
 class _Connection(web.RequestHandler):
     """Also answers with an error object where no middleware runs, as for a header that does not parse."""
 
@@ -112,9 +126,14 @@ class _Connection(web.RequestHandler):
 
 @asynccontextmanager
 async def serve_routes(
-    routes: Sequence[Route], listener: socket.socket, tls: SSLContext, codec: ModuleType, max_body_size: int
+    routes: Sequence[Route],
+    listener: socket.socket,
+    tls: SSLContext,
+    codec: ModuleType,
+    max_body_size: int,
+    metrics: RequestMetrics | None = None,
 ) -> AsyncIterator[None]:
-    """Serve `routes` on `listener` for the duration of the block."""
+    """Serve `routes` on `listener` for the duration of the block. Listeners can share their `metrics`."""
 
     @lru_cache(maxsize=1 << 16)
     def get_bucket(name: str, host: str | None) -> TokenBucket:
@@ -122,6 +141,9 @@ async def serve_routes(
 
     def create_handler(route: Route) -> Callable[[web.Request], Awaitable[web.StreamResponse]]:
         async def handle_request(request: web.Request) -> web.StreamResponse:
+            template = request.match_info.route.resource
+            assert template is not None
+            request[_ROUTE_KEY] = request.app[METRICS_KEY], f"{route.method} {template.canonical}"
             identity = _get_identity(request)
             # Traffic between servers is exempt: it is a consequence of requests that were admitted.
             is_server = identity.role in ("coordinator", "storage")
@@ -140,6 +162,7 @@ async def serve_routes(
         return handle_request
 
     application = web.Application(client_max_size=max_body_size, middlewares=[convert_errors])
+    application[METRICS_KEY] = metrics or RequestMetrics()
     for route in routes:
         application.router.add_route(route.method, route.path, create_handler(route))
     # Nothing is acknowledged before it is durable, so shutdown need not wait for open requests.
@@ -151,7 +174,7 @@ async def serve_routes(
             _Connection,
             runner.server,
             loop=asyncio.get_running_loop(),
-            access_log=None,  # type: ignore[arg-type]
+            access_log_class=_MetricsLogger,
         )
         async with accept_connections(listener, create_protocol, tls):
             yield

@@ -22,6 +22,7 @@ from forkhunt.cluster.transport.blobs import BlobStore
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.metrics import create_metric, create_metrics_route
 from forkhunt.cluster.transport.peers import call_with_retries, create_session
+from forkhunt.cluster.transport.request_metrics import RequestMetrics
 from forkhunt.cluster.transport.serving import serve_routes
 from forkhunt.cluster.worker.builds import WorkerBuilds
 from forkhunt.cluster.worker.jobs import Job, find_full_disk
@@ -36,6 +37,7 @@ from forkhunt.cluster.worker.results import (
     split_outcome,
 )
 from forkhunt.model.coverage import Coverage, merge_coverage, subtract_coverage
+from forkhunt.model.errors import UnavailableError
 from forkhunt.model.work import ExploreResult, Observations
 
 MAX_POLL_RETRY_DELAY_S: Final = 1.0
@@ -74,10 +76,12 @@ async def serve_worker(
         builds = WorkerBuilds(name, link, session, BlobStore(directory / "builds"), port)
         agent = Agent(name, link, builds, pool, campaign, directory)
         metrics_route = create_metrics_route(agent.collect_metrics)
+        request_metrics = RequestMetrics()
         for listener, route in (metrics_listener, metrics_route), (peer_listener, builds.get_route()):
             if listener is not None:
                 tls = cluster.create_tls_context("worker", is_server=True)
-                await stack.enter_async_context(serve_routes([route], listener, tls, msgspec.json, 1))
+                server = serve_routes([route], listener, tls, msgspec.json, 1, request_metrics)
+                await stack.enter_async_context(server)
         await agent.run_tasks()
 
 
@@ -98,6 +102,7 @@ class Agent:
         self._link = link
         self._builds = builds
         self._pool = pool
+        self._usage = pool.usage
         self._campaign = campaign
         # The executors that each held task still needs.
         self._demands: dict[str, int] = {}
@@ -136,6 +141,7 @@ class Agent:
                         self._demands[task.id] = tasks.count_parts(task)
                         self._saved_lengths[task.id] = reply.lengths
                         self._prefetched_ids.add(task.build_set)
+                        self._usage.record_event(task.build_set, "first_lease")
                         group.create_task(self._run_assignment(assignment))
                 for build_set in reply.upcoming_builds:
                     if (build_set_id := build_set.get_id()) not in self._prefetched_ids:
@@ -154,6 +160,7 @@ class Agent:
             create_metric("worker_idle_executors", "Executors without a task.", self._count_free_executors()),
             create_metric("worker_tasks_total", "Finished tasks.", self._task_counts, ("kind", "result")),
             create_metric("worker_cpu_seconds_total", "CPU time of finished tasks.", self._cpu_seconds),
+            *self._usage.collect_metrics(),
         ]
 
     def _count_free_executors(self) -> int:
@@ -170,7 +177,15 @@ class Agent:
             interval_s=self._link.poll_interval_s,
             failed_build_sets=list(self._failed_build_sets),
         )
-        return await self._link.send_poll(poll)
+        try:
+            reply = await self._link.send_poll(poll)
+        except UnavailableError:
+            self._usage.record_failed_poll()
+            raise
+        granted_count = sum(tasks.count_parts(assignment.task) for assignment in reply.assignments)
+        granted_share = min(1.0, granted_count / poll.free_count) if poll.free_count else 1.0
+        self._usage.record_reply(granted_share, reply.no_task_s)
+        return reply
 
     async def _run_assignment(self, assignment: Assignment) -> None:
         task = assignment.task
@@ -198,6 +213,8 @@ class Agent:
             self._failed_build_sets.discard(task.build_set)
             work_seconds = sum(result.work_seconds for result in results)
             outcome = await self._submit(task, outcome, cpu_seconds, work_seconds)
+            self._usage.record_event(task.build_set, "first_result")
+            self._usage.record_event(task.build_set, "last_result")
         del self._demands[task.id], self._saved_lengths[task.id]
         self._task_counts[tasks.get_kind(task), "failed" if isinstance(outcome, Failed) else "completed"] += 1
         self._cpu_seconds += cpu_seconds
@@ -234,11 +251,15 @@ class Agent:
     async def _run_job(self, assignment: Assignment, part: int, held: tasks.Task) -> tuple[Outcome, float]:
         """`held` is the task of `assignment`, or the rerun for which that unit runs again."""
         task, build_set = assignment.task, assignment.build_set
-        builds = await self._builds.fetch_builds(build_set)
-        job = Job(task, build_set.protocol, builds, await self._link.fetch_payloads(task), part)
+        with self._usage.track_wait("build_download"):
+            builds = await self._builds.fetch_builds(build_set)
+        self._usage.record_event(task.build_set, "builds_ready")
+        with self._usage.track_wait("payload"):
+            job = Job(task, build_set.protocol, builds, await self._link.fetch_payloads(task), part)
         if origin := assignment.origin:
             job.old_digests = {name: build.digest for name, build in origin.builds.items()}
-            job.old_builds = await self._builds.fetch_builds(origin)
+            with self._usage.track_wait("build_download"):
+                job.old_builds = await self._builds.fetch_builds(origin)
         regeneration_seconds = 0.0
         if origin and isinstance(task, tasks.RerunTask) and task.batch_kind == "unit":
             omitted = msgspec.msgpack.decode(job.payloads[0], type=tasks.OmittedHits)
@@ -248,9 +269,11 @@ class Agent:
             job.payloads = [msgspec.msgpack.encode(tasks.compress_items(hits))]
         if isinstance(task, tasks.RerunTask) and task.needs_split:
             return await self._split_rerun(task, job.payloads), regeneration_seconds
-        corpus = await self._link.fetch_feed(task.corpus, held) if isinstance(task, ExploreTask) else None
+        with self._usage.track_wait("feed"):
+            corpus = await self._link.fetch_feed(task.corpus, held) if isinstance(task, ExploreTask) else None
         needs_known = not isinstance(task, tasks.ConfirmTask | tasks.RecheckTask | tasks.AuditTask)
-        known = await self._link.fetch_feed(assignment.known, held) if needs_known else None
+        with self._usage.track_wait("feed"):
+            known = await self._link.fetch_feed(assignment.known, held) if needs_known else None
         outcome, cpu_seconds = await self._pool.run_job(job, corpus, known)
         return outcome, regeneration_seconds + cpu_seconds
 
@@ -319,7 +342,8 @@ class Agent:
                 submission = tasks.Submission(
                     self._name, attempt, task, part, cpu_seconds, unreported, work_seconds, required
                 )
-                lengths = await self._link.submit_result(submission)
+                with self._usage.track_wait("result_upload"):
+                    lengths = await self._link.submit_result(submission)
                 # Another part of the unit can have been saved meanwhile.
                 self._saved_lengths[task.id] = unite_lengths([self._saved_lengths[task.id], lengths])
         except RequestError as error:
@@ -337,5 +361,6 @@ class Agent:
         doublings = min(self._consecutive_failure_count // self._pool.size, MAX_FAILURE_DOUBLINGS)
         self._consecutive_failure_count += 1
         self._suspended_count += 1
-        await asyncio.sleep(FIRST_FAILURE_DELAY_S * 2**doublings)
+        with self._usage.track_wait("backoff"):
+            await asyncio.sleep(FIRST_FAILURE_DELAY_S * 2**doublings)
         self._suspended_count -= 1

@@ -10,19 +10,20 @@ import os
 import sys
 import time
 import traceback
-from collections.abc import Callable, Mapping
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from functools import lru_cache
 from pathlib import Path
 from pkgutil import resolve_name
-from typing import Final, Generic, TypeVar
+from typing import BinaryIO, Final, Generic, TypeVar
 
 import msgspec
 
 from forkhunt.cluster import tasks
 from forkhunt.cluster.host.processes import exit_with_parent
-from forkhunt.cluster.worker.jobs import FRAME_HEADER, FeedUpdate, Job, encode_frame, find_full_disk
+from forkhunt.cluster.worker.jobs import FRAME_HEADER, FeedUpdate, Job, Progress, encode_frame, find_full_disk
 from forkhunt.files.cache import get_cache_directory
+from forkhunt.files.compilation_listener import compilation_listener, mark_compilation
 from forkhunt.files.migrations import decode_stored
 from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
@@ -95,7 +96,8 @@ class JobRunner:
 
     def _create_engine(self, protocol: str, builds: tuple[tuple[str, Build], ...]) -> Engine:
         factory: Callable[[str, Mapping[str, Build]], Engine] = resolve_name(self._factory_path)
-        return factory(protocol, dict(builds))
+        with mark_compilation():
+            return factory(protocol, dict(builds))
 
 
 def derive_seed(*parts: object) -> int:
@@ -193,6 +195,28 @@ class MemoryReleaser:
         self._libc.malloc_trim(0)
 
 
+class _ProgressReporter:
+    """Tells the agent whether the running job compiles."""
+
+    def __init__(self, replies: BinaryIO):
+        self._replies = replies
+        self._depth = 0
+
+    def send_progress(self) -> None:
+        self._replies.write(encode_frame(Progress(is_compiling=self._depth > 0)))
+        self._replies.flush()
+
+    @contextmanager
+    def report_compilation(self) -> Iterator[None]:
+        self._depth += 1
+        self.send_progress()
+        try:
+            yield
+        finally:
+            self._depth -= 1
+            self.send_progress()
+
+
 def serve_jobs(factory_path: str) -> None:
     """Answer the jobs on stdin until it is closed."""
     # Anything that the engine prints must stay out of the replies.
@@ -202,10 +226,12 @@ def serve_jobs(factory_path: str) -> None:
     with suppress(Exception):
         resolve_name(factory_path)
     configure_collector()
-    runner, releaser = JobRunner(factory_path), MemoryReleaser()
+    runner, releaser, reporter = JobRunner(factory_path), MemoryReleaser(), _ProgressReporter(replies)
+    compilation_listener.set(reporter.report_compilation)
     decoder = msgspec.msgpack.Decoder(Job, dec_hook=lambda _, path: Path(path))
     while header := sys.stdin.buffer.read(FRAME_HEADER.size):
         job = decoder.decode(sys.stdin.buffer.read(*FRAME_HEADER.unpack(header)))
+        reporter.send_progress()
         outcome = runner.run_job(job)
         try:
             frame = encode_frame(outcome)

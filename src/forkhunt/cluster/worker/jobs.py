@@ -37,6 +37,12 @@ class Job(msgspec.Struct):
     old_digests: dict[str, str] = {}
 
 
+class Progress(msgspec.Struct, tag=True):
+    """An executor sends it before its outcome: when it starts a job, and around each compilation."""
+
+    is_compiling: bool
+
+
 def find_full_disk(error: BaseException | None, get_directory: Callable[[], Path]) -> Failed | None:
     """Return the failure if a full disk caused `error`. `get_directory` is for one without a path."""
     while error is not None:

@@ -5,7 +5,7 @@ import logging
 import os
 import signal
 import sys
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
 from typing import Final, NamedTuple
 
@@ -13,8 +13,9 @@ import msgspec
 
 from forkhunt.cluster.host import disk, processes
 from forkhunt.cluster.streams import Lengths, unite_lengths
-from forkhunt.cluster.tasks import ConfirmTask, Failed, FeedSnapshot, Outcome
-from forkhunt.cluster.worker.jobs import FRAME_HEADER, FeedUpdate, Job, encode_frame
+from forkhunt.cluster.tasks import ConfirmTask, Failed, FeedSnapshot, Outcome, get_kind
+from forkhunt.cluster.worker.jobs import FRAME_HEADER, FeedUpdate, Job, Progress, encode_frame
+from forkhunt.cluster.worker.usage import Activity, UsageMeter
 
 JOB_TIMEOUT_S: Final = 3600.0
 # An executor keeps data for each build that it loaded, and a plug-in can leak. Above this, it is replaced.
@@ -25,7 +26,7 @@ MIN_EXECUTOR_CPU_S: Final = 600.0
 
 # numpy's BLAS would start one thread per core in every executor.
 _ENVIRONMENT: Final = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
-_decoder: Final = msgspec.msgpack.Decoder(Outcome)
+_decoder: Final = msgspec.msgpack.Decoder(Outcome | Progress)
 _logger = logging.getLogger(__name__)
 
 
@@ -34,6 +35,12 @@ class FeedVersion(NamedTuple):
 
     snapshot: FeedSnapshot
     items: dict[int, list[bytes]]
+
+
+async def _read_frame(stream: asyncio.StreamReader) -> Outcome | Progress:
+    header = await stream.readexactly(FRAME_HEADER.size)
+    frame: Outcome | Progress = _decoder.decode(await stream.readexactly(*FRAME_HEADER.unpack(header)))
+    return frame
 
 
 class _Executor:
@@ -67,7 +74,7 @@ class _Executor:
         items = {key: version.items[key][sent.get(key, 0) : end] for key, end in snapshot.lengths.items()}
         return FeedUpdate(snapshot, items)
 
-    async def run_job(self, job: Job) -> tuple[Outcome, float]:
+    async def run_job(self, job: Job, change_activity: Callable[[Activity], None]) -> tuple[Outcome, float]:
         stdin, stdout = self.process.stdin, self.process.stdout
         if stdin is None or stdout is None:
             raise RuntimeError("the executor has no pipes")
@@ -75,8 +82,10 @@ class _Executor:
         try:
             async with asyncio.timeout(JOB_TIMEOUT_S):
                 stdin.write(encode_frame(job))
-                header = await stdout.readexactly(FRAME_HEADER.size)
-                outcome = _decoder.decode(await stdout.readexactly(*FRAME_HEADER.unpack(header)))
+                while isinstance(frame := await _read_frame(stdout), Progress):
+                    computing = "computing", get_kind(job.task)
+                    change_activity(("waiting", "compilation") if frame.is_compiling else computing)
+                outcome = frame
         except TimeoutError:
             outcome = Failed(f"the executor gave no result in {JOB_TIMEOUT_S:g} s")
         except msgspec.DecodeError as error:
@@ -101,6 +110,7 @@ class ExecutorPool:
 
     def __init__(self, size: int, engine: str):
         self.size = size
+        self.usage = UsageMeter(size)
         self._engine = engine
         self._slots = asyncio.Semaphore(size)
         self._idle: list[_Executor] = []
@@ -128,13 +138,13 @@ class ExecutorPool:
         needs_fresh_process = isinstance(job.task, ConfirmTask)
         async with self._slots:
             self._idle = [executor for executor in self._idle if executor.process.returncode is None]
-            executor = (
-                self._idle.pop() if self._idle and not needs_fresh_process else await self._start_executor()
-            )
-            self._busy.add(executor)
-            job.corpus = executor.create_update("corpus", corpus)
-            job.known = executor.create_update("known", known)
-            outcome, cpu_seconds = await executor.run_job(job)
+            with self.usage.track_activity(("waiting", "executor_start")) as change_activity:
+                is_reused = self._idle and not needs_fresh_process
+                executor = self._idle.pop() if is_reused else await self._start_executor()
+                self._busy.add(executor)
+                job.corpus = executor.create_update("corpus", corpus)
+                job.known = executor.create_update("known", known)
+                outcome, cpu_seconds = await executor.run_job(job, change_activity)
             if isinstance(outcome, Failed) and outcome.full_directory:
                 disk.log_full_disk(outcome.full_directory)
             # An exception can leave the engine in any state.

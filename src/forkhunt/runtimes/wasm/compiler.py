@@ -25,6 +25,7 @@ from forkhunt.files.cache import (
     trim_cache,
     write_cache_entry,
 )
+from forkhunt.files.compilation_listener import mark_compilation
 from forkhunt.files.host import check_resource_limits
 from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
@@ -179,7 +180,7 @@ def _load_or_create(path: Path, load: Callable[[Path], Value | None], create: Ca
     mark_used(path)
     if (value := load(path)) is not None:
         return value
-    with FileLock(path.with_suffix(".lock")):
+    with mark_compilation(), FileLock(path.with_suffix(".lock")):
         if (value := load(path)) is not None:
             return value
         trim_cache()

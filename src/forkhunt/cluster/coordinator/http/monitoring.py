@@ -95,6 +95,8 @@ class Monitor:
             create_metric("applied_records", "Records applied.", sum(self._state.applied.values())),
             create_metric("workers", "Workers that poll this coordinator.", worker_count),
             create_metric("executors", "Executors of those workers.", executor_count),
+            create_metric("scheduling_passes_total", "Scheduling passes.", self._scheduler.pass_count),
+            create_metric("scheduling_seconds_total", "Time in those passes.", self._scheduler.pass_seconds),
             *(self._describe_campaigns(statuses) if statuses else ()),
         ]
 

@@ -49,6 +49,9 @@ class _Waiter:
     reply: asyncio.Future[list[Assignment]]
     free_count: int
     assignments: list[Assignment] = field(default_factory=list)
+    # The end of the first pass that had no task for it, and the time from then to the start of its last.
+    refused_at: float | None = None
+    no_task_s: float = 0.0
 
 
 class Scheduler:
@@ -72,6 +75,8 @@ class Scheduler:
         self._idle_counts: Counter[str | None] = Counter()
         self._last_pass_at = time.monotonic()
         self._takeover_at: float | None = None
+        self.pass_count = 0
+        self.pass_seconds = 0.0
 
     async def serve_poll(self, poll: PollRequest) -> PollReply:
         """Return work, or nothing after the poll interval. A busy worker gets an early reply."""
@@ -104,7 +109,7 @@ class Scheduler:
             if poll.campaign in (None, campaign.id)
         }
         lengths = self._state.applied if assignments else {}
-        return PollReply(assignments, interval_s, list(upcoming_builds.values()), lengths)
+        return PollReply(assignments, interval_s, list(upcoming_builds.values()), lengths, waiter.no_task_s)
 
     def request_pass(self) -> None:
         """Let waiting workers have the tasks that have just been added."""
@@ -126,12 +131,15 @@ class Scheduler:
             self._pass_requested.clear()
             if not self._get_waiters():
                 continue
+            started_at = time.monotonic()
             try:
                 await self._run_pass()
             except REQUEST_ERRORS as error:
                 self._takeover_at = None  # The workers now try the other coordinators.
                 for waiter in self._get_waiters():
                     waiter.reply.set_exception(UnavailableError(str(error)))
+            self.pass_count += 1
+            self.pass_seconds += time.monotonic() - started_at
             await asyncio.sleep(
                 min(tuning.MAX_PASS_INTERVAL_S, len(self.fleet.workers) * tuning.PASS_INTERVAL_PER_WORKER_S)
             )
@@ -149,7 +157,7 @@ class Scheduler:
 
     async def _run_pass(self) -> None:
         # Polls that arrive during this read wait for the next, which shows what their workers completed.
-        waiters = self._get_waiters()
+        waiters, started_at = self._get_waiters(), time.monotonic()
         await self._log.synchronize()
         # The coordinator that stored the last confirmation can have failed before it saved the finding.
         await save_confirmed_occurrences(self._log, self._state)
@@ -167,6 +175,8 @@ class Scheduler:
         if has_records:
             await self._log.save_records()
         for waiter in waiters:
+            waiter.no_task_s = started_at - (waiter.refused_at or started_at)
+            waiter.refused_at = waiter.refused_at or time.monotonic()
             if not waiter.reply.done() and (waiter.assignments or waiter.deadline <= time.monotonic()):
                 waiter.reply.set_result(waiter.assignments)
 

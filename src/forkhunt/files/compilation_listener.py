@@ -1,0 +1,16 @@
+"""Tells a process's owner when the process compiles, or waits for another that fills the cache."""
+
+from collections.abc import Callable
+from contextlib import AbstractContextManager, nullcontext
+from contextvars import ContextVar
+from typing import Final
+
+# Returns the context that surrounds each compilation. Compilations can nest.
+compilation_listener: Final[ContextVar[Callable[[], AbstractContextManager[object]]]] = ContextVar(
+    "compilation_listener", default=nullcontext
+)
+
+
+def mark_compilation() -> AbstractContextManager[object]:
+    """Return the context for a block that compiles code."""
+    return compilation_listener.get()()
