@@ -1,6 +1,7 @@
 """Runs generated file operations on the ext4 model and on a real directory, and compares the results."""
 
 import ctypes
+import mmap
 import os
 import stat
 from collections.abc import Iterator
@@ -13,7 +14,7 @@ from forkhunt.runtimes.native.ext4.power_loss import PowerLoss
 from forkhunt.runtimes.native.ext4.tree import PAGE_SIZE, ROOT_NUMBER, Tree, encode_tree, list_pages
 from forkhunt.runtimes.native.ext4.volume import Ext4Volume
 from forkhunt.runtimes.native.ext4.writeback import Writeback
-from forkhunt.runtimes.native.linux.files import Directory, File, HardLink
+from forkhunt.runtimes.native.linux.files import Directory, File, HardLink, OpenFile
 from forkhunt.runtimes.native.outbox import Outbox
 
 # (name, relative path, further arguments)
@@ -35,6 +36,9 @@ _COMMAND_WEIGHTS = {
     "fsync": 2,
     "fdatasync": 3,
     "write_back": 2,
+    "dsync_write": 3,
+    "sync_write": 1,
+    "msync": 2,
 }
 
 
@@ -87,6 +91,11 @@ class ModelDisk:
                     volume.remove_link(self._get_link(path))
                 case "write":
                     file.write(*arguments)
+                case "dsync_write" | "sync_write":
+                    flags = os.O_DSYNC if name == "dsync_write" else os.O_SYNC
+                    OpenFile(file, flags, None).write_at(*arguments)
+                case "msync":
+                    file.sync(True, range(arguments[0], arguments[0] + PAGE_SIZE))
                 case "truncate" | "allocate":
                     file.truncate(*arguments)
                 case "rewrite":
@@ -170,7 +179,9 @@ def generate_command(disk: ModelDisk, random: Random) -> Command | None:
             return name, path, new_path
         case "write" if size and random.random() < 0.1:
             return "rewrite", path, data
-        case "write":
+        case "msync" if size:
+            return name, path, random.randrange(size) // PAGE_SIZE * PAGE_SIZE
+        case "write" | "dsync_write" | "sync_write":
             return name, path, random.choice((0, size, size, random.randrange(size + PAGE_SIZE))), data
         case "truncate":
             return name, path, random.choice((0, random.randrange(size + PAGE_SIZE)))
@@ -195,10 +206,13 @@ def run_real_command(directory: Path, command: Command) -> None:
     if name in ("mkdir", "rmdir", "remove", "link", "rename"):
         getattr(os, name)(path, *(directory / target for target in arguments))
         return
-    flags = {"create": os.O_CREAT, "rewrite": os.O_TRUNC}.get(name, 0)
-    descriptor = os.open(path, os.O_RDONLY if path.is_dir() else os.O_RDWR | flags)
+    flags = {"create": os.O_CREAT, "rewrite": os.O_TRUNC, "dsync_write": os.O_DSYNC, "sync_write": os.O_SYNC}
+    descriptor = os.open(path, os.O_RDONLY if path.is_dir() else os.O_RDWR | flags.get(name, 0))
     match name:
-        case "write":
+        case "msync":
+            with mmap.mmap(descriptor, 1, offset=arguments[0]) as view:
+                view.flush()
+        case "write" | "dsync_write" | "sync_write":
             _wait_for_writeback(descriptor, arguments[0], len(arguments[1]))
             os.pwrite(descriptor, arguments[1], arguments[0])
         case "rewrite":

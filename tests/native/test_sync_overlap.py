@@ -29,11 +29,14 @@ def test_change_survives_with_its_own_overlapping_sync(recover_content):
     assert recover_content("twice", format_crash()) == "ab"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a SYNC record of the ABI covers all earlier writes"
-)
-def test_change_during_a_sync_is_lost_in_the_weak_model(recover_content):
-    assert recover_content("fsync", f'crash_model = "weak"\n{format_crash()}') == "a"
+@pytest.mark.parametrize("mode", ["fsync", "fdatasync", "directory", "syncfs", "sync"])
+def test_change_during_a_sync_is_lost_in_the_weak_model(recover_content, mode):
+    assert recover_content(mode, f'crash_model = "weak"\n{format_crash()}') == "a"
+    assert recover_content(mode, f'crash_model = "weak"\n{format_crash("cache")}') == "ab"
+
+
+def test_change_survives_with_its_own_overlapping_sync_in_the_weak_model(recover_content):
+    assert recover_content("twice", f'crash_model = "weak"\n{format_crash()}') == "ab"
 
 
 def test_finding_whose_sync_covered_a_later_write_still_replays(tmp_path):

@@ -32,6 +32,8 @@ def _format_operation(operation: operations.Operation) -> str:
     match operation:
         case operations.Write():
             return f"{text}: {len(operation.data)} bytes at {operation.offset}"
+        case operations.RangeSync():
+            return f"{text}: {operation.size} bytes at {operation.offset}"
         case operations.Truncate():
             return f"{text} to {operation.size} bytes"
         case operations.Rename():

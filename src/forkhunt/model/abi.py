@@ -22,6 +22,9 @@ CANCEL_TIMER: Final = 18
 WRITE: Final = 19
 TRUNCATE: Final = 20
 SYNC: Final = 21
+# Only the native runtime gives a SYNC this payload, followed by a u64: how many of the file's last operations
+# other threads made during the sync. They stay unsynced.
+SYNC_OVERLAP_PREFIX: Final = b"overlap:"
 FINALIZE: Final = 22
 STATE: Final = 23
 # Only the native runtime writes it (model/events.py).

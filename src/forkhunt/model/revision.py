@@ -31,6 +31,8 @@ class Revision(IntEnum):
     RANGE_SYNCS = 8
     # A thread that spins without a call waits for the other threads.
     SPIN_LOOPS = 8
+    # `EXACT_SYNCS` holds in the weak crash model too.
+    EXACT_WEAK_SYNCS = 8
 
 
 CURRENT_REVISION = max(Revision)

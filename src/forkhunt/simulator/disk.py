@@ -44,6 +44,11 @@ def _get_size(operation: Operation) -> int:
     return len(operation[2]) - _POSITION_SIZE if operation[0] == abi.WRITE else 1
 
 
+def _read_overlap_count(payload: bytes | memoryview) -> int:
+    size = len(abi.SYNC_OVERLAP_PREFIX)
+    return int.from_bytes(payload[size:], "little") if payload[:size] == abi.SYNC_OVERLAP_PREFIX else 0
+
+
 def _tear_operations(operations: list[Operation], length: int, sectors: SectorLayout) -> Iterator[Operation]:
     """Yield the first `length` bytes of `operations`, however the bytes are split into writes."""
     for operation in operations:
@@ -113,7 +118,11 @@ def crash_disk(
     unsynced: defaultdict[int, list[Operation]] = defaultdict(list)
     for operation in chain(disk.unsynced, operations):
         if operation[0] == abi.SYNC:
-            synced += unsynced.pop(operation[1], ())
+            pending = unsynced.pop(operation[1], [])
+            covered_count = max(0, len(pending) - _read_overlap_count(operation[2]))
+            synced += pending[:covered_count]
+            if covered_count < len(pending):
+                unsynced[operation[1]] = pending[covered_count:]
         else:
             unsynced[operation[1]].append(operation)
     durable = chain(synced, _list_surviving_operations(unsynced, rule, seed, sectors))

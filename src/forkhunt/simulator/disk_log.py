@@ -37,7 +37,8 @@ def _find_synced_appends(state: KernelState, first: int, count: int) -> tuple[in
         operation = state.selection[index]
         if operation.argument == head.argument:
             target = load_int64(state.arena_address + operation.start)
-            if operation.detail == abi.SYNC:
+            # A SYNC with a payload need not cover every earlier operation.
+            if operation.detail == abi.SYNC and operation.end == operation.start:
                 synced_repetition, last_sync = repetition, index
             elif operation.detail == abi.WRITE and target == position:
                 position += operation.end - operation.start - _POSITION_SIZE

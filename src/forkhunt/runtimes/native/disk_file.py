@@ -5,6 +5,7 @@ from abc import ABC, abstractmethod
 from typing import Final, Protocol
 
 from forkhunt.model import abi
+from forkhunt.model.revision import Revision
 from forkhunt.runtimes.native.errors import ClientError
 from forkhunt.runtimes.native.linux.files import File
 from forkhunt.runtimes.native.outbox import Outbox
@@ -39,6 +40,9 @@ class DiskFile(File, ABC):
         self.observers: list[FileObserver] = []
 
     @abstractmethod
+    def _get_revision(self) -> Revision: ...
+
+    @abstractmethod
     def _prepare_change(self) -> None:
         """Give an initial file a `number`, and store its content."""
 
@@ -51,7 +55,7 @@ class DiskFile(File, ABC):
         """Add the records of a truncation, and make the file at least `size` bytes long."""
 
     @abstractmethod
-    def _store_sync(self, is_data_only: bool) -> None:
+    def _store_sync(self, is_data_only: bool, byte_range: range | None) -> None:
         """Add the records of a sync."""
 
     def _get_capacity(self) -> int:
@@ -100,9 +104,10 @@ class DiskFile(File, ABC):
             self.content.resize(length)
         self._outbox.add_file_event("truncate", self.get_path())
 
-    def sync(self, is_data_only: bool = False) -> None:
-        if self.number is not None:
+    def sync(self, is_data_only: bool = False, byte_range: range | None = None) -> None:
+        is_empty = byte_range is not None and not byte_range and self._get_revision() >= Revision.RANGE_SYNCS
+        if self.number is not None and not is_empty:
             self._outbox.flush_sends()
             self._outbox.add_file_event("before_sync", self.get_path())
-            self._store_sync(is_data_only)
+            self._store_sync(is_data_only, byte_range)
             self._outbox.add_file_event("sync", self.get_path())

@@ -1,12 +1,14 @@
 """Collects the records of one step."""
 
 import struct
+from array import array
 from collections.abc import Callable, Iterable
 from typing import Final
 
 from forkhunt.model import abi
 from forkhunt.runtimes.native.errors import ClientError
 from forkhunt.runtimes.native.events import EventMatcher, EventRecord
+from forkhunt.runtimes.native.ext4.operations import VOLUME_FILE
 
 _WRITE_CHUNK_SIZE: Final = abi.PAYLOAD_CAPACITY - 8
 
@@ -26,6 +28,8 @@ class Outbox:
         self.finalized_height = 0
         # None means that the instance has no EVENT records.
         self.events: EventMatcher | None = None
+        # The file of each WRITE and TRUNCATE record so far, in the weak crash model.
+        self.changed_files = array("H")
         self._records = bytearray()
         self._finalized_size = 0
         self._receivers: dict[bytes, list[int]] = {}
@@ -69,7 +73,9 @@ class Outbox:
         if kind != abi.STATE:
             self.flush_sends()
         self._append(kind, argument, payload)
-        if kind == abi.FINALIZE:
+        if kind in (abi.WRITE, abi.TRUNCATE) and argument != VOLUME_FILE:
+            self.changed_files.append(argument)
+        elif kind == abi.FINALIZE:
             self.finalized_height = max(self.finalized_height, int.from_bytes(payload[:8], "little"))
             self._finalized_size = len(self._records)
 
@@ -88,6 +94,11 @@ class Outbox:
         for start in range(0, len(data), _WRITE_CHUNK_SIZE):
             chunk = data[start : start + _WRITE_CHUNK_SIZE]
             self.add_record(abi.WRITE, number, struct.pack("<Q", offset + start) + chunk)
+
+    def sync_file(self, number: int, overlap_count: int) -> None:
+        """Append a SYNC record that does not cover the last `overlap_count` records of file `number`."""
+        payload = abi.SYNC_OVERLAP_PREFIX + overlap_count.to_bytes(8, "little") if overlap_count else b""
+        self.add_record(abi.SYNC, number, payload)
 
     def get_finalized_prefix(self) -> bytes:
         """Return the records up to the last FINALIZE record."""

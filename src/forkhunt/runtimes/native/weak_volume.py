@@ -7,11 +7,12 @@ files. Syncing a new file copies the record of its creation to the journal, whic
 
 import stat
 import struct
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Final, NamedTuple
 
 from forkhunt.model import abi
 from forkhunt.model.daemon import Daemon
+from forkhunt.model.revision import Revision
 from forkhunt.runtimes.native.disk_file import DiskFile
 from forkhunt.runtimes.native.errors import DeniedCallError
 from forkhunt.runtimes.native.linux.files import Directory, File, HardLink, Symlink, decode_path, encode_path
@@ -94,6 +95,9 @@ class _WeakFile(DiskFile):
             self._outbox.write_file(number, _FILE_HEADER.size, bytes(self.content))
             self._outbox.add_record(abi.SYNC, number)
 
+    def _get_revision(self) -> Revision:
+        return self._volume.revision
+
     def _prepare_change(self) -> None:
         if self.number is None:
             self._volume.persist_link(self)
@@ -114,9 +118,10 @@ class _WeakFile(DiskFile):
         if size < len(self.content) or not header_size:
             self._outbox.add_record(abi.TRUNCATE, number, (header_size + size).to_bytes(8, "little"))
 
-    def _store_sync(self, is_data_only: bool) -> None:
+    def _store_sync(self, is_data_only: bool, byte_range: range | None) -> None:
+        """A file keeps a prefix of its changes, so a sync of `byte_range` includes all earlier ones."""
         self._volume.commit_creation(self)
-        self._outbox.add_record(abi.SYNC, self._get_number())
+        self._outbox.sync_file(self._get_number(), self._volume.count_overlap(self._get_number()))
 
 
 class WeakVolume(Volume):
@@ -275,8 +280,22 @@ class WeakVolume(Volume):
         self._copy_creation(file)
         self._sync_log(self._journal)
 
+    def start_sync(self, sync: Callable[[], None]) -> Callable[[], None]:
+        self._operation_count = len(self.outbox.changed_files)
+        return super().start_sync(sync)
+
+    def count_overlap(self, number: int) -> int:
+        """Return how many records the ABI file `number` has got since the start of the ending sync."""
+        if self._sync_start_count is None or self.revision < Revision.EXACT_WEAK_SYNCS:
+            return 0
+        return self.outbox.changed_files[self._sync_start_count :].count(number)
+
     def _sync_directory(self, directory: Directory) -> None:
         self.commit_creation(directory)
+        number = directory.number
+        if number is not None and directory.has_unsynced_records and (count := self.count_overlap(number)):
+            self.outbox.sync_file(number, count)
+            return
         self._sync_log(directory)
         for link in directory.entries.values():
             link.creation = None

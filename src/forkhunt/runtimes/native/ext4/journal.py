@@ -10,14 +10,15 @@ from msgspec import Struct
 from forkhunt.runtimes.native.ext4.operations import (
     Fdatasync,
     Flush,
-    Fsync,
     Install,
     Operation,
+    RangeSync,
     Syncfs,
+    SyncOperation,
     Truncate,
     Write,
 )
-from forkhunt.runtimes.native.ext4.tree import Inode, Tree, list_pages
+from forkhunt.runtimes.native.ext4.tree import PAGE_SIZE, Inode, Tree, list_pages
 
 # The mount option commit=5, whose timer the kernel rounds up to a whole second.
 MAX_METADATA_AGE_MS: Final = 6_000
@@ -41,6 +42,12 @@ class _InodeChanges(Struct):
     needs_blocks: bool = False
     # The size and `layout_end` before the unsynced changes, while a truncation to that size undoes them all.
     unchanged_layout: tuple[int, int] | None = None
+    # The pages that were written after their last sync.
+    dirty_pages: set[int] = set()
+    # For each of those whose block allocation is delayed until its writeback, `layout_end` at its last write.
+    delayed_ends: dict[int, int] = {}
+    # The part of `layout_end` that enters the journal without any writeback.
+    immediate_end: int = 0
 
 
 class Journal:
@@ -59,7 +66,7 @@ class Journal:
         self._disk_sync_ends: defaultdict[int, int] = defaultdict(int)
         self._expired_data_end = 0
         for end, operation in enumerate(operations, 1):
-            if isinstance(operation, Fsync | Fdatasync | Syncfs):
+            if isinstance(operation, SyncOperation):
                 self._note_sync(operation, end)
             elif not isinstance(operation, Install | Flush):
                 self._note_change(operation, end)
@@ -84,19 +91,37 @@ class Journal:
     def _note_change(self, operation: Operation, end: int) -> None:
         changes, inode = self._changes[operation.number], self._inodes.get(operation.number)
         if inode is None:
-            changes.layout_end, changes.unchanged_layout = end, (0, end)
+            changes.layout_end, changes.immediate_end, changes.unchanged_layout = end, end, (0, end)
         elif isinstance(operation, Truncate):
             self._note_layout_change(operation.number, min(operation.size, inode.size), end)
             if changes.unchanged_layout is not None and changes.unchanged_layout[0] == operation.size:
                 changes.layout_end, changes.needs_blocks = changes.unchanged_layout[1], False
+            changes.immediate_end = changes.layout_end
+            changes.delayed_ends = {
+                index: min(delayed_end, changes.layout_end)
+                for index, delayed_end in changes.delayed_ends.items()
+                if index * PAGE_SIZE < operation.size
+            }
         elif isinstance(operation, Write):
             allocates = _has_new_pages(inode, operation)
             changes.needs_blocks |= allocates
             if allocates or operation.offset + len(operation.data) > inode.size:
                 self._note_layout_change(operation.number, operation.offset if allocates else inode.size, end)
+            self._record_dirty_pages(operation)
         if not isinstance(operation, Write) or operation.time_ms - changes.time_ms > _TIMESTAMP_RESOLUTION_MS:
             changes.metadata_end = end
         changes.any_end, changes.time_ms = end, operation.time_ms
+
+    def _record_dirty_pages(self, write: Write) -> None:
+        changes, inode = self._changes[write.number], self._inodes[write.number]
+        indexes, data_end = list_pages(write.offset, len(write.data)), self.get_data_end(write.number)
+        changes.dirty_pages.update(indexes)
+        for index in indexes:
+            if index not in inode.pages or changes.delayed_ends.get(index, 0) > data_end:
+                changes.delayed_ends[index] = changes.layout_end
+        is_append = write.offset + len(write.data) > inode.size
+        if is_append and changes.delayed_ends.get(indexes[-1], 0) <= data_end:
+            changes.immediate_end = changes.layout_end
 
     def _note_layout_change(self, number: int, offset: int, end: int) -> None:
         changes = self._changes[number]
@@ -106,7 +131,7 @@ class Journal:
             changes.unchanged_layout = None
         changes.layout_end = changes.metadata_end = end
 
-    def _note_sync(self, operation: Fsync | Fdatasync | Syncfs, end: int) -> None:
+    def _note_sync(self, operation: SyncOperation, end: int) -> None:
         if isinstance(operation, Syncfs):
             self._disk_sync_ends[operation.disk] = end
             self._commit(operation.disk, end)
@@ -115,14 +140,33 @@ class Journal:
         if stat.S_ISDIR(inode.mode):
             self._commit(inode.disk, end)
             return
+        if isinstance(operation, RangeSync):
+            layout_end, needs_blocks = self._write_back_range(operation)
+        else:
+            layout_end, needs_blocks = changes.layout_end, changes.needs_blocks
+            changes.dirty_pages.clear()
         # A sync waits only for the transaction of the inode's own last change (`ext4_fsync_journal`).
         certain_end, possible_end = changes.metadata_end, changes.any_end
-        if isinstance(operation, Fdatasync):
-            certain_end = possible_end = changes.layout_end
+        if isinstance(operation, Fdatasync) or (isinstance(operation, RangeSync) and operation.is_data_only):
+            certain_end = possible_end = layout_end
         self.certain_ends[inode.disk] = max(self.certain_ends[inode.disk], certain_end)
-        if changes.needs_blocks or possible_end > self.expected_ends[inode.disk]:
+        if needs_blocks or possible_end > self.expected_ends[inode.disk]:
             self.expected_ends[inode.disk] = end
-        self._file_sync_ends[operation.number], changes.needs_blocks = end, False
+        if not changes.dirty_pages:
+            self._file_sync_ends[operation.number], changes.needs_blocks = end, False
+            changes.delayed_ends.clear()
+
+    def _write_back_range(self, sync: RangeSync) -> tuple[int, bool]:
+        """Clean the pages of `sync`. Return the `layout_end` that it waits for, and whether it allocates."""
+        changes, indexes = self._changes[sync.number], list_pages(sync.offset, sync.size)
+        written = [index for index in changes.dirty_pages if index in indexes]
+        changes.dirty_pages.difference_update(written)
+        delayed_end = max((changes.delayed_ends.pop(index, 0) for index in written), default=0)
+        data_end = self.get_data_end(sync.number)
+        changes.needs_blocks = any(end > data_end for end in changes.delayed_ends.values())
+        if needs_blocks := delayed_end > data_end:
+            changes.unchanged_layout = None
+        return max(changes.immediate_end, delayed_end), needs_blocks
 
 
 def _has_new_pages(inode: Inode, write: Write) -> bool:

@@ -93,6 +93,15 @@ class Fdatasync(BaseOperation):
     overlap_count: int = 0
 
 
+class RangeSync(BaseOperation, tag="range_sync"):
+    """As `Fsync` or `Fdatasync`, for only the pages that hold `size` bytes at `offset`: `vfs_fsync_range`."""
+
+    offset: int
+    size: int
+    is_data_only: bool
+    overlap_count: int = 0
+
+
 class Syncfs(BaseOperation):
     """Syncs everything on `disk`."""
 
@@ -112,10 +121,11 @@ Operation = (
     | Flush
     | Fsync
     | Fdatasync
+    | RangeSync
     | Syncfs
 )
-ContentOperation = Write | Truncate | Flush
-SyncOperation = Fsync | Fdatasync | Syncfs
+ContentOperation = Write | Truncate | Flush | RangeSync
+SyncOperation = Fsync | Fdatasync | RangeSync | Syncfs
 
 _ENCODER: Final = msgspec.msgpack.Encoder()
 _DECODER: Final = msgspec.msgpack.Decoder(list[Operation])

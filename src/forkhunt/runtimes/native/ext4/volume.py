@@ -29,6 +29,9 @@ class Ext4File(DiskFile):
         self._volume, self.minimum_size = volume, size
         self._flushes_on_close = False
 
+    def _get_revision(self) -> Revision:
+        return self._volume.revision
+
     def _prepare_change(self) -> None:
         self._volume.install_file(self)
 
@@ -41,8 +44,13 @@ class Ext4File(DiskFile):
         self.minimum_size = size
         self._flushes_on_close |= not size
 
-    def _store_sync(self, is_data_only: bool) -> None:
-        self._volume.log_operation(operations.Fdatasync if is_data_only else operations.Fsync, self)
+    def _store_sync(self, is_data_only: bool, byte_range: range | None) -> None:
+        if byte_range is None or self._volume.revision < Revision.RANGE_SYNCS:
+            self._volume.log_operation(operations.Fdatasync if is_data_only else operations.Fsync, self)
+        else:
+            self._volume.log_operation(
+                operations.RangeSync, self, byte_range.start, len(byte_range), is_data_only
+            )
 
     def note_close(self) -> None:
         if self._flushes_on_close:

@@ -3,7 +3,7 @@
 from random import Random
 from typing import Final
 
-from forkhunt.runtimes.native.ext4.operations import ContentOperation, Flush, Truncate, Write
+from forkhunt.runtimes.native.ext4.operations import ContentOperation, Flush, RangeSync, Truncate, Write
 from forkhunt.runtimes.native.ext4.tree import PAGE_SIZE, Inode, list_pages
 
 _SECTOR_SIZE: Final = 512
@@ -32,6 +32,8 @@ class Writeback:
         self._allocated, self._reachable = set(inode.pages), set(inode.pages)
         # Below this offset, fallocate may have given a page its block.
         self._preallocated_size = inode.size
+        # By page index, the file size that its written bytes need.
+        self._needed_sizes: dict[int, int] = {}
 
     def add_operation(self, operation: ContentOperation, is_committed: bool) -> None:
         """Take the next operation. `is_committed` says whether the journal survives up to it."""
@@ -42,6 +44,8 @@ class Writeback:
                 self._add_truncation(operation.size, is_committed)
             case Flush() if self._has_delayed_blocks():
                 self._add_flush(is_committed)
+            case RangeSync():
+                self._add_range_sync(list_pages(operation.offset, operation.size))
 
     def _has_delayed_blocks(self) -> bool:
         indexes = self._cached.pages.keys() - self._allocated
@@ -53,6 +57,9 @@ class Writeback:
     def _add_write(self, write: Write, is_committed: bool) -> None:
         old_size, indexes = self._cached.size, list_pages(write.offset, len(write.data))
         self._cached.write(write.offset, write.data)
+        for index in indexes:
+            write_end = min((index + 1) * PAGE_SIZE, write.offset + len(write.data))
+            self._needed_sizes[index] = max(self._needed_sizes.get(index, 0), write_end)
         if is_committed:
             self._reachable.update(indexes)
         for index in self._reachable.intersection(indexes):
@@ -68,6 +75,11 @@ class Writeback:
     def _add_truncation(self, size: int, is_committed: bool) -> None:
         old_pages, self._preallocated_size = self._cached.pages, size
         self._cached.truncate(size)
+        self._needed_sizes = {
+            index: min(needed, size)
+            for index, needed in self._needed_sizes.items()
+            if index * PAGE_SIZE < size
+        }
         for index in [index for index, page in old_pages.items() if self._cached.pages.get(index) != page]:
             page = self._cached.pages.get(index)
             if page is None:
@@ -89,6 +101,17 @@ class Writeback:
                 self._flushed[index] = versions[-1]
         if is_committed:
             self.sizes = [self._cached.size]
+
+    def _add_range_sync(self, indexes: range) -> None:
+        """Only the current versions of the pages `indexes` remain, and the sizes that include them."""
+        written = [index for index in self._needed_sizes if index in indexes]
+        needed_size = max(map(self._needed_sizes.pop, written), default=0)
+        self.sizes = [size for size in self.sizes if size >= needed_size] or [needed_size]
+        self._allocated.update(written)
+        self._reachable.update(written)
+        for index in written:
+            self.versions[index] = [self._cached.pages[index]]
+            self._flushed.pop(index, None)
 
     def keep_nothing(self) -> None:
         """Give the inode its state without any background writeback."""

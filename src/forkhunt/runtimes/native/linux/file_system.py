@@ -106,7 +106,7 @@ class FileSystem:
         if offset == -1:
             description.position = end
         if flags & (_RWF_DSYNC | _RWF_SYNC):
-            description.file.sync(is_data_only=not flags & _RWF_SYNC)
+            description.file.sync(not flags & _RWF_SYNC, range(end - len(data), end))
         return len(data)
 
     def _get_offset(self, description: OpenFile, address: int) -> int:

@@ -71,8 +71,11 @@ class File:
     def truncate(self, length: int) -> None:
         """Cut or extend the content."""
 
-    def sync(self, is_data_only: bool = False) -> None:
-        """Make earlier changes durable, as fsync does, or with `is_data_only` as fdatasync does."""
+    def sync(self, is_data_only: bool = False, byte_range: range | None = None) -> None:
+        """Make earlier changes durable, as fsync does, or with `is_data_only` as fdatasync does.
+
+        With `byte_range`, only the data of its pages need be durable. An empty range syncs nothing.
+        """
 
     def note_close(self) -> None:
         """React to the closing of an open file."""
@@ -183,7 +186,7 @@ class OpenFile(FileDescription):
             offset = self.file.get_size()
         self.file.write(offset, data)
         if self.flags & os.O_DSYNC:
-            self.file.sync(is_data_only=self.flags & os.O_SYNC != os.O_SYNC)
+            self.file.sync(self.flags & os.O_SYNC != os.O_SYNC, range(offset, offset + len(data)))
         return offset + len(data)
 
     def close(self) -> None:

@@ -27,7 +27,7 @@ _MAP_FIXED, _MAP_32BIT, _MAP_FIXED_NOREPLACE = 0x10, 0x40, 0x100000
 _MAP_NONBLOCK: Final = 0x10000
 # Neither is PROT_WRITE, which `PageFlags` treats specially.
 _IMAGE_PAGE, _SHARED_ANONYMOUS_PAGE = 1, 4
-_MS_SYNC: Final = 4
+_MS_ASYNC, _MS_INVALIDATE, _MS_SYNC = 1, 2, 4
 _MREMAP_MAYMOVE: Final = 1
 _COPY_SIZE: Final = 1 << 18
 _HEAP_START: Final = 0x6000_0000_0000
@@ -142,12 +142,22 @@ class Memory:
         return address
 
     def sys_msync(self, address: int, size: int, flags: int, *_: int) -> int:
-        if size and not self._is_uniform(address, address + round_up(size), is_mapped=True):
-            return -errno.EINVAL if address % PAGE_SIZE else -errno.ENOMEM
-        for mapping in self.mappings.find_overlapping(address, address + size):
+        end, flags = address + round_up(size), to_int32(flags)
+        is_mapped = not size or self._is_uniform(address, end, is_mapped=True)
+        if self._revision < Revision.RANGE_SYNCS:
+            if not is_mapped:
+                return -errno.EINVAL if address % PAGE_SIZE else -errno.ENOMEM
+            end = address + size
+        elif address % PAGE_SIZE or flags & ~_MS_INVALIDATE not in (0, _MS_ASYNC, _MS_SYNC):
+            return -errno.EINVAL
+        # Linux syncs the mapped parts of a range that has gaps, and then fails.
+        for mapping in self.mappings.find_overlapping(address, end):
             if flags & _MS_SYNC and mapping.is_shared and mapping.may_write:
-                mapping.file.sync(is_data_only=True)
-        return 0
+                shift = mapping.offset - mapping.start
+                mapping.file.sync(
+                    True, range(max(address, mapping.start) + shift, min(end, mapping.end) + shift)
+                )
+        return 0 if is_mapped else -errno.ENOMEM
 
     def sys_munmap(self, address: int, size: int, *_: int) -> int:
         end = address + round_up(size)
