@@ -11,6 +11,7 @@ from forkhunt.builder.recipes import CLIENTS_DIRECTORY
 from forkhunt.builder.toolchains import run_with_toolchain
 from forkhunt.files.loading import load_campaign, load_scenario
 from forkhunt.files.plugins import load_protocol
+from forkhunt.fuzzer.request_trials import try_requests
 from forkhunt.model.scenario import Crash, Match, Partition, Pause, Reset, Scenario, Submit, add_rules
 from forkhunt.simulator.simulator import create_simulator
 from forkhunt.triage.unit_result import observe_task
@@ -99,13 +100,15 @@ def test_the_guide_tells_a_synced_log_from_an_unsynced_one(tmp_path):
     script = re.findall(r"```sh\n.*\n((?:.+\n)+?)```", GUIDE)[0]
     result = run_with_toolchain("go", script, directory, {}, print)
     assert result.returncode == 0, result.stdout
-    campaign, plain = re.findall(r"```toml\n(.*?)```", GUIDE, re.DOTALL)
+    campaign, plain, requests = re.findall(r"```toml\n(.*?)```", GUIDE, re.DOTALL)
+    campaign += requests
     (directory / "plain.toml").write_text(plain)
     power_loss = Crash(at=Match(time_ms=2000), nodes=(0, 1, 2, 3))
     scenario = structs.replace(load_scenario(directory / "plain.toml"), rules=(power_loss,))
 
     (directory / "campaign.toml").write_text(campaign)
     fixed = load_simulator(directory)
+    try_requests(fixed, 3)
     result = fixed.run(scenario)
     assert (result.ending, result.divergences, result.failures) == ("finished", (), ())
 

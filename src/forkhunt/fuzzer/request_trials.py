@@ -80,14 +80,16 @@ class _RequestTrials:
             subject = _create_subject(name, description.requests[name], *key)
             if has_passed:
                 self._passed.add(subject)
-            # After a failure of the daemon, the campaign has more to say than this.
-            elif not result.failures and detail.startswith("captures.") >= (subject in self._failures):
+            # After a failure of the daemon, the campaign has more to say than this. A wrong capture shows
+            # only on the nodes that accept the request.
+            elif not result.failures and (subject not in self._failures or "captures." in detail):
                 self._failures[subject] = f"on build {scenario.clients[0]}, it got: {detail}"
         return result
 
     def _list_untested(self, description: Description, *key: str) -> Iterator[str]:
         for name, template in description.requests.items():
-            is_required = template.check is not None if key else not template.may_fail
+            # A template without weight is tried through those that use it.
+            is_required = template.check is not None if key else template.weight and not template.may_fail
             if is_required and _create_subject(name, template, *key) not in self._passed:
                 yield name
 

@@ -39,6 +39,12 @@ class Acknowledged(Struct, tag=True):
     read_back: bytes
 
 
+class Rejected(Struct, tag=True):
+    """A request has failed without any effect."""
+
+    request_id: str
+
+
 class Checked(Struct, tag=True):
     """A node has read a write back, and got `reply`. Only one that had caught up can have "lost" it."""
 
@@ -47,7 +53,7 @@ class Checked(Struct, tag=True):
     reply: str
 
 
-RequestNote = Sent | Acknowledged | Checked
+RequestNote = Sent | Acknowledged | Rejected | Checked
 
 
 def encode_request(request: Request) -> bytes:

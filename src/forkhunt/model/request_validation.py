@@ -99,7 +99,8 @@ def _validate_variable(variable: Variable, templates: Templates, path: KeyPath) 
 
 def _validate_request_template(template: RequestTemplate, templates: Templates, path: KeyPath) -> None:
     validate_transport(template, path)
-    validate_pattern(template.success, set(), set(), (*path, "success"))
+    for key in "success", "rejected":
+        validate_pattern(getattr(template, key), set(), set(), (*path, key))
     _validate_names(template.captures, (*path, "captures"))
     for name, capture in template.captures.items():
         validate_pattern(capture.pattern, {"value"}, set(), (*path, "captures", name, "pattern"))

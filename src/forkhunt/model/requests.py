@@ -101,7 +101,8 @@ class RequestTemplate(DaemonRequest, kw_only=True):
     """A request that rules can send, after the templates `before`. The search draws it by `weight`.
 
     A reply that lacks the pattern `success` or one of `captures` is a failure. `keys` are templates of globs
-    for the keys that it can change: a later request with one of them ends the `check` of a write.
+    for the keys that it can change: a later request with one of them ends the `check` of a write,
+    unless it gets a failure that matches `rejected`.
     """
 
     weight: Weight = 1
@@ -111,6 +112,7 @@ class RequestTemplate(DaemonRequest, kw_only=True):
     captures: dict[str, Capture] = {}
     keys: tuple[str, ...] = ()
     check: WriteCheck | None = None
+    rejected: str | None = None
     may_fail: bool = False
 
     def list_templates(self) -> Iterator[tuple[KeyPath, str]]:

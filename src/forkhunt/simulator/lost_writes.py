@@ -16,6 +16,7 @@ from forkhunt.model.events import EVENT_HEADER, NOTE_EVENT
 from forkhunt.model.request_records import (
     Acknowledged,
     Checked,
+    Rejected,
     RequestNote,
     Sent,
 )
@@ -58,6 +59,8 @@ def read_sent_requests(memory: KernelMemory) -> dict[str, SentRequest]:
     for index, node, note in _read_notes(memory):
         if isinstance(note, Sent):
             writes[note.request_id] = SentRequest(note.keys, node, index)
+        elif isinstance(note, Rejected):
+            del writes[note.request_id]
         elif isinstance(note, Acknowledged):
             writes[note.request_id] = writes[note.request_id]._replace(end_index=index, acknowledgment=note)
     return writes

@@ -30,6 +30,7 @@ from forkhunt.model.request_records import (
     Acknowledged,
     Checked,
     ReadBack,
+    Rejected,
     RequestNote,
     Sent,
     decode_request_input,
@@ -154,7 +155,10 @@ class Workload:
         if request.request in self._templates:
             values, settings = self._create_values(request)
             for name in (*self._templates[request.request].before, request.request):
-                if not (yield from self._send_template(task, name, values, settings)):
+                if (failure := (yield from self._send_template(task, name, values, settings))) is not None:
+                    self._add_request_event(ERROR_PREFIX + name, failure)
+                    if name != request.request:
+                        self._add_request_event(ERROR_PREFIX + request.request, f"before {name}: {failure}")
                     break
         else:
             self._add_request_event(ERROR_PREFIX + request.request, "this build's description lacks it")
@@ -182,8 +186,8 @@ class Workload:
 
     def _send_template(
         self, task: _Task, name: str, values: Values, settings: Mapping[str, str | int]
-    ) -> Routine[bool]:
-        """Send one template of a rule, with its events and notes. Return whether it succeeded."""
+    ) -> Routine[str | None]:
+        """Send one template of a rule, with its events and notes. Return why it failed, or None."""
         template, request_id = self._templates[name], self._create_unique_text()
         try:
             self._add_offsets(values, settings)
@@ -192,22 +196,21 @@ class Workload:
             keys = [expand_template(text, values).decode("latin-1") for text in template.keys]
             end_ns = yield from self._start_call(task, name, values)
         except (KeyError, ValueError, TimeoutError) as error:
-            failure = _describe_error(error)
-        else:
-            shown = " ".join(f"{item}={_format_value(values[item])}" for item in settings if item in values)
-            self._add_note(Sent(request_id, keys))
-            self._add_request_event(REQUEST_PREFIX + name, shown)
-            reply = yield from self._wait_for_reply(task, name, values, end_ns)
-            if reply.is_success:
-                read_back = encode_read_back(ReadBack(request_id, name, dict(values.maps[0])))
-                has_check = template.check is not None and len(read_back) <= abi.PAYLOAD_CAPACITY
-                self._add_note(Acknowledged(request_id, name, shown, read_back * has_check))
-                self._add_event(ACCEPTANCE_EVENT)
-                self._add_request_event(REPLY_PREFIX + name, reply.summary)
-                return True
-            failure = reply.summary
-        self._add_request_event(ERROR_PREFIX + name, failure)
-        return False
+            return _describe_error(error)
+        shown = " ".join(f"{item}={_format_value(values[item])}" for item in settings if item in values)
+        self._add_note(Sent(request_id, keys))
+        self._add_request_event(REQUEST_PREFIX + name, shown)
+        reply = yield from self._wait_for_reply(task, name, values, end_ns)
+        if not reply.is_success:
+            if template.rejected and reply.body and re.search(template.rejected.encode(), reply.body):
+                self._add_note(Rejected(request_id))
+            return reply.summary
+        read_back = encode_read_back(ReadBack(request_id, name, dict(values.maps[0])))
+        has_check = template.check is not None and len(read_back) <= abi.PAYLOAD_CAPACITY
+        self._add_note(Acknowledged(request_id, name, shown, read_back if has_check else b""))
+        self._add_event(ACCEPTANCE_EVENT)
+        self._add_request_event(REPLY_PREFIX + name, reply.summary)
+        return None
 
     def _start_call(self, task: _Task, name: str, values: Values) -> Routine[int]:
         """Send template `name` as soon as the node can take it. Return the time of its timeout."""
