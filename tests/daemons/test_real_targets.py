@@ -103,7 +103,8 @@ def test_the_guide_tells_a_synced_log_from_an_unsynced_one(tmp_path):
     campaign, plain, requests = re.findall(r"```toml\n(.*?)```", GUIDE, re.DOTALL)
     campaign += requests
     (directory / "plain.toml").write_text(plain)
-    power_loss = Crash(at=Match(time_ms=2000), nodes=(0, 1, 2, 3))
+    # Snapshots are synced even with -no-sync, so this is not just after one.
+    power_loss = Crash(at=Match(time_ms=1500), nodes=(0, 1, 2, 3))
     scenario = structs.replace(load_scenario(directory / "plain.toml"), rules=(power_loss,))
 
     (directory / "campaign.toml").write_text(campaign)
