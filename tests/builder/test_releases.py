@@ -39,6 +39,12 @@ def test_unknown_release_is_named_and_writes_no_campaign(tmp_path):
 
 
 @pytest.mark.slow
+def test_single_release_gives_a_valid_campaign(tmp_path):
+    result = build_clients(tmp_path, protocol="hashicorp-raft", runtime="native", releases=["1.8.0"])
+    assert list(load_campaign(result.campaign_path)[1]) == ["1.8.0", "1.8.0-copy"]
+
+
+@pytest.mark.slow
 def test_patch_of_one_release_leaves_the_other_unchanged(tmp_path):
     patch = tmp_path / "patch"
     patch.write_text(

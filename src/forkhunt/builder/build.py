@@ -37,6 +37,7 @@ from forkhunt.model.toml_writer import format_key, format_pairs
 
 DEFAULT_DURATION: Final = "2m"
 UNPATCHED_SUFFIX: Final = "-unpatched"
+COPY_SUFFIX: Final = "-copy"
 
 _ARTIFACT_PATTERNS: Final = ("target", "vendor", ".zig-cache", "*.wasm")
 _MAX_LOG_LENGTH: Final = 6000
@@ -239,7 +240,14 @@ def _format_campaign(
         table = {"path": build.path.name, "runtime": build.runtime}
         if name in main_names:
             table["release_of"] = main_names[name]
-        lines += ["", f"[builds.{format_key(name)}]", *format_pairs(table)]
-        if daemon := recipe.clients[main_names.get(name, name)].daemon:
-            lines += ["", f"[builds.{format_key(name)}.daemon]", daemon.strip()]
+        client = recipe.clients[main_names.get(name, name)]
+        lines += _format_build(name, table, client.daemon)
+        # A campaign needs two builds with different settings, but the nodes of one release can fork too.
+        if client.version and len(builds) == 1:
+            lines += _format_build(name + COPY_SUFFIX, table, f'environment.COPY = "1"\n{client.daemon}')
     return "\n".join(lines) + "\n" + recipe.campaign
+
+
+def _format_build(name: str, table: dict[str, str], daemon: str) -> list[str]:
+    lines = ["", f"[builds.{format_key(name)}]", *format_pairs(table)]
+    return [*lines, "", f"[builds.{format_key(name)}.daemon]", daemon.strip()] if daemon else lines
